@@ -1,0 +1,57 @@
+//! The `lanternway` command. It exits with 0 on success, 1 on a refusal and 2 on wrong usage.
+
+mod logging;
+mod manuals;
+mod output;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+use crate::output::Output;
+
+/// The directory of the Lanternway anonymity network: one signed relay list each period
+#[derive(Parser)]
+#[command(name = "lanternway", version, after_help = "Example:\n  lanternway up")]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// Print the result as one JSON object
+    #[arg(long, global = true, help_heading = "Output")]
+    json: bool,
+    #[command(flatten)]
+    logging: logging::Options,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    #[command(flatten)]
+    Manuals(manuals::Command),
+}
+
+fn main() -> ExitCode {
+    let cli = match Cli::try_parse() {
+        Ok(cli) => cli,
+        Err(error) => return output::wrong_usage(&error),
+    };
+    cli.logging.install();
+    let output = Output::new(cli.json);
+    match run(cli.command, &output) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => output.refusal(&error),
+    }
+}
+
+fn run(command: Command, output: &Output) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(async {
+        match command {
+            Command::Manuals(command) => manuals::run(command, output),
+        }
+    });
+    // Dropping the runtime would wait for blocking work, such as a name lookup that hangs.
+    runtime.shutdown_background();
+    result
+}

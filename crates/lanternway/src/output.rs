@@ -1,0 +1,71 @@
+//! What a command prints: text for people, or exactly one JSON object, whatever the outcome.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use anyhow::Context;
+use serde::Serialize;
+use serde_json::json;
+
+/// Standard output, in the form that the user asked for.
+pub struct Output {
+    json: bool,
+    reported: AtomicBool,
+}
+
+impl Output {
+    pub fn new(json: bool) -> Self {
+        Self {
+            json,
+            reported: AtomicBool::new(false),
+        }
+    }
+
+    /// Prints a result: `text`, or with `--json`, `object`.
+    ///
+    /// A command that keeps running may report many times. With `--json` only the first report
+    /// goes to standard output, and the later ones are logged.
+    pub fn report(&self, object: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
+        if !self.json {
+            return print_line(text);
+        }
+        if self.reported.swap(true, Ordering::Relaxed) {
+            tracing::info!("{text}");
+            return Ok(());
+        }
+        print_line(serde_json::to_string(object)?)
+    }
+
+    /// Says why the command failed.
+    pub fn refusal(&self, error: &anyhow::Error) -> ExitCode {
+        let cause = format!("{error:#}");
+        // With both streams closed there is nobody left to tell, and the exit code remains.
+        let _ = writeln!(io::stderr(), "error: {cause}");
+        if self.json && !self.reported.load(Ordering::Relaxed) {
+            let _ = print_line(json!({ "error": cause }));
+        }
+        ExitCode::FAILURE
+    }
+}
+
+/// Prints what the parser has to say: help, the version, or what is wrong with the command line.
+pub fn wrong_usage(error: &clap::Error) -> ExitCode {
+    let _ = error.print();
+    if !error.use_stderr() {
+        return ExitCode::SUCCESS;
+    }
+    if std::env::args_os().any(|word| word == "--json") {
+        let _ = print_line(json!({ "error": error.to_string().trim_end() }));
+    }
+    ExitCode::from(2)
+}
+
+fn print_line(line: impl Display) -> anyhow::Result<()> {
+    match writeln!(io::stdout().lock(), "{line}") {
+        // A reader such as `head` has seen all that it wants.
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        result => result.context("cannot write to standard output"),
+    }
+}
