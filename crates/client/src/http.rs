@@ -1,0 +1,175 @@
+//! A small HTTP/1.1 client: one request a connection, bounded heads and bodies, no spawned task.
+//!
+//! Dropping a future or a [`Body`] closes its connection. Only [`exchange`] has a time limit.
+
+use std::future::Future;
+use std::io;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use http::header::{CONNECTION, HOST};
+pub use http::{HeaderMap, HeaderValue, Method, Request, Response, StatusCode, header};
+use http_body_util::{BodyExt, Full};
+use hyper::body::{Body as _, Incoming};
+use hyper::client::conn::http1;
+use hyper_util::rt::TokioIo;
+
+use crate::{Endpoint, Stream, Transport};
+
+/// The most that is buffered of a reply's head, or of its body between two reads.
+pub const MAX_BUFFER_BYTES: usize = 64 * 1024;
+
+/// Why a request got no complete reply.
+#[derive(Debug, thiserror::Error)]
+pub enum HttpError {
+    /// The transport opened no connection.
+    #[error("can't connect: {0}")]
+    Connect(io::Error),
+    /// The reply was cut short, or wasn't HTTP.
+    #[error("broken reply: {0}")]
+    Broken(hyper::Error),
+    /// The body is longer than the caller allows.
+    #[error("the reply is longer than the limit of {limit_bytes} bytes")]
+    TooLarge {
+        /// The caller's limit.
+        limit_bytes: usize,
+    },
+    /// The time limit passed.
+    #[error("no complete reply within {0:?}")]
+    Timeout(Duration),
+}
+
+/// A `GET` request.
+///
+/// # Panics
+/// If `path` is not a valid URL path; those from [`wire`](crate::wire) always are.
+pub fn get(path: &str) -> Request<Bytes> {
+    Request::get(path).body(Bytes::new()).expect("a valid path")
+}
+
+/// A `POST` request.
+///
+/// # Panics
+/// If `path` is not a valid URL path; those from [`wire`](crate::wire) always are.
+pub fn post(path: &str, body: Bytes) -> Request<Bytes> {
+    Request::post(path).body(body).expect("a valid path")
+}
+
+/// Connects, sends `request` and reads the whole reply, whatever its status, within both limits.
+pub async fn exchange(
+    transport: &dyn Transport,
+    server: &Endpoint,
+    request: Request<Bytes>,
+    limit_bytes: usize,
+    timeout: Duration,
+) -> Result<Response<Bytes>, HttpError> {
+    let whole = async {
+        let (head, body) = send(transport, server, request).await?.into_parts();
+        Ok(Response::from_parts(head, body.collect(limit_bytes).await?))
+    };
+    tokio::time::timeout(timeout, whole)
+        .await
+        .map_err(|_| HttpError::Timeout(timeout))?
+}
+
+/// Connects, sends `request` and returns as soon as the reply's head has come.
+pub async fn send(
+    transport: &dyn Transport,
+    server: &Endpoint,
+    request: Request<Bytes>,
+) -> Result<Response<Body>, HttpError> {
+    let stream = transport
+        .connect(server)
+        .await
+        .map_err(HttpError::Connect)?;
+    send_on(stream, server, request).await
+}
+
+/// Like [`send`], on a stream that is already open.
+pub async fn send_on(
+    stream: Box<dyn Stream>,
+    server: &Endpoint,
+    mut request: Request<Bytes>,
+) -> Result<Response<Body>, HttpError> {
+    let host = HeaderValue::try_from(server.to_string())
+        .map_err(|error| HttpError::Connect(io::Error::new(io::ErrorKind::InvalidInput, error)))?;
+    request.headers_mut().insert(HOST, host);
+    request
+        .headers_mut()
+        .insert(CONNECTION, HeaderValue::from_static("close"));
+
+    let (mut sender, connection) = http1::Builder::new()
+        .max_buf_size(MAX_BUFFER_BYTES)
+        .handshake(TokioIo::new(stream))
+        .await
+        .map_err(HttpError::Broken)?;
+    let mut connection = Connection(Some(Box::new(connection)));
+    let response = connection
+        .drive(sender.send_request(request.map(Full::new)))
+        .await;
+    Ok(response.map_err(HttpError::Broken)?.map(|incoming| Body {
+        incoming,
+        connection,
+    }))
+}
+
+/// The body of a reply, read from the network as it is asked for.
+pub struct Body {
+    incoming: Incoming,
+    connection: Connection,
+}
+
+impl Body {
+    /// How many bytes are still to come, if the server has said.
+    pub fn remaining_bytes(&self) -> Option<u64> {
+        self.incoming.size_hint().exact()
+    }
+
+    /// The next bytes, or `None` at the end. Cancelling this future loses nothing.
+    pub async fn chunk(&mut self) -> Result<Option<Bytes>, HttpError> {
+        while let Some(frame) = self.connection.drive(self.incoming.frame()).await {
+            if let Ok(bytes) = frame.map_err(HttpError::Broken)?.into_data() {
+                return Ok(Some(bytes));
+            }
+        }
+        Ok(None)
+    }
+
+    /// All the rest, refused as soon as it is known to be longer than `limit_bytes`.
+    pub async fn collect(mut self, limit_bytes: usize) -> Result<Bytes, HttpError> {
+        if self
+            .remaining_bytes()
+            .is_some_and(|length| length > limit_bytes as u64)
+        {
+            return Err(HttpError::TooLarge { limit_bytes });
+        }
+        let mut whole = BytesMut::new();
+        while let Some(chunk) = self.chunk().await? {
+            if whole.len() + chunk.len() > limit_bytes {
+                return Err(HttpError::TooLarge { limit_bytes });
+            }
+            whole.extend_from_slice(&chunk);
+        }
+        Ok(whole.freeze())
+    }
+}
+
+type HyperConnection = http1::Connection<TokioIo<Box<dyn Stream>>, Full<Bytes>>;
+
+/// Hyper's half of a connection, which moves bytes only while it is polled.
+struct Connection(Option<Box<HyperConnection>>);
+
+impl Connection {
+    async fn drive<T>(&mut self, work: impl Future<Output = T>) -> T {
+        tokio::pin!(work);
+        if let Some(connection) = &mut self.0 {
+            tokio::select! {
+                biased;
+                output = &mut work => return output,
+                // Hyper hands the connection's failure to whoever waits on it, so `work` reports it.
+                _ = connection => self.0 = None,
+            }
+        }
+        work.await
+    }
+}

@@ -1,0 +1,79 @@
+//! How connections are opened: directly, through a SOCKS5 proxy, or by the caller's own means.
+
+use std::future::Future;
+use std::io;
+use std::net::SocketAddr;
+use std::pin::Pin;
+
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio_socks::TargetAddr;
+use tokio_socks::tcp::Socks5Stream;
+
+use crate::{Endpoint, Host};
+
+/// Opens byte streams to servers. Implement it to refresh over the anonymity network itself.
+///
+/// The client opens one stream for each request, and drops the future or the stream to give up.
+pub trait Transport: Send + Sync {
+    /// Connects to `server`.
+    fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a>;
+}
+
+/// A connection being opened by a [`Transport`].
+pub type Connecting<'a> = Pin<Box<dyn Future<Output = io::Result<Box<dyn Stream>>> + Send + 'a>>;
+
+/// A two-way byte stream. Every type with the listed traits is one.
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
+
+/// Direct TCP connections, with names resolved by the system.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Tcp;
+
+impl Transport for Tcp {
+    fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
+        Box::pin(async move {
+            let stream = match &server.host {
+                Host::Ip(ip) => TcpStream::connect((*ip, server.port)).await?,
+                Host::Name(name) => TcpStream::connect((&**name, server.port)).await?,
+            };
+            stream.set_nodelay(true)?;
+            Ok(Box::new(stream) as Box<dyn Stream>)
+        })
+    }
+}
+
+/// Connections through a SOCKS5 proxy. The proxy resolves names, so no lookup leaks.
+#[derive(Clone, Debug)]
+pub struct Socks5 {
+    proxy: Endpoint,
+}
+
+impl Socks5 {
+    /// Sends every connection through the proxy that listens at `proxy`.
+    pub fn new(proxy: Endpoint) -> Self {
+        Self { proxy }
+    }
+}
+
+impl Transport for Socks5 {
+    fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
+        let blame = |cause: &dyn std::error::Error| {
+            io::Error::other(format!("SOCKS5 proxy {}: {cause}", self.proxy))
+        };
+        Box::pin(async move {
+            let target = match &server.host {
+                Host::Ip(ip) => TargetAddr::Ip(SocketAddr::new(*ip, server.port)),
+                Host::Name(name) => TargetAddr::Domain((&**name).into(), server.port),
+            };
+            let socket = Tcp
+                .connect(&self.proxy)
+                .await
+                .map_err(|error| blame(&error))?;
+            let stream = Socks5Stream::connect_with_socket(socket, target).await;
+            Ok(Box::new(stream.map_err(|error| blame(&error))?) as Box<dyn Stream>)
+        })
+    }
+}
