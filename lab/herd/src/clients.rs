@@ -1,0 +1,190 @@
+//! A scenario's `[clients]` section: who asks in one period, when, and over what path.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+/// The most clients in one period: one loopback address each.
+const MAX_CLIENTS: u64 = 1 << 23;
+/// The most clients that one process should run, were they all to wait at once under the usual
+/// limit on open files.
+const CLIENTS_PER_SHARD: u64 = 12_500;
+/// The least share of clients that verify from scratch.
+const MIN_REAL_SHARE: f64 = 1.0 / 500.0;
+
+/// The clients of one period. The defaults are the herd's mix, on links that aren't shaped.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Clients {
+    /// How many refresh.
+    pub count: u64,
+    /// The share that holds only the network file.
+    pub cold: f64,
+    /// How far behind the others are. Shares are relative to each other.
+    pub behind: Vec<Behind>,
+    /// When the first asks, after the top of the period.
+    #[serde(with = "humantime_serde")]
+    pub start: Duration,
+    /// The time within which all ask.
+    #[serde(with = "humantime_serde")]
+    pub window: Duration,
+    /// How they are spread over the window.
+    pub arrival: Arrival,
+    /// Clients one period behind are running, and ask before the top, when the real client would.
+    pub fetch_ahead: bool,
+    /// The shortest and longest round trip in milliseconds; each client draws one between.
+    pub round_trip_ms: Option<[u32; 2]>,
+    /// Clients with a slow link. The others' links are never the limit.
+    pub speeds: Vec<Speed>,
+    /// Each client's clock is off by up to this much, either way.
+    #[serde(with = "humantime_serde")]
+    pub clock_offset: Duration,
+    /// The share that asks for a snapshot and hangs up on its first bytes.
+    pub aborts: f64,
+    /// The share that asks for a snapshot and reads it at a trickle.
+    pub slow_readers: f64,
+    /// The share whose first choice is an authority.
+    pub at_authorities: f64,
+    /// The share that is the real client, verifying from scratch. At least 1 in 500.
+    pub real: f64,
+    /// For how many periods a client keeps trying before it counts as never finishing.
+    pub patience_periods: f64,
+}
+
+/// One bar of the histogram of how far behind clients are.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Behind {
+    /// The least and most periods; each is as likely.
+    pub periods: [u64; 2],
+    /// This bar's share.
+    pub share: f64,
+}
+
+/// A share of clients whose downlink is capped.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Speed {
+    /// The cap, in kB/s.
+    pub downlink: u32,
+    /// The share of all clients.
+    pub share: f64,
+}
+
+/// How arrivals are spread over the window.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Arrival {
+    /// At a steady rate.
+    Uniform,
+    /// At twice the mean rate at first, falling to nothing.
+    Falling,
+    /// Rising to twice the mean rate in the middle, then falling.
+    Peaked,
+}
+
+impl Default for Clients {
+    fn default() -> Self {
+        let bar = |periods, share| Behind { periods, share };
+        Self {
+            count: 0,
+            cold: 0.02,
+            behind: vec![bar([1, 1], 0.90), bar([2, 12], 0.08)],
+            start: Duration::ZERO,
+            window: Duration::from_secs(5),
+            arrival: Arrival::Uniform,
+            fetch_ahead: false,
+            round_trip_ms: None,
+            speeds: Vec::new(),
+            clock_offset: Duration::ZERO,
+            aborts: 0.0,
+            slow_readers: 0.0,
+            at_authorities: 0.0,
+            real: MIN_REAL_SHARE,
+            patience_periods: 1.0,
+        }
+    }
+}
+
+impl Clients {
+    /// Refuses values that describe no load, naming the key.
+    pub fn check(&self) -> anyhow::Result<()> {
+        let slow_links = self.speeds.iter().map(|speed| speed.share);
+        let shares = [
+            ("cold", self.cold),
+            ("aborts", self.aborts),
+            ("slow_readers", self.slow_readers),
+            ("aborts + slow_readers", self.aborts + self.slow_readers),
+            ("at_authorities", self.at_authorities),
+            ("real", self.real),
+            ("speeds", slow_links.clone().sum()),
+        ];
+        for (key, share) in shares.into_iter().chain(slow_links.map(|s| ("speeds", s))) {
+            ensure!(
+                (0.0..=1.0).contains(&share),
+                "clients.{key}: the share {share} is not from 0 to 1"
+            );
+        }
+        ensure!(
+            self.real >= MIN_REAL_SHARE,
+            "clients.real: at least 1 client in 500 must be real"
+        );
+        ensure!(
+            !self.is_shaped() || self.count <= MAX_CLIENTS,
+            "clients.count: shaped links have addresses for {MAX_CLIENTS} clients"
+        );
+        ensure!(
+            !self.behind.is_empty(),
+            "clients.behind: give one bar or more"
+        );
+        for Behind { periods, share } in &self.behind {
+            ensure!(
+                1 <= periods[0] && periods[0] <= periods[1] && *share > 0.0 && share.is_finite(),
+                "clients.behind: a bar needs periods = [least, most] from 1 up, and a share above 0"
+            );
+        }
+        ensure!(
+            self.round_trip_ms.is_none_or(|[least, most]| least <= most),
+            "clients.round_trip_ms: give [shortest, longest]"
+        );
+        ensure!(
+            self.speeds.iter().all(|speed| speed.downlink > 0),
+            "clients.speeds: a downlink must be above 0"
+        );
+        ensure!(
+            self.patience_periods > 0.0 && self.patience_periods <= 1000.0,
+            "clients.patience_periods: must be above 0 and at most 1000"
+        );
+        Ok(())
+    }
+
+    /// Whether a run on one machine needs the [`link`](crate::link).
+    pub fn is_shaped(&self) -> bool {
+        self.round_trip_ms.is_some() || !self.speeds.is_empty()
+    }
+
+    /// How many processes should share these clients on one machine.
+    pub fn shards(&self) -> usize {
+        self.count.div_ceil(CLIENTS_PER_SHARD).clamp(1, 24) as usize
+    }
+
+    /// The most periods that a client is behind.
+    pub fn most_behind(&self) -> u64 {
+        let most = self.behind.iter().map(|bar| bar.periods[1]);
+        most.max().unwrap_or(1)
+    }
+
+    /// One client's round trip, and its downlink in kB/s if that is capped.
+    pub(crate) fn draw_path(&self, rng: &mut impl Rng) -> (Duration, Option<u32>) {
+        let [least, most] = self.round_trip_ms.unwrap_or_default().map(u64::from);
+        let round_trip = Duration::from_micros(rng.random_range(least * 1000..=most * 1000));
+        let mut lot: f64 = rng.random();
+        let speed = self.speeds.iter().find(|speed| {
+            lot -= speed.share;
+            lot < 0.0
+        });
+        (round_trip, speed.map(|speed| speed.downlink))
+    }
+}

@@ -1,0 +1,34 @@
+//! The herd: many simulated clients refreshing through real caches, and the links between them.
+//!
+//! A scenario's [`Clients`] and [`Caches`] sections describe one period's load. The [`link`] gives
+//! it round trips and queues on one machine, and a [`WaveRecord`] holds what the clients saw.
+
+mod caches;
+mod clients;
+mod histogram;
+pub mod link;
+mod record;
+
+pub use caches::{Caches, Popularity};
+pub use clients::{Arrival, Behind, Clients, Speed};
+pub use histogram::Histogram;
+pub use record::{Class, Refreshes, Via, WaveRecord};
+
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+/// What a stream of random numbers is for, so that one seed gives unrelated streams.
+#[derive(Clone, Copy)]
+enum Draw {
+    Popularity = 1,
+    Uplink,
+    Path,
+}
+
+impl Draw {
+    /// The stream of item `number`: the same in every process that knows the seed.
+    fn rng(self, seed: u64, number: u64) -> SmallRng {
+        const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
+        SmallRng::seed_from_u64((seed.wrapping_mul(ODD) ^ ((self as u64) << 56)) ^ number)
+    }
+}

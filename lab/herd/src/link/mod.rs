@@ -1,0 +1,164 @@
+//! Round trips, link speeds and queues between simulated clients and servers on one machine.
+//!
+//! The whole run moves into a network namespace of its own, where every node keeps its loopback
+//! address. Each client binds an address of its own in 127.128.0.0/9, and routing rules send the
+//! packets to and from those addresses through a TUN device. So the kernel's real TCP, with its
+//! handshake, slow start and losses, runs over this path, in packets of 1,500 bytes:
+//!
+//! ```text
+//! client ------------------------ half a round trip ----------------------> server
+//! client <- downlink's queue <--- half a round trip <--- uplink's queue <-- server
+//! ```
+//!
+//! Queues are first in, first out, and drop at the tail. They lie outside the sender, as in a
+//! router, so its kernel can't see how full they are. Traffic among servers is not shaped.
+
+mod line;
+mod namespace;
+mod queue;
+
+use std::collections::HashMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, RwLock};
+use std::thread::JoinHandle;
+use std::time::Instant;
+
+use anyhow::Context;
+use serde::Serialize;
+
+pub use self::namespace::enter_namespace;
+use self::queue::Queue;
+use crate::{Caches, Clients, Histogram};
+
+/// The first address of a client. The rest follow it, to the end of the loopback range.
+const FIRST_CLIENT: Ipv4Addr = Ipv4Addr::new(127, 128, 0, 0);
+/// Clients this far apart in number share a downlink.
+const DOWNLINKS: usize = 1 << 20;
+/// The most threads that move packets. One moves about 200,000 a second.
+const MAX_THREADS: usize = 8;
+
+/// The shaped network. Dropping it cuts every client off.
+pub struct Link {
+    shared: Arc<Shared>,
+    threads: Vec<JoinHandle<anyhow::Result<Histogram>>>,
+}
+
+/// What the link carried.
+#[derive(Clone, Debug, Serialize)]
+pub struct LinkReport {
+    /// Each cache's uplink, by address.
+    pub uplinks: Vec<UplinkReport>,
+    /// How late each batch of packets was delivered. It is part of the waits.
+    pub lateness: Histogram,
+}
+
+/// What one cache's uplink carried.
+#[derive(Clone, Debug, Serialize)]
+pub struct UplinkReport {
+    /// The cache.
+    pub cache: SocketAddr,
+    /// Bytes sent, with every header down to Ethernet's.
+    pub sent_bytes: u64,
+    /// Bytes dropped because the queue was full.
+    pub dropped_bytes: u64,
+}
+
+struct Shared {
+    seed: u64,
+    epoch: Instant,
+    shape: RwLock<Shape>,
+    downlinks: Vec<Queue>,
+    stopping: AtomicBool,
+}
+
+#[derive(Default)]
+struct Shape {
+    clients: Clients,
+    uplinks: HashMap<SocketAddr, Uplink>,
+}
+
+#[derive(Default)]
+struct Uplink {
+    kb_per_second: u32,
+    silent: bool,
+    queue: Queue,
+}
+
+impl Link {
+    /// Starts moving packets, at first without delay or limit. Needs [`enter_namespace`].
+    pub fn start(seed: u64) -> anyhow::Result<Self> {
+        let shared = Arc::new(Shared {
+            seed,
+            epoch: Instant::now(),
+            shape: RwLock::default(),
+            downlinks: (0..DOWNLINKS).map(|_| Queue::default()).collect(),
+            stopping: AtomicBool::new(false),
+        });
+        let count = (std::thread::available_parallelism()?.get() / 3).clamp(1, MAX_THREADS);
+        let threads = namespace::open_device(count)?.into_iter().map(|device| {
+            let shared = shared.clone();
+            let thread = std::thread::Builder::new().name("link".into());
+            thread.spawn(move || line::run(&device, &shared))
+        });
+        let threads = threads.collect::<Result<_, _>>()?;
+        Ok(Self { shared, threads })
+    }
+
+    /// Shapes the paths of `clients`, and the uplinks of the caches at `addresses`, from now on.
+    pub fn configure(&self, clients: &Clients, caches: &Caches, addresses: &[SocketAddr]) {
+        self.change(|shape| {
+            shape.clients = clients.clone();
+            for (index, address) in addresses.iter().enumerate() {
+                shape.uplinks.entry(*address).or_default().kb_per_second =
+                    caches.uplink(index, addresses.len(), self.shared.seed);
+            }
+        });
+    }
+
+    /// While `silent`, every packet between clients and this configured cache is lost.
+    pub fn silence(&self, cache: SocketAddr, silent: bool) {
+        self.change(|shape| {
+            if let Some(uplink) = shape.uplinks.get_mut(&cache) {
+                uplink.silent = silent;
+            }
+        });
+    }
+
+    /// Stops the link.
+    pub fn finish(mut self) -> anyhow::Result<LinkReport> {
+        self.shared.stopping.store(true, Ordering::Relaxed);
+        let mut lateness = Histogram::default();
+        for thread in self.threads.drain(..) {
+            lateness.merge(&thread.join().ok().context("the link panicked")??);
+        }
+        let shape = self.shared.shape.read().expect("no holder panics");
+        let uplinks = shape.uplinks.iter().map(|(cache, uplink)| UplinkReport {
+            cache: *cache,
+            sent_bytes: uplink.queue.sent_bytes(),
+            dropped_bytes: uplink.queue.dropped_bytes(),
+        });
+        let mut uplinks: Vec<_> = uplinks.collect();
+        uplinks.sort_by_key(|uplink| uplink.cache);
+        Ok(LinkReport { uplinks, lateness })
+    }
+
+    fn change(&self, change: impl FnOnce(&mut Shape)) {
+        change(&mut self.shared.shape.write().expect("no holder panics"));
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.shared.stopping.store(true, Ordering::Relaxed);
+    }
+}
+
+/// The address that client `number` binds.
+pub fn client_address(number: u64) -> Ipv4Addr {
+    Ipv4Addr::from_bits(FIRST_CLIENT.to_bits() + number as u32)
+}
+
+fn client_number(address: Ipv4Addr) -> Option<u32> {
+    address.to_bits().checked_sub(FIRST_CLIENT.to_bits())
+}

@@ -1,0 +1,76 @@
+//! A link's drop-tail queue, kept as the time at which it will be empty.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+/// A queue holds this much of its link's time: about one round trip, as routers are sized.
+const DEPTH: Duration = Duration::from_millis(100);
+/// However slow its link, a queue holds this much.
+const MIN_DEPTH_BYTES: u64 = 64 * 1024;
+/// What Ethernet's header adds to each packet.
+const FRAME_BYTES: u64 = 14;
+
+/// A queue that any thread may add to.
+#[derive(Default)]
+pub(super) struct Queue {
+    empty_at_ns: AtomicU64,
+    sent_bytes: AtomicU64,
+    dropped_bytes: AtomicU64,
+}
+
+impl Queue {
+    /// When a packet that comes at `now` has left the link, or `None` if it is dropped.
+    pub fn admit(&self, length: usize, kb_per_second: u32, now: Duration) -> Option<Duration> {
+        let bytes = length as u64 + FRAME_BYTES;
+        let ns_for = |bytes: u64| bytes * 1_000_000 / u64::from(kb_per_second);
+        let now_ns = now.as_nanos() as u64;
+        let full_ns = now_ns + ns_for(MIN_DEPTH_BYTES).max(DEPTH.as_nanos() as u64);
+        let leaves_ns = |empty_at_ns: u64| empty_at_ns.max(now_ns) + ns_for(bytes);
+        let admitted = self
+            .empty_at_ns
+            .fetch_update(Relaxed, Relaxed, |empty_at_ns| {
+                Some(leaves_ns(empty_at_ns)).filter(|leaves_ns| *leaves_ns <= full_ns)
+            });
+        match admitted {
+            Ok(_) => self.sent_bytes.fetch_add(bytes, Relaxed),
+            Err(_) => self.dropped_bytes.fetch_add(bytes, Relaxed),
+        };
+        admitted.ok().map(leaves_ns).map(Duration::from_nanos)
+    }
+
+    pub fn sent_bytes(&self) -> u64 {
+        self.sent_bytes.load(Relaxed)
+    }
+
+    pub fn dropped_bytes(&self) -> u64 {
+        self.dropped_bytes.load(Relaxed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_leaves_at_the_link_rate_and_its_excess_is_dropped() {
+        let queue = Queue::default();
+        let now = Duration::from_secs(1);
+        let left: Vec<_> = (0..150).map(|_| queue.admit(986, 1000, now)).collect();
+        for (index, time) in left[..100].iter().enumerate() {
+            assert_eq!(*time, Some(now + Duration::from_millis(index as u64 + 1)));
+        }
+        assert_eq!(left[100..], [None; 50]);
+        assert_eq!(
+            (queue.sent_bytes(), queue.dropped_bytes()),
+            (100_000, 50_000)
+        );
+    }
+
+    #[test]
+    fn an_idle_link_saves_up_nothing() {
+        let queue = Queue::default();
+        queue.admit(986, 1000, Duration::ZERO);
+        let left = queue.admit(986, 1000, Duration::from_secs(9));
+        assert_eq!(left, Some(Duration::from_millis(9001)));
+    }
+}

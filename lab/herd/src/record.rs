@@ -1,0 +1,164 @@
+//! What the clients of one period saw. Records of shards, or of periods, add up.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Histogram;
+
+/// The waits and counts of one wave of clients, or the sum of several.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WaveRecord {
+    /// Clients that held a list and asked after the top, from their scheduled instant.
+    pub warm: Class,
+    /// Clients that held only the network file, from their scheduled instant.
+    pub cold: Class,
+    /// Running clients that fetched ahead, from the top of the period: 0 if they had it by then.
+    pub ahead: Class,
+    /// How long after its scheduled instant the generator started each client. It is part of the waits.
+    pub lateness: Histogram,
+    /// For each client, the time from the top of the period until it finished.
+    pub finished_at: Histogram,
+    /// Bytes of the replies that clients ended with, by the second of the period in which they did.
+    pub goodput_bytes: Vec<u64>,
+    /// Clients that hung up or read slowly on purpose. They have no wait.
+    pub nuisances: u64,
+    /// Requests that came to nothing, by cause.
+    pub faults: BTreeMap<String, u64>,
+    /// Which files the clients ended with.
+    pub refreshes: Vec<Refreshes>,
+}
+
+/// One class of clients.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Class {
+    /// Every client's wait.
+    pub waits: Histogram,
+    /// The waits of the real clients among them.
+    pub real_waits: Histogram,
+    /// Requests made, the failed and hedged ones included.
+    pub requests: u64,
+    /// Bytes received, the wasted ones included.
+    pub wire_bytes: u64,
+}
+
+/// A number of clients that ended with the same file in the same way.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refreshes {
+    /// The server that sent it, unless several sent a part each.
+    pub source: Option<SocketAddr>,
+    /// The document's period.
+    pub period: u64,
+    /// The SHA-256 of the rebuilt file, signatures included, in hex.
+    pub file: String,
+    /// What it was rebuilt from.
+    pub via: Via,
+    /// How many clients.
+    pub count: u64,
+}
+
+/// What a document was rebuilt from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Via {
+    /// An older document and a delta.
+    Delta,
+    /// A snapshot alone.
+    Snapshot,
+}
+
+impl WaveRecord {
+    /// Adds all that `other` counted.
+    pub fn merge(&mut self, other: &Self) {
+        self.warm.merge(&other.warm);
+        self.cold.merge(&other.cold);
+        self.ahead.merge(&other.ahead);
+        self.lateness.merge(&other.lateness);
+        self.finished_at.merge(&other.finished_at);
+        for (second, bytes) in other.goodput_bytes.iter().enumerate() {
+            self.add_goodput(second, *bytes);
+        }
+        self.nuisances += other.nuisances;
+        for (cause, count) in &other.faults {
+            *self.faults.entry(cause.clone()).or_default() += count;
+        }
+        let mut counts = BTreeMap::new();
+        for one in self.refreshes.drain(..).chain(other.refreshes.clone()) {
+            let key = (one.period, one.file, one.via, one.source);
+            *counts.entry(key).or_default() += one.count;
+        }
+        let grouped = counts.into_iter();
+        self.refreshes.extend(
+            grouped.map(|((period, file, via, source), count)| Refreshes {
+                source,
+                period,
+                file,
+                via,
+                count,
+            }),
+        );
+    }
+
+    /// The classes that have clients, each with its name.
+    pub fn classes(&self) -> impl Iterator<Item = (&'static str, &Class)> {
+        let all = [
+            ("warm", &self.warm),
+            ("cold", &self.cold),
+            ("ahead", &self.ahead),
+        ];
+        all.into_iter().filter(|(_, class)| class.waits.count() > 0)
+    }
+
+    pub(crate) fn add_goodput(&mut self, second: usize, bytes: u64) {
+        if self.goodput_bytes.len() <= second {
+            self.goodput_bytes.resize(second + 1, 0);
+        }
+        self.goodput_bytes[second] += bytes;
+    }
+}
+
+impl Class {
+    fn merge(&mut self, other: &Self) {
+        self.waits.merge(&other.waits);
+        self.real_waits.merge(&other.real_waits);
+        self.requests += other.requests;
+        self.wire_bytes += other.wire_bytes;
+    }
+}
+
+impl fmt::Display for WaveRecord {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            f,
+            "class   clients   p50 s   p99 s p99.9 s   max s  never  requests  kB each   real  real p99 s"
+        )?;
+        for (name, class) in self.classes() {
+            let clients = class.waits.count();
+            write!(f, "{name:<5} {clients:>9}")?;
+            for share in [0.5, 0.99, 0.999, 1.0] {
+                write!(f, " {:>7.3}", class.waits.quantile(share))?;
+            }
+            writeln!(
+                f,
+                " {:>6} {:>9.2} {:>8.1} {:>6} {:>11.3}",
+                class.waits.unfinished(),
+                class.requests as f64 / clients as f64,
+                class.wire_bytes as f64 / clients as f64 / 1000.0,
+                class.real_waits.count(),
+                class.real_waits.quantile(0.99),
+            )?;
+        }
+        write!(
+            f,
+            "generator late by {:.3} s at p99, {:.3} s at most",
+            self.lateness.quantile(0.99),
+            self.lateness.quantile(1.0),
+        )?;
+        for (cause, count) in &self.faults {
+            write!(f, "; {cause}: {count}")?;
+        }
+        Ok(())
+    }
+}
