@@ -1,0 +1,229 @@
+//! The configurations that are checked, and how one is run.
+
+use std::fmt::{self, Debug};
+use std::hash::Hash;
+
+use stateright::{Checker, Expectation, HasDiscoveries, Model};
+
+use crate::Committee;
+use crate::agreement::{self, Agreement, Restarts};
+use crate::handover::{self, Handover};
+
+/// One model at one size.
+#[derive(Clone, Copy, Debug)]
+pub enum Case {
+    /// The round.
+    Agreement(Agreement),
+    /// The change of committee.
+    Handover(Handover),
+}
+
+/// What a check found.
+#[derive(Debug)]
+pub enum Verdict {
+    /// Every reachable state is safe, and one of them has a document.
+    Safe {
+        /// Distinct states, up to the order of the authorities.
+        states: usize,
+    },
+    /// Every state is safe only because the model can't make the progress named.
+    Stuck(&'static str),
+    /// A counter-example.
+    Violated {
+        /// The property that fails.
+        property: &'static str,
+        /// How to get there.
+        steps: Vec<String>,
+    },
+}
+
+/// The intact rules, at sizes that take seconds.
+pub fn quick() -> Vec<Case> {
+    vec![
+        round(Committee::FOUR, 3, Restarts::Never, None),
+        round(Committee::FOUR, 2, Restarts::AnyDisk, None),
+        round(Committee::FOUR, 2, Restarts::AnyClocks, None),
+        round(Committee::NINE, 1, Restarts::AnyDisk, None),
+        change(Committee::FOUR, 2, 3, None),
+    ]
+}
+
+/// The intact rules, at sizes that take minutes.
+pub fn large() -> Vec<Case> {
+    vec![
+        round(Committee::FOUR, 3, Restarts::AnyDisk, None),
+        round(Committee::FOUR, 3, Restarts::AnyClocks, None),
+        round(Committee::NINE, 2, Restarts::Never, None),
+        change(Committee::FOUR, 3, 3, None),
+        round(Committee::FOUR, 4, Restarts::Never, None),
+        change(Committee::NINE, 2, 2, None),
+    ]
+}
+
+/// Each rule switched off in turn, at the smallest size that shows the harm.
+pub fn broken() -> Vec<Case> {
+    use agreement::Broken as Round;
+    use handover::Broken as Change;
+    let four = |views, restarts, rule| round(Committee::FOUR, views, restarts, Some(rule));
+    let handed = |epochs, rule| change(Committee::FOUR, epochs, 2, Some(rule));
+    vec![
+        round(
+            Committee {
+                quorum: 5,
+                ..Committee::NINE
+            },
+            1,
+            Restarts::Never,
+            None,
+        ),
+        round(
+            Committee {
+                liars: 3,
+                ..Committee::NINE
+            },
+            1,
+            Restarts::Never,
+            None,
+        ),
+        four(1, Restarts::Never, Round::PreparesTwice),
+        four(2, Restarts::Never, Round::NoLock),
+        four(3, Restarts::Never, Round::AnyLock),
+        four(2, Restarts::Never, Round::CommitsAfterViewChange),
+        four(1, Restarts::AnyDisk, Round::NoJournal),
+        four(1, Restarts::AnyDisk, Round::SendsBeforeJournal),
+        four(1, Restarts::AnyDisk, Round::OwnClockOnly),
+        four(1, Restarts::AnyDisk, Round::NoSkewMargin),
+        four(1, Restarts::AnyDisk, Round::NoClockCheck),
+        four(1, Restarts::AnyClocks, Round::NoDiskRecord),
+        change(Committee::NINE, 2, 1, Some(Change::NoReleases)),
+        handed(2, Change::ReleasesOfAnyPeriod),
+        handed(2, Change::PledgeOnDataDisk),
+        handed(2, Change::PledgeCoversEnteredRound),
+        handed(2, Change::PledgeCoversSatOutRound),
+        handed(3, Change::ReleaseBeforeEpochBegins),
+    ]
+}
+
+/// The broken rules whose harm shows only at a large size.
+pub fn broken_large() -> Vec<Case> {
+    vec![round(
+        Committee::FOUR,
+        4,
+        Restarts::Never,
+        Some(agreement::Broken::CommitIsSignature),
+    )]
+}
+
+fn round(
+    committee: Committee,
+    views: u8,
+    restarts: Restarts,
+    broken: Option<agreement::Broken>,
+) -> Case {
+    Case::Agreement(Agreement {
+        committee,
+        views,
+        restarts,
+        broken,
+    })
+}
+
+fn change(
+    committee: Committee,
+    epochs: usize,
+    periods: u8,
+    broken: Option<handover::Broken>,
+) -> Case {
+    Case::Handover(Handover {
+        committee,
+        epochs,
+        periods,
+        broken,
+    })
+}
+
+impl fmt::Display for Case {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (
+            Committee {
+                seats,
+                quorum,
+                liars,
+            },
+            bounds,
+            broken,
+        ) = match self {
+            Self::Agreement(Agreement {
+                committee,
+                views,
+                restarts,
+                broken,
+            }) => (
+                committee,
+                format!("views {views}, restarts {restarts:?}"),
+                broken.map(|rule| format!(", {rule:?}")),
+            ),
+            Self::Handover(Handover {
+                committee,
+                epochs,
+                periods,
+                broken,
+            }) => (
+                committee,
+                format!("epochs {epochs}, periods {periods}"),
+                broken.map(|rule| format!(", {rule:?}")),
+            ),
+        };
+        write!(
+            f,
+            "{quorum} of {seats}, liars {liars}, {bounds}{}",
+            broken.unwrap_or_default()
+        )
+    }
+}
+
+impl Case {
+    /// Visits every reachable state, or stops at the first unsafe one.
+    pub fn check(self, threads: usize) -> Verdict {
+        match self {
+            Self::Agreement(model) => explore(model, threads),
+            Self::Handover(model) => explore(model, threads),
+        }
+    }
+}
+
+fn explore<M>(model: M, threads: usize) -> Verdict
+where
+    M: Model + Send + Sync + 'static,
+    M::State: Clone + Hash + PartialEq + Send + Sync,
+    M::Action: Clone + Debug + PartialEq,
+{
+    let properties = model.properties();
+    let checker = model
+        .checker()
+        .threads(threads)
+        .finish_when(HasDiscoveries::AnyFailures)
+        .spawn_bfs()
+        .join();
+    let mut verdict = Verdict::Safe {
+        states: checker.unique_state_count(),
+    };
+    for property in properties {
+        match (property.expectation, checker.discovery(property.name)) {
+            (Expectation::Always, Some(path)) => {
+                let steps = path
+                    .into_actions()
+                    .iter()
+                    .map(|step| format!("{step:?}"))
+                    .collect();
+                return Verdict::Violated {
+                    property: property.name,
+                    steps,
+                };
+            }
+            (Expectation::Sometimes, None) => verdict = Verdict::Stuck(property.name),
+            _ => {}
+        }
+    }
+    verdict
+}
