@@ -1,0 +1,160 @@
+//! Signing keys, the certificates that tie them to offline identity keys, and what they sign.
+
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Digest, FieldError, Period, PublicKey, Purpose, Schedule, Seat, SecretKey, Signature,
+    Statement, Timestamp, text::Fields,
+};
+
+/// An identity key's word that a signing key speaks for it.
+///
+/// It is made before the network exists, so it names times and no network: use an identity key
+/// for one network only. Spelled `KEY SERIAL REVOKES-BELOW FROM UNTIL SIGNATURE`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeyCertificate {
+    /// The signing key.
+    pub key: PublicKey,
+    /// Counts the identity's signing keys from 1.
+    pub serial: u32,
+    /// Keys with a lower serial than this are revoked.
+    pub revokes_below: u32,
+    /// Seconds since 1970. The key signs for the periods that overlap `from..until`.
+    pub from: u64,
+    /// See `from`.
+    pub until: u64,
+    /// By the identity key.
+    pub signature: Signature,
+}
+
+impl KeyCertificate {
+    /// Certifies `key` for this span of time.
+    pub fn issue(
+        identity: &SecretKey,
+        key: PublicKey,
+        serial: u32,
+        revokes_below: u32,
+        span: std::ops::Range<Timestamp>,
+    ) -> Self {
+        let (from, until) = (span.start.as_secs(), span.end.as_secs());
+        let unsigned = Self {
+            key,
+            serial,
+            revokes_below,
+            from,
+            until,
+            signature: Signature([0; 64]),
+        };
+        Self {
+            signature: identity.sign(&unsigned.statement()),
+            ..unsigned
+        }
+    }
+
+    /// Whether this identity key issued it.
+    #[must_use]
+    pub fn is_from(&self, identity: &PublicKey) -> bool {
+        identity.verify(&self.statement(), &self.signature)
+    }
+
+    /// Whether the key may sign for this period.
+    pub fn covers(&self, schedule: &Schedule, period: Period) -> bool {
+        Timestamp::from_secs(self.from) < schedule.valid_until(period)
+            && schedule.valid_after(period) < Timestamp::from_secs(self.until)
+    }
+
+    pub(crate) fn statement(&self) -> Statement {
+        Statement {
+            purpose: Purpose::KeyCertificate,
+            network: Digest::default(),
+            period: Period(0),
+            subject: Digest::of(self.certified_text().as_bytes()),
+        }
+    }
+
+    fn certified_text(&self) -> String {
+        let Self {
+            key,
+            serial,
+            revokes_below,
+            from,
+            until,
+            ..
+        } = self;
+        format!("{key} {serial} {revokes_below} {from} {until}")
+    }
+
+    pub(crate) fn read(fields: &mut Fields<'_>) -> Result<Self, FieldError> {
+        Ok(Self {
+            key: fields.next("a signing key")?,
+            serial: fields.next("a serial number")?,
+            revokes_below: fields.next("a serial number")?,
+            from: fields.next("seconds since 1970")?,
+            until: fields.next("seconds since 1970")?,
+            signature: fields.next("a signature")?,
+        })
+    }
+}
+
+impl fmt::Display for KeyCertificate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {}", self.certified_text(), self.signature)
+    }
+}
+
+impl FromStr for KeyCertificate {
+    type Err = FieldError;
+
+    fn from_str(text: &str) -> Result<Self, FieldError> {
+        Fields::whole(text, Self::read)
+    }
+}
+
+/// An authority's signing key with its certificate.
+#[derive(Clone, Debug)]
+pub struct Signer {
+    /// The authority's identity key.
+    pub identity: PublicKey,
+    /// The key that `certificate` certifies.
+    pub key: SecretKey,
+    /// Issued by `identity`.
+    pub certificate: KeyCertificate,
+}
+
+impl Signer {
+    /// Signs as the authority in this seat.
+    pub fn endorse(&self, seat: Seat, statement: &Statement) -> Endorsement {
+        Endorsement {
+            seat,
+            certificate: self.certificate,
+            signature: self.key.sign(statement),
+        }
+    }
+}
+
+/// An authority's signature. It carries its certificate, so a new key needs no announcement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Endorsement {
+    /// Who signed.
+    pub seat: Seat,
+    /// For the key that signed.
+    pub certificate: KeyCertificate,
+    /// Over a [`Statement`].
+    pub signature: Signature,
+}
+
+/// What a document says of one authority's signing keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyRecord {
+    /// The authority.
+    pub seat: Seat,
+    /// Keys with a lower serial than this are revoked.
+    pub floor: u32,
+    /// The height of the first document with this floor.
+    pub floor_since: u64,
+    /// The certificate with the highest serial that it has voted with.
+    pub certificate: KeyCertificate,
+}

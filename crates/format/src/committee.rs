@@ -1,0 +1,389 @@
+//! Who the authorities are, and how one of them is replaced.
+
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Digest, FieldError, Period, PublicKey, Purpose, SecretKey, Signature, Statement, Word,
+    text::Fields,
+};
+
+/// The authorities of one epoch. The founders are epoch 0, and each hand-over starts the next.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Committee {
+    epoch: u32,
+    from: Period,
+    quorum: usize,
+    liars: usize,
+    members: Vec<Member>,
+}
+
+impl Committee {
+    /// The most authorities a network may have.
+    pub const MAX_MEMBERS: usize = 32;
+
+    /// The founders, if their numbers are safe.
+    pub fn found(
+        members: Vec<Member>,
+        quorum: usize,
+        liars: usize,
+    ) -> Result<Self, CommitteeError> {
+        let size = members.len();
+        if !(1..=Self::MAX_MEMBERS).contains(&size) {
+            return Err(CommitteeError::Size(size));
+        }
+        if quorum.saturating_add(liars) > size {
+            return Err(CommitteeError::Unreachable {
+                size,
+                quorum,
+                liars,
+            });
+        }
+        // Two quorums must share more authorities than can lie.
+        if 2 * quorum <= size + liars {
+            return Err(CommitteeError::Unsafe {
+                size,
+                quorum,
+                liars,
+            });
+        }
+        let committee = Self {
+            epoch: 0,
+            from: Period(0),
+            quorum,
+            liars,
+            members,
+        };
+        committee.check_members()?;
+        Ok(committee)
+    }
+
+    /// The committee that a hand-over makes of this one, if a quorum of this one approved it.
+    pub fn after(&self, handover: &Handover, network: Digest) -> Result<Self, HandoverError> {
+        let next = self.preview(handover)?;
+        let statement = handover.statement(network);
+        if !handover.approvals.is_sorted_by(|a, b| a.0 < b.0) {
+            return Err(HandoverError::Order);
+        }
+        for (seat, signature) in &handover.approvals {
+            let member = self.member(*seat).ok_or(HandoverError::NoSuchSeat(*seat))?;
+            if !member.identity.verify(&statement, signature) {
+                return Err(HandoverError::BadApproval(member.name.clone()));
+            }
+        }
+        if handover.approvals.len() < self.quorum {
+            return Err(HandoverError::TooFewApprovals {
+                got: handover.approvals.len(),
+                quorum: self.quorum,
+            });
+        }
+        Ok(next)
+    }
+
+    /// Checks all of a hand-over but its approvals, as an operator does before approving it.
+    pub fn check_draft(&self, handover: &Handover) -> Result<(), HandoverError> {
+        self.preview(handover).map(drop)
+    }
+
+    fn preview(&self, handover: &Handover) -> Result<Self, HandoverError> {
+        if handover.epoch != self.epoch + 1 {
+            return Err(HandoverError::Epoch {
+                expected: self.epoch + 1,
+                got: handover.epoch,
+            });
+        }
+        if handover.from <= self.from {
+            return Err(HandoverError::TooEarly {
+                from: handover.from,
+                previous: self.from,
+            });
+        }
+        let mut next = Self {
+            epoch: handover.epoch,
+            from: handover.from,
+            ..self.clone()
+        };
+        let seat = next.members.get_mut(handover.seat.index());
+        *seat.ok_or(HandoverError::NoSuchSeat(handover.seat))? = handover.member.clone();
+        next.check_members()?;
+        Ok(next)
+    }
+
+    fn check_members(&self) -> Result<(), CommitteeError> {
+        for (index, member) in self.members.iter().enumerate() {
+            let twin =
+                |other: &Member| other.name == member.name || other.identity == member.identity;
+            if self.members[..index].iter().any(twin) {
+                return Err(CommitteeError::Duplicate(member.name.clone()));
+            }
+            check_url(&member.url)
+                .and_then(|()| check_host_and_port(&member.peer))
+                .map_err(|cause| CommitteeError::Address {
+                    name: member.name.clone(),
+                    cause,
+                })?;
+        }
+        Ok(())
+    }
+
+    /// How many hand-overs led to it.
+    pub fn epoch(&self) -> u32 {
+        self.epoch
+    }
+
+    /// The first period that it may sign for.
+    pub fn from(&self) -> Period {
+        self.from
+    }
+
+    /// How many signatures make a document.
+    pub fn quorum(&self) -> usize {
+        self.quorum
+    }
+
+    /// How many members may lie.
+    pub fn liars(&self) -> usize {
+        self.liars
+    }
+
+    /// The members, by seat.
+    pub fn members(&self) -> &[Member] {
+        &self.members
+    }
+
+    /// Every seat, in order.
+    pub fn seats(&self) -> impl Iterator<Item = Seat> + use<> {
+        (0..self.members.len() as u8).map(Seat)
+    }
+
+    /// Who sits there.
+    pub fn member(&self, seat: Seat) -> Option<&Member> {
+        self.members.get(seat.index())
+    }
+
+    /// Where this identity sits.
+    pub fn seat_of(&self, identity: &PublicKey) -> Option<Seat> {
+        self.seats()
+            .find(|seat| self.members[seat.index()].identity == *identity)
+    }
+}
+
+/// An authority's place in the committee, from 0. A replacement inherits it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Seat(pub u8);
+
+impl Seat {
+    /// Its index in [`Committee::members`].
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+impl fmt::Display for Seat {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// One authority.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    /// For people.
+    pub name: Word,
+    /// Its offline key.
+    pub identity: PublicKey,
+    /// Its public port: `http://HOST:PORT`.
+    pub url: String,
+    /// Its listener for other authorities: `HOST:PORT`.
+    pub peer: String,
+}
+
+/// Gives one seat to another authority, or the same authority another address.
+///
+/// Spelled `EPOCH FROM SEAT NAME IDENTITY URL PEER`, then `SEAT SIGNATURE` for each approval.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handover {
+    /// The epoch that it starts.
+    pub epoch: u32,
+    /// The first period of that epoch.
+    pub from: Period,
+    /// The seat that changes.
+    pub seat: Seat,
+    /// Who sits there afterwards.
+    pub member: Member,
+    /// By the identity keys of the epoch before, in order of seat.
+    pub approvals: Vec<(Seat, Signature)>,
+}
+
+impl Handover {
+    /// The most hand-overs in a network's life.
+    pub const MAX_EPOCH: usize = 1000;
+
+    /// Identifies the change, whoever approved it.
+    pub fn digest(&self) -> Digest {
+        Digest::of(self.terms().as_bytes())
+    }
+
+    /// Adds the approval of the authority in `seat`.
+    pub fn approve(&mut self, network: Digest, seat: Seat, identity: &SecretKey) {
+        self.approvals.retain(|(other, _)| *other != seat);
+        self.approvals
+            .push((seat, identity.sign(&self.statement(network))));
+        self.approvals.sort();
+    }
+
+    /// What an approval signs.
+    pub fn statement(&self, network: Digest) -> Statement {
+        Statement {
+            purpose: Purpose::Handover,
+            network,
+            period: self.from,
+            subject: self.digest(),
+        }
+    }
+
+    fn terms(&self) -> String {
+        let Member {
+            name,
+            identity,
+            url,
+            peer,
+        } = &self.member;
+        format!(
+            "{} {} {} {name} {identity} {url} {peer}",
+            self.epoch, self.from, self.seat
+        )
+    }
+
+    pub(crate) fn read(fields: &mut Fields<'_>) -> Result<Self, FieldError> {
+        let mut handover = Self {
+            epoch: fields.next("an epoch")?,
+            from: Period(fields.next("a period")?),
+            seat: Seat(fields.next("a seat")?),
+            member: Member {
+                name: fields.next("a name")?,
+                identity: fields.next("an identity key")?,
+                url: fields.next("a URL")?,
+                peer: fields.next("a peer address")?,
+            },
+            approvals: Vec::new(),
+        };
+        while !fields.is_done() && handover.approvals.len() < Committee::MAX_MEMBERS {
+            handover
+                .approvals
+                .push((Seat(fields.next("a seat")?), fields.next("a signature")?));
+        }
+        Ok(handover)
+    }
+}
+
+impl fmt::Display for Handover {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.terms())?;
+        self.approvals
+            .iter()
+            .try_for_each(|(seat, signature)| write!(f, " {seat} {signature}"))
+    }
+}
+
+impl FromStr for Handover {
+    type Err = FieldError;
+
+    fn from_str(text: &str) -> Result<Self, FieldError> {
+        Fields::whole(text, Self::read)
+    }
+}
+
+const MAX_ADDRESS_BYTES: usize = 300;
+
+pub(crate) fn check_url(url: &str) -> Result<(), FieldError> {
+    let plain = |uri: http::Uri| {
+        uri.scheme_str() == Some("http")
+            && uri.query().is_none()
+            && uri.authority().is_some_and(is_host)
+    };
+    if url.len() <= MAX_ADDRESS_BYTES
+        && url.is_ascii()
+        && !url.contains('#')
+        && url.parse().is_ok_and(plain)
+    {
+        Ok(())
+    } else {
+        Err(FieldError::new(
+            "a URL such as http://example.org:8080",
+            url,
+        ))
+    }
+}
+
+fn check_host_and_port(address: &str) -> Result<(), FieldError> {
+    let complete =
+        |authority: http::uri::Authority| is_host(&authority) && authority.port().is_some();
+    if address.len() <= MAX_ADDRESS_BYTES && address.parse().is_ok_and(complete) {
+        Ok(())
+    } else {
+        Err(FieldError::new(
+            "a host and port such as example.org:8081",
+            address,
+        ))
+    }
+}
+
+fn is_host(authority: &http::uri::Authority) -> bool {
+    let host = authority.host();
+    !host.is_empty()
+        && (authority.as_str() == host || authority.port().is_some())
+        && !authority.as_str().contains('@')
+}
+
+/// Why a list of authorities is no committee.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message names its fields")]
+pub enum CommitteeError {
+    #[error("there are {0} authorities; a network has 1 to {max}", max = Committee::MAX_MEMBERS)]
+    Size(usize),
+    #[error(
+        "`quorum` {quorum} of {size} is unsafe with `liars` {liars}: two quorums must share more than {liars} authorities"
+    )]
+    Unsafe {
+        size: usize,
+        quorum: usize,
+        liars: usize,
+    },
+    #[error("`quorum` {quorum} of {size} can't be reached without the {liars} `liars`")]
+    Unreachable {
+        size: usize,
+        quorum: usize,
+        liars: usize,
+    },
+    #[error("authority {0} repeats another's name or identity key")]
+    Duplicate(Word),
+    #[error("authority {name}: {cause}")]
+    Address { name: Word, cause: FieldError },
+}
+
+/// Why a hand-over doesn't follow from a committee.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message names its fields")]
+pub enum HandoverError {
+    #[error("it starts epoch {got}, but the next epoch is {expected}")]
+    Epoch { expected: u32, got: u32 },
+    #[error("it starts at period {from}, which is not after period {previous}")]
+    TooEarly { from: Period, previous: Period },
+    #[error("there is no seat {0}")]
+    NoSuchSeat(Seat),
+    #[error("its approvals are repeated or not in order of seat")]
+    Order,
+    #[error("the approval of {0} is not a good signature")]
+    BadApproval(Word),
+    #[error("it has {got} approvals and needs {quorum}")]
+    TooFewApprovals { got: usize, quorum: usize },
+    #[error("it contradicts the hand-over already known for epoch {0}")]
+    Contradicts(u32),
+    #[error("a network has at most {} hand-overs", Handover::MAX_EPOCH)]
+    TooMany,
+    #[error(transparent)]
+    Committee(#[from] CommitteeError),
+}

@@ -1,0 +1,167 @@
+//! What a relay or cache uploads.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Digest, Network, Period, Profile, PublicKey, Purpose, SecretKey, Signature, Statement,
+    Timestamp,
+    binary::{self, BinaryError},
+    verify_all,
+};
+
+/// The largest signed descriptor.
+pub const MAX_DESCRIPTOR_BYTES: usize = 2048;
+
+/// A relay's or cache's account of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Descriptor {
+    /// What the document shows.
+    pub profile: Profile,
+    /// When it was made.
+    pub published: Timestamp,
+    /// Its own figure for its bandwidth or capacity, in kB/s.
+    pub bandwidth: u32,
+    /// The family key's consent, if the profile names one.
+    pub family_proof: Option<Signature>,
+}
+
+impl Descriptor {
+    /// Puts the relay in the family of this key.
+    pub fn join_family(&mut self, network: &Network, family: &SecretKey) {
+        self.profile.family = Some(family.public());
+        self.family_proof = Some(family.sign(&self.family_statement(network)));
+    }
+
+    /// Signs it with the key of `profile.identity`.
+    pub fn sign(self, network: &Network, identity: &SecretKey) -> SignedDescriptor {
+        let content = binary::seal(&self);
+        let digest = Digest::of(&content);
+        let signature = identity.sign(&network.statement(Purpose::Descriptor, Period(0), digest));
+        SignedDescriptor {
+            descriptor: self,
+            bytes: [&content[..], &signature.0].concat().into(),
+            digest,
+            signature,
+        }
+    }
+
+    fn family_statement(&self, network: &Network) -> Statement {
+        network.statement(Purpose::Family, Period(0), Digest(self.profile.identity.0))
+    }
+}
+
+/// A descriptor's bytes: a version byte, its binary form, and its signature.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SignedDescriptor {
+    descriptor: Descriptor,
+    bytes: Bytes,
+    digest: Digest,
+    signature: Signature,
+}
+
+impl SignedDescriptor {
+    /// Reads a descriptor without checking its signature.
+    pub fn parse(bytes: Bytes) -> Result<Self, DescriptorError> {
+        if bytes.len() > MAX_DESCRIPTOR_BYTES {
+            return Err(DescriptorError::TooLarge(bytes.len()));
+        }
+        let (content, signature) = bytes
+            .split_last_chunk()
+            .ok_or(DescriptorError::TooShort(bytes.len()))?;
+        let descriptor: Descriptor = binary::open(content)?;
+        if binary::seal(&descriptor) != content {
+            return Err(DescriptorError::Spelling);
+        }
+        Ok(Self {
+            descriptor,
+            digest: Digest::of(content),
+            signature: Signature(*signature),
+            bytes,
+        })
+    }
+
+    /// Checks its signature and its family's consent.
+    pub fn verify(&self, network: &Network) -> Result<(), DescriptorError> {
+        match self.claims(network) {
+            Some(claims) if verify_all(&claims) => Ok(()),
+            _ => Err(DescriptorError::Signature),
+        }
+    }
+
+    /// [`verify`](Self::verify) for many at once, which is faster.
+    pub fn verify_each(
+        descriptors: &[&Self],
+        network: &Network,
+    ) -> Vec<Result<(), DescriptorError>> {
+        let claims: Option<Vec<_>> = descriptors
+            .iter()
+            .map(|each| each.claims(network))
+            .collect();
+        let all_good = claims.is_some_and(|claims| verify_all(&claims.concat()));
+        descriptors
+            .iter()
+            .map(|each| {
+                if all_good {
+                    Ok(())
+                } else {
+                    each.verify(network)
+                }
+            })
+            .collect()
+    }
+
+    fn claims(&self, network: &Network) -> Option<Vec<(PublicKey, Statement, Signature)>> {
+        let Descriptor {
+            profile,
+            family_proof,
+            ..
+        } = &self.descriptor;
+        let statement = network.statement(Purpose::Descriptor, Period(0), self.digest);
+        let own = (profile.identity, statement, self.signature);
+        match (profile.family, family_proof) {
+            (None, None) => Some(vec![own]),
+            (Some(family), Some(proof)) => Some(vec![
+                own,
+                (family, self.descriptor.family_statement(network), *proof),
+            ]),
+            _ => None,
+        }
+    }
+
+    /// What it says.
+    pub fn descriptor(&self) -> &Descriptor {
+        &self.descriptor
+    }
+
+    /// What the document will show.
+    pub fn profile(&self) -> &Profile {
+        &self.descriptor.profile
+    }
+
+    /// The body of an upload.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// The SHA-256 of all but the signature.
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+}
+
+/// Why bytes are not a signed descriptor.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message names its fields")]
+pub enum DescriptorError {
+    #[error("the descriptor has {0} bytes, above the limit of {MAX_DESCRIPTOR_BYTES}")]
+    TooLarge(usize),
+    #[error("the descriptor has {0} bytes, too few to hold a signature")]
+    TooShort(usize),
+    #[error("the descriptor can't be read: {0}")]
+    Malformed(#[from] BinaryError),
+    #[error("the descriptor is not in its one allowed encoding")]
+    Spelling,
+    #[error("the descriptor's signature or family proof does not verify for this network")]
+    Signature,
+}

@@ -1,0 +1,187 @@
+//! The free-form fields of a document. None can hold a space, a line break or markup.
+
+use std::{fmt, ops::RangeInclusive, str::FromStr, sync::Arc};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
+
+/// A field's text is not what the field holds.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("expected {expected}, found {found:?}")]
+pub struct FieldError {
+    expected: &'static str,
+    found: String,
+}
+
+impl FieldError {
+    /// Keeps only the start of `found`, which may be long.
+    pub fn new(expected: &'static str, found: &str) -> Self {
+        let found = found.chars().take(100).collect();
+        Self { expected, found }
+    }
+}
+
+/// 1 to 19 ASCII letters and digits. Not unique: only a key identifies a relay.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Nickname {
+    bytes: [u8; Self::MAX_BYTES],
+    length: u8,
+}
+
+impl Nickname {
+    /// The longest nickname.
+    pub const MAX_BYTES: usize = 19;
+
+    /// The nickname with these bytes.
+    pub fn from_bytes(text: &[u8]) -> Result<Self, FieldError> {
+        if !(1..=Self::MAX_BYTES).contains(&text.len())
+            || !text.iter().all(u8::is_ascii_alphanumeric)
+        {
+            let found = String::from_utf8_lossy(text);
+            return Err(FieldError::new(
+                "a nickname of 1 to 19 letters and digits",
+                &found,
+            ));
+        }
+        let mut bytes = [0; Self::MAX_BYTES];
+        bytes[..text.len()].copy_from_slice(text);
+        Ok(Self {
+            bytes,
+            length: text.len() as u8,
+        })
+    }
+
+    /// Its bytes.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes[..usize::from(self.length)]
+    }
+
+    /// Its text.
+    pub fn as_str(&self) -> &str {
+        str::from_utf8(self.as_bytes()).expect("a nickname is ASCII")
+    }
+}
+
+impl FromStr for Nickname {
+    type Err = FieldError;
+
+    fn from_str(text: &str) -> Result<Self, FieldError> {
+        Self::from_bytes(text.as_bytes())
+    }
+}
+
+/// A version, or the name of a network, authority or parameter: 1 to 40 ASCII letters, digits
+/// and `.-_+`.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Word(Arc<str>);
+
+impl Word {
+    /// The longest word.
+    pub const MAX_BYTES: usize = 40;
+
+    /// Its text.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for Word {
+    type Err = FieldError;
+
+    fn from_str(text: &str) -> Result<Self, FieldError> {
+        let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b".-_+".contains(&byte);
+        if (1..=Self::MAX_BYTES).contains(&text.len()) && text.bytes().all(allowed) {
+            Ok(Self(text.into()))
+        } else {
+            Err(FieldError::new("1 to 40 letters, digits and .-_+", text))
+        }
+    }
+}
+
+/// The ports that a relay connects to for clients: `accept:80,443` or `reject:25,135-139`.
+/// Ranges ascend and don't overlap.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ExitPolicy(Arc<str>);
+
+impl ExitPolicy {
+    /// The longest policy.
+    pub const MAX_BYTES: usize = 1024;
+
+    /// The policy of a relay that is no exit.
+    pub fn reject_all() -> Self {
+        Self("reject:1-65535".into())
+    }
+
+    /// Whether the relay connects to this port.
+    pub fn allows(&self, port: u16) -> bool {
+        let (verb, ports) = self.0.split_once(':').expect("checked when parsed");
+        let named = ports
+            .split(',')
+            .filter_map(port_range)
+            .any(|range| range.contains(&port));
+        port != 0 && named == (verb == "accept")
+    }
+
+    /// Its text.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for ExitPolicy {
+    type Err = FieldError;
+
+    fn from_str(text: &str) -> Result<Self, FieldError> {
+        let error = || {
+            let expected = "a policy such as accept:80,443 or reject:1-65535, with ascending ports, in at most 1024 bytes";
+            FieldError::new(expected, text)
+        };
+        let Some(("accept" | "reject", ports)) = text.split_once(':') else {
+            return Err(error());
+        };
+        if text.len() > Self::MAX_BYTES {
+            return Err(error());
+        }
+        let mut previous = 0;
+        for range in ports.split(',') {
+            let range = port_range(range).filter(|range| *range.start() > previous);
+            previous = *range.ok_or_else(error)?.end();
+        }
+        Ok(Self(text.into()))
+    }
+}
+
+fn port_range(text: &str) -> Option<RangeInclusive<u16>> {
+    let port = |text: &str| text.parse().ok().filter(|_| !text.starts_with(['+', '0']));
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    Some(port(first)?..=port(last)?).filter(|range| !range.is_empty())
+}
+
+macro_rules! textual {
+    ($($type:ident),*) => {$(
+        impl fmt::Display for $type {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(self.as_str())
+            }
+        }
+
+        impl fmt::Debug for $type {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.as_str().fmt(f)
+            }
+        }
+
+        impl Serialize for $type {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                serializer.serialize_str(self.as_str())
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $type {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                String::deserialize(deserializer)?.parse().map_err(D::Error::custom)
+            }
+        }
+    )*};
+}
+
+textual!(Nickname, Word, ExitPolicy);

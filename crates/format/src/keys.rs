@@ -1,0 +1,258 @@
+//! Digests, Ed25519 keys, and the one shape that every signed message has.
+//!
+//! Verification follows ZIP 215, so that checking one signature and checking a batch accept
+//! exactly the same signatures.
+
+use std::{fmt, str::FromStr};
+
+use base64::{Engine as _, engine::general_purpose::STANDARD_NO_PAD as BASE64};
+use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
+use rand_core::{OsRng, RngCore as _};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
+use serde_big_array::BigArray;
+use sha2::{Digest as _, Sha256};
+
+use crate::{FieldError, Period, binary};
+
+/// What a key signs: the line `lanternway PURPOSE v1`, the network's identity, the period as
+/// eight big-endian bytes, and a digest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Statement {
+    /// Keeps a signature made for one use from serving another.
+    pub purpose: Purpose,
+    /// [`Network::id`](crate::Network::id).
+    pub network: Digest,
+    /// Zero for statements that belong to no period.
+    pub period: Period,
+    /// The digest of what is stated.
+    pub subject: Digest,
+}
+
+impl Statement {
+    /// The exact bytes that are signed.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        [
+            b"lanternway ",
+            self.purpose.label().as_bytes(),
+            b" v1\n",
+            &self.network.0,
+            &self.period.0.to_be_bytes(),
+            &self.subject.0,
+        ]
+        .concat()
+    }
+}
+
+/// Every use of a signature.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Purpose {
+    /// An authority signs a document's body.
+    Document,
+    /// An identity key certifies a signing key.
+    KeyCertificate,
+    /// An identity key approves a hand-over.
+    Handover,
+    /// An authority leaves the committee that a hand-over ends.
+    Release,
+    /// A relay or cache describes itself.
+    Descriptor,
+    /// A family key admits a relay.
+    Family,
+    /// A relay or cache answers a probe.
+    Probe,
+    /// An authority accepts descriptors of a batch.
+    Acceptance,
+    /// An authority holds a certified batch.
+    Stamp,
+    /// An authority votes.
+    Vote,
+    /// A leader proposes a document.
+    Proposal,
+    /// An authority has checked a proposal.
+    Prepare,
+    /// An authority has seen a quorum prepare.
+    Commit,
+    /// An authority asks for another leader.
+    ViewChange,
+    /// An authority ties a peer connection to its signing key.
+    Link,
+}
+
+impl Purpose {
+    /// The word in the signed bytes.
+    pub fn label(self) -> &'static str {
+        match self {
+            Self::Document => "document",
+            Self::KeyCertificate => "key-certificate",
+            Self::Handover => "handover",
+            Self::Release => "release",
+            Self::Descriptor => "descriptor",
+            Self::Family => "family",
+            Self::Probe => "probe",
+            Self::Acceptance => "acceptance",
+            Self::Stamp => "stamp",
+            Self::Vote => "vote",
+            Self::Proposal => "proposal",
+            Self::Prepare => "prepare",
+            Self::Commit => "commit",
+            Self::ViewChange => "view-change",
+            Self::Link => "link",
+        }
+    }
+}
+
+/// An Ed25519 secret key. Its `Debug` form shows only the public half.
+#[derive(Clone)]
+pub struct SecretKey(SigningKey);
+
+impl SecretKey {
+    /// A new key from the operating system's randomness.
+    pub fn generate() -> Self {
+        let mut seed = [0; 32];
+        OsRng.fill_bytes(&mut seed);
+        Self::from_seed(seed)
+    }
+
+    /// The key with this RFC 8032 seed.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(SigningKey::from(seed))
+    }
+
+    /// The secret itself, for storage.
+    pub fn expose_seed(&self) -> [u8; 32] {
+        self.0.into()
+    }
+
+    /// The public half.
+    pub fn public(&self) -> PublicKey {
+        PublicKey(VerificationKeyBytes::from(&self.0).into())
+    }
+
+    /// Signs a statement.
+    pub fn sign(&self, statement: &Statement) -> Signature {
+        Signature(self.0.sign(&statement.to_bytes()).into())
+    }
+}
+
+impl fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "SecretKey(for {})", self.public())
+    }
+}
+
+/// A 32-byte public key, spelled in unpadded base64.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PublicKey(pub [u8; 32]);
+
+impl PublicKey {
+    /// Whether this key signed the statement.
+    #[must_use]
+    pub fn verify(&self, statement: &Statement, signature: &Signature) -> bool {
+        VerificationKey::try_from(self.0)
+            .and_then(|key| key.verify(&signature.0.into(), &statement.to_bytes()))
+            .is_ok()
+    }
+}
+
+/// Whether every signature is good. Several cost about half as much each as one alone.
+#[must_use]
+pub fn verify_all(items: &[(PublicKey, Statement, Signature)]) -> bool {
+    if let [(key, statement, signature)] = items {
+        return key.verify(statement, signature);
+    }
+    let mut verifier = batch::Verifier::new();
+    for (key, statement, signature) in items {
+        let key = VerificationKeyBytes::from(key.0);
+        verifier.queue((key, signature.0.into(), &statement.to_bytes()));
+    }
+    verifier.verify(OsRng).is_ok()
+}
+
+/// An Ed25519 signature, spelled in unpadded base64.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Signature(pub [u8; 64]);
+
+/// A SHA-256 digest, spelled in hexadecimal.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Digest(pub [u8; 32]);
+
+impl Digest {
+    /// The digest of these bytes.
+    pub fn of(bytes: &[u8]) -> Self {
+        Self(Sha256::digest(bytes).into())
+    }
+
+    /// The digest of a value's [`binary`] form.
+    pub fn of_value(value: &impl Serialize) -> Self {
+        Self::of(&binary::encode(value))
+    }
+}
+
+/// Text in files and JSON, raw bytes in binary forms.
+macro_rules! spelled {
+    ($type:ident, $what:literal, $encode:expr, $decode:expr) => {
+        impl fmt::Display for $type {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                f.pad(&$encode(self.0))
+            }
+        }
+
+        impl fmt::Debug for $type {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                fmt::Display::fmt(self, f)
+            }
+        }
+
+        impl FromStr for $type {
+            type Err = FieldError;
+
+            fn from_str(text: &str) -> Result<Self, FieldError> {
+                $decode(text)
+                    .ok()
+                    .and_then(|bytes| bytes.try_into().ok())
+                    .map(Self)
+                    .ok_or_else(|| FieldError::new($what, text))
+            }
+        }
+
+        impl Serialize for $type {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() {
+                    serializer.collect_str(self)
+                } else {
+                    BigArray::serialize(&self.0, serializer)
+                }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $type {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                if deserializer.is_human_readable() {
+                    let text = String::deserialize(deserializer)?;
+                    text.parse().map_err(D::Error::custom)
+                } else {
+                    BigArray::deserialize(deserializer).map(Self)
+                }
+            }
+        }
+    };
+}
+
+spelled!(
+    PublicKey,
+    "a key (43 base64 characters)",
+    |b| BASE64.encode(b),
+    |t| BASE64.decode(t)
+);
+spelled!(
+    Signature,
+    "a signature (86 base64 characters)",
+    |b| BASE64.encode(b),
+    |t| BASE64.decode(t)
+);
+spelled!(
+    Digest,
+    "a digest (64 hexadecimal digits)",
+    hex::encode,
+    hex::decode
+);

@@ -1,0 +1,42 @@
+//! Everything in the Lanternway directory that is signed, and the checks on it.
+//!
+//! A [`Network`] names the authorities. [`Trust`] starts from it, turns an
+//! [`UnverifiedDocument`] into a [`Document`], and follows hand-overs and revocations.
+//! A relay uploads a [`SignedDescriptor`] and gets a [`Receipt`].
+
+#![warn(missing_docs)]
+
+pub mod admission;
+pub mod binary;
+mod certificate;
+mod committee;
+pub mod config;
+mod descriptor;
+mod document;
+mod entry;
+mod field;
+mod keys;
+mod network;
+pub mod probe;
+mod receipt;
+#[cfg(feature = "testing")]
+pub mod testing;
+mod text;
+mod time;
+mod trust;
+
+pub use certificate::{Endorsement, KeyCertificate, KeyRecord, Signer};
+pub use committee::{Committee, CommitteeError, Handover, HandoverError, Member, Seat};
+pub use descriptor::{Descriptor, DescriptorError, MAX_DESCRIPTOR_BYTES, SignedDescriptor};
+pub use document::{
+    Body, Document, DocumentId, MAX_DOCUMENT_BYTES, MAX_ENTRIES, Position, PositionWeights,
+    UnverifiedDocument,
+};
+pub use entry::{Entry, Flags, Profile, Role};
+pub use field::{ExitPolicy, FieldError, Nickname, Word};
+pub use keys::{Digest, PublicKey, Purpose, SecretKey, Signature, Statement, verify_all};
+pub use network::{Network, NetworkError, NetworkFile};
+pub use receipt::{BatchHeader, MAX_BATCH_DESCRIPTORS, Receipt, ReceiptError, Stamp};
+pub use text::ParseError;
+pub use time::{AgeError, Period, STALE_PERIODS, Schedule, Timestamp};
+pub use trust::{EndorsementError, Trust, VerifyError};

@@ -1,0 +1,174 @@
+//! The network file: all that a client starts with.
+
+use std::{fmt::Write as _, path::Path, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Committee, CommitteeError, Digest, FieldError, Member, Period, Purpose, Schedule, Statement,
+    Timestamp, Word,
+    committee::check_url,
+    config::{self, FileError},
+};
+
+/// A checked network file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Network {
+    file: NetworkFile,
+    id: Digest,
+    schedule: Schedule,
+    founders: Committee,
+}
+
+impl Network {
+    /// Reads and checks a network file.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        Self::new(config::read_toml(path)?).map_err(|error| FileError::new(path, error))
+    }
+
+    /// Checks a network file's content.
+    pub fn new(file: NetworkFile) -> Result<Self, NetworkError> {
+        if file.format != NetworkFile::FORMAT {
+            return Err(NetworkError::Format(file.format));
+        }
+        if file.period.subsec_nanos() != 0 || !(1..=86_400).contains(&file.period.as_secs()) {
+            return Err(NetworkError::Period(file.period));
+        }
+        if !file.genesis.0.is_multiple_of(1000) || file.genesis.since(Timestamp(0)) < file.period {
+            return Err(NetworkError::Genesis(file.genesis));
+        }
+        file.fallbacks
+            .iter()
+            .try_for_each(|url| check_url(url))
+            .map_err(NetworkError::Fallback)?;
+        Ok(Self {
+            id: Digest::of(file.identity_text().as_bytes()),
+            schedule: Schedule {
+                genesis: file.genesis,
+                length: file.period,
+            },
+            founders: Committee::found(file.authorities.clone(), file.quorum, file.liars)?,
+            file,
+        })
+    }
+
+    /// What every signature covers: the digest of [`NetworkFile::identity_text`]. Addresses and
+    /// fallbacks are not part of it, so a newer file may update them.
+    pub fn id(&self) -> Digest {
+        self.id
+    }
+
+    /// What founders compare. Unlike the identity, it also covers addresses and fallbacks.
+    pub fn fingerprint(&self) -> Digest {
+        Digest::of_value(&(self.id, &self.file.authorities, &self.file.fallbacks))
+    }
+
+    /// A statement within this network.
+    pub fn statement(&self, purpose: Purpose, period: Period, subject: Digest) -> Statement {
+        Statement {
+            purpose,
+            network: self.id,
+            period,
+            subject,
+        }
+    }
+
+    /// When its periods are.
+    pub fn schedule(&self) -> &Schedule {
+        &self.schedule
+    }
+
+    /// The committee of epoch 0. [`Trust`](crate::Trust) knows the current one.
+    pub fn founders(&self) -> &Committee {
+        &self.founders
+    }
+
+    /// URLs of the caches that a client with no document starts from.
+    pub fn fallbacks(&self) -> &[String] {
+        &self.file.fallbacks
+    }
+
+    /// Whether private addresses are allowed, and the limits on an address lifted.
+    pub fn is_test(&self) -> bool {
+        self.file.test_network
+    }
+
+    /// The content that it was made from.
+    pub fn file(&self) -> &NetworkFile {
+        &self.file
+    }
+}
+
+/// The content of a network file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NetworkFile {
+    /// [`Self::FORMAT`].
+    pub format: u32,
+    /// For people.
+    pub name: Word,
+    /// See [`Network::is_test`].
+    #[serde(default)]
+    pub test_network: bool,
+    /// The start of period 1.
+    #[serde(with = "config::rfc3339")]
+    pub genesis: Timestamp,
+    /// The length of a period.
+    #[serde(with = "humantime_serde")]
+    pub period: Duration,
+    /// How many signatures make a document.
+    pub quorum: usize,
+    /// How many authorities may lie.
+    pub liars: usize,
+    /// See [`Network::fallbacks`].
+    #[serde(default)]
+    pub fallbacks: Vec<String>,
+    /// The founders, by seat.
+    #[serde(rename = "authority")]
+    pub authorities: Vec<Member>,
+}
+
+impl NetworkFile {
+    /// The format version that this release reads and writes.
+    pub const FORMAT: u32 = 1;
+
+    /// The file's text.
+    pub fn to_toml(&self) -> String {
+        toml::to_string_pretty(self).expect("a network file has only TOML's types")
+    }
+
+    /// The text whose SHA-256 is the network's identity.
+    pub fn identity_text(&self) -> String {
+        let Self {
+            name,
+            test_network,
+            quorum,
+            liars,
+            ..
+        } = self;
+        let (genesis, period) = (self.genesis.as_secs(), self.period.as_secs());
+        let mut text = format!(
+            "lanternway network v1\n{name} {test_network} {genesis} {period} {quorum} {liars}\n"
+        );
+        for member in &self.authorities {
+            let _ = writeln!(text, "{} {}", member.name, member.identity);
+        }
+        text
+    }
+}
+
+/// Why a network file is refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message names its fields")]
+pub enum NetworkError {
+    #[error("`format` is {0}, and this release reads format {max}", max = NetworkFile::FORMAT)]
+    Format(u32),
+    #[error("`period` is {0:?}; it must be whole seconds, from 1 s to a day")]
+    Period(Duration),
+    #[error("`genesis` is {0}; it must be a whole second, well after 1970")]
+    Genesis(Timestamp),
+    #[error("`fallbacks`: {0}")]
+    Fallback(FieldError),
+    #[error(transparent)]
+    Committee(#[from] CommitteeError),
+}

@@ -1,0 +1,34 @@
+//! The challenge by which an authority learns that a key answers at an address.
+
+use std::net::SocketAddr;
+
+use crate::{Digest, Network, Period, PublicKey, Purpose, Statement};
+
+/// The request header in which the authority gives its name.
+pub const PROBER_HEADER: &str = "lanternway-prober";
+
+/// How every probe's path starts.
+pub const PATH_PREFIX: &str = "/v1/probe/";
+
+/// The path to ask for. The reply's body is the 64 bytes of a signature over [`statement`].
+pub fn path(identity: &PublicKey, nonce: &Digest) -> String {
+    format!("{PATH_PREFIX}{}/{nonce}", Digest(identity.0))
+}
+
+/// The identity and nonce in a [`path`].
+pub fn parse_path(path: &str) -> Option<(PublicKey, Digest)> {
+    let (identity, nonce) = path.strip_prefix(PATH_PREFIX)?.split_once('/')?;
+    Some((
+        PublicKey(identity.parse::<Digest>().ok()?.0),
+        nonce.parse().ok()?,
+    ))
+}
+
+/// What the relay signs. `address` is its [`Profile::address`](crate::Profile::address).
+pub fn statement(network: &Network, address: SocketAddr, nonce: &Digest) -> Statement {
+    network.statement(
+        Purpose::Probe,
+        Period(0),
+        Digest::of_value(&(address, nonce)),
+    )
+}

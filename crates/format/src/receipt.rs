@@ -1,0 +1,129 @@
+//! A quorum's promise to list an upload.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Digest, Endorsement, EndorsementError, Network, Period, Purpose, Seat, Statement, Trust,
+    binary::{self, BinaryError},
+};
+
+/// The most descriptors in a batch, so that a `u64` can select among them.
+pub const MAX_BATCH_DESCRIPTORS: usize = 64;
+
+/// Names the uploads that one authority passes to the others together.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchHeader {
+    /// The committee that certifies it.
+    pub epoch: u32,
+    /// The authority that took the uploads.
+    pub origin: Seat,
+    /// The next period that the origin was to vote in.
+    pub period: Period,
+    /// The height of the origin's newest document. The batch's life counts from it.
+    pub height: u64,
+    /// Each descriptor's digest.
+    pub descriptors: Vec<Digest>,
+}
+
+impl BatchHeader {
+    /// Identifies the batch.
+    pub fn digest(&self) -> Digest {
+        Digest::of_value(self)
+    }
+
+    /// Identifies the descriptors of a batch that `mask` selects, bit 0 being the first.
+    pub fn selection(batch: Digest, mask: u64) -> Digest {
+        Digest::of_value(&(batch, mask))
+    }
+}
+
+/// An authority's word that it holds certified uploads durably, and that every vote of its own
+/// from a period on will have them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// That period.
+    pub from: Period,
+    /// Over [`Self::statement`].
+    pub endorsement: Endorsement,
+}
+
+impl Stamp {
+    /// What a stamp for this [`BatchHeader::selection`] signs.
+    pub fn statement(network: &Network, selection: Digest, from: Period) -> Statement {
+        network.statement(Purpose::Stamp, from, selection)
+    }
+}
+
+/// A quorum of stamps. Any quorum of votes includes an honest authority that gave one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The batch that the upload was in.
+    pub batch: BatchHeader,
+    /// Which of its descriptors are certified.
+    pub mask: u64,
+    /// In order of seat.
+    pub stamps: Vec<Stamp>,
+}
+
+impl Receipt {
+    /// The largest receipt.
+    pub const MAX_BYTES: usize = 16 << 10;
+
+    /// The body of the reply to an upload.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        binary::seal(self)
+    }
+
+    /// Reads a receipt without checking it.
+    pub fn parse(bytes: &[u8]) -> Result<Self, ReceiptError> {
+        if bytes.len() > Self::MAX_BYTES {
+            return Err(ReceiptError::TooLarge);
+        }
+        Ok(binary::open(bytes)?)
+    }
+
+    /// Checks that it covers this descriptor, and returns the period from which that is listed.
+    pub fn verify(&self, trust: &Trust, descriptor: Digest) -> Result<Period, ReceiptError> {
+        if !self.covers(descriptor) {
+            return Err(ReceiptError::OtherDescriptor);
+        }
+        let selection = BatchHeader::selection(self.batch.digest(), self.mask);
+        let signed = self.stamps.iter().map(|stamp| {
+            (
+                Stamp::statement(trust.network(), selection, stamp.from),
+                &stamp.endorsement,
+            )
+        });
+        trust.check_quorum(self.batch.epoch, self.batch.height, signed)?;
+        Ok(self.listed_from())
+    }
+
+    /// Whether it names this descriptor as certified. Checks no signature.
+    pub fn covers(&self, descriptor: Digest) -> bool {
+        let mut slots = self.batch.descriptors.iter().zip(0..MAX_BATCH_DESCRIPTORS);
+        slots.any(|(digest, bit)| *digest == descriptor && self.mask >> bit & 1 == 1)
+    }
+
+    /// The latest stamp's period. Checks no signature.
+    pub fn listed_from(&self) -> Period {
+        self.stamps
+            .iter()
+            .map(|stamp| stamp.from)
+            .max()
+            .unwrap_or_default()
+    }
+}
+
+/// Why a receipt promises nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message names its fields")]
+pub enum ReceiptError {
+    #[error("the receipt is larger than the limit of {} bytes", Receipt::MAX_BYTES)]
+    TooLarge,
+    #[error("the receipt can't be read: {0}")]
+    Malformed(#[from] BinaryError),
+    #[error("the receipt is not for this descriptor")]
+    OtherDescriptor,
+    #[error("the receipt's stamps are not good: {0}")]
+    Stamps(#[from] EndorsementError),
+}

@@ -1,0 +1,176 @@
+//! Networks and relays whose keys follow from a seed. Anyone can forge their signatures.
+
+use std::{
+    net::{Ipv4Addr, SocketAddrV4},
+    sync::Arc,
+    time::Duration,
+};
+
+use crate::{
+    Body, Descriptor, Digest, Document, Entry, ExitPolicy, Flags, KeyCertificate, KeyRecord,
+    Member, Network, NetworkFile, Period, PositionWeights, Profile, PublicKey, Purpose, Role, Seat,
+    SecretKey, Signer, Timestamp, Trust, UnverifiedDocument,
+};
+
+/// The key for a label and a number.
+pub fn key(label: &str, number: u64) -> SecretKey {
+    SecretKey::from_seed(Digest::of_value(&(label, number)).0)
+}
+
+/// A signing key of this identity that never expires.
+pub fn signer(identity: &SecretKey, serial: u32, revokes_below: u32) -> Signer {
+    let key = key(&identity.public().to_string(), serial.into());
+    let always = Timestamp(0)..Timestamp::from_secs(u32::MAX.into());
+    let certificate = KeyCertificate::issue(identity, key.public(), serial, revokes_below, always);
+    Signer {
+        identity: identity.public(),
+        key,
+        certificate,
+    }
+}
+
+/// An authority at a loopback port where nothing listens.
+pub fn member(number: u64, identity: &SecretKey) -> Member {
+    Member {
+        name: format!("authority{number}").parse().expect("a word"),
+        identity: identity.public(),
+        url: "http://127.0.0.1:1".into(),
+        peer: "127.0.0.1:1".into(),
+    }
+}
+
+/// The first descriptor of relay `number`, whose identity is `key("relay", number)`.
+pub fn descriptor(number: u32, published: Timestamp) -> Descriptor {
+    let profile = Profile {
+        role: Role::Relay,
+        identity: key("relay", number.into()).public(),
+        revision: 1,
+        nickname: format!("relay{number}").parse().expect("a nickname"),
+        onion_key: PublicKey(Digest::of_value(&("onion", number)).0),
+        ipv4: Some(SocketAddrV4::new(
+            Ipv4Addr::from_bits(0x7f01_0000 + number),
+            9001,
+        )),
+        ipv6: None,
+        version: "0.1.0".parse().expect("a word"),
+        policy: ExitPolicy::reject_all(),
+        family: None,
+    };
+    Descriptor {
+        profile,
+        published,
+        bandwidth: 1000,
+        family_proof: None,
+    }
+}
+
+/// Relay `number`, running and valid.
+pub fn entry(number: u32) -> Entry {
+    let profile = descriptor(number, Timestamp(0)).profile;
+    Entry {
+        profile,
+        flags: Flags::RUNNING | Flags::VALID,
+        weight: 1000,
+        idle_since: None,
+    }
+}
+
+/// A test network of nine authorities, with all their secrets.
+#[derive(Clone, Debug)]
+pub struct TestNetwork {
+    /// The network.
+    pub network: Arc<Network>,
+    /// The identity keys, by seat.
+    pub identities: Vec<SecretKey>,
+    /// The signing keys, by seat.
+    pub signers: Vec<Signer>,
+}
+
+impl TestNetwork {
+    /// A network whose first period starts at the whole second of `genesis`.
+    pub fn new(genesis: Timestamp, period: Duration) -> Self {
+        Self::with(genesis, period, |_| {})
+    }
+
+    /// As [`new`](Self::new), with changes to the network file.
+    pub fn with(genesis: Timestamp, period: Duration, edit: impl FnOnce(&mut NetworkFile)) -> Self {
+        let identities: Vec<_> = (0..9).map(|seat| key("authority", seat)).collect();
+        let mut file = NetworkFile {
+            format: NetworkFile::FORMAT,
+            name: "test".parse().expect("a word"),
+            test_network: true,
+            genesis: Timestamp::from_secs(genesis.as_secs()),
+            period,
+            quorum: 6,
+            liars: 2,
+            fallbacks: Vec::new(),
+            authorities: (0..)
+                .zip(&identities)
+                .map(|(seat, identity)| member(seat, identity))
+                .collect(),
+        };
+        edit(&mut file);
+        let signers = identities
+            .iter()
+            .map(|identity| signer(identity, 1, 0))
+            .collect();
+        Self {
+            network: Arc::new(Network::new(file).expect("a valid network")),
+            identities,
+            signers,
+        }
+    }
+
+    /// What a new client trusts.
+    pub fn trust(&self) -> Trust {
+        Trust::new(self.network.clone())
+    }
+
+    /// A body for this period with these entries, which it sorts.
+    pub fn body(&self, period: Period, parent: Option<&Document>, mut entries: Vec<Entry>) -> Body {
+        entries.sort_by_key(|entry| entry.profile.identity);
+        let seats = || self.network.founders().seats();
+        let record = |(seat, signer): (Seat, &Signer)| KeyRecord {
+            seat,
+            floor: 0,
+            floor_since: 0,
+            certificate: signer.certificate,
+        };
+        Body {
+            network: self.network.id(),
+            period,
+            valid_after: self.network.schedule().valid_after(period),
+            valid_until: self.network.schedule().valid_until(period),
+            height: parent.map_or(1, |parent| parent.body().height + 1),
+            parent: parent.map(|parent| parent.id()),
+            merge_version: 1,
+            voters: seats().collect(),
+            votes: Digest::of_value(&period),
+            position_weights: PositionWeights {
+                guard_as_guard: 6000,
+                exit_as_exit: 10_000,
+                both_as_guard: 0,
+                both_as_exit: 10_000,
+            },
+            keys: seats().zip(&self.signers).map(record).collect(),
+            entries,
+            ..Body::default()
+        }
+    }
+
+    /// The body with these seats' signatures.
+    pub fn sign_by(&self, body: Body, seats: impl IntoIterator<Item = u8>) -> UnverifiedDocument {
+        let unsigned = UnverifiedDocument::new(body, Vec::new());
+        let statement =
+            self.network
+                .statement(Purpose::Document, unsigned.period(), unsigned.digest());
+        let sign = |seat: u8| self.signers[usize::from(seat)].endorse(Seat(seat), &statement);
+        unsigned.with_signatures(seats.into_iter().map(sign).collect())
+    }
+
+    /// The body with every signature.
+    pub fn sign(&self, body: Body) -> Document {
+        let signed = self.sign_by(body, self.network.founders().seats().map(|seat| seat.0));
+        self.trust().verify(signed).expect("all authorities signed")
+    }
+}

@@ -1,0 +1,339 @@
+//! Whose signatures count, as far as the documents seen so far tell.
+
+use std::{
+    collections::HashSet,
+    sync::{Arc, Mutex, PoisonError},
+};
+
+use crate::{
+    Committee, Digest, Document, Endorsement, Handover, HandoverError, KeyCertificate, KeyRecord,
+    Network, Period, PublicKey, Purpose, Seat, Statement, UnverifiedDocument, Word, verify_all,
+};
+
+/// Certificates remembered as good. Far more than are ever in use at once.
+const MAX_REMEMBERED_CERTIFICATES: usize = 256;
+
+/// A network, with the hand-overs and revocations learned since its founding.
+///
+/// [`verify`](Self::verify) each new document, then [`learn`](Self::learn) from it.
+#[derive(Clone, Debug)]
+pub struct Trust {
+    network: Arc<Network>,
+    handovers: Vec<Handover>,
+    /// By epoch; one more than `handovers`.
+    committees: Vec<Arc<Committee>>,
+    keys: Vec<(PublicKey, KeyRecord)>,
+    newest: Period,
+    good_certificates: Arc<Mutex<HashSet<(PublicKey, KeyCertificate)>>>,
+}
+
+impl Trust {
+    /// What the network file alone says.
+    pub fn new(network: impl Into<Arc<Network>>) -> Self {
+        let network = network.into();
+        Self {
+            committees: vec![Arc::new(network.founders().clone())],
+            network,
+            handovers: Vec::new(),
+            keys: Vec::new(),
+            newest: Period(0),
+            good_certificates: Arc::default(),
+        }
+    }
+
+    /// Checks a document's network, times, hand-overs and signatures, but not its age.
+    ///
+    /// One bad signature line refuses the file, since it is then not what its source published.
+    /// A good signature by a revoked key is merely not counted.
+    pub fn verify(&self, document: UnverifiedDocument) -> Result<Document, VerifyError> {
+        let body = document.unverified_body();
+        let (period, schedule) = (body.period, self.network.schedule());
+        if body.network != self.network.id() {
+            return Err(VerifyError::OtherNetwork {
+                got: body.network,
+                expected: self.network.id(),
+            });
+        }
+        if (body.valid_after, body.valid_until)
+            != (schedule.valid_after(period), schedule.valid_until(period))
+        {
+            return Err(VerifyError::Times(period));
+        }
+        let (epoch, is_newer) = (body.handovers.len() as u32, period > self.newest);
+        if is_newer && epoch < self.committee().epoch() {
+            return Err(VerifyError::RetiredEpoch {
+                got: epoch,
+                known: self.committee().epoch(),
+            });
+        }
+        if let Some(first) = body.handovers.first().filter(|first| first.epoch != 1) {
+            return Err(HandoverError::Epoch {
+                expected: 1,
+                got: first.epoch,
+            }
+            .into());
+        }
+        let extended = self.extended(&body.handovers)?;
+        let committee = &extended.committees[epoch as usize];
+        if period < committee.from() {
+            return Err(VerifyError::EarlyEpoch { epoch, period });
+        }
+        let signatures = document.signatures();
+        if !signatures.is_sorted_by(|a, b| a.seat < b.seat) {
+            return Err(VerifyError::Order);
+        }
+        let statement = self
+            .network
+            .statement(Purpose::Document, period, document.digest());
+        self.check_signatures(
+            committee,
+            signatures.iter().map(|signature| (statement, signature)),
+        )?;
+        let counts = |Endorsement {
+                          seat, certificate, ..
+                      }: &&Endorsement| {
+            let identity = &committee.members()[seat.index()].identity;
+            let revoked_here = body
+                .keys
+                .iter()
+                .any(|key| key.seat == *seat && certificate.serial < key.floor);
+            !(revoked_here || is_newer && self.is_revoked(identity, certificate, u64::MAX))
+        };
+        let (got, quorum) = (signatures.iter().filter(counts).count(), committee.quorum());
+        if got < quorum {
+            return Err(VerifyError::TooFewSignatures {
+                got,
+                quorum,
+                revoked: signatures.len() - got,
+            });
+        }
+        Ok(Document(document))
+    }
+
+    /// Takes up the hand-overs and revocations of a document, if it is the newest so far.
+    pub fn learn(&mut self, document: &Document) {
+        let body = document.body();
+        if body.period <= self.newest {
+            return;
+        }
+        let Ok(extended) = self.extended(&body.handovers) else {
+            return;
+        };
+        let committee = &extended.committees[body.handovers.len()];
+        let identified = |key: &KeyRecord| Some((committee.member(key.seat)?.identity, *key));
+        let keys = body.keys.iter().filter_map(identified).collect();
+        *self = Self {
+            keys,
+            newest: body.period,
+            ..extended
+        };
+    }
+
+    /// This trust, and the hand-overs of `chain` that it lacks. The chain may start at any known
+    /// epoch, or the next.
+    pub fn extended(&self, chain: &[Handover]) -> Result<Self, HandoverError> {
+        let mut trust = self.clone();
+        for (handover, epoch) in chain
+            .iter()
+            .zip(chain.first().map_or(1, |first| first.epoch as usize)..)
+        {
+            match epoch
+                .checked_sub(1)
+                .and_then(|index| trust.handovers.get(index))
+            {
+                Some(known) if known.digest() == handover.digest() => {}
+                Some(known) => return Err(HandoverError::Contradicts(known.epoch)),
+                None if epoch > Handover::MAX_EPOCH => return Err(HandoverError::TooMany),
+                None => {
+                    let next = trust.committee().after(handover, self.network.id())?;
+                    trust.committees.push(Arc::new(next));
+                    trust.handovers.push(handover.clone());
+                }
+            }
+        }
+        Ok(trust)
+    }
+
+    /// Checks signatures by members of `epoch`, made when the newest document had this height.
+    /// A key that was revoked only later still counts, so that evidence stays good.
+    pub fn check<'a>(
+        &self,
+        epoch: u32,
+        height: u64,
+        signed: impl IntoIterator<Item = (Statement, &'a Endorsement)> + Clone,
+    ) -> Result<(), EndorsementError> {
+        let committee = self
+            .committee_at(epoch)
+            .ok_or(EndorsementError::UnknownEpoch(epoch))?;
+        for (
+            _,
+            Endorsement {
+                seat, certificate, ..
+            },
+        ) in signed.clone()
+        {
+            let member = committee
+                .member(*seat)
+                .ok_or(EndorsementError::NoSuchSeat(*seat))?;
+            if self.is_revoked(&member.identity, certificate, height) {
+                return Err(EndorsementError::Revoked(member.name.clone()));
+            }
+        }
+        self.check_signatures(committee, signed)
+    }
+
+    /// As [`check`](Self::check), and the signatures must be a quorum's, in order of seat.
+    pub fn check_quorum<'a>(
+        &self,
+        epoch: u32,
+        height: u64,
+        signed: impl IntoIterator<Item = (Statement, &'a Endorsement)> + Clone,
+    ) -> Result<(), EndorsementError> {
+        let seats: Vec<Seat> = signed
+            .clone()
+            .into_iter()
+            .map(|(_, signature)| signature.seat)
+            .collect();
+        let quorum = self.committee().quorum();
+        if seats.len() < quorum || !seats.is_sorted_by(|a, b| a < b) {
+            return Err(EndorsementError::NoQuorum(quorum));
+        }
+        self.check(epoch, height, signed)
+    }
+
+    /// Whether a document below this height had revoked the key.
+    pub fn is_revoked(
+        &self,
+        identity: &PublicKey,
+        certificate: &KeyCertificate,
+        height: u64,
+    ) -> bool {
+        self.keys.iter().any(|(owner, key)| {
+            owner == identity && certificate.serial < key.floor && height > key.floor_since
+        })
+    }
+
+    fn check_signatures<'a>(
+        &self,
+        committee: &Committee,
+        signed: impl IntoIterator<Item = (Statement, &'a Endorsement)>,
+    ) -> Result<(), EndorsementError> {
+        let remembered = || {
+            self.good_certificates
+                .lock()
+                .unwrap_or_else(PoisonError::into_inner)
+        };
+        let (mut items, mut owners, mut fresh) = (Vec::new(), Vec::new(), Vec::new());
+        for (
+            statement,
+            Endorsement {
+                seat,
+                certificate,
+                signature,
+            },
+        ) in signed
+        {
+            let member = committee
+                .member(*seat)
+                .ok_or(EndorsementError::NoSuchSeat(*seat))?;
+            if !certificate.covers(self.network.schedule(), statement.period) {
+                return Err(EndorsementError::Expired {
+                    name: member.name.clone(),
+                    period: statement.period,
+                });
+            }
+            if !remembered().contains(&(member.identity, *certificate)) {
+                items.push((
+                    member.identity,
+                    certificate.statement(),
+                    certificate.signature,
+                ));
+                fresh.push((member.identity, *certificate));
+            }
+            items.push((certificate.key, statement, *signature));
+            owners.resize(items.len(), member);
+        }
+        if !verify_all(&items) {
+            let bad = items
+                .iter()
+                .position(|(key, statement, signature)| !key.verify(statement, signature));
+            return Err(EndorsementError::Bad(owners[bad.unwrap_or(0)].name.clone()));
+        }
+        let mut remembered = remembered();
+        if remembered.len() > MAX_REMEMBERED_CERTIFICATES {
+            remembered.clear();
+        }
+        remembered.extend(fresh);
+        Ok(())
+    }
+
+    /// The network.
+    pub fn network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    /// The newest committee known.
+    pub fn committee(&self) -> &Arc<Committee> {
+        self.committees
+            .last()
+            .expect("the founders are always there")
+    }
+
+    /// The committee of an epoch.
+    pub fn committee_at(&self, epoch: u32) -> Option<&Arc<Committee>> {
+        self.committees.get(epoch as usize)
+    }
+
+    /// Every hand-over known, oldest first.
+    pub fn handovers(&self) -> &[Handover] {
+        &self.handovers
+    }
+}
+
+/// Why a document is not the authorities'.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message names its fields")]
+pub enum VerifyError {
+    #[error("it belongs to network {got}, and the network file describes {expected}")]
+    OtherNetwork { got: Digest, expected: Digest },
+    #[error("its validity times are not those of period {0}")]
+    Times(Period),
+    #[error(
+        "it is signed by the authorities of epoch {got}, who have handed over to epoch {known}"
+    )]
+    RetiredEpoch { got: u32, known: u32 },
+    #[error(
+        "the authorities of epoch {epoch} can't sign for period {period}, which is before their hand-over"
+    )]
+    EarlyEpoch { epoch: u32, period: Period },
+    #[error("a hand-over in it is not valid: {0}")]
+    Handover(#[from] HandoverError),
+    #[error("its signatures repeat an authority or are not in order of seat")]
+    Order,
+    #[error(transparent)]
+    Signature(#[from] EndorsementError),
+    #[error("it has {got} signatures and needs {quorum}{}", if *revoked > 0 { format!(" ({revoked} more are by revoked keys)") } else { String::new() })]
+    TooFewSignatures {
+        got: usize,
+        quorum: usize,
+        revoked: usize,
+    },
+}
+
+/// Why an authority's signature doesn't count.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message names its fields")]
+pub enum EndorsementError {
+    #[error("the authorities of epoch {0} are not known yet")]
+    UnknownEpoch(u32),
+    #[error("a signature names seat {0}, which doesn't exist")]
+    NoSuchSeat(Seat),
+    #[error("the signing key of {name} is not certified for period {period}")]
+    Expired { name: Word, period: Period },
+    #[error("the signing key of {0} is revoked")]
+    Revoked(Word),
+    #[error("the signature of {0} does not verify")]
+    Bad(Word),
+    #[error("it needs signatures of {0} different authorities, in order of seat")]
+    NoQuorum(usize),
+}
