@@ -15,6 +15,8 @@ mod descriptor;
 mod document;
 mod entry;
 mod field;
+pub mod founding;
+pub mod keyring;
 mod keys;
 mod network;
 pub mod probe;
