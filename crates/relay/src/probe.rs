@@ -1,0 +1,107 @@
+//! Answers to the challenges by which authorities learn that a key is at an address.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Request, Response, StatusCode};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use lanternway_format::{Network, PublicKey, SecretKey, probe};
+use tokio::net::TcpListener;
+use tokio::task::{AbortHandle, JoinSet};
+
+/// The most connections open on one listener. A new one closes the oldest.
+pub const MAX_CONNECTIONS: usize = 4096;
+/// The longest request.
+pub const MAX_REQUEST_BYTES: usize = 8192;
+/// How long a connection may take to send a request.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+
+const ACCEPT_RETRY: Duration = Duration::from_millis(20);
+
+/// The body of the reply to a request for `path`, if that is a probe of this key.
+///
+/// `address` is the descriptor's [`Profile::address`](lanternway_format::Profile::address).
+pub fn answer(
+    network: &Network,
+    key: &SecretKey,
+    address: SocketAddr,
+    path: &str,
+) -> Option<[u8; 64]> {
+    let (identity, nonce) = probe::parse_path(path)?;
+    (identity == key.public()).then(|| key.sign(&probe::statement(network, address, &nonce)).0)
+}
+
+/// Answers probes for ever. Dropping the future closes the listener and its connections.
+///
+/// `lookup` gets the identity probed and the name that the prober gives, and returns that
+/// identity's key and announced address, or `None` for a 404.
+pub async fn serve<L>(listener: TcpListener, network: Arc<Network>, lookup: L) -> Infallible
+where
+    L: Fn(&PublicKey, Option<&str>) -> Option<(SecretKey, SocketAddr)> + Send + Sync + 'static,
+{
+    let lookup = Arc::new(lookup);
+    let mut http = http1::Builder::new();
+    http.timer(TokioTimer::new())
+        .header_read_timeout(REQUEST_TIMEOUT)
+        .max_buf_size(MAX_REQUEST_BYTES);
+    let mut connections = JoinSet::new();
+    let mut by_age = VecDeque::<AbortHandle>::new();
+    loop {
+        let accepted = listener.accept().await;
+        while connections.try_join_next().is_some() {}
+        let is_full = accepted.is_err() || connections.len() >= MAX_CONNECTIONS;
+        if is_full || by_age.len() > 2 * connections.len() {
+            by_age.retain(|connection| !connection.is_finished());
+        }
+        // Idle connections must not keep an authority out, or they would unlist the relay.
+        if is_full && let Some(oldest) = by_age.pop_front() {
+            oldest.abort();
+        }
+        match accepted {
+            Ok((stream, _)) => {
+                let (network, lookup) = (network.clone(), lookup.clone());
+                let service = service_fn(move |request| {
+                    std::future::ready(Ok::<_, Infallible>(reply(&network, &*lookup, &request)))
+                });
+                by_age.push_back(
+                    connections.spawn(http.serve_connection(TokioIo::new(stream), service)),
+                );
+            }
+            Err(error) => {
+                tracing::debug!(%error, "cannot accept a probe");
+                tokio::time::sleep(ACCEPT_RETRY).await;
+            }
+        }
+    }
+}
+
+fn reply(
+    network: &Network,
+    lookup: impl Fn(&PublicKey, Option<&str>) -> Option<(SecretKey, SocketAddr)>,
+    request: &Request<Incoming>,
+) -> Response<Full<Bytes>> {
+    let path = request.uri().path();
+    let prober = request
+        .headers()
+        .get(probe::PROBER_HEADER)
+        .and_then(|name| name.to_str().ok());
+    let signature = probe::parse_path(path)
+        .and_then(|(identity, _)| lookup(&identity, prober))
+        .and_then(|(key, address)| answer(network, &key, address, path));
+    match signature {
+        Some(signature) => Response::new(Bytes::copy_from_slice(&signature).into()),
+        None => {
+            let mut response = Response::new("not a probe of a relay at this address\n".into());
+            *response.status_mut() = StatusCode::NOT_FOUND;
+            response
+        }
+    }
+}
