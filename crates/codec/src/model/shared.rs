@@ -1,0 +1,207 @@
+//! Fields whose values many entries share: versions, exit policies and families. Each value is spelled out once.
+
+use std::{collections::HashMap, fmt::Write as _, hash::Hash};
+
+use lanternway_format::{Entry, ExitPolicy, Profile, Word};
+
+use super::Likeness;
+use crate::{
+    DecodeError,
+    adaptive::{Bit, Nibble, Number},
+    coder::Coder,
+};
+
+/// A value is that of the like entry, one sent before, that of an entry of the base, or new.
+pub(crate) struct Shared<'a, T> {
+    base: &'a [Entry],
+    field: fn(&Profile) -> &T,
+    sent: Vec<T>,
+    /// The encoder's index of `sent`.
+    numbers: HashMap<T, usize>,
+    /// The encoder's index of the base, as far as it has had to read it.
+    holders: HashMap<&'a T, usize>,
+    indexed: usize,
+    same: [[Bit; 2]; Likeness::COUNT],
+    small_number: [Nibble; 2],
+    large_number: Number,
+    in_base: Bit,
+}
+
+impl<'a, T: Clone + Eq + Hash> Shared<'a, T> {
+    pub(crate) fn new(base: &'a [Entry], field: fn(&Profile) -> &T) -> Self {
+        Self {
+            base,
+            field,
+            sent: Vec::new(),
+            numbers: HashMap::new(),
+            holders: HashMap::new(),
+            indexed: 0,
+            same: [[Bit::NEW; 2]; Likeness::COUNT],
+            small_number: [Nibble::NEW; 2],
+            large_number: Number::NEW,
+            in_base: Bit::NEW,
+        }
+    }
+
+    /// `hint` is anything else known that bears on whether the two values are equal.
+    #[inline]
+    pub(crate) fn code<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        likeness: Likeness,
+        hint: bool,
+        like: &Profile,
+        new: &Profile,
+        spell: impl FnOnce(&mut C, &T) -> Result<T, DecodeError>,
+    ) -> Result<T, DecodeError> {
+        let (like, new) = ((self.field)(like), (self.field)(new));
+        if self.same[likeness as usize][usize::from(hint)].code(coder, C::ENCODING && like == new) {
+            return Ok(like.clone());
+        }
+        let number = if C::ENCODING {
+            self.numbers.get(new).copied().unwrap_or(0)
+        } else {
+            0
+        };
+        if let Some(index) = self.code_number(coder, number).checked_sub(1) {
+            return self
+                .sent
+                .get(index)
+                .cloned()
+                .ok_or(DecodeError::Invalid("reference to an earlier value"));
+        }
+        let holder = if C::ENCODING { self.holder(new) } else { None };
+        let value = if !self.base.is_empty() && self.in_base.code(coder, holder.is_some()) {
+            let holder = self
+                .base
+                .get(coder.index(self.base.len(), holder.unwrap_or(0)));
+            (self.field)(
+                &holder
+                    .ok_or(DecodeError::Invalid("reference to the base"))?
+                    .profile,
+            )
+            .clone()
+        } else {
+            spell(coder, new)?
+        };
+        self.sent.push(value.clone());
+        if C::ENCODING {
+            self.numbers.insert(value.clone(), self.sent.len());
+        }
+        Ok(value)
+    }
+
+    /// Common values tend to come first, so each of the first 30 numbers has a probability of its own.
+    fn code_number(&mut self, coder: &mut impl Coder, number: usize) -> usize {
+        let mut passed = 0;
+        for nibble in &mut self.small_number {
+            let step = nibble.code(coder, number.saturating_sub(passed).min(15));
+            passed += step;
+            if step < 15 {
+                return passed;
+            }
+        }
+        passed.saturating_add(
+            self.large_number
+                .code(coder, number.saturating_sub(passed) as u64) as usize,
+        )
+    }
+
+    /// The first entry of the base with this value.
+    fn holder(&mut self, value: &T) -> Option<usize> {
+        if let Some(index) = self.holders.get(value) {
+            return Some(*index);
+        }
+        let mut previous = None;
+        for entry in &self.base[self.indexed..] {
+            let (held, index) = ((self.field)(&entry.profile), self.indexed);
+            self.indexed += 1;
+            // Most entries have the commonest value, and comparing is cheaper than hashing.
+            if previous.replace(held) != Some(held) {
+                self.holders.entry(held).or_insert(index);
+                if held == value {
+                    return Some(index);
+                }
+            }
+        }
+        None
+    }
+}
+
+/// Spells out a version.
+pub(crate) fn code_word(coder: &mut impl Coder, word: &Word) -> Result<Word, DecodeError> {
+    let mut bytes = word.as_str().bytes();
+    let length = coder.bits(6, bytes.len() as u64);
+    let text: String = (0..length)
+        .map(|_| coder.bits(7, bytes.next().unwrap_or(0).into()) as u8 as char)
+        .collect();
+    Ok(text.parse()?)
+}
+
+/// Spells out exit policies. Most are edits of a few well-known lists, so a port predicts the next.
+pub(crate) struct Policies {
+    /// By the previous port: what followed it last time, as a separator and a port.
+    successors: Vec<(usize, u16)>,
+    accepts: Bit,
+    as_before: [Bit; 2],
+    separator: Nibble,
+    gap: [Number; 2],
+}
+
+impl Policies {
+    const SLOTS: usize = 2039;
+    const END: usize = 0;
+    const COMMA: usize = 1;
+    const DASH: usize = 2;
+
+    pub(crate) fn new() -> Self {
+        Self {
+            successors: vec![(Self::END, 0); Self::SLOTS],
+            accepts: Bit::NEW,
+            as_before: [Bit::NEW; 2],
+            separator: Nibble::NEW,
+            gap: [Number::NEW; 2],
+        }
+    }
+
+    pub(crate) fn code(
+        &mut self,
+        coder: &mut impl Coder,
+        policy: &ExitPolicy,
+    ) -> Result<ExitPolicy, DecodeError> {
+        let (verb, ports) = policy.as_str().split_once(':').unwrap_or_default();
+        let mut steps = ports
+            .split(',')
+            .flat_map(|range| [Self::COMMA, Self::DASH].into_iter().zip(range.split('-')));
+        let mut text = String::from(if self.accepts.code(coder, verb == "accept") {
+            "accept"
+        } else {
+            "reject"
+        });
+        let (mut port, mut was_as_before) = (0u16, false);
+        while text.len() <= ExitPolicy::MAX_BYTES {
+            let wanted = steps.next().map_or((Self::END, 0), |(separator, port)| {
+                (separator, port.parse().unwrap_or(0))
+            });
+            let step = &mut self.successors[usize::from(port) % Self::SLOTS];
+            was_as_before = self.as_before[usize::from(was_as_before)].code(coder, wanted == *step);
+            if !was_as_before {
+                *step = (self.separator.code(coder, wanted.0), 0);
+                if step.0 != Self::END {
+                    let gap = self.gap[usize::from(step.0 == Self::DASH)]
+                        .code(coder, wanted.1.wrapping_sub(port).into());
+                    step.1 = port.wrapping_add(gap as u16);
+                }
+            }
+            let separator = match step.0 {
+                Self::END => break,
+                _ if port == 0 => ':',
+                Self::DASH => '-',
+                _ => ',',
+            };
+            port = step.1;
+            write!(text, "{separator}{port}").expect("writing to memory");
+        }
+        Ok(text.parse()?)
+    }
+}
