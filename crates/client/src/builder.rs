@@ -1,0 +1,112 @@
+//! Setting up a [`Client`].
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use lanternway_format::config::FileError;
+use lanternway_format::{Document, Network, Timestamp, Trust};
+
+use crate::clock::Clock;
+use crate::download::Policy;
+use crate::store::Store;
+use crate::{Client, Endpoint, Tcp, Transport};
+
+/// The choices for a [`Client`]. By default it connects directly and keeps its state in memory.
+#[must_use]
+pub struct Builder {
+    settings: Settings,
+    state_dir: Option<PathBuf>,
+    holding: Option<Document>,
+}
+
+pub(crate) struct Settings {
+    pub network: Arc<Network>,
+    pub transport: Arc<dyn Transport>,
+    pub policy: Policy,
+    pub clock: Clock,
+    pub store: Option<Store>,
+    pub only: Option<Endpoint>,
+    pub first: Option<Endpoint>,
+}
+
+impl Builder {
+    pub(crate) fn new(network: Arc<Network>) -> Self {
+        let settings = Settings {
+            network,
+            transport: Arc::new(Tcp),
+            policy: Policy::DIRECT,
+            clock: Clock::new(Arc::new(Timestamp::now)),
+            store: None,
+            only: None,
+            first: None,
+        };
+        Self {
+            settings,
+            state_dir: None,
+            holding: None,
+        }
+    }
+
+    /// Keeps the newest documents in this folder, so that a restart costs a delta or nothing.
+    pub fn state_dir(mut self, folder: impl Into<PathBuf>) -> Self {
+        self.state_dir = Some(folder.into());
+        self
+    }
+
+    /// Opens every connection with `transport`. If it is slow to connect, also set
+    /// [`Policy::TUNNELLED`].
+    pub fn transport(mut self, transport: impl Transport + 'static) -> Self {
+        self.settings.transport = Arc::new(transport);
+        self
+    }
+
+    /// Sets the patience and the limits of each download.
+    pub fn policy(mut self, policy: Policy) -> Self {
+        self.settings.policy = policy;
+        self
+    }
+
+    /// Asks this server and no other.
+    pub fn only(mut self, server: Endpoint) -> Self {
+        self.settings.only = Some(server);
+        self
+    }
+
+    /// Starts each download at this cache, and moves on from it as from any other.
+    pub fn first_choice(mut self, cache: Endpoint) -> Self {
+        self.settings.first = Some(cache);
+        self
+    }
+
+    /// Reads the time from `clock` instead of the system's.
+    pub fn clock(mut self, clock: impl Fn() -> Timestamp + Send + Sync + 'static) -> Self {
+        self.settings.clock = Clock::new(Arc::new(clock));
+        self
+    }
+
+    /// Starts with this document, such as one shipped with the program, unless the state folder
+    /// has a newer one. However old, it is a base for deltas and a list of caches.
+    ///
+    /// # Panics
+    /// If the document was verified for another network.
+    pub fn holding(mut self, document: Document) -> Self {
+        assert_eq!(
+            document.body().network,
+            self.settings.network.id(),
+            "another network's document"
+        );
+        self.holding = Some(document);
+        self
+    }
+
+    /// Makes the client. It reads and verifies the state folder, and connects to nothing.
+    pub fn build(mut self) -> Result<Client, FileError> {
+        let trust = Trust::new(self.settings.network.clone());
+        self.settings.store = self.state_dir.map(Store::open).transpose()?;
+        let stored = match &self.settings.store {
+            Some(store) => store.load(&trust, self.settings.clock.now())?,
+            None => Vec::new(),
+        };
+        Ok(Client::new(self.settings, trust, stored, self.holding))
+    }
+}

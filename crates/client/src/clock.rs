@@ -1,0 +1,124 @@
+//! The client's idea of the time, and what it can tell about a wrong clock.
+
+use std::fmt;
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant, SystemTime};
+
+use lanternway_format::{Period, Schedule, Timestamp};
+
+/// `Date` headers have whole seconds and take time to arrive, so smaller differences mean nothing.
+const DATE_TOLERANCE: Duration = Duration::from_secs(5);
+
+/// The machine's clock, but never earlier than signed documents prove the time to be.
+#[derive(Clone)]
+pub(crate) struct Clock {
+    machine: Arc<dyn Fn() -> Timestamp + Send + Sync>,
+    /// A time that had been reached at an instant. It advances with the monotonic clock.
+    floor: Arc<Mutex<(Timestamp, Instant)>>,
+}
+
+/// Evidence that this machine's clock is wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WrongClock {
+    /// The authorities have signed a document that they couldn't have by this clock's time.
+    ProvenBehind(Duration),
+    /// The caches' clocks, which nobody signs, are this much later.
+    Behind(Duration),
+    /// The caches' clocks, which nobody signs, are this much earlier.
+    Ahead(Duration),
+}
+
+impl Clock {
+    pub fn new(machine: Arc<dyn Fn() -> Timestamp + Send + Sync>) -> Self {
+        Self {
+            machine,
+            floor: Arc::new(Mutex::new((Timestamp(0), Instant::now()))),
+        }
+    }
+
+    pub fn now(&self) -> Timestamp {
+        (self.machine)().max(self.floor())
+    }
+
+    /// Nobody signs a period's document before its cut, by a clock that is at most the skew fast.
+    pub fn handle_verified(&self, schedule: &Schedule, period: Period) {
+        let proven = schedule.cut(period) - schedule.skew();
+        let mut floor = self.floor.lock().unwrap_or_else(PoisonError::into_inner);
+        if proven > floor.0 + floor.1.elapsed() {
+            *floor = (proven, Instant::now());
+        }
+    }
+
+    /// Judges the machine's clock by the floor, and by the median of the caches' `dates`.
+    pub fn diagnose(&self, dates: &[(SystemTime, SystemTime)]) -> Option<WrongClock> {
+        let (machine, system) = ((self.machine)(), Timestamp::now());
+        let brought_forward = |(said, at): &(SystemTime, SystemTime)| {
+            Timestamp::from(*said) + system.since((*at).into())
+        };
+        let mut times: Vec<_> = dates.iter().map(brought_forward).collect();
+        times.sort_unstable();
+        let (caches, floor) = (times.get(times.len() / 2).copied(), self.floor());
+        match caches.filter(|caches| *caches >= floor) {
+            Some(caches) if caches > machine + DATE_TOLERANCE => {
+                Some(WrongClock::Behind(caches.since(machine)))
+            }
+            Some(caches) if machine > caches + DATE_TOLERANCE => {
+                Some(WrongClock::Ahead(machine.since(caches)))
+            }
+            _ => (floor.since(machine).as_secs() > 0)
+                .then(|| WrongClock::ProvenBehind(floor.since(machine))),
+        }
+    }
+
+    fn floor(&self) -> Timestamp {
+        let (time, at) = *self.floor.lock().unwrap_or_else(PoisonError::into_inner);
+        time + at.elapsed()
+    }
+}
+
+impl fmt::Display for WrongClock {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("this machine's clock is ")?;
+        match *self {
+            Self::ProvenBehind(by) => write!(
+                f,
+                "behind by at least {}, as a signed document proves",
+                Rough(by)
+            ),
+            Self::Behind(by) => write!(
+                f,
+                "behind by about {}, going by the caches' clocks",
+                Rough(by)
+            ),
+            Self::Ahead(by) => write!(
+                f,
+                "ahead by about {}, going by the caches' clocks",
+                Rough(by)
+            ),
+        }
+    }
+}
+
+/// A length of time in the largest unit of which it has two or more.
+pub(crate) struct Rough(pub Duration);
+
+impl fmt::Display for Rough {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        const UNITS: [(f64, &str); 4] = [
+            (31_557_600.0, "years"),
+            (86_400.0, "days"),
+            (3600.0, "hours"),
+            (60.0, "minutes"),
+        ];
+        let seconds = self.0.as_secs_f64();
+        match UNITS
+            .into_iter()
+            .find(|(length, _)| seconds >= 1.95 * length)
+        {
+            Some((length, name)) => {
+                write!(f, "{} {name}", (seconds / length * 10.0).round() / 10.0)
+            }
+            None => write!(f, "{} s", seconds.ceil()),
+        }
+    }
+}

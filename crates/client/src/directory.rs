@@ -1,0 +1,199 @@
+//! The list in use, and the choice of relays from it.
+
+use std::fmt;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+use lanternway_format::{
+    AgeError, Document, Entry, Network, Period, Position, PositionWeights, PublicKey,
+};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use crate::clock::Clock;
+
+/// A verified list. Every use checks its age, so one that is kept too long refuses to serve.
+///
+/// Cloning is cheap. It doesn't change: ask the [`Client`](crate::Client) again for the next.
+#[derive(Clone)]
+pub struct Directory {
+    pub(crate) document: Document,
+    pub(crate) network: Arc<Network>,
+    pub(crate) clock: Clock,
+}
+
+/// A place in a path that a relay is wanted for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hop {
+    /// The first hop.
+    Guard,
+    /// The second hop.
+    Middle,
+    /// The last hop.
+    Exit {
+        /// The destination port, which the relay's policy must allow.
+        port: u16,
+    },
+}
+
+/// Three relays of different families and subnets.
+#[derive(Clone, Copy, Debug)]
+pub struct Path<'a> {
+    /// The first hop.
+    pub guard: &'a Entry,
+    /// The second hop.
+    pub middle: &'a Entry,
+    /// The last hop.
+    pub exit: &'a Entry,
+}
+
+/// Why no relay was chosen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ChoiceError {
+    /// The list may not be used.
+    #[error(transparent)]
+    Age(#[from] AgeError),
+    /// No usable relay fits the hop, apart from the families and subnets already in the path.
+    #[error("no running, valid relay of another family and subnet can be {0}")]
+    NoRelay(Hop),
+}
+
+impl Directory {
+    /// The period that the list is for.
+    pub fn period(&self) -> Period {
+        self.document.period()
+    }
+
+    /// Whether its period has ended. A stale list is used for three more periods.
+    pub fn is_stale(&self) -> bool {
+        self.clock.now() >= self.document.body().valid_until
+    }
+
+    /// The whole signed document.
+    pub fn document(&self) -> Result<&Document, AgeError> {
+        self.network
+            .schedule()
+            .check_usable(self.period(), self.clock.now())?;
+        Ok(&self.document)
+    }
+
+    /// The relays that paths may use: those that are `Running` and `Valid`.
+    pub fn relays(&self) -> Result<impl Iterator<Item = &Entry>, AgeError> {
+        Ok(self
+            .document()?
+            .body()
+            .relays()
+            .filter(|relay| relay.is_usable()))
+    }
+
+    /// The relay with this identity, if paths may use it. This is how a kept guard is found again.
+    pub fn relay(&self, identity: &PublicKey) -> Result<Option<&Entry>, AgeError> {
+        Ok(self
+            .relays()?
+            .find(|relay| relay.profile.identity == *identity))
+    }
+
+    /// A path to this destination port, from a kept `guard` or a newly chosen one.
+    pub fn path<'a>(
+        &'a self,
+        guard: Option<&'a Entry>,
+        port: u16,
+        rng: &mut impl Rng,
+    ) -> Result<Path<'a>, ChoiceError> {
+        // The exit is the scarcest, so it is chosen first.
+        let exit = self.choose(Hop::Exit { port }, guard.as_slice(), rng)?;
+        let guard = guard.map_or_else(|| self.choose(Hop::Guard, &[exit], rng), Ok)?;
+        let middle = self.choose(Hop::Middle, &[guard, exit], rng)?;
+        Ok(Path {
+            guard,
+            middle,
+            exit,
+        })
+    }
+
+    /// A relay for `hop`, in proportion to the weight that it gives to that position.
+    ///
+    /// It shares no family key, IPv4 /16 or IPv6 /32 with any relay of `apart_from`. A test
+    /// network, which may have only one subnet, has no rule on subnets.
+    pub fn choose(
+        &self,
+        hop: Hop,
+        apart_from: &[&Entry],
+        rng: &mut impl Rng,
+    ) -> Result<&Entry, ChoiceError> {
+        let apart = |relay: &&Entry| {
+            apart_from
+                .iter()
+                .all(|other| !self.are_related(relay, other))
+        };
+        let candidates: Vec<_> = self
+            .relays()?
+            .filter(|relay| hop.admits(relay))
+            .filter(apart)
+            .collect();
+        let shares = &self.document.body().position_weights;
+        let weight = |relay: &&Entry| {
+            u64::from(relay.weight) * u64::from(shares.share(relay.flags, hop.position()))
+        };
+        // If none gives any weight to this position, an even choice is better than no path.
+        let chosen = candidates
+            .choose_weighted(rng, weight)
+            .ok()
+            .or_else(|| candidates.choose(rng));
+        chosen.copied().ok_or(ChoiceError::NoRelay(hop))
+    }
+
+    fn are_related(&self, a: &Entry, b: &Entry) -> bool {
+        let (a, b) = (&a.profile, &b.profile);
+        let neighbours = || {
+            a.addresses()
+                .any(|x| b.addresses().any(|y| share_subnet(x, y)))
+        };
+        a.identity == b.identity
+            || a.family.is_some() && a.family == b.family
+            || !self.network.is_test() && neighbours()
+    }
+}
+
+fn share_subnet(a: SocketAddr, b: SocketAddr) -> bool {
+    match (a.ip(), b.ip()) {
+        (IpAddr::V4(a), IpAddr::V4(b)) => a.octets()[..2] == b.octets()[..2],
+        (IpAddr::V6(a), IpAddr::V6(b)) => a.octets()[..4] == b.octets()[..4],
+        _ => false,
+    }
+}
+
+impl Hop {
+    fn position(self) -> Position {
+        match self {
+            Self::Guard => Position::Guard,
+            Self::Middle => Position::Middle,
+            Self::Exit { .. } => Position::Exit,
+        }
+    }
+
+    fn admits(self, relay: &Entry) -> bool {
+        let (guard, exit) = PositionWeights::ends(relay.flags);
+        match self {
+            Self::Guard => guard,
+            Self::Middle => true,
+            Self::Exit { port } => exit && relay.profile.policy.allows(port),
+        }
+    }
+}
+
+impl fmt::Display for Hop {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Guard => f.write_str("a guard"),
+            Self::Middle => f.write_str("a middle relay"),
+            Self::Exit { port } => write!(f, "an exit to port {port}"),
+        }
+    }
+}
+
+impl fmt::Debug for Directory {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Directory").field(&self.document).finish()
+    }
+}

@@ -1,0 +1,116 @@
+//! Why a client has no list to offer.
+
+use std::fmt;
+
+use lanternway_format::config::FileError;
+use lanternway_format::{AgeError, VerifyError};
+
+use crate::WrongClock;
+use crate::clock::Rough;
+use crate::download::{Fault, Offence};
+use crate::http::HttpError;
+
+/// How many caches' faults an error spells out.
+const MAX_FAULTS_SHOWN: usize = 4;
+
+/// Why no list may be used now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unusable {
+    /// None was ever verified.
+    #[error("no valid document has been fetched")]
+    Missing,
+    /// The newest is too old, or too new.
+    #[error(transparent)]
+    Age(#[from] AgeError),
+}
+
+/// Why a refresh failed.
+#[derive(Debug, thiserror::Error)]
+pub enum RefreshError {
+    /// It ended without a usable list.
+    #[error(transparent)]
+    NoList(Box<NoList>),
+    /// The state folder can't be written. What was fetched is still held in memory.
+    #[error("can't save the document: {0}")]
+    State(#[from] FileError),
+}
+
+/// A refresh that ended without a usable list, and all that is known of the cause.
+#[derive(Debug, thiserror::Error)]
+pub struct NoList {
+    /// What is wrong with what the client holds.
+    pub held: Unusable,
+    /// Evidence against this machine's clock.
+    pub clock: Option<WrongClock>,
+    /// Whether any server sent its time, so that no evidence means a good clock.
+    pub clock_checked: bool,
+    /// What the servers did.
+    pub faults: Vec<Fault>,
+    /// Whether the servers were those of the network file, rather than one named by the caller.
+    pub from_network_file: bool,
+}
+
+impl NoList {
+    /// Whether a newer network file is the likely cure: of the servers that it names, none answers,
+    /// or those that do serve another network or another succession of authorities.
+    pub fn suggests_outdated_network_file(&self) -> bool {
+        let foreign = |fault: &Fault| match &fault.offence {
+            Offence::Wrong(cause) => {
+                matches!(
+                    cause.downcast_ref(),
+                    Some(VerifyError::OtherNetwork { .. } | VerifyError::Handover(_))
+                )
+            }
+            _ => false,
+        };
+        let gone = |fault: &Fault| {
+            let gone = matches!(
+                fault.offence,
+                Offence::Http(HttpError::Connect(_)) | Offence::Slow(_) | Offence::Status(_)
+            );
+            gone && self.from_network_file
+        };
+        !self.faults.is_empty()
+            && self
+                .faults
+                .iter()
+                .all(|fault| foreign(fault) || gone(fault))
+    }
+}
+
+impl fmt::Display for NoList {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match (self.clock, self.held) {
+            (Some(clock), held) => write!(f, "{clock}: {held}")?,
+            (None, Unusable::Age(age @ AgeError::NotYetValid { from, now, .. })) => {
+                write!(
+                    f,
+                    "{age}; if it is in use elsewhere, this machine's clock is behind by at least {}",
+                    Rough(from.since(now))
+                )?;
+            }
+            (None, Unusable::Age(age @ AgeError::Expired { until, now, .. }))
+                if !self.clock_checked =>
+            {
+                write!(
+                    f,
+                    "{age}; if it is still in use elsewhere, this machine's clock is ahead by at least {}",
+                    Rough(now.since(until))
+                )?;
+            }
+            (None, held) => held.fmt(f)?,
+        }
+        if self.suggests_outdated_network_file() {
+            f.write_str("; no server of this network was reached, so if this machine is online, its network file is outdated or wrong")?;
+        }
+        let mut lines: Vec<_> = self.faults.iter().map(Fault::to_string).collect();
+        lines.dedup();
+        for line in lines.iter().take(MAX_FAULTS_SHOWN) {
+            write!(f, "\n  {line}")?;
+        }
+        match lines.len().saturating_sub(MAX_FAULTS_SHOWN) {
+            0 => Ok(()),
+            more => write!(f, "\n  and {more} more"),
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! The state folder: the document in use and the next one, as text, in files named `document-N`.
+//!
+//! A file appears whole or not at all, and an older one is removed only after a newer one is
+//! durable. So a kill at any moment, or a second client in the same folder, can't set it back.
+//! Nothing in the folder is believed without being verified again.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use lanternway_format::config::{self, FileError};
+use lanternway_format::{
+    Document, MAX_DOCUMENT_BYTES, Period, Timestamp, Trust, UnverifiedDocument, VerifyError,
+};
+
+const PREFIX: &str = "document-";
+
+#[derive(Clone, Debug)]
+pub(crate) struct Store {
+    folder: PathBuf,
+}
+
+impl Store {
+    pub fn open(folder: PathBuf) -> Result<Self, FileError> {
+        let error =
+            |error| FileError::new(&folder, format!("can't be used as a state folder: {error}"));
+        fs::create_dir_all(&folder).map_err(error)?;
+        Ok(Self { folder })
+    }
+
+    /// The newest good document and, if that isn't valid yet, the one before it. Oldest first.
+    pub fn load(&self, trust: &Trust, now: Timestamp) -> Result<Vec<Document>, FileError> {
+        let mut files = self.files()?;
+        files.retain(|(period, path)| *path == self.path(*period));
+        files.sort_unstable();
+        let mut documents = Vec::new();
+        for (_, path) in files.iter().rev() {
+            let Some(document) = read(path, trust)? else {
+                continue;
+            };
+            let begun = document.body().valid_after <= now;
+            documents.insert(0, document);
+            if begun || documents.len() == 2 {
+                break;
+            }
+        }
+        Ok(documents)
+    }
+
+    pub fn save(&self, document: &Document) -> Result<(), FileError> {
+        config::write_atomically(&self.path(document.period()), document.text())
+    }
+
+    /// Removes the documents before `period`, and what interrupted writes of them left.
+    pub fn forget_before(&self, period: Period) -> Result<(), FileError> {
+        for (_, path) in self.files()?.iter().filter(|(other, _)| *other < period) {
+            match fs::remove_file(path) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                    return Err(FileError::new(path, error));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn path(&self, period: Period) -> PathBuf {
+        self.folder.join(format!("{PREFIX}{period}"))
+    }
+
+    /// Documents, and the temporary files `.document-N.*` that they are written through.
+    fn files(&self) -> Result<Vec<(Period, PathBuf)>, FileError> {
+        let entries =
+            fs::read_dir(&self.folder).map_err(|error| FileError::new(&self.folder, error))?;
+        let ours = |entry: fs::DirEntry| {
+            let name = entry.file_name().into_string().ok()?;
+            let stem = name
+                .strip_prefix('.')
+                .and_then(|rest| rest.split('.').next())
+                .unwrap_or(&name);
+            Some((
+                Period(stem.strip_prefix(PREFIX)?.parse().ok()?),
+                entry.path(),
+            ))
+        };
+        Ok(entries.flatten().filter_map(ours).collect())
+    }
+}
+
+/// A damaged file only costs a download. Another network's is somebody's state, and is left alone.
+fn read(path: &Path, trust: &Trust) -> Result<Option<Document>, FileError> {
+    let parsed = config::read_bytes(path, MAX_DOCUMENT_BYTES as u64).and_then(|text| {
+        UnverifiedDocument::parse(&text).map_err(|error| FileError::new(path, error))
+    });
+    let damage = match parsed.map(|document| trust.verify(document)) {
+        Ok(Ok(document)) => return Ok(Some(document)),
+        Ok(Err(error @ VerifyError::OtherNetwork { .. })) => {
+            return Err(FileError::new(
+                path,
+                format!("{error}; give each network its own state folder"),
+            ));
+        }
+        Ok(Err(error)) => FileError::new(path, error),
+        Err(error) => error,
+    };
+    tracing::warn!("ignoring a damaged file: {damage}");
+    Ok(None)
+}
