@@ -2,6 +2,8 @@
 //!
 //! The writer defines the one spelling: the parser writes out what it read and compares.
 
+mod entry_line;
+
 use std::{io::Write as _, iter::Peekable, str::FromStr, str::Split};
 
 use crate::{
@@ -84,41 +86,9 @@ pub(crate) fn render_body(body: &Body) -> Vec<u8> {
         line!(out, "key {seat} {floor} {floor_since} {certificate}");
     }
     for entry in &body.entries {
-        render_entry(entry, &mut out);
+        entry_line::write(entry, &mut out);
     }
     out
-}
-
-fn render_entry(entry: &Entry, out: &mut Vec<u8>) {
-    let Profile {
-        role,
-        identity,
-        revision,
-        nickname,
-        onion_key,
-        ipv4,
-        ipv6,
-        version,
-        policy,
-        family,
-    } = &entry.profile;
-    line!(
-        out,
-        "{} {nickname} {identity} {onion_key} {} {} {} {} {version} {policy} {} {revision} {}",
-        role.keyword(),
-        or_dash(ipv4),
-        or_dash(ipv6),
-        entry.flags,
-        entry.weight,
-        or_dash(family),
-        or_dash(&entry.idle_since),
-    );
-}
-
-fn or_dash(value: &Option<impl ToString>) -> String {
-    value
-        .as_ref()
-        .map_or_else(|| "-".into(), ToString::to_string)
 }
 
 pub(crate) fn render_signatures(signatures: &[Endorsement], out: &mut Vec<u8>) {
@@ -151,6 +121,11 @@ pub(crate) fn parse(bytes: &[u8]) -> Result<UnverifiedDocument, ParseError> {
             read_line(fields, &mut body, &mut signatures)
         })
         .map_err(|cause| ParseError::Field { line, cause })?;
+        if let [.., before, last] = &body.entries[..]
+            && before.profile.identity >= last.profile.identity
+        {
+            return Err(ParseError::Spelling { line });
+        }
         if body.entries.len() > MAX_ENTRIES || line - body.entries.len() > MAX_OTHER_LINES {
             return Err(ParseError::TooLarge);
         }
