@@ -30,8 +30,8 @@ pub const PROBER: HeaderName = HeaderName::from_static("lanternway-prober");
 
 /// The most addresses that are read from one [`CACHES`] header.
 pub const MAX_HINTS: usize = 16;
-/// The longest delta or snapshot that a client reads: room for some 350,000 relays.
-pub const MAX_UPDATE_BYTES: usize = 32 * 1024 * 1024;
+/// The longest delta or snapshot that a client reads.
+pub const MAX_UPDATE_BYTES: usize = lanternway_codec::MAX_DELTA_BYTES;
 /// What a cold client asks for first. With its head, it fits TCP's initial window.
 pub const FIRST_RANGE_BYTES: u64 = 12 * 1024;
 /// The longest that a server holds a request for [`NEXT_PREFIX`] before it answers 204.

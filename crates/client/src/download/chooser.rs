@@ -10,13 +10,14 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::{Caches, Job, Offence};
-use crate::Endpoint;
+use crate::{Endpoint, wire};
 
 /// After this many failures among listed caches the list may be out of date, so every second
 /// choice is a fallback.
 const FAILURES_BEFORE_FALLBACKS: usize = 4;
-/// How many more of a cache's hints may fail than have delivered, before the rest are dropped.
-const HINT_CREDIT: i32 = 2;
+/// How many more of a cache's hints may fail or be busy than have delivered, before the rest are dropped.
+const HINT_CREDIT: i32 = 3;
+const MAX_KEPT_HINTS: usize = 2 * wire::MAX_HINTS;
 /// Refusals that are followed at once. Later ones mean general overload, which haste would worsen.
 const FREE_REFUSALS: u32 = 3;
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
@@ -28,7 +29,7 @@ pub(super) struct Chooser<'a> {
     first: Option<Endpoint>,
     rng: SmallRng,
     asked: Vec<Asked>,
-    /// The caches that have given hints, newest last.
+    /// The caches that have given hints and were not hinted at themselves, newest last.
     guides: Vec<Guide>,
 }
 
@@ -128,17 +129,26 @@ impl<'a> Chooser<'a> {
             .mul_f64(self.rng.random_range(0.5..1.5))
     }
 
+    /// Hints from a hinted cache go to the account of its own guide, or a ring of liars would have
+    /// fresh credit at every step.
     pub fn take_hints(&mut self, from: &Endpoint, hints: impl Iterator<Item = SocketAddr>) {
-        let wanted =
-            self.caches.allows_hints() && self.find(from).is_some_and(|asked| !asked.listed);
-        if wanted && !self.guides.iter().any(|guide| guide.cache == *from) {
-            let hints = hints.filter(|hint| self.caches.may_dial(*hint)).collect();
+        let Some(asked) = self.find(from).filter(|asked| !asked.listed) else {
+            return;
+        };
+        let known = asked
+            .guide
+            .or_else(|| self.guides.iter().position(|guide| guide.cache == *from));
+        let index = known.unwrap_or_else(|| {
             self.guides.push(Guide {
                 cache: from.clone(),
-                hints,
+                hints: Vec::new(),
                 credit: HINT_CREDIT,
             });
-        }
+            self.guides.len() - 1
+        });
+        let kept = &mut self.guides[index].hints;
+        let room = MAX_KEPT_HINTS - kept.len();
+        kept.extend(hints.filter(|hint| self.caches.may_dial(*hint)).take(room));
     }
 
     pub fn note(&mut self, cache: &Endpoint, offence: &Offence) {
@@ -179,7 +189,7 @@ impl<'a> Chooser<'a> {
         let Some(asked) = self.find(cache) else {
             return;
         };
-        let first_failure = asked.standing < Standing::Late && standing >= Standing::Late;
+        let first_failure = asked.standing == Standing::Good;
         asked.standing = asked.standing.max(standing);
         if let Some(guide) = asked.guide.filter(|_| first_failure) {
             self.guides[guide].credit -= 1;

@@ -1,0 +1,127 @@
+//! Choosing relays for a path.
+
+use lanternway_client::{ChoiceError, Client, Directory, Hop};
+use lanternway_format::testing::{TestNetwork, entry, key};
+use lanternway_format::{Entry, Flags, Period, Role, Timestamp};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use crate::world::PERIOD;
+
+const WEB: Hop = Hop::Exit { port: 443 };
+
+/// A relay in a /16 of its own. Nothing connects to it.
+fn relay(number: u8, flags: Flags, weight: u32) -> Entry {
+    let mut relay = Entry {
+        weight,
+        ..entry(number.into())
+    };
+    relay.flags |= flags;
+    relay.profile.ipv4 = Some(format!("127.{number}.0.1:9001").parse().unwrap());
+    relay.profile.policy = "accept:443".parse().unwrap();
+    relay
+}
+
+fn directory(entries: Vec<Entry>) -> Directory {
+    let test = TestNetwork::with(Timestamp::now(), PERIOD, |file| file.test_network = false);
+    let document = test.sign(test.body(Period(1), None, entries));
+    Client::builder(test.network)
+        .holding(document)
+        .build()
+        .unwrap()
+        .directory()
+        .unwrap()
+}
+
+/// How often in 10,000 draws each of the relays numbered from 0 is chosen.
+fn tally<const N: usize>(directory: &Directory, hop: Hop, apart_from: &[&Entry]) -> [u32; N] {
+    let (mut rng, mut counts) = (SmallRng::seed_from_u64(1), [0; N]);
+    for _ in 0..10_000 {
+        let name = directory
+            .choose(hop, apart_from, &mut rng)
+            .unwrap()
+            .profile
+            .nickname;
+        counts[name
+            .as_str()
+            .trim_start_matches("relay")
+            .parse::<usize>()
+            .unwrap()] += 1;
+    }
+    counts
+}
+
+#[test]
+fn choices_follow_weight_times_the_share_for_the_position() {
+    let relays = [
+        (Flags::GUARD, 1000),
+        (Flags::GUARD, 3000),
+        (Flags::empty(), 400),
+        (Flags::EXIT, 5000),
+    ];
+    let directory = directory(
+        (0..)
+            .zip(relays)
+            .map(|(n, (flags, weight))| relay(n, flags, weight))
+            .collect(),
+    );
+    // Guards give 60% of their weight to the first hop, and exits all of theirs to the last.
+    for (hop, expected) in [
+        (Hop::Guard, [2500, 7500, 0, 0]),
+        (Hop::Middle, [2000, 6000, 2000, 0]),
+        (WEB, [0, 0, 0, 10_000]),
+    ] {
+        let counts = tally::<4>(&directory, hop, &[]);
+        let close = |(count, expected): (&u32, u32)| count.abs_diff(expected) <= expected / 12;
+        assert!(counts.iter().zip(expected).all(close), "{hop}: {counts:?}");
+    }
+}
+
+#[test]
+fn only_running_valid_relays_whose_policy_fits_are_exits() {
+    let mut entries: Vec<_> = (0..6).map(|n| relay(n, Flags::EXIT, 1000)).collect();
+    entries[1].flags -= Flags::RUNNING;
+    entries[2].flags -= Flags::VALID;
+    entries[3].flags |= Flags::BAD_EXIT;
+    entries[4].profile.policy = "reject:443".parse().unwrap();
+    entries[5].profile.role = Role::Cache;
+    assert_eq!(
+        tally(&directory(entries), WEB, &[]),
+        [10_000, 0, 0, 0, 0, 0]
+    );
+}
+
+#[test]
+fn a_family_or_subnet_is_not_used_twice() {
+    let mut entries: Vec<_> = (0..5).map(|n| relay(n, Flags::empty(), 1000)).collect();
+    entries[0].profile.family = Some(key("family", 0).public());
+    entries[0].profile.ipv6 = Some("[2001:db8:1::1]:9001".parse().unwrap());
+    entries[1].profile.family = entries[0].profile.family;
+    entries[2].profile.ipv4 = Some("127.0.200.7:9001".parse().unwrap());
+    entries[3].profile.ipv6 = Some("[2001:db8:2::1]:9001".parse().unwrap());
+    let taken = entries[0].clone();
+    assert_eq!(
+        tally(&directory(entries), Hop::Middle, &[&taken]),
+        [0, 0, 0, 0, 10_000]
+    );
+}
+
+#[test]
+fn a_path_has_three_different_relays_and_keeps_its_guard() {
+    let directory = directory(
+        (0..3)
+            .map(|n| relay(n, Flags::GUARD | Flags::EXIT, 1000))
+            .collect(),
+    );
+    let guard = directory.relay(&key("relay", 1).public()).unwrap();
+    let mut rng = SmallRng::seed_from_u64(1);
+    for kept in [None, guard].repeat(50) {
+        let path = directory.path(kept, 443, &mut rng).unwrap();
+        assert!(path.guard != path.middle && path.middle != path.exit && path.exit != path.guard);
+        assert!(kept.is_none_or(|kept| kept == path.guard));
+    }
+    assert_eq!(
+        directory.path(None, 25, &mut rng).unwrap_err(),
+        ChoiceError::NoRelay(Hop::Exit { port: 25 })
+    );
+}

@@ -1,0 +1,173 @@
+//! Wrong clocks, and the limit on a document's age.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use lanternway_client::{ChoiceError, Hop, Unusable};
+use lanternway_format::{AgeError, Period, Timestamp};
+
+use crate::mock::{Cache, Conduct::Honest, Links, address};
+use crate::world::{PERIOD, World};
+
+/// What a cold client says when its clock is `seconds` ahead.
+async fn complaint(seconds: i64, dated: bool) -> String {
+    let world = World::new([]);
+    let cache = Cache {
+        dated,
+        ..Cache::new(&world.up_to(100), Honest)
+    }
+    .listen("127.0.0.1:0")
+    .await;
+    let clock = move || Timestamp(Timestamp::now().0.saturating_add_signed(seconds * 1000));
+    match world
+        .client()
+        .clock(clock)
+        .only(cache.into())
+        .build()
+        .unwrap()
+        .refresh()
+        .await
+    {
+        Ok(refresh) => format!(
+            "works: {}",
+            refresh
+                .clock
+                .map(|clock| clock.to_string())
+                .unwrap_or_default()
+        ),
+        Err(error) => error.to_string(),
+    }
+}
+
+#[tokio::test]
+async fn a_wrong_clock_is_named_with_its_direction_and_size() {
+    for (seconds, size) in [
+        (1200, "20 minutes"),
+        (5 * 3600, "5 hours"),
+        (3 * 31_557_600, "3 years"),
+    ] {
+        let (fast, slow) = (
+            complaint(seconds, true).await,
+            complaint(-seconds, true).await,
+        );
+        assert!(
+            fast.starts_with(&format!("this machine's clock is ahead by about {size}")),
+            "{fast}"
+        );
+        assert!(
+            slow.starts_with(&format!("this machine's clock is behind by about {size}")),
+            "{slow}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn without_the_caches_clocks_the_document_alone_tells() {
+    let (fast, slow) = (
+        complaint(3 * 86_400, false).await,
+        complaint(-3 * 86_400, false).await,
+    );
+    assert!(fast.contains("clock is ahead by at least 3 days"), "{fast}");
+    assert!(
+        slow.contains("behind by at least 3 days, as a signed document proves"),
+        "{slow}"
+    );
+}
+
+#[tokio::test]
+async fn a_small_error_still_works() {
+    assert_eq!(complaint(0, true).await, "works: ");
+    assert_eq!(complaint(-2, true).await, "works: ");
+    assert!(
+        complaint(150, true)
+            .await
+            .starts_with("works: this machine's clock is ahead by about 2.5 minutes")
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_in_memory_is_stale_after_its_period_and_refused_three_later() {
+    let world = World::new([]);
+    let client = world.client().holding(world.document(100)).build().unwrap();
+    let directory = client.directory().unwrap();
+    assert!(!directory.is_stale());
+
+    world.sleep_until(world.top_of(104)).await;
+    assert!(directory.is_stale() && directory.choose(Hop::Middle, &[], &mut rand::rng()).is_ok());
+
+    tokio::time::sleep(Duration::from_millis(1)).await;
+    let choice = directory.choose(Hop::Middle, &[], &mut rand::rng());
+    assert!(matches!(
+        choice,
+        Err(ChoiceError::Age(AgeError::Expired { .. }))
+    ));
+    assert!(directory.relays().is_err() && directory.document().is_err());
+    assert!(matches!(
+        client.directory(),
+        Err(Unusable::Age(AgeError::Expired { .. }))
+    ));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_newer_document_expires_an_older_one_whatever_the_clock_says() {
+    let (world, links) = (World::new([address(0)]), Links::default());
+    links.put(0, Cache::new(&world.up_to(100), Honest));
+    let slow = world.now() - PERIOD * 10;
+    let client = world
+        .client()
+        .clock(move || slow)
+        .holding(world.document(90))
+        .transport(links)
+        .build()
+        .unwrap();
+    let old = client.directory().unwrap();
+    assert!(
+        client
+            .refresh()
+            .await
+            .unwrap_err()
+            .to_string()
+            .contains("behind by at least 9.6 minutes")
+    );
+    assert!(matches!(old.document(), Err(AgeError::Expired { .. })));
+}
+
+#[tokio::test]
+async fn a_clock_that_is_set_back_brings_no_earlier_list_back() {
+    let (world, state) = (World::new([]), tempfile::tempdir().unwrap());
+    std::fs::write(state.path().join("document-99"), world.document(99).text()).unwrap();
+    let time = Arc::new(AtomicU64::new(world.top_of(100).0));
+    let clock = {
+        let time = time.clone();
+        move || Timestamp(time.load(Ordering::Relaxed))
+    };
+    let cache = Cache::new(&world.up_to(100), Honest)
+        .listen("127.0.0.1:0")
+        .await;
+    let start = || {
+        world
+            .client()
+            .clock(clock.clone())
+            .state_dir(state.path())
+            .only(cache.into())
+            .build()
+            .unwrap()
+    };
+    let client = start();
+    assert_eq!(
+        client.refresh().await.unwrap().directory.period(),
+        Period(100)
+    );
+
+    time.fetch_sub(10_000, Ordering::Relaxed);
+    for client in [client, start()] {
+        assert!(matches!(
+            client.directory(),
+            Err(Unusable::Age(AgeError::NotYetValid {
+                period: Period(100),
+                ..
+            }))
+        ));
+    }
+}

@@ -1,0 +1,117 @@
+//! The long-running client, in virtual time.
+
+use std::time::Duration;
+
+use lanternway_client::{Client, Via};
+use lanternway_format::Period;
+use tokio::time::Instant;
+
+use crate::mock::{Cache, Conduct::Honest, Links, address};
+use crate::world::{PERIOD, World};
+
+fn followers(world: &World, links: &Links, count: usize) -> Vec<Client> {
+    let held = world.document(100);
+    let start = |_| {
+        let client = world
+            .client()
+            .holding(held.clone())
+            .transport(links.clone())
+            .build()
+            .unwrap();
+        tokio::spawn(client.clone().follow());
+        client
+    };
+    (0..count).map(start).collect()
+}
+
+fn all_use(clients: &[Client], period: u64) -> bool {
+    clients.iter().all(|client| {
+        client
+            .directory()
+            .is_ok_and(|directory| directory.period() == Period(period))
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_fetch_ahead_over_the_window_and_all_switch_at_the_top() {
+    let (world, links, start) = (World::new([address(0)]), Links::default(), Instant::now());
+    let cache = links.put(0, Cache::new(&world.up_to(u64::MAX), Honest));
+    let clients = followers(&world, &links, 60);
+    for period in 101..=103 {
+        world
+            .sleep_until(world.top_of(period) - Duration::from_millis(1))
+            .await;
+        assert!(all_use(&clients, period - 1));
+        let switched = clients[0].directory_after(Some(Period(period - 1))).await;
+        assert_eq!(
+            (switched.period(), world.now()),
+            (Period(period), world.top_of(period))
+        );
+        assert!(all_use(&clients, period));
+    }
+    let seconds: Vec<_> = cache
+        .requests
+        .lock()
+        .unwrap()
+        .iter()
+        .map(|(_, at)| (*at - start).as_secs() % 60)
+        .collect();
+    assert_eq!(seconds.len(), 3 * 60, "one request a client and period");
+    assert!(seconds.iter().all(|second| (40..=56).contains(second)));
+    assert!(seconds.iter().any(|second| *second < 43) && seconds.iter().any(|second| *second > 52));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_document_that_comes_at_its_deadline_is_still_in_use_at_the_top() {
+    let (world, links) = (World::new([address(0)]), Links::default());
+    links.put(0, Cache::new(&world.up_to(100), Honest));
+    let clients = followers(&world, &links, 30);
+    world
+        .sleep_until(world.test.network.schedule().deadline(Period(101)))
+        .await;
+    links.put(0, Cache::new(&world.up_to(101), Honest));
+    world.sleep_until(world.top_of(101)).await;
+    assert!(all_use(&clients, 101));
+    assert!(links.dialled.lock().unwrap().len() <= 2 * 30);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_brings_few_requests_and_ends_within_a_period() {
+    let (world, links) = (World::new((0..10).map(address)), Links::default());
+    let publish = |last| {
+        (0..10).for_each(|number| drop(links.put(number, Cache::new(&world.up_to(last), Honest))))
+    };
+    publish(100);
+    let clients = followers(&world, &links, 20);
+    world.sleep_until(world.top_of(104)).await;
+    assert!(all_use(&clients, 100));
+    links.dialled.lock().unwrap().clear();
+
+    world.sleep_until(world.top_of(114)).await;
+    assert!(clients.iter().all(|client| client.directory().is_err()));
+    assert!(
+        links.dialled.lock().unwrap().len() <= 20 * 10 * 10,
+        "ten requests a client and period at most"
+    );
+    publish(114);
+    tokio::time::sleep(PERIOD * 3 / 5).await;
+    assert!(all_use(&clients, 114));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_single_refresh_leaves_the_next_document_for_later() {
+    let (world, links) = (World::new([address(0)]), Links::default());
+    links.put(0, Cache::new(&world.up_to(101), Honest));
+    let client = world
+        .client()
+        .holding(world.document(100))
+        .transport(links)
+        .build()
+        .unwrap();
+    world
+        .sleep_until(world.top_of(101) - Duration::from_secs(5))
+        .await;
+    assert_eq!(client.refresh().await.unwrap().via, Via::Unchanged);
+    world.sleep_until(world.top_of(101)).await;
+    assert_eq!(client.refresh().await.unwrap().via, Via::Delta);
+}

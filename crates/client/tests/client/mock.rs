@@ -1,0 +1,207 @@
+//! Caches that follow a script, on real sockets or on in-memory links with a round trip.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use lanternway_client::{Connecting, Endpoint, Stream, Transport, wire};
+use lanternway_format::Digest;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpListener;
+use tokio::time::{Instant, sleep};
+
+pub const ROUND_TRIP: Duration = Duration::from_millis(200);
+
+/// Given the period held: the newest period, and the update to it if that is newer.
+pub type Content = Arc<dyn Fn(u64) -> (u64, Option<Bytes>) + Send + Sync>;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Conduct {
+    Honest,
+    Busy,
+    /// Accepts connections and says nothing.
+    Silent,
+    /// Never completes a handshake. Only on in-memory links.
+    Unreachable,
+    Corrupt,
+    Truncated,
+    /// Sends 100 bytes every 100 ms.
+    Trickling,
+    /// Promises a wait, and keeps to it.
+    Queued(Duration),
+    /// Sends a head and no body.
+    Stalling,
+    IgnoringRanges,
+    /// Sends a body with no length and no end.
+    Endless,
+}
+
+#[derive(Clone)]
+pub struct Cache {
+    pub content: Content,
+    pub conduct: Conduct,
+    pub hints: Vec<SocketAddr>,
+    pub dated: bool,
+    /// The head of each request, and when it came.
+    pub requests: Arc<Mutex<Vec<(String, Instant)>>>,
+}
+
+impl Cache {
+    pub fn new(content: &Content, conduct: Conduct) -> Self {
+        Self {
+            content: content.clone(),
+            conduct,
+            hints: Vec::new(),
+            dated: false,
+            requests: Arc::default(),
+        }
+    }
+
+    pub fn hinting(self, hints: impl IntoIterator<Item = SocketAddr>) -> Self {
+        Self {
+            hints: hints.into_iter().collect(),
+            ..self
+        }
+    }
+
+    pub fn request_count(&self) -> usize {
+        self.requests.lock().unwrap().len()
+    }
+
+    pub async fn listen(&self, address: &str) -> SocketAddr {
+        let listener = TcpListener::bind(address).await.unwrap();
+        let (address, cache) = (listener.local_addr().unwrap(), self.clone());
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                tokio::spawn(cache.clone().serve(stream, Duration::ZERO));
+            }
+        });
+        address
+    }
+
+    async fn serve(self, stream: impl Stream, round_trip: Duration) -> io::Result<()> {
+        let (mut stream, mut request) = (BufReader::new(stream), String::new());
+        while !request.ends_with("\r\n\r\n") && stream.read_line(&mut request).await? > 0 {}
+        let Some(held) = between(&request, wire::UPDATE_PREFIX, " ") else {
+            return Ok(());
+        };
+        self.requests
+            .lock()
+            .unwrap()
+            .push((request.clone(), Instant::now()));
+        sleep(round_trip).await;
+        let (period, update) = (self.content)(held.parse().unwrap());
+        let (status, headers, mut body) = self.reply(&request, update);
+        let mut head = format!(
+            "HTTP/1.1 {status} -\r\n{}: {period}\r\n{headers}",
+            wire::PERIOD
+        );
+        head += &format!(
+            "{}: {}\r\n",
+            wire::CACHES,
+            wire::format_hints(self.hints.clone())
+        );
+        if self.dated {
+            head += &format!("date: {}\r\n", httpdate::fmt_http_date(SystemTime::now()));
+        }
+        if self.conduct != Conduct::Silent {
+            stream.write_all(format!("{head}\r\n").as_bytes()).await?;
+        }
+        match self.conduct {
+            Conduct::Silent | Conduct::Stalling => return stream.read_u8().await.map(drop),
+            Conduct::Corrupt if !body.is_empty() => *body.iter_mut().rev().nth(5).unwrap() ^= 1,
+            Conduct::Truncated => body.truncate(body.len() / 2),
+            Conduct::Queued(wait) => sleep(wait).await,
+            Conduct::Trickling => {
+                for chunk in body.chunks(100) {
+                    sleep(Duration::from_millis(100)).await;
+                    stream.write_all(chunk).await?;
+                }
+                return Ok(());
+            }
+            Conduct::Endless => loop {
+                stream.write_all(&[0; 65536]).await?;
+            },
+            _ => {}
+        }
+        stream.write_all(&body).await
+    }
+
+    fn reply(&self, request: &str, update: Option<Bytes>) -> (u16, String, Vec<u8>) {
+        let update = match (self.conduct, update) {
+            (Conduct::Busy, _) => return (503, "content-length: 0\r\n".into(), Vec::new()),
+            (Conduct::Endless, _) => return (200, String::new(), Vec::new()),
+            (_, None) => return (204, String::new(), Vec::new()),
+            (_, Some(update)) => update,
+        };
+        let mut headers = format!("etag: \"{}\"\r\n", Digest::of(&update));
+        if let Conduct::Queued(wait) = self.conduct {
+            headers += &format!("{}: {}\r\n", wire::WAIT, wait.as_millis());
+        }
+        let range = between(request, "range: bytes=", "\r")
+            .filter(|_| self.conduct != Conduct::IgnoringRanges);
+        let (status, body) = match range.and_then(|range| range.split_once('-')) {
+            None => (200, &update[..]),
+            Some((first, last)) => {
+                let (first, total) = (first.parse::<usize>().unwrap(), update.len());
+                let last = last.parse::<usize>().unwrap().min(total - 1);
+                if first > last {
+                    return (416, "content-length: 0\r\n".into(), Vec::new());
+                }
+                headers += &format!("content-range: bytes {first}-{last}/{total}\r\n");
+                (206, &update[first..=last])
+            }
+        };
+        (
+            status,
+            format!("{headers}content-length: {}\r\n", body.len()),
+            body.to_vec(),
+        )
+    }
+}
+
+fn between<'a>(text: &'a str, before: &str, after: &str) -> Option<&'a str> {
+    Some(text.split_once(before)?.1.split_once(after)?.0)
+}
+
+/// A network in memory, where any other address refuses connections. It opens no socket.
+#[derive(Clone, Default)]
+pub struct Links {
+    pub caches: Arc<Mutex<HashMap<Endpoint, Cache>>>,
+    pub dialled: Arc<Mutex<Vec<Endpoint>>>,
+}
+
+impl Links {
+    /// Puts `cache` at [`address`]`(number)`, in place of any other.
+    pub fn put(&self, number: u16, cache: Cache) -> Cache {
+        self.caches
+            .lock()
+            .unwrap()
+            .insert(address(number).into(), cache.clone());
+        cache
+    }
+}
+
+pub fn address(number: u16) -> SocketAddr {
+    ([127, 0, 0, 1], 1000 + number).into()
+}
+
+impl Transport for Links {
+    fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
+        Box::pin(async move {
+            self.dialled.lock().unwrap().push(server.clone());
+            sleep(ROUND_TRIP).await;
+            let cache = self.caches.lock().unwrap().get(server).cloned();
+            let cache = cache.ok_or(io::ErrorKind::ConnectionRefused)?;
+            if cache.conduct == Conduct::Unreachable {
+                std::future::pending::<()>().await;
+            }
+            let (near, far) = tokio::io::duplex(16 * 1024);
+            tokio::spawn(cache.serve(far, ROUND_TRIP));
+            Ok(Box::new(near) as Box<dyn Stream>)
+        })
+    }
+}

@@ -1,0 +1,142 @@
+//! Addresses, SOCKS5, and the limits of the HTTP client.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use lanternway_client::http::{self, HttpError};
+use lanternway_client::{Endpoint, Socks5, wire};
+use lanternway_format::Period;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::mock::{Cache, Conduct::*, Links, address};
+use crate::world::World;
+
+#[test]
+fn an_endpoint_is_a_host_and_a_port() {
+    for (text, spelled) in [
+        ("http://a.example", "a.example:80"),
+        ("a.example:9/", ""),
+        ("[::1]:9", "[::1]:9"),
+        ("http://127.0.0.1:9/", "127.0.0.1:9"),
+    ] {
+        assert_eq!(
+            text.parse::<Endpoint>()
+                .map(String::from)
+                .unwrap_or_default(),
+            spelled
+        );
+    }
+    for text in [
+        "",
+        "a.example",
+        "https://a.example",
+        "http://a.example/v1",
+        "http://u@a.example",
+        "a:0",
+        "http://a:65536",
+        "http://[x]:9",
+        "a b:9",
+    ] {
+        assert!(text.parse::<Endpoint>().is_err(), "{text}");
+    }
+}
+
+#[tokio::test]
+async fn host_names_and_ipv6_work() {
+    let world = World::new([]);
+    let cache = Cache::new(&world.up_to(100), Honest);
+    let named = format!("localhost:{}", cache.listen("127.0.0.1:0").await.port());
+    for server in [named.parse().unwrap(), cache.listen("[::1]:0").await.into()] {
+        let refresh = world
+            .client()
+            .only(server)
+            .build()
+            .unwrap()
+            .refresh()
+            .await
+            .unwrap();
+        assert_eq!(refresh.directory.period(), Period(100));
+    }
+}
+
+#[tokio::test]
+async fn a_socks5_proxy_gets_the_name_and_carries_the_refresh() {
+    let world = World::new([]);
+    let cache = Cache::new(&world.up_to(100), Honest)
+        .listen("127.0.0.1:0")
+        .await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let socks = Socks5::new(listener.local_addr().unwrap().into());
+    let proxy = tokio::spawn(proxy_once(listener, cache));
+    let client = world
+        .client()
+        .transport(socks)
+        .only("cache.invalid:80".parse().unwrap());
+    assert_eq!(
+        client
+            .build()
+            .unwrap()
+            .refresh()
+            .await
+            .unwrap()
+            .directory
+            .period(),
+        Period(100)
+    );
+    assert_eq!(
+        proxy.await.unwrap(),
+        b"\x05\x01\x00\x03\x0dcache.invalid\x00\x50"
+    );
+}
+
+/// Connects one client to `cache`, whatever it asks for, and returns what it asked.
+async fn proxy_once(listener: TcpListener, cache: SocketAddr) -> Vec<u8> {
+    let (mut client, _) = listener.accept().await.unwrap();
+    let mut request = [0; 20];
+    client.read_exact(&mut request[..3]).await.unwrap();
+    client.write_all(&[5, 0]).await.unwrap();
+    client.read_exact(&mut request).await.unwrap();
+    client
+        .write_all(&[5, 0, 0, 1, 0, 0, 0, 0, 0, 0])
+        .await
+        .unwrap();
+    let _ =
+        tokio::io::copy_bidirectional(&mut client, &mut TcpStream::connect(cache).await.unwrap())
+            .await;
+    request.to_vec()
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_exchange_keeps_to_its_limits() {
+    let (world, links) = (World::new([]), Links::default());
+    let length = lanternway_codec::encode(None, &world.document(100)).len();
+    let exchange = async |conduct, limit_bytes| {
+        links.put(0, Cache::new(&world.up_to(100), conduct));
+        http::exchange(
+            &links,
+            &address(0).into(),
+            http::get(&wire::update_path(0)),
+            limit_bytes,
+            Duration::from_secs(1),
+        )
+        .await
+    };
+    assert_eq!(exchange(Honest, length).await.unwrap().body().len(), length);
+    assert!(matches!(
+        exchange(Honest, length - 1).await,
+        Err(HttpError::TooLarge { .. })
+    ));
+    assert!(matches!(
+        exchange(Endless, length).await,
+        Err(HttpError::TooLarge { .. })
+    ));
+    assert!(matches!(
+        exchange(Truncated, length).await,
+        Err(HttpError::Broken(_))
+    ));
+    assert!(matches!(
+        exchange(Trickling, length).await,
+        Err(HttpError::Timeout(_))
+    ));
+}

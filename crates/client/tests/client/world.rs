@@ -1,0 +1,94 @@
+//! A test network whose documents and clock the tests control.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanternway_client::{Builder, Client};
+use lanternway_format::testing::{TestNetwork, entry};
+use lanternway_format::{Document, Period, Timestamp, UnverifiedDocument};
+use tokio::time::Instant;
+
+use crate::mock::Content;
+
+pub const PERIOD: Duration = Duration::from_secs(60);
+
+#[derive(Clone)]
+pub struct World {
+    pub test: TestNetwork,
+    /// Tokio's clock, which may be virtual, at the start of period 100.
+    origin: Instant,
+    /// The true time at `origin`.
+    start: Timestamp,
+}
+
+impl World {
+    /// A network at the start of period 100.
+    pub fn new(fallbacks: impl IntoIterator<Item = SocketAddr>) -> Self {
+        let start = Timestamp::from_secs(Timestamp::now().as_secs());
+        let fallbacks = fallbacks
+            .into_iter()
+            .map(|address| format!("http://{address}"))
+            .collect();
+        let test = TestNetwork::with(start - PERIOD * 99, PERIOD, |file| {
+            file.fallbacks = fallbacks
+        });
+        Self {
+            test,
+            origin: Instant::now(),
+            start,
+        }
+    }
+
+    pub fn now(&self) -> Timestamp {
+        self.start + self.origin.elapsed()
+    }
+
+    pub async fn sleep_until(&self, time: Timestamp) {
+        tokio::time::sleep(time.since(self.now())).await;
+    }
+
+    pub fn top_of(&self, period: u64) -> Timestamp {
+        self.test.network.schedule().valid_after(Period(period))
+    }
+
+    pub fn client(&self) -> Builder {
+        let world = self.clone();
+        Client::builder(self.test.network.clone()).clock(move || world.now())
+    }
+
+    /// Thirty relays, one of which changes each period.
+    pub fn document(&self, period: u64) -> Document {
+        let entries = (0..30).map(|n| entry(period as u32 + n)).collect();
+        self.test
+            .sign(self.test.body(Period(period), None, entries))
+    }
+
+    /// Serves `target`, whatever is held.
+    pub fn only(&self, target: &UnverifiedDocument) -> Content {
+        let (period, snapshot) = (target.period().0, lanternway_codec::encode(None, target));
+        Arc::new(move |_| (period, Some(snapshot.clone().into())))
+    }
+
+    /// Serves as a cache does, where each period up to `last` is published at its cut.
+    pub fn up_to(&self, last: u64) -> Content {
+        let world = self.clone();
+        Arc::new(move |held| {
+            let (schedule, now) = (world.test.network.schedule(), world.now());
+            let (in_use, newest) = (
+                schedule.period_at(now).0.min(last),
+                schedule.round_at(now).0.min(last),
+            );
+            let target = if held < in_use { in_use } else { newest };
+            let update = (held < target).then(|| {
+                let base = (held > 0).then(|| world.document(held));
+                lanternway_codec::encode(
+                    base.as_ref().map(|base| &**base.body()),
+                    &world.document(target),
+                )
+                .into()
+            });
+            (target, update)
+        })
+    }
+}
