@@ -2,7 +2,9 @@
 
 mod logging;
 mod manuals;
+mod operator;
 mod output;
+mod values;
 
 use std::process::ExitCode;
 
@@ -26,10 +28,13 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     #[command(flatten)]
+    Operator(operator::Command),
+    #[command(flatten)]
     Manuals(manuals::Command),
 }
 
 fn main() -> ExitCode {
+    lanternway_testnet::end_with_parent();
     let cli = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(error) => return output::wrong_usage(&error),
@@ -48,6 +53,7 @@ fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         .build()?;
     let result = runtime.block_on(async {
         match command {
+            Command::Operator(command) => operator::run(command, output),
             Command::Manuals(command) => manuals::run(command, output),
         }
     });

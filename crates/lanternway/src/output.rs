@@ -28,14 +28,19 @@ impl Output {
     /// A command that keeps running may report many times. With `--json` only the first report
     /// goes to standard output, and the later ones are logged.
     pub fn report(&self, object: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
+        if !self.json || self.reported.swap(true, Ordering::Relaxed) {
+            return self.progress(text);
+        }
+        print_line(serde_json::to_string(object)?)
+    }
+
+    /// Prints news from a command that keeps running. With `--json` it is logged instead.
+    pub fn progress(&self, text: impl Display) -> anyhow::Result<()> {
         if !self.json {
             return print_line(text);
         }
-        if self.reported.swap(true, Ordering::Relaxed) {
-            tracing::info!("{text}");
-            return Ok(());
-        }
-        print_line(serde_json::to_string(object)?)
+        tracing::info!("{text}");
+        Ok(())
     }
 
     /// Says why the command failed.

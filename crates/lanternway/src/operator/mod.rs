@@ -1,0 +1,44 @@
+//! What an authority's operator does away from the server: keys, founding and hand-overs.
+
+mod handover;
+mod keys;
+mod network;
+
+use std::path::Path;
+
+use clap::Subcommand;
+use lanternway_format::config::FileError;
+
+use crate::output::Output;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Make, renew and revoke an authority's keys
+    #[command(subcommand, after_help = keys::EXAMPLE)]
+    Keys(keys::Command),
+    /// Assemble and compare network files
+    #[command(subcommand, after_help = network::EXAMPLE)]
+    Network(network::Command),
+    /// Replace an authority, or move it to another address
+    #[command(subcommand, after_help = handover::EXAMPLE)]
+    Handover(handover::Command),
+}
+
+pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
+    match command {
+        Command::Keys(command) => keys::run(command, output),
+        Command::Network(command) => network::run(command, output),
+        Command::Handover(command) => handover::run(command, output),
+    }
+}
+
+/// Refuses to let an output take the place of a file, which might be a key.
+fn check_absent(path: &Path) -> Result<(), FileError> {
+    match path.symlink_metadata() {
+        Ok(_) => Err(FileError::new(
+            path,
+            "exists already, and is not overwritten",
+        )),
+        Err(_) => Ok(()),
+    }
+}

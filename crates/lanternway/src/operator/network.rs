@@ -1,0 +1,153 @@
+//! `lanternway network`: from the founders' public files to one network file.
+
+use std::fmt::Write as _;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::{Args, Subcommand};
+use lanternway_client::Endpoint;
+use lanternway_format::{Network, NetworkFile, Timestamp, Word, config, founding};
+use serde_json::json;
+
+use super::check_absent;
+use crate::output::Output;
+use crate::values;
+
+pub const EXAMPLE: &str = "Example:
+  lanternway network assemble --name lanternway --genesis 2030-01-01T00:00:00Z \\
+      --fallback http://cache.example.org:9030 founders/*.toml";
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Make the network file from the files that the founders published, in any order
+    #[command(after_help = EXAMPLE)]
+    Assemble(Assemble),
+    /// Check a network file, and print the fingerprint that all founders compare
+    #[command(after_help = "Example:\n  lanternway network fingerprint network.toml")]
+    Fingerprint {
+        /// The network file
+        file: PathBuf,
+    },
+}
+
+#[derive(Args)]
+pub struct Assemble {
+    /// The network's name
+    #[arg(long)]
+    name: Word,
+    /// When the first period starts; the authorities may start before or after
+    #[arg(long, value_name = "RFC3339")]
+    genesis: Timestamp,
+    /// The length of a period
+    #[arg(long, value_name = "TIME", default_value = "1h", value_parser = values::period)]
+    period: Duration,
+    /// A cache that new clients start from; repeat it for each
+    #[arg(long = "fallback", value_name = "URL")]
+    fallbacks: Vec<Endpoint>,
+    /// Accept relays at private addresses, and any number at one address
+    #[arg(long)]
+    test_network: bool,
+    /// The file to write
+    #[arg(long, value_name = "FILE", default_value = "network.toml")]
+    out: PathBuf,
+    /// Each founder's public file
+    #[arg(required = true, value_name = "FILE")]
+    founders: Vec<PathBuf>,
+}
+
+pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
+    let network = match command {
+        Command::Assemble(assemble) => assemble.run()?,
+        Command::Fingerprint { file } => Network::load(&file)?,
+    };
+    let NetworkFile {
+        name,
+        genesis,
+        period,
+        quorum,
+        liars,
+        authorities,
+        fallbacks,
+        ..
+    } = network.file();
+    let (kind, size) = (
+        if network.is_test() {
+            "Test network"
+        } else {
+            "Network"
+        },
+        authorities.len(),
+    );
+    let mut text = format!(
+        "{kind} {name}: periods of {} from {genesis}\n",
+        humantime::format_duration(*period)
+    );
+    writeln!(
+        text,
+        "{quorum} of these {size} authorities sign a document, and {liars} may lie:"
+    )?;
+    let width = authorities
+        .iter()
+        .map(|member| member.name.as_str().len())
+        .max()
+        .unwrap_or(0);
+    for member in authorities {
+        writeln!(
+            text,
+            "  {:width$}  {}  {}  {}",
+            member.name, member.identity, member.url, member.peer
+        )?;
+    }
+    writeln!(
+        text,
+        "Fallback caches: {}",
+        if fallbacks.is_empty() {
+            "none".into()
+        } else {
+            fallbacks.join(" ")
+        }
+    )?;
+    write!(text, "Fingerprint {}", network.fingerprint())?;
+    let object = json!({
+        "fingerprint": network.fingerprint(),
+        "id": network.id(),
+        "quorum": quorum,
+        "liars": liars,
+        "authorities": authorities,
+    });
+    output.report(&object, text)
+}
+
+impl Assemble {
+    fn run(self) -> anyhow::Result<Network> {
+        check_absent(&self.out)?;
+        let mut authorities = self
+            .founders
+            .iter()
+            .map(|path| founding::read_public(path))
+            .collect::<Result<Vec<_>, _>>()?;
+        // Sorted, so that each founder can assemble the same file and needn't trust another's.
+        authorities.sort_by(|a, b| a.name.cmp(&b.name));
+        let mut fallbacks: Vec<_> = self
+            .fallbacks
+            .iter()
+            .map(|cache| format!("http://{cache}"))
+            .collect();
+        fallbacks.sort();
+        fallbacks.dedup();
+        let (quorum, liars) = founding::usual_thresholds(authorities.len());
+        let network = Network::new(NetworkFile {
+            format: NetworkFile::FORMAT,
+            name: self.name,
+            test_network: self.test_network,
+            genesis: self.genesis,
+            period: self.period,
+            quorum,
+            liars,
+            fallbacks,
+            authorities,
+        })?;
+        config::write_atomically(&self.out, network.file().to_toml().as_bytes())?;
+        Ok(network)
+    }
+}

@@ -1,0 +1,213 @@
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use lanternway_format::keyring::Keyring;
+use lanternway_format::{Network, founding};
+use tempfile::tempdir;
+
+use crate::support::{fail, run, succeed};
+
+pub const NAMES: [&str; 9] = ["a", "b", "c", "d", "e", "f", "g", "h", "i"];
+const ASSEMBLE: &str = "network assemble --name demo --genesis 2026-01-01T00:00:00Z";
+
+pub fn init(name: &str) -> String {
+    format!(
+        "keys init --name {name} --url http://{name}.example.org:9030 --peer [2001:db8::1]:9031 \
+         --identity {name}/offline/identity.key --keys {name}/keys"
+    )
+}
+
+/// Nine operators' keys, and `network.toml`. Returns the fingerprint.
+pub fn found(dir: &Path) -> String {
+    for name in NAMES {
+        succeed(dir, &init(name));
+    }
+    let files = NAMES.map(|name| format!("{name}.toml")).join(" ");
+    succeed(dir, &format!("{ASSEMBLE} {files}"))["fingerprint"]
+        .as_str()
+        .unwrap()
+        .to_owned()
+}
+
+#[test]
+fn founders_get_one_fingerprint_whoever_assembles() {
+    let dir = tempdir().unwrap();
+    let fingerprint = found(dir.path());
+    let network = Network::load(&dir.path().join("network.toml")).unwrap();
+    assert_eq!(
+        (network.founders().quorum(), network.founders().liars()),
+        (6, 2)
+    );
+    assert!(!network.is_test());
+
+    let reversed: Vec<_> = NAMES
+        .iter()
+        .rev()
+        .map(|name| format!("{name}.toml"))
+        .collect();
+    let again = succeed(
+        dir.path(),
+        &format!("{ASSEMBLE} --out again.toml {}", reversed.join(" ")),
+    );
+    assert_eq!(again["fingerprint"], fingerprint);
+
+    let text = fs::read_to_string(dir.path().join("network.toml")).unwrap();
+    fs::write(
+        dir.path().join("windows.toml"),
+        format!("\u{feff}{}", text.replace('\n', "\r\n")),
+    )
+    .unwrap();
+    assert_eq!(
+        succeed(dir.path(), "network fingerprint windows.toml")["fingerprint"],
+        fingerprint
+    );
+    fs::write(
+        dir.path().join("moved.toml"),
+        text.replace("c.example.org", "x.example.org"),
+    )
+    .unwrap();
+    assert_ne!(
+        succeed(dir.path(), "network fingerprint moved.toml")["fingerprint"],
+        fingerprint
+    );
+}
+
+#[test]
+fn the_usual_thresholds_are_safe_at_every_size() {
+    for size in 1..=lanternway_format::Committee::MAX_MEMBERS {
+        let (quorum, liars) = founding::usual_thresholds(size);
+        assert!(
+            2 * quorum - size > liars && quorum + liars <= size,
+            "{size}"
+        );
+    }
+}
+
+#[test]
+fn secrets_are_private_and_never_printed() {
+    let dir = tempdir().unwrap();
+    let outcome = run(dir.path(), &format!("{} --log-level trace", init("a")));
+    let public = fs::read_to_string(dir.path().join("a.toml")).unwrap();
+    let mode = |path: &Path| fs::metadata(path).unwrap().permissions().mode() & 0o777;
+    for folder in ["a/offline", "a/keys"].map(|folder| dir.path().join(folder)) {
+        assert_eq!(mode(&folder), 0o700);
+        let files: Vec<_> = fs::read_dir(folder)
+            .unwrap()
+            .map(|entry| entry.unwrap().path())
+            .collect();
+        assert_eq!((files.len(), mode(&files[0])), (1, 0o600));
+        let text = fs::read_to_string(&files[0]).unwrap();
+        let secret = &text.split_once("secret = \"").unwrap().1[..64];
+        assert!(
+            ![&outcome.stdout, &outcome.stderr, &public]
+                .iter()
+                .any(|text| text.contains(secret))
+        );
+    }
+}
+
+#[test]
+fn no_command_overwrites_a_key() {
+    let dir = tempdir().unwrap();
+    succeed(dir.path(), &init("a"));
+    let identity = || fs::read(dir.path().join("a/offline/identity.key")).unwrap();
+    let before = identity();
+    fail(dir.path(), &init("a"), 1, "identity.key: exists already");
+    fail(
+        dir.path(),
+        &format!("{} --out a/offline/identity.key", init("b")),
+        1,
+        "exists already",
+    );
+    fail(
+        dir.path(),
+        &format!("{ASSEMBLE} --out a/offline/identity.key a.toml"),
+        1,
+        "exists already",
+    );
+    fail(
+        dir.path(),
+        &init("b").replace("b/keys", "a/keys"),
+        1,
+        "holds a signing key already",
+    );
+    fail(
+        dir.path(),
+        &init("b").replace("b/offline", "b/keys"),
+        1,
+        "must stay offline",
+    );
+    assert_eq!(identity(), before);
+    assert!(!dir.path().join("b").exists());
+}
+
+#[test]
+fn a_bad_founder_is_named() {
+    let dir = tempdir().unwrap();
+    succeed(dir.path(), &init("a"));
+    fail(
+        dir.path(),
+        &format!("{ASSEMBLE} a.toml a.toml"),
+        1,
+        "authority a repeats",
+    );
+    let text = fs::read_to_string(dir.path().join("a.toml")).unwrap();
+    fs::write(
+        dir.path().join("b.toml"),
+        text.replace("identity = \"", "identity = \"?"),
+    )
+    .unwrap();
+    fail(
+        dir.path(),
+        &format!("{ASSEMBLE} b.toml"),
+        1,
+        "b.toml: line 5, key `authority.identity`",
+    );
+    fs::write(
+        dir.path().join("b.toml"),
+        text.replace("format = 1", "format = 2"),
+    )
+    .unwrap();
+    fail(
+        dir.path(),
+        &format!("{ASSEMBLE} b.toml"),
+        1,
+        "b.toml: `format` is 2",
+    );
+}
+
+#[test]
+fn each_new_key_outranks_the_last_and_keeps_its_revocation() {
+    let dir = tempdir().unwrap();
+    succeed(dir.path(), &init("a"));
+    let newest = || {
+        Keyring::new(dir.path().join("a/keys"))
+            .signer()
+            .unwrap()
+            .certificate
+    };
+    let renew = |verb: &str| {
+        succeed(
+            dir.path(),
+            &format!("keys {verb} --identity a/offline/identity.key --keys a/keys"),
+        );
+        newest()
+    };
+    let (first, rotated, revoking, last) =
+        (newest(), renew("rotate"), renew("revoke"), renew("rotate"));
+    assert!([first, rotated, revoking, last].is_sorted_by(|a, b| a.serial < b.serial));
+    assert_eq!(
+        (rotated.revokes_below, revoking.revokes_below),
+        (0, revoking.serial)
+    );
+    assert_eq!(last.revokes_below, revoking.serial);
+
+    succeed(dir.path(), &init("b"));
+    fail(
+        dir.path(),
+        "keys rotate --identity b/offline/identity.key --keys a/keys",
+        1,
+        "its keys are those of",
+    );
+}

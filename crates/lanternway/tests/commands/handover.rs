@@ -1,0 +1,159 @@
+use std::fs;
+use std::path::Path;
+
+use lanternway_format::keyring::Keyring;
+use lanternway_format::testing::TestNetwork;
+use lanternway_format::{Network, Period, Trust, config};
+use tempfile::{TempDir, tempdir};
+
+use crate::founding::{NAMES, found, init};
+use crate::support::{fail, succeed};
+
+const CURRENT: &str = "--network network.toml --document document";
+
+/// A founded network with a document, a newcomer `j`, and a draft that gives it `c`'s seat.
+fn drafted() -> TempDir {
+    let folder = tempdir().unwrap();
+    let dir = folder.path();
+    found(dir);
+    let network = TestNetwork {
+        network: Network::load(&dir.join("network.toml")).unwrap().into(),
+        identities: NAMES
+            .map(|name| config::read_key(&dir.join(name).join("offline/identity.key")).unwrap())
+            .into(),
+        signers: NAMES
+            .map(|name| Keyring::new(dir.join(name).join("keys")).signer().unwrap())
+            .into(),
+    };
+    let period = network
+        .network
+        .schedule()
+        .period_at(lanternway_format::Timestamp::now());
+    fs::write(
+        dir.join("document"),
+        network.sign(network.body(period, None, Vec::new())).text(),
+    )
+    .unwrap();
+    succeed(dir, &init("j"));
+    succeed(
+        dir,
+        &format!(
+            "handover draft {CURRENT} --replace c --with j.toml --from 2026-01-02T00:30:00Z --out draft"
+        ),
+    );
+    folder
+}
+
+fn approve(name: &str, draft: &str) -> String {
+    format!(
+        "handover approve {CURRENT} --identity {name}/offline/identity.key --out {name}-{draft} {draft}"
+    )
+}
+
+fn approvals(dir: &Path, names: &[&str], draft: &str) -> String {
+    let approve = |name: &&str| {
+        succeed(dir, &approve(name, draft))["file"]
+            .as_str()
+            .unwrap()
+            .to_owned()
+    };
+    names.iter().map(approve).collect::<Vec<_>>().join(" ")
+}
+
+#[test]
+fn six_approvals_make_a_handover() {
+    let folder = drafted();
+    let dir = folder.path();
+    succeed(
+        dir,
+        &format!(
+            "handover combine {CURRENT} --out done {}",
+            approvals(dir, &NAMES[3..], "draft")
+        ),
+    );
+    succeed(
+        dir,
+        &format!("handover install {CURRENT} --keys a/keys done"),
+    );
+
+    let network = Network::load(&dir.join("network.toml")).unwrap();
+    let installed = Keyring::new(dir.join("a/keys"))
+        .handovers(&network)
+        .unwrap();
+    let trust = Trust::new(network).extended(&installed).unwrap();
+    assert_eq!(trust.committee().members()[2].name.as_str(), "j");
+    assert_eq!(trust.committee().from(), Period(25));
+}
+
+#[test]
+fn five_approvals_do_not_make_a_handover() {
+    let folder = drafted();
+    let dir = folder.path();
+    let five = approvals(dir, &NAMES[4..], "draft");
+    fail(
+        dir,
+        &format!("handover combine {CURRENT} --out done {five} {five}"),
+        1,
+        "has 5 approvals and needs 6",
+    );
+    fail(
+        dir,
+        &format!("handover install {CURRENT} --keys a/keys e-draft"),
+        1,
+        "has 1 approvals and needs 6",
+    );
+    fail(
+        dir,
+        &approve("j", "draft"),
+        1,
+        "is not one of the authorities",
+    );
+}
+
+#[test]
+fn an_operator_approves_one_handover_an_epoch() {
+    let folder = drafted();
+    let dir = folder.path();
+    succeed(
+        dir,
+        &format!("handover draft {CURRENT} --replace d --with j.toml --from 30 --out rival"),
+    );
+    succeed(dir, &approve("a", "draft"));
+    fail(
+        dir,
+        &approve("a", "rival"),
+        1,
+        "has approved another hand-over for epoch 1",
+    );
+    succeed(dir, &approve("b", "rival"));
+    fail(
+        dir,
+        &format!("handover combine {CURRENT} --out done a-draft b-rival"),
+        1,
+        "approve different drafts",
+    );
+}
+
+#[test]
+fn an_impossible_draft_is_refused() {
+    let folder = drafted();
+    let draft = |words: &str| format!("handover draft {CURRENT} {words} --from 30 --out other");
+    fail(
+        folder.path(),
+        &draft("--replace z --with j.toml"),
+        1,
+        "there is no authority z; they are a, b, c",
+    );
+    fail(
+        folder.path(),
+        &draft("--replace c --with d.toml"),
+        1,
+        "repeats another's name or identity key",
+    );
+    fail(
+        folder.path(),
+        &draft("--replace c --with c.toml"),
+        1,
+        "what the network says already",
+    );
+}
