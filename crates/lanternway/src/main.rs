@@ -4,6 +4,8 @@ mod logging;
 mod manuals;
 mod operator;
 mod output;
+mod relay;
+mod signals;
 mod values;
 
 use std::process::ExitCode;
@@ -27,6 +29,9 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Get a relay listed: make its keys, answer probes, upload, and check the receipt
+    #[command(after_help = relay::EXAMPLE)]
+    Relay(relay::Options),
     #[command(flatten)]
     Operator(operator::Command),
     #[command(flatten)]
@@ -53,6 +58,7 @@ fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         .build()?;
     let result = runtime.block_on(async {
         match command {
+            Command::Relay(options) => relay::run(options, output).await,
             Command::Operator(command) => operator::run(command, output),
             Command::Manuals(command) => manuals::run(command, output),
         }

@@ -40,6 +40,11 @@ impl Cluster {
         &self.testnet
     }
 
+    /// Its claimed ports, from which a node that joins later takes its own.
+    pub fn ports(&mut self) -> &mut Ports {
+        &mut self.ports
+    }
+
     /// Starts these nodes, and waits until they listen.
     pub fn start(&mut self, nodes: &[Node]) -> Result<(), Error> {
         for node in nodes {
