@@ -1,16 +1,25 @@
 //! The herd: many simulated clients refreshing through real caches, and the links between them.
 //!
-//! A scenario's [`Clients`] and [`Caches`] sections describe one period's load. The [`link`] gives
-//! it round trips and queues on one machine, and a [`WaveRecord`] holds what the clients saw.
+//! A scenario's [`Clients`] and [`Caches`] sections describe one period's load. A [`Generator`]
+//! makes it, the [`link`] gives it round trips and queues on one machine, and a [`WaveRecord`] holds what the clients saw.
 
 mod caches;
 mod clients;
+mod generator;
 mod histogram;
+mod library;
+mod light;
 pub mod link;
+mod real;
 mod record;
+mod tally;
+mod visit;
+mod wave;
 
 pub use caches::{Caches, Popularity};
 pub use clients::{Arrival, Behind, Clients, Speed};
+pub use generator::{Generator, Setup};
+pub use visit::Shard;
 pub use histogram::Histogram;
 pub use record::{Class, Refreshes, Via, WaveRecord};
 
@@ -23,6 +32,8 @@ enum Draw {
     Popularity = 1,
     Uplink,
     Path,
+    Visit,
+    Content,
 }
 
 impl Draw {

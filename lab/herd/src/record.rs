@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -111,7 +112,15 @@ impl WaveRecord {
         all.into_iter().filter(|(_, class)| class.waits.count() > 0)
     }
 
-    pub(crate) fn add_goodput(&mut self, second: usize, bytes: u64) {
+    /// Counts a client that finished at this time after the top with a reply of `bytes`, or never.
+    pub(crate) fn finish(&mut self, after_top: Option<Duration>, bytes: u64) {
+        self.finished_at.record(after_top);
+        if let Some(time) = after_top {
+            self.add_goodput(time.as_secs() as usize, bytes);
+        }
+    }
+
+    fn add_goodput(&mut self, second: usize, bytes: u64) {
         if self.goodput_bytes.len() <= second {
             self.goodput_bytes.resize(second + 1, 0);
         }

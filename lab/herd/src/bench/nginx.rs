@@ -1,0 +1,35 @@
+//! Stock nginx in a cache's place: one worker, serving the files of a folder.
+
+use std::net::SocketAddr;
+use std::path::Path;
+
+use anyhow::Context;
+use tokio::process::{Child, Command};
+
+/// Starts nginx at `address` with the files of `root`, keeping its own in `folder`.
+///
+/// `directives` go into its `server` block.
+pub(super) fn start(
+    address: SocketAddr,
+    root: &Path,
+    directives: &str,
+    folder: &Path,
+) -> anyhow::Result<Child> {
+    let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
+    let temporary = temporary.map(|kind| format!("{kind}_temp_path .;")).concat();
+    // Without a master, the one process is the worker, so killing it leaves nothing behind.
+    let config = format!(
+        "daemon off; master_process off; user root; pid nginx.pid; error_log stderr crit;
+         events {{ worker_connections 19000; multi_accept on; }}
+         http {{
+             {temporary} access_log off; server_tokens off; sendfile on; tcp_nopush on;
+             server {{ listen {address} backlog=4096; root {root:?}; {directives} }}
+         }}"
+    );
+    std::fs::create_dir_all(folder)?;
+    std::fs::write(folder.join("nginx.conf"), config)?;
+    let mut command = Command::new("nginx");
+    command.args(["-e", "stderr", "-c", "nginx.conf", "-p"]).arg(folder);
+    let child = command.kill_on_drop(true).spawn();
+    child.context("this comparison needs the program nginx")
+}

@@ -1,0 +1,88 @@
+//! The comparison with Tor's sizes: the same clients, each fetching one file of the size that Tor
+//! would send it, from servers that share the load evenly. Nothing is decoded or verified.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::ensure;
+use lanternway_client::http;
+use rand::RngCore;
+use tokio::time::Instant;
+
+use crate::visit::{self, Shard, Visit};
+use crate::{Clients, Draw, WaveRecord};
+
+/// Tor's diff with its new microdescriptors, one period behind and several, and its cold start.
+const SIZES_BYTES: [usize; 3] = [20_000, 40_000, 2_600_000];
+
+/// Writes the three files into `root`.
+pub(super) fn write_files(root: &Path) -> anyhow::Result<()> {
+    let content = content();
+    for size in SIZES_BYTES {
+        std::fs::write(root.join(size.to_string()), &content[..size])?;
+    }
+    Ok(())
+}
+
+/// Runs one shard's clients from `top`. One whose connection fails tries again at once.
+pub(super) async fn wave(
+    clients: &Clients,
+    servers: &[SocketAddr],
+    shard: Shard,
+    seed: u64,
+    top: Instant,
+    patience: Duration,
+) -> anyhow::Result<WaveRecord> {
+    let visits = visit::draw(clients, &[1.0], shard, seed, 0)?;
+    let visits = visits.into_iter().map(|visit| (top + visit.after_top, visit));
+    let content: Arc<[u8]> = content().into();
+    let record = Arc::new(Mutex::new(WaveRecord::default()));
+    let lateness = visit::open_loop(visits.collect(), |due, visit| {
+        let server = servers[visit.number as usize % servers.len()];
+        let (content, record) = (content.clone(), record.clone());
+        async move {
+            let size = SIZES_BYTES[visit.behind.map_or(2, |behind| usize::from(behind > 1))];
+            let mut requests = 1;
+            let finished = tokio::time::timeout_at(due + patience, async {
+                while fetch(&visit, server, &content[..size]).await.is_err() {
+                    requests += 1;
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+            });
+            let finished = finished.await.is_ok();
+
+            let mut record = record.lock().expect("no holder panics");
+            record.finish(finished.then(|| top.elapsed()), size as u64);
+            let class = match visit.behind {
+                Some(_) => &mut record.warm,
+                None => &mut record.cold,
+            };
+            class.waits.record(finished.then(|| due.elapsed()));
+            class.requests += requests;
+            class.wire_bytes += size as u64;
+        }
+    });
+    let lateness = lateness.await?;
+    let record = std::mem::take(&mut *record.lock().expect("no holder panics"));
+    Ok(WaveRecord { lateness, ..record })
+}
+
+async fn fetch(visit: &Visit, server: SocketAddr, mut expected: &[u8]) -> anyhow::Result<()> {
+    let request = http::get(&format!("/{}", expected.len()));
+    let path = visit::Path::new(visit.number, true);
+    let mut body = http::send(&path, &server.into(), request).await?.into_body();
+    while let Some(chunk) = body.chunk().await? {
+        ensure!(expected.starts_with(&chunk), "wrong bytes");
+        expected = &expected[chunk.len()..];
+    }
+    ensure!(expected.is_empty(), "too few bytes");
+    Ok(())
+}
+
+fn content() -> Vec<u8> {
+    let mut content = vec![0; SIZES_BYTES[2]];
+    Draw::Content.rng(0, 0).fill_bytes(&mut content);
+    content
+}

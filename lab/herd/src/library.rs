@@ -1,0 +1,138 @@
+//! What a shard's clients share: the documents that they hold, and the replies already verified.
+//!
+//! Each distinct reply is rebuilt and verified once, exactly as the real client does it. A light
+//! client then compares every byte that it receives with such a reply.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use lanternway_client::download::Caches;
+use lanternway_format::{Digest, Document, Network, Period, Trust, UnverifiedDocument};
+
+use crate::Via;
+
+pub(crate) struct Library {
+    pub network: Arc<Network>,
+    /// What a client without a document knows of caches.
+    pub fallbacks: Caches,
+    shelves: Mutex<Shelves>,
+}
+
+#[derive(Default)]
+struct Shelves {
+    documents: BTreeMap<Period, Arc<Held>>,
+    updates: Vec<Arc<Update>>,
+    /// Why each reply was refused, by the period held and the reply's digest.
+    refused: HashMap<(Option<Period>, Digest), String>,
+}
+
+/// A document that clients hold, and the caches that it lets them choose from.
+pub(crate) struct Held {
+    pub document: Document,
+    pub caches: Caches,
+}
+
+/// A reply that rebuilds a verified document.
+pub(crate) struct Update {
+    pub bytes: Bytes,
+    base: Option<Period>,
+    pub target: Arc<Held>,
+    /// The digest of the whole rebuilt file.
+    pub file: Digest,
+}
+
+impl Library {
+    pub fn new(network: Arc<Network>) -> Self {
+        Self {
+            fallbacks: Caches::new(&network, None),
+            network,
+            shelves: Mutex::default(),
+        }
+    }
+
+    /// Verifies a document and keeps it, unless one of its period is kept already.
+    pub fn add(&self, document: UnverifiedDocument) -> anyhow::Result<Arc<Held>> {
+        let document = Trust::new(self.network.clone()).verify(document)?;
+        let mut shelves = self.shelves();
+        let held = shelves.documents.entry(document.period()).or_insert_with(|| {
+            let caches = Caches::new(&self.network, Some(document.body()));
+            Arc::new(Held { document, caches })
+        });
+        Ok(held.clone())
+    }
+
+    /// The newest document of `period` or before.
+    pub fn at_or_before(&self, period: Period) -> Option<Arc<Held>> {
+        let shelves = self.shelves();
+        let newest = shelves.documents.range(..=period).next_back();
+        newest.map(|(_, held)| held.clone())
+    }
+
+    pub fn oldest(&self) -> Option<Arc<Held>> {
+        self.shelves().documents.values().next().cloned()
+    }
+
+    /// Forgets the documents that no client of `oldest` or later holds, and replies before `wanted`.
+    pub fn forget(&self, oldest: Period, wanted: Period) {
+        let oldest = self.at_or_before(oldest).map(|held| held.period());
+        let mut shelves = self.shelves();
+        shelves.documents.retain(|period, _| Some(*period) >= oldest);
+        shelves.updates.retain(|update| update.target.period() >= wanted);
+        shelves.refused.clear();
+    }
+
+    /// A verified reply that a client holding `held` can use, and that `fits`.
+    pub fn find(&self, held: Option<Period>, fits: impl Fn(&Update) -> bool) -> Option<Arc<Update>> {
+        let shelves = self.shelves();
+        let usable = |update: &&Arc<Update>| update.base.is_none() || update.base == held;
+        let mut updates = shelves.updates.iter().filter(usable);
+        updates.find(|update| fits(update)).cloned()
+    }
+
+    /// Rebuilds and verifies the reply to a client that holds `base`, or recalls having done so.
+    pub fn verify(&self, base: Option<&Held>, bytes: Bytes) -> Result<Arc<Update>, String> {
+        let held = base.map(Held::period);
+        if let Some(update) = self.find(held, |update| update.bytes == bytes) {
+            return Ok(update);
+        }
+        let key = (held, Digest::of(&bytes));
+        if let Some(cause) = self.shelves().refused.get(&key) {
+            return Err(cause.clone());
+        }
+        let update = self.rebuild(base, bytes).map_err(|error| error.to_string());
+        match &update {
+            Ok(update) => self.shelves().updates.push(update.clone()),
+            Err(cause) => drop(self.shelves().refused.insert(key, cause.clone())),
+        }
+        update
+    }
+
+    fn rebuild(&self, base: Option<&Held>, bytes: Bytes) -> anyhow::Result<Arc<Update>> {
+        let from = lanternway_codec::peek(&bytes)?.base;
+        let body = from.and(base).map(|base| &**base.document.body());
+        let document = lanternway_codec::decode(body, &bytes)?;
+        Ok(Arc::new(Update {
+            bytes,
+            base: from,
+            file: Digest::of(document.text()),
+            target: self.add(document)?,
+        }))
+    }
+
+    fn shelves(&self) -> MutexGuard<'_, Shelves> {
+        self.shelves.lock().expect("no holder panics")
+    }
+}
+
+impl Held {
+    pub fn period(&self) -> Period {
+        self.document.period()
+    }
+}
+
+impl Update {
+    pub fn via(&self) -> Via {
+        self.base.map_or(Via::Snapshot, |_| Via::Delta)
+    }
+}

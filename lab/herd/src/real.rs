@@ -1,0 +1,52 @@
+//! The real client, which shares nothing with its shard but the document that it starts from.
+
+use lanternway_client::{Client, Refresh, RefreshError};
+use lanternway_format::Digest;
+
+use crate::Via;
+use crate::library::Library;
+use crate::tally::{Effort, Ending};
+use crate::wave::Errand;
+
+/// Follows the directory until a list of the errand's period or a later one is in use.
+pub(crate) async fn run(errand: &Errand, library: &Library, effort: &mut Effort) -> Ending {
+    let visit = errand.visit;
+    let mut builder = Client::builder(library.network.clone())
+        .transport(errand.path)
+        .clock(move || visit.clock());
+    if let Some(held) = &errand.held {
+        builder = builder.holding(held.document.clone());
+    }
+    if let Some(first) = &errand.first {
+        builder = builder.first_choice(first.clone());
+    }
+    let client = builder.build().expect("there is no state folder to fail");
+
+    let (mut via, mut source, mut useful_bytes) = (Via::Snapshot, None, 0);
+    let observe = |result: Result<Refresh, RefreshError>| match result {
+        Ok(refresh) => {
+            effort.add(&refresh.report);
+            useful_bytes = refresh.report.wire_bytes;
+            // A snapshot comes in ranges from several caches, so it has no one source.
+            if refresh.via == lanternway_client::Via::Delta {
+                via = Via::Delta;
+                source = refresh.report.source.and_then(|cache| cache.socket_addr());
+            }
+        }
+        Err(RefreshError::NoList(no_list)) => effort.add_failure(&no_list.faults),
+        Err(RefreshError::State(_)) => unreachable!("there is no state folder to fail"),
+    };
+    let directory = tokio::select! {
+        biased;
+        never = client.clone().follow_with(observe) => match never {},
+        directory = client.directory_after(Some(errand.period.previous())) => directory,
+    };
+    let document = directory.document().expect("it came into use just now");
+    Ending {
+        source,
+        period: document.period(),
+        file: Digest::of(document.text()),
+        via,
+        useful_bytes,
+    }
+}

@@ -1,0 +1,118 @@
+//! Counting what each client of a wave did.
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use lanternway_client::download::{Fault, Offence, Report};
+use lanternway_format::{Digest, Period};
+
+use crate::visit::Kind;
+use crate::wave::Errand;
+use crate::{Refreshes, Via, WaveRecord};
+
+/// The document that a client ended with.
+pub(crate) struct Ending {
+    pub source: Option<SocketAddr>,
+    pub period: Period,
+    pub file: Digest,
+    pub via: Via,
+    pub useful_bytes: u64,
+}
+
+/// What a client's downloads cost, up to the last one that ended.
+#[derive(Default)]
+pub(crate) struct Effort {
+    requests: u64,
+    wire_bytes: u64,
+    faults: BTreeMap<&'static str, u64>,
+}
+
+impl Effort {
+    pub fn add(&mut self, report: &Report) {
+        self.requests += u64::from(report.requests);
+        self.wire_bytes += report.wire_bytes;
+        self.count("hedged", report.hedges.into());
+        self.add_faults(&report.faults);
+    }
+
+    /// Adds a download of which only the failed requests are known.
+    pub fn add_failure(&mut self, faults: &[Fault]) {
+        self.requests += faults.len() as u64;
+        self.add_faults(faults);
+    }
+
+    pub fn count(&mut self, cause: &'static str, times: u64) {
+        if times > 0 {
+            *self.faults.entry(cause).or_default() += times;
+        }
+    }
+
+    fn add_faults(&mut self, faults: &[Fault]) {
+        for fault in faults {
+            let cause = match fault.offence {
+                Offence::Busy => "busy",
+                Offence::Stale { .. } => "stale",
+                Offence::Slow(_) => "slow",
+                Offence::Http(_) | Offence::Status(_) => "broken",
+                Offence::WrongRange | Offence::FalseRange | Offence::Wrong(_) => "wrong",
+            };
+            self.count(cause, 1);
+        }
+    }
+}
+
+/// A [`WaveRecord`] in the making.
+#[derive(Default)]
+pub(crate) struct Tally {
+    pub record: WaveRecord,
+    refreshes: HashMap<(Option<SocketAddr>, Period, Digest, Via), u64>,
+}
+
+/// How long a client that finished had waited, and how long after the top that was.
+pub(crate) struct Finish {
+    pub ending: Ending,
+    pub wait: Duration,
+    pub after_top: Duration,
+}
+
+impl Tally {
+    pub fn add(&mut self, errand: &Errand, effort: Effort, finish: Option<Finish>) {
+        let record = &mut self.record;
+        let class = match errand.held {
+            None => &mut record.cold,
+            Some(_) if errand.ahead => &mut record.ahead,
+            Some(_) => &mut record.warm,
+        };
+        let wait = finish.as_ref().map(|finish| finish.wait);
+        class.waits.record(wait);
+        if errand.visit.kind == Kind::Real {
+            class.real_waits.record(wait);
+        }
+        class.requests += effort.requests;
+        class.wire_bytes += effort.wire_bytes;
+        for (cause, times) in effort.faults {
+            *record.faults.entry(cause.into()).or_default() += times;
+        }
+
+        let Some(Finish { ending, after_top, .. }) = finish else {
+            return record.finish(None, 0);
+        };
+        record.finish(Some(after_top), ending.useful_bytes);
+        let key = (ending.source, ending.period, ending.file, ending.via);
+        *self.refreshes.entry(key).or_default() += 1;
+    }
+
+    pub fn into_record(mut self) -> WaveRecord {
+        let refreshes = self.refreshes.into_iter();
+        let refreshes = refreshes.map(|((source, period, file, via), count)| Refreshes {
+            source,
+            period: period.0,
+            file: file.to_string(),
+            via,
+            count,
+        });
+        self.record.refreshes.extend(refreshes);
+        self.record
+    }
+}

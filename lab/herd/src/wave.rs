@@ -1,0 +1,159 @@
+//! One period's clients in one shard: each started at its instant, and counted when it ends.
+
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use lanternway_client::{Endpoint, http, pace, wire};
+use lanternway_format::{Period, Timestamp};
+use tokio::time::Instant;
+
+use crate::library::{Held, Library};
+use crate::tally::{Effort, Finish, Tally};
+use crate::visit::{self, FirstChoice, Kind, Path, Visit};
+use crate::{Clients, Setup, WaveRecord, light, real};
+
+/// Past this many caches only real clients name their source, or records would grow too large.
+const MAX_NAMED_SOURCES: usize = 64;
+/// A slow reader takes one piece of its reply, 64 KiB at most, this often.
+const SLOW_READ_INTERVAL: Duration = Duration::from_secs(5);
+
+pub(crate) struct Wave {
+    pub setup: Arc<Setup>,
+    pub library: Arc<Library>,
+    pub clients: Clients,
+    pub period: Period,
+    pub tally: Mutex<Tally>,
+}
+
+/// What one client sets out with.
+pub(crate) struct Errand {
+    pub visit: Visit,
+    /// The period that it must reach.
+    pub period: Period,
+    pub held: Option<Arc<Held>>,
+    /// Whether it asks before the top.
+    pub ahead: bool,
+    pub first: Option<Endpoint>,
+    pub path: Path,
+}
+
+impl Wave {
+    /// Runs the visits to their ends.
+    pub async fn run(self, visits: Vec<Visit>) -> anyhow::Result<WaveRecord> {
+        let wave = Arc::new(self);
+        let timed = visits.into_iter().map(|visit| (wave.start_of(&visit), visit));
+        let (real, others) = timed.partition(|(_, visit)| visit.kind == Kind::Real);
+        let run = |wave: Arc<Self>, visits| {
+            visit::open_loop(visits, move |due, visit| wave.clone().visit(due, visit))
+        };
+        // Decoding takes milliseconds, which the other clients' timers must not wait for.
+        let real = run(wave.clone(), real);
+        let real = tokio::task::spawn_blocking(|| {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            runtime?.block_on(real)
+        });
+        let mut lateness = run(wave.clone(), others).await?;
+        lateness.merge(&real.await??);
+        let tally = std::mem::take(&mut *wave.tally.lock().expect("no holder panics"));
+        Ok(WaveRecord {
+            lateness,
+            ..tally.into_record()
+        })
+    }
+
+    fn fetches_ahead(&self, visit: &Visit) -> bool {
+        self.clients.fetch_ahead && visit.behind == Some(1)
+    }
+
+    fn start_of(&self, visit: &Visit) -> Instant {
+        let schedule = self.library.network.schedule();
+        if !self.fetches_ahead(visit) {
+            return instant(visit.true_time(schedule.valid_after(self.period))) + visit.after_top;
+        }
+        // The real client draws its own instant, so it only has to be running by then.
+        let luck = if visit.kind == Kind::Real { 0.0 } else { visit.luck };
+        instant(visit.true_time(pace::fetch_ahead_at(schedule, self.period, luck)))
+    }
+
+    async fn visit(self: Arc<Self>, due: Instant, visit: Visit) {
+        let schedule = self.library.network.schedule();
+        let give_up = due + schedule.length.mul_f64(self.clients.patience_periods);
+        let mut effort = Effort::default();
+        let errand = self.errand(visit, &mut effort);
+        let work = async {
+            match visit.kind {
+                Kind::Light => Some(light::run(&errand, &self.library, &mut effort).await),
+                Kind::Real => Some(Box::pin(real::run(&errand, &self.library, &mut effort)).await),
+                Kind::Aborts | Kind::ReadsSlowly => {
+                    // A refusal or a lost connection ends a nuisance, and isn't counted.
+                    let _ = Box::pin(self.be_a_nuisance(&errand)).await;
+                    None
+                }
+            }
+        };
+        let ending = tokio::time::timeout_at(give_up, work).await.ok().flatten();
+
+        let top = schedule.valid_after(self.period);
+        let finish = ending.map(|mut ending| {
+            let named = visit.kind == Kind::Real || self.setup.caches.len() <= MAX_NAMED_SOURCES;
+            ending.source = ending.source.filter(|_| named);
+            let since = if errand.ahead { instant(visit.true_time(top)) } else { due };
+            Finish {
+                ending,
+                wait: since.elapsed(),
+                after_top: instant(top).elapsed(),
+            }
+        });
+        let mut tally = self.tally.lock().expect("no holder panics");
+        match visit.kind {
+            Kind::Light | Kind::Real => tally.add(&errand, effort, finish),
+            Kind::Aborts | Kind::ReadsSlowly => tally.record.nuisances += 1,
+        }
+    }
+
+    fn errand(&self, visit: Visit, effort: &mut Effort) -> Errand {
+        let held = visit.behind.and_then(|behind| {
+            let period = Period(self.period.0.saturating_sub(behind));
+            self.library.at_or_before(period).or_else(|| {
+                effort.count("history too short", 1);
+                self.library.oldest().filter(|oldest| oldest.period() < self.period)
+            })
+        });
+        let authorities = &self.setup.authorities;
+        let first = match visit.first_choice {
+            FirstChoice::Authority if !authorities.is_empty() => {
+                Some(authorities[visit.seed as usize % authorities.len()])
+            }
+            FirstChoice::Cache(index) if held.is_some() => Some(self.setup.caches[index]),
+            _ => None,
+        };
+        Errand {
+            visit,
+            period: self.period,
+            held,
+            ahead: self.fetches_ahead(&visit),
+            first: first.map(Endpoint::from),
+            path: Path::new(visit.number, self.setup.shaped),
+        }
+    }
+
+    async fn be_a_nuisance(&self, errand: &Errand) -> Result<(), http::HttpError> {
+        let caches = &self.setup.caches;
+        let any = caches[errand.visit.seed as usize % caches.len()].into();
+        let server = errand.first.as_ref().unwrap_or(&any);
+        let reply = http::send(&errand.path, server, http::get(&wire::update_path(0)));
+        let mut body = reply.await?.into_body();
+        while body.chunk().await?.is_some() && errand.visit.kind == Kind::ReadsSlowly {
+            tokio::time::sleep(SLOW_READ_INTERVAL).await;
+        }
+        Ok(())
+    }
+}
+
+/// The instant at which the system's clock reads `time`.
+pub(crate) fn instant(time: Timestamp) -> Instant {
+    match (UNIX_EPOCH + Duration::from_millis(time.0)).duration_since(SystemTime::now()) {
+        Ok(ahead) => Instant::now() + ahead,
+        Err(behind) => Instant::now() - behind.duration(),
+    }
+}
