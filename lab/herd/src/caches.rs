@@ -8,7 +8,7 @@ use statrs::distribution::{ContinuousCDF, Normal};
 use crate::Draw;
 
 /// 100 Mbit/s, in kB/s.
-const DEFAULT_UPLINK: u32 = 12_500;
+pub(crate) const DEFAULT_UPLINK: u32 = 12_500;
 
 /// The caches of one period. The defaults are the herd's: equal uplinks, uneven first choices.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

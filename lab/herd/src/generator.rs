@@ -73,7 +73,7 @@ impl Generator {
         }
         let setup = &self.setup;
         ensure!(!setup.caches.is_empty(), "clients need a cache to ask");
-        rlimit::increase_nofile_limit(u64::MAX)?;
+        lanternway_testnet::raise_open_files_limit();
         let popularity = caches.popularity(setup.caches.len(), setup.seed);
         let visits = visit::draw(clients, &popularity, setup.shard, setup.seed, period.0)?;
 
@@ -138,7 +138,9 @@ impl Generator {
             for base in bases.map(Some).chain([None]) {
                 let body = base.as_ref().map(|base| &**base.document.body());
                 let bytes = lanternway_codec::encode(body, &target.document);
-                library.verify(base.as_deref(), bytes.into()).map_err(anyhow::Error::msg)?;
+                library
+                    .verify(base.as_deref(), bytes.into())
+                    .map_err(anyhow::Error::msg)?;
             }
             Ok(())
         };
@@ -149,7 +151,15 @@ impl Generator {
     async fn get(&self, path: &str) -> Result<Bytes, Option<StatusCode>> {
         let cache = *self.setup.caches.choose(&mut rand::rng()).ok_or(None)?;
         let request = http::get(path);
-        match http::exchange(&Tcp, &cache.into(), request, MAX_DOCUMENT_BYTES, SETUP_TIMEOUT).await {
+        match http::exchange(
+            &Tcp,
+            &cache.into(),
+            request,
+            MAX_DOCUMENT_BYTES,
+            SETUP_TIMEOUT,
+        )
+        .await
+        {
             Ok(reply) if reply.status() == StatusCode::OK => Ok(reply.into_body()),
             reply => Err(reply.ok().map(|reply| reply.status())),
         }

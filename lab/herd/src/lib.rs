@@ -3,6 +3,7 @@
 //! A scenario's [`Clients`] and [`Caches`] sections describe one period's load. A [`Generator`]
 //! makes it, the [`link`] gives it round trips and queues on one machine, and a [`WaveRecord`] holds what the clients saw.
 
+pub mod bad_cache;
 mod caches;
 mod clients;
 mod generator;
@@ -16,12 +17,13 @@ mod tally;
 mod visit;
 mod wave;
 
+pub use bad_cache::BadCache;
 pub use caches::{Caches, Popularity};
 pub use clients::{Arrival, Behind, Clients, Speed};
 pub use generator::{Generator, Setup};
-pub use visit::Shard;
 pub use histogram::Histogram;
 pub use record::{Class, Refreshes, Via, WaveRecord};
+pub use visit::Shard;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;

@@ -55,10 +55,13 @@ impl Library {
     pub fn add(&self, document: UnverifiedDocument) -> anyhow::Result<Arc<Held>> {
         let document = Trust::new(self.network.clone()).verify(document)?;
         let mut shelves = self.shelves();
-        let held = shelves.documents.entry(document.period()).or_insert_with(|| {
-            let caches = Caches::new(&self.network, Some(document.body()));
-            Arc::new(Held { document, caches })
-        });
+        let held = shelves
+            .documents
+            .entry(document.period())
+            .or_insert_with(|| {
+                let caches = Caches::new(&self.network, Some(document.body()));
+                Arc::new(Held { document, caches })
+            });
         Ok(held.clone())
     }
 
@@ -77,13 +80,21 @@ impl Library {
     pub fn forget(&self, oldest: Period, wanted: Period) {
         let oldest = self.at_or_before(oldest).map(|held| held.period());
         let mut shelves = self.shelves();
-        shelves.documents.retain(|period, _| Some(*period) >= oldest);
-        shelves.updates.retain(|update| update.target.period() >= wanted);
+        shelves
+            .documents
+            .retain(|period, _| Some(*period) >= oldest);
+        shelves
+            .updates
+            .retain(|update| update.target.period() >= wanted);
         shelves.refused.clear();
     }
 
     /// A verified reply that a client holding `held` can use, and that `fits`.
-    pub fn find(&self, held: Option<Period>, fits: impl Fn(&Update) -> bool) -> Option<Arc<Update>> {
+    pub fn find(
+        &self,
+        held: Option<Period>,
+        fits: impl Fn(&Update) -> bool,
+    ) -> Option<Arc<Update>> {
         let shelves = self.shelves();
         let usable = |update: &&Arc<Update>| update.base.is_none() || update.base == held;
         let mut updates = shelves.updates.iter().filter(usable);

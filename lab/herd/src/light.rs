@@ -11,7 +11,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::library::{Held, Library, Update};
-use crate::tally::{Ending, Effort};
+use crate::tally::{Effort, Ending};
 use crate::wave::Errand;
 
 /// Downloads, and backs off between failures, until the errand's period or a later one is held.
@@ -28,8 +28,11 @@ pub(crate) async fn run(errand: &Errand, library: &Library, effort: &mut Effort)
         let held = comparer.held.clone();
         let newest = held.as_deref().map(Held::period);
         let now = errand.visit.clock();
-        let (wanted, policy) = pace::next_download(schedule, newest, now, failures, &Policy::DIRECT);
-        let caches = held.as_ref().map_or(&library.fallbacks, |held| &held.caches);
+        let (wanted, policy) =
+            pace::next_download(schedule, newest, now, failures, &Policy::DIRECT);
+        let caches = held
+            .as_ref()
+            .map_or(&library.fallbacks, |held| &held.caches);
         let job = Job {
             caches,
             held: newest,
@@ -40,7 +43,10 @@ pub(crate) async fn run(errand: &Errand, library: &Library, effort: &mut Effort)
             seed: rng.random(),
         };
         effort.add(&download::run(job, &errand.path, &mut comparer).await);
-        if let Some(ending) = comparer.ending.take_if(|ending| ending.period >= errand.period) {
+        if let Some(ending) = comparer
+            .ending
+            .take_if(|ending| ending.period >= errand.period)
+        {
             return ending;
         }
 
@@ -115,7 +121,8 @@ impl Receiver for Comparer<'_> {
             Some(update) => update,
             None => {
                 let bytes: Vec<_> = parts.iter().map(|part| part.content.bytes()).collect();
-                self.library.verify(self.held.as_deref(), bytes.concat().into())?
+                self.library
+                    .verify(self.held.as_deref(), bytes.concat().into())?
             }
         };
         let period = update.target.period();

@@ -95,7 +95,10 @@ impl Tally {
             *record.faults.entry(cause.into()).or_default() += times;
         }
 
-        let Some(Finish { ending, after_top, .. }) = finish else {
+        let Some(Finish {
+            ending, after_top, ..
+        }) = finish
+        else {
             return record.finish(None, 0);
         };
         record.finish(Some(after_top), ending.useful_bytes);

@@ -45,7 +45,11 @@ pub(crate) struct Visit {
 impl Visit {
     /// What this client's clock reads.
     pub fn clock(&self) -> Timestamp {
-        Timestamp(Timestamp::now().0.saturating_add_signed(self.clock_ahead_ms))
+        Timestamp(
+            Timestamp::now()
+                .0
+                .saturating_add_signed(self.clock_ahead_ms),
+        )
     }
 
     /// When this client's clock reads `time`.
@@ -206,7 +210,10 @@ mod tests {
             (share(&|visit| visit.behind == Some(1)), 0.90),
             (share(&|visit| matches!(visit.behind, Some(2..=12))), 0.08),
             (share(&|visit| visit.after_top.as_secs() == 0), 0.2),
-            (share(&|visit| visit.first_choice == FirstChoice::Cache(0)), 0.8),
+            (
+                share(&|visit| visit.first_choice == FirstChoice::Cache(0)),
+                0.8,
+            ),
         ] {
             assert!((got / expected - 1.0).abs() < 0.1, "{got} for {expected}");
         }

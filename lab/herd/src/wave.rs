@@ -41,7 +41,9 @@ impl Wave {
     /// Runs the visits to their ends.
     pub async fn run(self, visits: Vec<Visit>) -> anyhow::Result<WaveRecord> {
         let wave = Arc::new(self);
-        let timed = visits.into_iter().map(|visit| (wave.start_of(&visit), visit));
+        let timed = visits
+            .into_iter()
+            .map(|visit| (wave.start_of(&visit), visit));
         let (real, others) = timed.partition(|(_, visit)| visit.kind == Kind::Real);
         let run = |wave: Arc<Self>, visits| {
             visit::open_loop(visits, move |due, visit| wave.clone().visit(due, visit))
@@ -49,7 +51,9 @@ impl Wave {
         // Decoding takes milliseconds, which the other clients' timers must not wait for.
         let real = run(wave.clone(), real);
         let real = tokio::task::spawn_blocking(|| {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            let runtime = tokio::runtime::Builder::new_current_thread()
+                .enable_all()
+                .build();
             runtime?.block_on(real)
         });
         let mut lateness = run(wave.clone(), others).await?;
@@ -71,7 +75,11 @@ impl Wave {
             return instant(visit.true_time(schedule.valid_after(self.period))) + visit.after_top;
         }
         // The real client draws its own instant, so it only has to be running by then.
-        let luck = if visit.kind == Kind::Real { 0.0 } else { visit.luck };
+        let luck = if visit.kind == Kind::Real {
+            0.0
+        } else {
+            visit.luck
+        };
         instant(visit.true_time(pace::fetch_ahead_at(schedule, self.period, luck)))
     }
 
@@ -97,7 +105,11 @@ impl Wave {
         let finish = ending.map(|mut ending| {
             let named = visit.kind == Kind::Real || self.setup.caches.len() <= MAX_NAMED_SOURCES;
             ending.source = ending.source.filter(|_| named);
-            let since = if errand.ahead { instant(visit.true_time(top)) } else { due };
+            let since = if errand.ahead {
+                instant(visit.true_time(top))
+            } else {
+                due
+            };
             Finish {
                 ending,
                 wait: since.elapsed(),
@@ -116,7 +128,9 @@ impl Wave {
             let period = Period(self.period.0.saturating_sub(behind));
             self.library.at_or_before(period).or_else(|| {
                 effort.count("history too short", 1);
-                self.library.oldest().filter(|oldest| oldest.period() < self.period)
+                self.library
+                    .oldest()
+                    .filter(|oldest| oldest.period() < self.period)
             })
         });
         let authorities = &self.setup.authorities;

@@ -80,8 +80,8 @@ fn route(bytes: &[u8], shape: &Shape, shared: &Shared) -> Option<(Duration, Pack
         Some(client) => (client, to),
         None => (client_number(ip.destination_addr())?, from),
     };
-    let uplink = shape.uplinks.get(&server);
-    if uplink.is_some_and(|uplink| uplink.silent) {
+    let uplink = shape.uplinks.get(&server).unwrap_or(&shape.others);
+    if uplink.silent {
         return None;
     }
 
@@ -89,9 +89,9 @@ fn route(bytes: &[u8], shape: &Shape, shared: &Shared) -> Option<(Duration, Pack
     let (round_trip, downlink) = shape.clients.draw_path(&mut rng);
     let is_reply = server == from;
     let now = shared.epoch.elapsed();
-    let sent = match uplink.filter(|_| is_reply) {
-        Some(uplink) => uplink.queue.admit(bytes.len(), uplink.kb_per_second, now)?,
-        None => now,
+    let sent = match is_reply {
+        true => uplink.queue.admit(bytes.len(), uplink.kb_per_second, now)?,
+        false => now,
     };
     let packet = Packet {
         bytes: bytes.into(),

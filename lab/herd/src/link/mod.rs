@@ -76,17 +76,28 @@ struct Shared {
 struct Shape {
     clients: Clients,
     uplinks: HashMap<SocketAddr, Uplink>,
+    /// Shared by the authorities, so that falling back on them brings no free bandwidth.
+    others: Uplink,
 }
 
-#[derive(Default)]
 struct Uplink {
     kb_per_second: u32,
     silent: bool,
     queue: Queue,
 }
 
+impl Default for Uplink {
+    fn default() -> Self {
+        Self {
+            kb_per_second: crate::caches::DEFAULT_UPLINK,
+            silent: false,
+            queue: Queue::default(),
+        }
+    }
+}
+
 impl Link {
-    /// Starts moving packets, at first without delay or limit. Needs [`enter_namespace`].
+    /// Starts moving packets, at first without delay. Needs [`enter_namespace`].
     pub fn start(seed: u64) -> anyhow::Result<Self> {
         let shared = Arc::new(Shared {
             seed,
