@@ -1,5 +1,6 @@
 //! The `lanternway` command. It exits with 0 on success, 1 on a refusal and 2 on wrong usage.
 
+mod client;
 mod logging;
 mod manuals;
 mod operator;
@@ -35,6 +36,8 @@ enum Command {
     #[command(flatten)]
     Operator(operator::Command),
     #[command(flatten)]
+    Client(client::Command),
+    #[command(flatten)]
     Manuals(manuals::Command),
 }
 
@@ -60,6 +63,7 @@ fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         match command {
             Command::Relay(options) => relay::run(options, output).await,
             Command::Operator(command) => operator::run(command, output),
+            Command::Client(command) => client::run(command, output).await,
             Command::Manuals(command) => manuals::run(command, output),
         }
     });

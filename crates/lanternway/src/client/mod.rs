@@ -1,0 +1,54 @@
+//! The client's commands: `fetch`, `follow`, `verify` and `show`.
+
+mod fetch;
+mod show;
+mod verify;
+mod view;
+
+use std::path::Path;
+
+use anyhow::Context;
+use clap::Subcommand;
+use lanternway_format::{MAX_DOCUMENT_BYTES, UnverifiedDocument, config};
+
+use crate::output::Output;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Fetch and verify the current list, once
+    ///
+    /// Succeeds if a usable list is held afterwards, even a stale one.
+    #[command(
+        after_help = "Example:\n  lanternway fetch --network network.toml --state state --out list.txt"
+    )]
+    Fetch(fetch::Options),
+    /// Keep the list current: fetch each one ahead, and switch at the top of its period
+    #[command(
+        after_help = "Example:\n  lanternway follow --network network.toml --state state --out list.txt"
+    )]
+    Follow(fetch::Options),
+    /// Say whether a client would use a document, and if not, why
+    #[command(
+        after_help = "Example:\n  lanternway verify --network network.toml --at 2027-01-04T12:00:00Z list.txt"
+    )]
+    Verify(verify::Options),
+    /// Show a document, or the difference between two
+    #[command(
+        after_help = "Example:\n  lanternway show list.txt\n  lanternway show --json old.txt new.txt"
+    )]
+    Show(show::Options),
+}
+
+pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
+    match command {
+        Command::Fetch(options) => fetch::once(&options, output).await,
+        Command::Follow(options) => fetch::follow(&options, output).await,
+        Command::Verify(options) => verify::run(&options, output),
+        Command::Show(options) => show::run(&options, output),
+    }
+}
+
+fn read_document(path: &Path) -> anyhow::Result<UnverifiedDocument> {
+    let text = config::read_bytes(path, MAX_DOCUMENT_BYTES as u64)?;
+    UnverifiedDocument::parse(&text).with_context(|| path.display().to_string())
+}

@@ -1,0 +1,185 @@
+//! Documents and their parts as the commands print them.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::net::{SocketAddrV4, SocketAddrV6};
+
+use lanternway_format::{
+    Digest, Document, Entry, ExitPolicy, Nickname, Period, PositionWeights, PublicKey, Role, Seat,
+    UnverifiedDocument, Word,
+};
+use serde::Serialize;
+
+/// One line about a verified document.
+#[derive(Serialize)]
+pub struct Summary {
+    period: Period,
+    digest: Digest,
+    signatures: usize,
+    relays: usize,
+    valid_until: String,
+    stale: bool,
+}
+
+/// All of a document but its entries.
+#[derive(Serialize)]
+pub struct Header<'a> {
+    period: Period,
+    digest: Digest,
+    network: Digest,
+    valid_after: String,
+    valid_until: String,
+    height: u64,
+    parent: Option<String>,
+    merge_version: u32,
+    voters: &'a [Seat],
+    signers: Vec<Seat>,
+    params: &'a BTreeMap<Word, u32>,
+    recommended_versions: Vec<&'a Word>,
+    position_weights: PositionWeights,
+    handovers: Vec<String>,
+    signing_keys: Vec<String>,
+    relays: usize,
+    caches: usize,
+    flags: BTreeMap<&'static str, usize>,
+}
+
+/// A relay or a cache.
+#[derive(Serialize)]
+pub struct Row<'a> {
+    role: Role,
+    pub nickname: Nickname,
+    pub id: PublicKey,
+    onion_key: PublicKey,
+    ipv4: Option<SocketAddrV4>,
+    ipv6: Option<SocketAddrV6>,
+    flags: Vec<&'static str>,
+    weight: u32,
+    version: &'a Word,
+    policy: &'a ExitPolicy,
+    family: Option<PublicKey>,
+    revision: u32,
+    idle_since: Option<u64>,
+}
+
+impl Summary {
+    pub fn new(document: &Document, stale: bool) -> Self {
+        Self {
+            period: document.period(),
+            digest: document.digest(),
+            signatures: document.signatures().len(),
+            relays: document.body().relays().count(),
+            valid_until: document.body().valid_until.to_string(),
+            stale,
+        }
+    }
+}
+
+impl<'a> Header<'a> {
+    pub fn new(document: &'a UnverifiedDocument) -> Self {
+        let body = document.unverified_body();
+        let mut flags = BTreeMap::new();
+        for name in body.relays().flat_map(|relay| relay.flags.names()) {
+            *flags.entry(name).or_default() += 1;
+        }
+        let handovers = body.handovers.iter().map(|handover| {
+            let (seat, member) = (handover.seat, &handover.member);
+            format!(
+                "seat {seat} to {} at {} from period {}",
+                member.name, member.url, handover.from
+            )
+        });
+        Self {
+            period: body.period,
+            digest: document.digest(),
+            network: body.network,
+            valid_after: body.valid_after.to_string(),
+            valid_until: body.valid_until.to_string(),
+            height: body.height,
+            parent: body
+                .parent
+                .map(|parent| format!("{} {}", parent.period, parent.digest)),
+            merge_version: body.merge_version,
+            voters: &body.voters,
+            signers: document
+                .signatures()
+                .iter()
+                .map(|signature| signature.seat)
+                .collect(),
+            params: &body.params,
+            recommended_versions: body.recommended_versions.iter().collect(),
+            position_weights: body.position_weights,
+            handovers: handovers.collect(),
+            signing_keys: body
+                .keys
+                .iter()
+                .map(|key| format!("seat {} serial {}", key.seat, key.certificate.serial))
+                .collect(),
+            relays: body.relays().count(),
+            caches: body.caches().count(),
+            flags,
+        }
+    }
+}
+
+impl<'a> From<&'a Entry> for Row<'a> {
+    fn from(entry: &'a Entry) -> Self {
+        let profile = &entry.profile;
+        Self {
+            role: profile.role,
+            nickname: profile.nickname,
+            id: profile.identity,
+            onion_key: profile.onion_key,
+            ipv4: profile.ipv4,
+            ipv6: profile.ipv6,
+            flags: entry.flags.names().collect(),
+            weight: entry.weight,
+            version: &profile.version,
+            policy: &profile.policy,
+            family: profile.family,
+            revision: profile.revision,
+            idle_since: entry.idle_since,
+        }
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            period,
+            relays,
+            signatures,
+            digest,
+            ..
+        } = self;
+        let stale = if self.stale { " (stale)" } else { "" };
+        write!(
+            f,
+            "period {period}{stale}: {relays} relays, {signatures} signatures, digest {digest:.16}"
+        )
+    }
+}
+
+impl fmt::Display for Row<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self {
+            nickname,
+            id,
+            weight,
+            ..
+        } = self;
+        let address = self
+            .ipv4
+            .map(|v4| v4.to_string())
+            .or(self.ipv6.map(|v6| v6.to_string()));
+        let (role, address, flags) = (
+            self.role.keyword(),
+            address.unwrap_or_default(),
+            self.flags.join(","),
+        );
+        write!(
+            f,
+            "{role} {nickname:19} {id} {address:21} {weight:>7} {flags}"
+        )
+    }
+}

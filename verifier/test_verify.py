@@ -1,0 +1,66 @@
+"""The verifier against the committed vectors, which the Rust tests judge the same way."""
+
+import subprocess
+import sys
+import tomllib
+from datetime import datetime
+from pathlib import Path
+
+import pytest
+
+from verify import verify
+
+HERE = Path(__file__).parent
+VECTORS = HERE / "vectors"
+NETWORK = tomllib.loads((VECTORS / "network.toml").read_text())
+CASES = tomllib.loads((VECTORS / "cases.toml").read_text())["case"]
+GOOD = next(case for case in CASES if case["file"] == "six-signatures.txt")
+
+
+def judge(document: bytes, at: str) -> tuple[int, str]:
+    return verify(NETWORK, document, datetime.fromisoformat(at).timestamp())
+
+
+@pytest.mark.parametrize("case", CASES, ids=lambda case: f"{case['file']} at {case['at']}")
+def test_each_vector_gets_its_verdict(case: dict[str, str]) -> None:
+    document = (VECTORS / case["file"]).read_bytes()
+    if "digest" in case:
+        assert judge(document, case["at"])[1] == case["digest"]
+    else:
+        with pytest.raises(ValueError, match=case["refusal"]):
+            judge(document, case["at"])
+
+
+def test_a_change_to_any_byte_is_refused() -> None:
+    document = (VECTORS / GOOD["file"]).read_bytes()
+    for index in range(len(document)):
+        altered = document[:index] + bytes([document[index] ^ 1]) + document[index + 1 :]
+        with pytest.raises((ValueError, LookupError)):
+            judge(altered, GOOD["at"])
+
+
+def test_a_cut_at_any_byte_is_refused() -> None:
+    document = (VECTORS / GOOD["file"]).read_bytes()
+    for length in range(len(document)):
+        with pytest.raises(ValueError, match="cut short|not a document|signatures count"):
+            judge(document[:length], GOOD["at"])
+
+
+def test_a_repeated_signature_does_not_count_twice() -> None:
+    document = (VECTORS / "five-signatures.txt").read_bytes()
+    with pytest.raises(ValueError, match="repeated"):
+        judge(document + document.splitlines(keepends=True)[-1], GOOD["at"])
+
+
+def test_a_line_after_the_signatures_is_refused() -> None:
+    document = (VECTORS / GOOD["file"]).read_bytes()
+    relay = next(line for line in document.splitlines(True) if line.startswith(b"relay "))
+    with pytest.raises(ValueError, match="bad signature line"):
+        judge(document + relay, GOOD["at"])
+
+
+@pytest.mark.parametrize(("file", "status"), [(GOOD["file"], 0), ("five-signatures.txt", 1)])
+def test_the_command_exits_with_its_verdict(file: str, status: int) -> None:
+    options = ["--network", "network.toml", "--at", GOOD["at"], file]
+    command = [sys.executable, str(HERE / "verify.py"), *options]
+    assert subprocess.run(command, cwd=VECTORS, check=False).returncode == status
