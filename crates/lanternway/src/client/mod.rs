@@ -12,6 +12,7 @@ use clap::Subcommand;
 use lanternway_format::{MAX_DOCUMENT_BYTES, UnverifiedDocument, config};
 
 use crate::output::Output;
+use crate::signals::until_stopped;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -42,7 +43,7 @@ pub enum Command {
 pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     match command {
         Command::Fetch(options) => fetch::once(&options, output).await,
-        Command::Follow(options) => fetch::follow(&options, output).await,
+        Command::Follow(options) => until_stopped(fetch::follow(&options, output)).await,
         Command::Verify(options) => verify::run(&options, output),
         Command::Show(options) => show::run(&options, output),
     }
