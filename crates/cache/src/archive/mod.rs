@@ -1,0 +1,440 @@
+//! Verified documents on disk, and the replies made from them in memory.
+//!
+//! Only the newest two documents, the one in use and the next, stay in memory. One thread builds
+//! each delta once: the common ones ahead of need, the others when first asked for. So whatever
+//! is requested, a period costs at most one build for each document held.
+
+mod disk;
+mod hints;
+mod replies;
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use lanternway_format::config::FileError;
+use lanternway_format::{Document, Network, Period, Schedule, Trust, UnverifiedDocument};
+use tokio::sync::watch;
+
+use disk::Disk;
+pub(crate) use hints::Hints;
+use replies::Replies;
+pub(crate) use replies::{Finished, Form, Item};
+
+/// How many documents are kept: a week, at hourly periods.
+pub const HISTORY_DOCUMENTS: usize = 168;
+/// Nearly every client that isn't cold is at most this many documents behind.
+pub(crate) const COMMON_LAG: usize = 12;
+const DOCUMENTS_IN_MEMORY: usize = 2;
+
+/// A history of documents in one folder. Cloning is cheap, and clones share everything.
+#[derive(Clone)]
+pub struct Archive {
+    shared: Arc<Shared>,
+    /// The builder ends when the last of these is dropped.
+    wake_builder: SyncSender<()>,
+}
+
+struct Shared {
+    disk: Disk,
+    trust: Trust,
+    index: Mutex<Index>,
+    inserting: Mutex<()>,
+    newest: watch::Sender<Option<Period>>,
+}
+
+#[derive(Default)]
+struct Index {
+    /// Every period held, with its parent or zero.
+    parents: BTreeMap<Period, Period>,
+    recent: BTreeMap<Period, Document>,
+    hints: Option<Arc<Hints>>,
+    replies: Replies,
+}
+
+/// Why an archive can't be opened, read or written.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message names its fields")]
+pub enum ArchiveError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error("{} is damaged, and is not served: {cause}", path.display())]
+    Damaged { path: PathBuf, cause: String },
+    #[error("{} has format {format}, which this release doesn't read", path.display())]
+    Format { path: PathBuf, format: u8 },
+    #[error("{} belongs to another network; give each network its own data folder", path.display())]
+    OtherNetwork { path: PathBuf },
+}
+
+impl Archive {
+    /// Opens or creates the archive in `folder`. A damaged document is logged and left out.
+    pub fn open(folder: &Path, network: &Network) -> Result<Self, ArchiveError> {
+        let (disk, parents) = Disk::open(folder, network.id())?;
+        let shared = Arc::new(Shared {
+            disk,
+            trust: Trust::new(network.clone()),
+            index: Mutex::new(Index {
+                parents,
+                ..Index::default()
+            }),
+            inserting: Mutex::default(),
+            newest: watch::Sender::new(None),
+        });
+        let (wake_builder, wakes) = mpsc::sync_channel(1);
+        let archive = Self {
+            shared: shared.clone(),
+            wake_builder,
+        };
+        for period in archive.periods().into_iter().rev() {
+            match archive.load(period) {
+                Ok(Some(document)) => shared.index().remember(document),
+                Ok(None) | Err(ArchiveError::Damaged { .. }) => {}
+                Err(error) => return Err(error),
+            }
+            if shared.index().recent.len() == DOCUMENTS_IN_MEMORY {
+                break;
+            }
+        }
+        shared
+            .newest
+            .send_replace(archive.newest().map(|newest| newest.period()));
+        std::thread::Builder::new()
+            .name("deltas".into())
+            .spawn(move || shared.build_until_dropped(&wakes))
+            .map_err(|error| FileError::new(folder, error))?;
+        archive.order_common();
+        Ok(archive)
+    }
+
+    /// Adds a document, and returns whether it was new. The first copy of a period stays.
+    ///
+    /// Blocks until the document is durable. It is served before that, even if the write fails.
+    pub fn insert(&self, document: Document) -> Result<bool, ArchiveError> {
+        let _one_at_a_time = self
+            .shared
+            .inserting
+            .lock()
+            .expect("no panic under the lock");
+        let period = document.period();
+        let (later, is_held) = {
+            let index = self.shared.index();
+            (
+                index.parents.range(period..).count(),
+                index.parents.contains_key(&period),
+            )
+        };
+        if is_held || later >= HISTORY_DOCUMENTS {
+            return Ok(false);
+        }
+        let parent = document
+            .body()
+            .parent
+            .map_or(Period(0), |parent| parent.period);
+        let written = if later < DOCUMENTS_IN_MEMORY {
+            self.shared
+                .disk
+                .write(period, parent, &self.publish(document, parent).bytes)
+        } else {
+            // An old document is served from the disk, so it must be there first.
+            self.shared
+                .disk
+                .write(period, parent, &lanternway_codec::encode(None, &document))?;
+            self.shared.index().parents.insert(period, parent);
+            Ok(())
+        };
+        self.tidy();
+        written.map(|()| true)
+    }
+
+    /// The document of the latest period held.
+    pub fn newest(&self) -> Option<Document> {
+        self.shared.index().recent.values().next_back().cloned()
+    }
+
+    /// The document of this period, if it is held. Blocks while an older one is read.
+    pub fn load(&self, period: Period) -> Result<Option<Document>, ArchiveError> {
+        let Some(document) = self.shared.read(period)? else {
+            return Ok(None);
+        };
+        let verified = self.shared.trust.verify(document);
+        verified.map(Some).map_err(|error| {
+            self.shared
+                .forget(period, self.shared.disk.damaged(period, error))
+        })
+    }
+
+    /// The periods held, oldest first.
+    pub fn periods(&self) -> Vec<Period> {
+        self.shared.index().parents.keys().copied().collect()
+    }
+
+    /// Follows the latest period held.
+    pub fn subscribe(&self) -> watch::Receiver<Option<Period>> {
+        self.shared.newest.subscribe()
+    }
+
+    pub(crate) fn schedule(&self) -> &Schedule {
+        self.shared.trust.network().schedule()
+    }
+
+    pub(crate) fn newest_period(&self) -> Option<Period> {
+        *self.shared.newest.borrow()
+    }
+
+    /// The latest period held that isn't after `current`.
+    pub(crate) fn in_use(&self, current: Period) -> Option<Period> {
+        self.shared.index().in_use(current)
+    }
+
+    /// What a client that holds `held` is sent during `current`: the document in use, else the next.
+    pub(crate) fn update(&self, held: Period, current: Period) -> Option<Item> {
+        let index = self.shared.index();
+        let after = || {
+            index
+                .parents
+                .range((Excluded(held), Unbounded))
+                .next()
+                .map(|(period, _)| *period)
+        };
+        let target = index
+            .in_use(current)
+            .filter(|in_use| held < *in_use)
+            .or_else(after)?;
+        Some(index.item(held, target))
+    }
+
+    /// The newest document, if it is later than `held`.
+    pub(crate) fn after(&self, held: Period) -> Option<Item> {
+        let index = self.shared.index();
+        let (&newest, _) = index
+            .recent
+            .last_key_value()
+            .filter(|(newest, _)| held < **newest)?;
+        Some(index.item(held, newest))
+    }
+
+    /// The parent of `child` as a delta from it, if both are held.
+    pub(crate) fn before(&self, child: Period) -> Option<Item> {
+        let index = self.shared.index();
+        let parent = index
+            .parents
+            .get(&child)
+            .filter(|parent| index.parents.contains_key(parent))?;
+        Some(index.item(child, *parent))
+    }
+
+    /// The latest of the newest `depth` documents whose parent should be held, and isn't.
+    pub(crate) fn orphan(&self, depth: usize) -> Option<Period> {
+        let index = self.shared.index();
+        let mut newest = index
+            .parents
+            .iter()
+            .rev()
+            .take(depth.min(HISTORY_DOCUMENTS - 1));
+        let lacks = |parent: &Period| parent.0 != 0 && !index.parents.contains_key(parent);
+        newest
+            .find(|(_, parent)| lacks(parent))
+            .map(|(child, _)| *child)
+    }
+
+    pub(crate) fn holds(&self, period: Period) -> bool {
+        self.shared.index().parents.contains_key(&period)
+    }
+
+    pub(crate) fn is_in_memory(&self, period: Period) -> bool {
+        self.shared.index().recent.contains_key(&period)
+    }
+
+    pub(crate) fn hints(&self) -> Option<Arc<Hints>> {
+        self.shared.index().hints.clone()
+    }
+
+    pub(crate) fn reply_bytes(&self) -> usize {
+        self.shared.index().replies.bytes()
+    }
+
+    /// The item's bytes, once built. `None` if a document that it needs is lost.
+    pub(crate) async fn finished(&self, item: Item) -> Option<Arc<Finished>> {
+        let mut built = {
+            let replies = &mut self.shared.index().replies;
+            if let Some(finished) = replies.get(item) {
+                return Some(finished);
+            }
+            replies.request(item)
+        };
+        let _already_awake = self.wake_builder.try_send(());
+        built.wait_for(Option::is_some).await.ok()?.clone()
+    }
+
+    /// Starts serving a document from memory, and returns its snapshot.
+    fn publish(&self, document: Document, parent: Period) -> Arc<Finished> {
+        let target = document.period();
+        let snapshot = Item {
+            target,
+            form: Form::Snapshot,
+        };
+        let previous = self.newest_period().filter(|newest| *newest < target);
+        let step = previous.map(|base| Item {
+            target,
+            form: Form::DeltaFrom(base),
+        });
+        let mut index = self.shared.index();
+        index.parents.insert(target, parent);
+        index.remember(document.clone());
+        step.into_iter()
+            .chain([snapshot])
+            .for_each(|item| index.replies.reserve(item));
+        drop(index);
+        self.shared
+            .newest
+            .send_modify(|newest| *newest = Some(target).max(*newest));
+        // Followers are waiting for this delta, so nothing goes before it.
+        if let Some(step) = step {
+            self.shared.build(step);
+        }
+        let finished = Finished::new(target, lanternway_codec::encode(None, &document).into());
+        self.shared
+            .index()
+            .replies
+            .finish(snapshot, Some(finished.clone()));
+        finished
+    }
+
+    fn tidy(&self) {
+        let mut index = self.shared.index();
+        let excess = index.parents.len().saturating_sub(HISTORY_DOCUMENTS);
+        let dropped: Vec<_> = (0..excess)
+            .filter_map(|_| index.parents.pop_first())
+            .collect();
+        let Index {
+            parents,
+            recent,
+            replies,
+            ..
+        } = &mut *index;
+        replies.retain(|Item { target, form }| match form {
+            Form::DeltaFrom(child) if target < child => parents.contains_key(&target),
+            _ => recent.contains_key(&target),
+        });
+        drop(index);
+        for (period, _) in dropped {
+            self.shared.disk.remove(period);
+        }
+        self.order_common();
+    }
+
+    fn order_common(&self) {
+        let Index {
+            parents,
+            recent,
+            replies,
+            ..
+        } = &mut *self.shared.index();
+        let Some((&target, _)) = recent.last_key_value() else {
+            return;
+        };
+        let bases = parents.range(..target).rev().take(COMMON_LAG);
+        for form in bases
+            .map(|(base, _)| Form::DeltaFrom(*base))
+            .chain([Form::Snapshot])
+        {
+            replies.expect(Item { target, form });
+        }
+        let _already_awake = self.wake_builder.try_send(());
+    }
+}
+
+impl Shared {
+    fn index(&self) -> MutexGuard<'_, Index> {
+        self.index.lock().expect("no panic under the lock")
+    }
+
+    fn build_until_dropped(&self, wakes: &Receiver<()>) {
+        let next = || self.index().replies.next_to_build();
+        while wakes.recv().is_ok() {
+            while let Some(item) = next() {
+                self.build(item);
+            }
+        }
+    }
+
+    fn build(&self, item: Item) {
+        let read = |period| self.read(period).ok().flatten();
+        let bytes = || {
+            let target = read(item.target)?;
+            Some(match item.form {
+                Form::Text => target.text().clone(),
+                Form::Snapshot => lanternway_codec::encode(None, &target).into(),
+                Form::DeltaFrom(base) => {
+                    lanternway_codec::encode(Some(read(base)?.unverified_body()), &target).into()
+                }
+            })
+        };
+        let finished = bytes().map(|bytes| Finished::new(item.target, bytes));
+        self.index().replies.finish(item, finished);
+    }
+
+    fn read(&self, period: Period) -> Result<Option<UnverifiedDocument>, ArchiveError> {
+        let index = self.index();
+        if let Some(document) = index.recent.get(&period) {
+            return Ok(Some(UnverifiedDocument::clone(document)));
+        }
+        if !index.parents.contains_key(&period) {
+            return Ok(None);
+        }
+        drop(index);
+        let decode = |snapshot: bytes::Bytes| match lanternway_codec::decode(None, &snapshot) {
+            Ok(document) if document.period() == period => Ok(document),
+            Ok(other) => Err(self
+                .disk
+                .damaged(period, format!("it holds period {}", other.period()))),
+            Err(error) => Err(self.disk.damaged(period, error)),
+        };
+        self.disk
+            .read(period)
+            .and_then(decode)
+            .map(Some)
+            .map_err(|error| self.forget(period, error))
+    }
+
+    /// Stops offering a document that can't be read, so that it can be fetched again.
+    fn forget(&self, period: Period, error: ArchiveError) -> ArchiveError {
+        tracing::warn!("{error}");
+        self.index().parents.remove(&period);
+        error
+    }
+}
+
+impl Index {
+    fn remember(&mut self, document: Document) {
+        if self
+            .recent
+            .last_key_value()
+            .is_none_or(|(newest, _)| *newest < document.period())
+        {
+            self.hints = Hints::new(document.body()).map(Arc::new);
+        }
+        self.recent.insert(document.period(), document);
+        if self.recent.len() > DOCUMENTS_IN_MEMORY {
+            self.recent.pop_first();
+        }
+    }
+
+    fn in_use(&self, current: Period) -> Option<Period> {
+        self.parents
+            .range(..=current)
+            .next_back()
+            .map(|(period, _)| *period)
+    }
+
+    fn item(&self, held: Period, target: Period) -> Item {
+        let form = if self.parents.contains_key(&held) {
+            Form::DeltaFrom(held)
+        } else {
+            Form::Snapshot
+        };
+        Item { target, form }
+    }
+}

@@ -1,0 +1,136 @@
+//! Finished reply bodies, each built once, and the order in which they are built.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use http::HeaderValue;
+use lanternway_format::{Digest, Period};
+use tokio::sync::watch;
+
+/// Names a reply's body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Item {
+    pub(crate) target: Period,
+    pub(crate) form: Form,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Form {
+    Snapshot,
+    DeltaFrom(Period),
+    Text,
+}
+
+/// A body, with the headers that depend on it alone.
+pub(crate) struct Finished {
+    pub(crate) bytes: Bytes,
+    pub(crate) etag: HeaderValue,
+    pub(crate) period: HeaderValue,
+}
+
+#[derive(Default)]
+pub(super) struct Replies {
+    slots: HashMap<Item, watch::Sender<Option<Arc<Finished>>>>,
+    to_build: BTreeSet<(Urgency, u64, Item)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Urgency {
+    Requested,
+    Expected,
+}
+
+impl Finished {
+    pub(crate) fn new(period: Period, bytes: Bytes) -> Arc<Self> {
+        let tag = Digest::of(&bytes)
+            .0
+            .first_chunk()
+            .copied()
+            .map(u64::from_be_bytes);
+        let etag = format!("\"{:016x}\"", tag.unwrap_or_default());
+        Arc::new(Self {
+            bytes,
+            etag: etag.try_into().expect("hex digits"),
+            period: period.0.into(),
+        })
+    }
+}
+
+impl Item {
+    /// Smaller for the items that more clients want.
+    fn rarity(self) -> u64 {
+        match self.form {
+            Form::Snapshot | Form::Text => 1,
+            Form::DeltaFrom(base) if base < self.target => self.target.0 - base.0,
+            Form::DeltaFrom(_) => u64::MAX,
+        }
+    }
+}
+
+impl Replies {
+    pub(super) fn get(&self, item: Item) -> Option<Arc<Finished>> {
+        self.slots.get(&item)?.borrow().clone()
+    }
+
+    /// Has `item` built when nothing is requested, unless it is known already.
+    pub(super) fn expect(&mut self, item: Item) {
+        self.slots.entry(item).or_insert_with(|| {
+            self.to_build
+                .insert((Urgency::Expected, item.rarity(), item));
+            watch::Sender::default()
+        });
+    }
+
+    /// Has `item` built soon. The channel closes if it can't be.
+    pub(super) fn request(&mut self, item: Item) -> watch::Receiver<Option<Arc<Finished>>> {
+        self.expect(item);
+        if self
+            .to_build
+            .remove(&(Urgency::Expected, item.rarity(), item))
+        {
+            self.to_build
+                .insert((Urgency::Requested, item.rarity(), item));
+        }
+        self.slots[&item].subscribe()
+    }
+
+    /// Notes that the caller builds `item`, so that requests only wait for it.
+    pub(super) fn reserve(&mut self, item: Item) {
+        self.slots.entry(item).or_default();
+    }
+
+    pub(super) fn next_to_build(&mut self) -> Option<Item> {
+        self.to_build.pop_first().map(|(_, _, item)| item)
+    }
+
+    pub(super) fn finish(&mut self, item: Item, finished: Option<Arc<Finished>>) {
+        if finished.is_none() {
+            self.slots.remove(&item);
+        } else if let Some(slot) = self.slots.get(&item) {
+            slot.send_replace(finished);
+        }
+    }
+
+    /// Drops the finished items that aren't `wanted`. Any still being built go at a later call.
+    pub(super) fn retain(&mut self, wanted: impl Fn(Item) -> bool) {
+        self.to_build.retain(|&(urgency, _, item)| {
+            let keep = urgency == Urgency::Requested || wanted(item);
+            if !keep {
+                self.slots.remove(&item);
+            }
+            keep
+        });
+        self.slots
+            .retain(|&item, slot| wanted(item) || slot.borrow().is_none());
+    }
+
+    pub(super) fn bytes(&self) -> usize {
+        let length = |slot: &watch::Sender<Option<Arc<Finished>>>| {
+            slot.borrow()
+                .as_ref()
+                .map_or(0, |finished| finished.bytes.len())
+        };
+        self.slots.values().map(length).sum()
+    }
+}

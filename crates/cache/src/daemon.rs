@@ -1,0 +1,161 @@
+//! The cache: an archive, a server, a follower and an announcer, run together.
+
+use std::convert::Infallible;
+use std::future::{pending, ready};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use http::header::CONTENT_TYPE;
+use http::{HeaderValue, Request, Response, StatusCode};
+use lanternway_client::Endpoint;
+use lanternway_format::config::{FileError, read_or_create_key};
+use lanternway_format::{Network, SecretKey, Timestamp};
+
+use crate::follow::Follower;
+use crate::{Archive, ArchiveError, Config, Gate, Limits, Metrics, Server, text_reply};
+
+const KEY_FILE: &str = "identity.key";
+const DEFAULT_NICKNAME: &str = "cache";
+
+/// Why a cache can't start.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message names its fields")]
+pub enum CacheError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+    #[error("can't find the address of {endpoint}: {cause}")]
+    Resolve {
+        endpoint: Endpoint,
+        cause: std::io::Error,
+    },
+    #[error("can't listen on {address}: {cause}")]
+    Listen {
+        address: SocketAddr,
+        cause: std::io::Error,
+    },
+}
+
+/// Runs a cache until the future is dropped.
+pub async fn run(config: Config) -> Result<Infallible, CacheError> {
+    let network = Arc::new(Network::load(&config.network)?);
+    std::fs::create_dir_all(&config.keys).map_err(|error| FileError::new(&config.keys, error))?;
+    let key = read_or_create_key(&config.keys.join(KEY_FILE))?;
+    let archive = Archive::open(&config.data_dir, &network)?;
+    let mut limits = Limits::default();
+    limits.capacity_kb_s = config.capacity.unwrap_or(limits.capacity_kb_s);
+    let listen = resolve(&config.listen).await?;
+    let server =
+        Server::bind(listen, archive.clone(), limits).map_err(|cause| CacheError::Listen {
+            address: listen,
+            cause,
+        })?;
+    tracing::info!(listen = %server.local_addr(), identity = %key.public(), "the cache is listening");
+
+    let address = resolve(config.address.as_ref().unwrap_or(&config.listen)).await?;
+    let announce = async {
+        if address.ip().is_unspecified() {
+            tracing::warn!(
+                "not asking to be listed: set `address` to where clients reach this cache"
+            );
+            return pending().await;
+        }
+        let nickname = config
+            .nickname
+            .unwrap_or_else(|| DEFAULT_NICKNAME.parse().expect("a nickname"));
+        let (network, key, newest) = (network.clone(), key.clone(), || archive.newest());
+        lanternway_relay::announce_cache(
+            network,
+            key,
+            address,
+            nickname,
+            limits.capacity_kb_s,
+            newest,
+        )
+        .await
+    };
+    let follower = Follower::new(network.clone(), archive.clone(), server.gate(), address);
+    let routes = Routes {
+        network: network.clone(),
+        key: key.clone(),
+        address,
+        archive: archive.clone(),
+        gate: server.gate(),
+        metrics: server.metrics(),
+    };
+    tokio::select! {
+        never = server.serve(move |request| ready(routes.reply(&request))) => Ok(never),
+        never = follower.run() => Ok(never),
+        never = announce => Ok(never),
+    }
+}
+
+/// An IPv4 address if the host has one, since more clients can reach it.
+async fn resolve(endpoint: &Endpoint) -> Result<SocketAddr, CacheError> {
+    let found = tokio::net::lookup_host(endpoint.to_string())
+        .await
+        .and_then(|addresses| {
+            addresses
+                .min_by_key(SocketAddr::is_ipv6)
+                .ok_or(std::io::ErrorKind::NotFound.into())
+        });
+    found.map_err(|cause| CacheError::Resolve {
+        endpoint: endpoint.clone(),
+        cause,
+    })
+}
+
+struct Routes {
+    network: Arc<Network>,
+    key: SecretKey,
+    address: SocketAddr,
+    archive: Archive,
+    gate: Gate,
+    metrics: Arc<Metrics>,
+}
+
+impl Routes {
+    fn reply(&self, request: &Request<Bytes>) -> Response<Bytes> {
+        match request.uri().path() {
+            "/health" => self.health(),
+            "/metrics" => {
+                let mut reply = Response::new(self.metrics.render().into());
+                reply.headers_mut().insert(
+                    CONTENT_TYPE,
+                    HeaderValue::from_static(prometheus::TEXT_FORMAT),
+                );
+                reply
+            }
+            path => {
+                match lanternway_relay::probe::answer(&self.network, &self.key, self.address, path)
+                {
+                    Some(signature) => Response::new(Bytes::copy_from_slice(&signature)),
+                    None => text_reply(StatusCode::NOT_FOUND, "no such path on a directory cache"),
+                }
+            }
+        }
+    }
+
+    fn health(&self) -> Response<Bytes> {
+        if !self.gate.is_open() {
+            return text_reply(StatusCode::SERVICE_UNAVAILABLE, "catching up");
+        }
+        let (schedule, now) = (self.archive.schedule(), Timestamp::now());
+        let current = schedule.period_at(now);
+        let Some(period) = self.archive.in_use(current) else {
+            return text_reply(StatusCode::OK, "no document is in use yet");
+        };
+        match schedule.check_usable(period, now) {
+            Ok(()) if period == current => {
+                text_reply(StatusCode::OK, format!("serving period {period}"))
+            }
+            Ok(()) => text_reply(
+                StatusCode::OK,
+                format!("serving period {period}, stale in period {current}"),
+            ),
+            Err(error) => text_reply(StatusCode::SERVICE_UNAVAILABLE, error),
+        }
+    }
+}

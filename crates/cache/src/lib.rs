@@ -1,0 +1,21 @@
+//! Keeps the Lanternway directory's documents, and serves them to clients.
+//!
+//! An [`Archive`] holds verified documents and the replies made from them. A [`Server`] answers
+//! downloads from an archive, and hands other requests to its host. Authorities use those two;
+//! [`run`] adds what makes a cache: following the [`Sources`], and getting itself listed.
+
+#![warn(missing_docs)]
+
+mod archive;
+mod config;
+mod daemon;
+mod follow;
+mod metrics;
+mod server;
+
+pub use archive::{Archive, ArchiveError, HISTORY_DOCUMENTS};
+pub use config::Config;
+pub use daemon::{CacheError, run};
+pub use follow::sources::{FOLLOWERS_PER_AUTHORITY, Kind, Sources, search_step};
+pub use metrics::Metrics;
+pub use server::{Gate, Limits, MAX_HEAD_BYTES, Server, text_reply};

@@ -1,0 +1,167 @@
+//! One accepted connection, with as few system calls and packets as a short exchange allows.
+//!
+//! Most requests have arrived by the time they are accepted, and most replies fit the kernel's
+//! buffer. So a connection is first tried on the spot, and joins the reactor only if it must wait.
+
+use std::io::{self, IoSlice, Read};
+use std::net::Shutdown;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use bytes::{Buf, Bytes};
+use hyper::rt::ReadBufCursor;
+use socket2::SockRef;
+use tokio::io::Interest;
+use tokio::net::TcpStream;
+
+use super::connections::Progress;
+
+const READ_BYTES: usize = 4096;
+/// How much of a refused request is read and dropped, so that its sender gets to see the refusal.
+const MAX_DISCARD_BYTES: usize = 4 * 1024 * 1024;
+
+pub(super) struct Socket {
+    /// The socket until it first has to wait, and from then on `registered`.
+    fresh: Option<socket2::Socket>,
+    registered: Option<TcpStream>,
+    progress: Arc<Progress>,
+    unread: Bytes,
+    discarded_bytes: Option<usize>,
+}
+
+impl Socket {
+    pub(super) fn new(socket: socket2::Socket, progress: Arc<Progress>) -> Self {
+        Self {
+            fresh: Some(socket),
+            registered: None,
+            progress,
+            unread: Bytes::new(),
+            discarded_bytes: None,
+        }
+    }
+
+    /// Waits for bytes, and says whether any came. Until then an idle peer costs no buffers.
+    pub(super) fn poll_fill(&mut self, context: &mut Context<'_>) -> Poll<io::Result<bool>> {
+        if self.unread.is_empty() {
+            let mut buffer = [0; READ_BYTES];
+            let read = |mut socket: &socket2::Socket| socket.read(&mut buffer);
+            let length = ready!(self.poll_io(context, Interest::READABLE, read))?;
+            self.unread = Bytes::copy_from_slice(&buffer[..length]);
+        }
+        Poll::Ready(Ok(!self.unread.is_empty()))
+    }
+
+    fn poll_io(
+        &mut self,
+        context: &mut Context<'_>,
+        interest: Interest,
+        mut operation: impl FnMut(&socket2::Socket) -> io::Result<usize>,
+    ) -> Poll<io::Result<usize>> {
+        if let Some(socket) = &self.fresh {
+            match operation(socket) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return Poll::Ready(result),
+            }
+            if self.progress.is_first_try() {
+                return Poll::Pending;
+            }
+            let register = |socket: socket2::Socket| TcpStream::from_std(socket.into());
+            self.registered = self.fresh.take().map(register).transpose()?;
+        }
+        let stream = self
+            .registered
+            .as_ref()
+            .ok_or(io::ErrorKind::NotConnected)?;
+        loop {
+            ready!(if interest.is_readable() {
+                stream.poll_read_ready(context)
+            } else {
+                stream.poll_write_ready(context)
+            })?;
+            match stream.try_io(interest, || operation(&SockRef::from(stream))) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return Poll::Ready(result),
+            }
+        }
+    }
+}
+
+impl hyper::rt::Read for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        mut cursor: ReadBufCursor<'_>,
+    ) -> Poll<io::Result<()>> {
+        if self.unread.is_empty() && self.progress.is_first_try() {
+            // Hyper is only checking for a hang-up. If the reply is delayed, it will check again.
+            return Poll::Pending;
+        }
+        ready!(self.poll_fill(context))?;
+        let length = self.unread.len().min(cursor.remaining());
+        cursor.put_slice(&self.unread[..length]);
+        self.unread.advance(length);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl hyper::rt::Write for Socket {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        // Holding back the last segment lets the close ride on it, which saves a packet each way.
+        let more = if self.progress.is_closing() {
+            libc::MSG_MORE
+        } else {
+            0
+        };
+        let send = |socket: &socket2::Socket| {
+            socket.send_vectored_with_flags(slices, libc::MSG_NOSIGNAL | more)
+        };
+        let poll = self.poll_io(context, Interest::WRITABLE, send);
+        match poll {
+            Poll::Ready(_) => self.progress.wrote(),
+            Poll::Pending => self.progress.blocked(),
+        }
+        poll
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if self.progress.is_closing() {
+            return Poll::Ready(Ok(()));
+        }
+        // Closing with unread input resets the connection, and the peer may lose the reply.
+        let mut discarded = match self.discarded_bytes {
+            Some(bytes) => bytes,
+            None => {
+                let shut = |socket: &socket2::Socket| socket.shutdown(Shutdown::Write).map(|()| 0);
+                ready!(self.poll_io(context, Interest::WRITABLE, shut))?
+            }
+        };
+        loop {
+            self.discarded_bytes = Some(discarded);
+            if discarded > MAX_DISCARD_BYTES || !ready!(self.poll_fill(context))? {
+                return Poll::Ready(Ok(()));
+            }
+            discarded += std::mem::take(&mut self.unread).len();
+        }
+    }
+}
