@@ -162,6 +162,10 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             let keyring = Keyring::new(keys);
             // A folder without a signing key is no authority's.
             keyring.signer()?;
+            // A newcomer learns from the earlier ones who its peers are.
+            for earlier in trust.handovers() {
+                keyring.add_handover(trust.network(), earlier)?;
+            }
             let written = keyring.add_handover(trust.network(), &handover)?;
             (trust, handover, written)
         }
