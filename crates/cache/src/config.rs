@@ -1,11 +1,12 @@
 //! A cache's configuration file.
 
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use lanternway_client::Endpoint;
 use lanternway_format::Nickname;
 use lanternway_format::config::{self, FileError};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// What `lanternway cache --config` reads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +25,7 @@ pub struct Config {
     /// Its name in the list.
     pub nickname: Option<Nickname>,
     /// The uplink that it may fill, in kB/s.
+    #[serde(default, deserialize_with = "positive")]
     pub capacity: Option<u32>,
 }
 
@@ -31,16 +33,14 @@ impl Config {
     /// Reads a configuration file, whose paths are relative to its own folder.
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let mut config: Self = config::read_toml(path)?;
-        if config.capacity == Some(0) {
-            return Err(FileError::new(
-                path,
-                "key `capacity`: it must be at least 1 kB/s",
-            ));
-        }
         let folder = path.parent().unwrap_or(Path::new(""));
         for relative in [&mut config.network, &mut config.keys, &mut config.data_dir] {
             *relative = folder.join(&*relative);
         }
         Ok(config)
     }
+}
+
+fn positive<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u32>, D::Error> {
+    Ok(Option::<NonZeroU32>::deserialize(deserializer)?.map(u32::from))
 }

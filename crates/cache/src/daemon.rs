@@ -10,6 +10,7 @@ use http::header::CONTENT_TYPE;
 use http::{HeaderValue, Request, Response, StatusCode};
 use lanternway_client::Endpoint;
 use lanternway_format::config::{FileError, read_or_create_key};
+use lanternway_format::keyring::create_private_dir;
 use lanternway_format::{Network, SecretKey, Timestamp};
 
 use crate::follow::Follower;
@@ -41,7 +42,7 @@ pub enum CacheError {
 /// Runs a cache until the future is dropped.
 pub async fn run(config: Config) -> Result<Infallible, CacheError> {
     let network = Arc::new(Network::load(&config.network)?);
-    std::fs::create_dir_all(&config.keys).map_err(|error| FileError::new(&config.keys, error))?;
+    create_private_dir(&config.keys)?;
     let key = read_or_create_key(&config.keys.join(KEY_FILE))?;
     let archive = Archive::open(&config.data_dir, &network)?;
     let mut limits = Limits::default();

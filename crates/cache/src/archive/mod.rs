@@ -8,7 +8,7 @@ mod disk;
 mod hints;
 mod replies;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver, SyncSender};
@@ -41,7 +41,8 @@ struct Shared {
     disk: Disk,
     trust: Trust,
     index: Mutex<Index>,
-    inserting: Mutex<()>,
+    /// The periods whose write failed. It is held throughout an insertion.
+    unwritten: Mutex<BTreeSet<Period>>,
     newest: watch::Sender<Option<Period>>,
 }
 
@@ -79,7 +80,7 @@ impl Archive {
                 parents,
                 ..Index::default()
             }),
-            inserting: Mutex::default(),
+            unwritten: Mutex::default(),
             newest: watch::Sender::new(None),
         });
         let (wake_builder, wakes) = mpsc::sync_channel(1);
@@ -110,14 +111,30 @@ impl Archive {
 
     /// Adds a document, and returns whether it was new. The first copy of a period stays.
     ///
-    /// Blocks until the document is durable. It is served before that, even if the write fails.
+    /// Blocks until the document is durable. It is served before that, even if the write fails,
+    /// in which case inserting it again repeats the write.
     pub fn insert(&self, document: Document) -> Result<bool, ArchiveError> {
-        let _one_at_a_time = self
+        let mut unwritten = self
             .shared
-            .inserting
+            .unwritten
             .lock()
             .expect("no panic under the lock");
         let period = document.period();
+        let parent = document
+            .body()
+            .parent
+            .map_or(Period(0), |parent| parent.period);
+        let write = |snapshot: &[u8]| self.shared.disk.write(period, parent, snapshot);
+        unwritten.retain(|period| self.holds(*period));
+        if unwritten.contains(&period) {
+            let first_copy = self.shared.index().recent.get(&period).cloned();
+            write(&lanternway_codec::encode(
+                None,
+                &first_copy.unwrap_or(document),
+            ))?;
+            unwritten.remove(&period);
+            return Ok(false);
+        }
         let (later, is_held) = {
             let index = self.shared.index();
             (
@@ -128,22 +145,17 @@ impl Archive {
         if is_held || later >= HISTORY_DOCUMENTS {
             return Ok(false);
         }
-        let parent = document
-            .body()
-            .parent
-            .map_or(Period(0), |parent| parent.period);
         let written = if later < DOCUMENTS_IN_MEMORY {
-            self.shared
-                .disk
-                .write(period, parent, &self.publish(document, parent).bytes)
+            write(&self.publish(document, parent).bytes)
         } else {
             // An old document is served from the disk, so it must be there first.
-            self.shared
-                .disk
-                .write(period, parent, &lanternway_codec::encode(None, &document))?;
+            write(&lanternway_codec::encode(None, &document))?;
             self.shared.index().parents.insert(period, parent);
             Ok(())
         };
+        if written.is_err() {
+            unwritten.insert(period);
+        }
         self.tidy();
         written.map(|()| true)
     }

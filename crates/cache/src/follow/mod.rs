@@ -28,7 +28,7 @@ use sources::{Kind, Sources, search_step};
 /// For a question that is answered at once.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 /// For a snapshot, on top of any long poll. A busy source may queue it for seconds.
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
 /// A search for a whole snapshot gives each source longer, or it would fetch many at once.
 const SNAPSHOT_STEPS: u32 = 8;
 const FIRST_RETRY: Duration = Duration::from_millis(100);

@@ -18,7 +18,9 @@ pub(super) const SMALL_BYTES: usize = 48 * 1024;
 /// Going to another cache costs two round trips, so a longer wait than this isn't worth it.
 const MAX_SMALL_WAIT: Duration = Duration::from_millis(100);
 /// Clients see the wait and choose for themselves; this only bounds the queue.
-const MAX_LARGE_WAIT: Duration = Duration::from_secs(5);
+const MAX_LARGE_WAIT: Duration = Duration::from_secs(15);
+/// A burst of small replies passes, so a wait is reckoned at no less than this part of the link.
+const EXPECTED_LARGE_SHARE: f64 = 0.5;
 /// The part of the link that large replies keep when small ones would fill it.
 const LARGE_SHARE: f64 = 0.125;
 /// Left unused, so that the link's own queue drains.
@@ -122,7 +124,7 @@ impl Uplink {
             (state.small.bytes as f64 / self.bytes_per_s, MAX_SMALL_WAIT)
         } else {
             let spare = self.bytes_per_s - state.recent_small_bytes / AVERAGE_S;
-            let rate = spare.max(self.bytes_per_s * LARGE_SHARE);
+            let rate = spare.max(self.bytes_per_s * EXPECTED_LARGE_SHARE);
             (state.large.bytes as f64 / rate, MAX_LARGE_WAIT)
         };
         let expected_wait = Duration::from_secs_f64(wait_s);
@@ -331,11 +333,16 @@ mod tests {
         let uplink = start();
         let one_s = SNAPSHOT_BYTES as f64 / uplink.bytes_per_s;
         let tasks = fill(&uplink).await;
-        assert!((80..90).contains(&tasks.len()), "{} admitted", tasks.len());
+        assert!(
+            (245..260).contains(&tasks.len()),
+            "{} admitted",
+            tasks.len()
+        );
         for task in tasks {
             let (promised_s, took_s) = task.await.unwrap();
+            // Admitting them all at once is itself traffic, which lengthens the promises a little.
             assert!(
-                (took_s - promised_s - one_s).abs() < 0.07,
+                (took_s - promised_s - one_s).abs() < 0.02 + 0.03 * promised_s,
                 "{promised_s} {took_s}"
             );
         }
