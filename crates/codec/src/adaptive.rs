@@ -1,5 +1,7 @@
 //! Distributions that learn from what they code: a bit, one of 16 symbols, a number, a 16-bit word.
 
+use wide::i16x16;
+
 use crate::coder::{Coder, Distribution, PRECISION};
 
 const TOTAL: u16 = 1 << PRECISION;
@@ -52,11 +54,7 @@ impl Distribution for Bit {
     #[inline]
     fn interval(&self, symbol: u16) -> (u16, u16) {
         let split = self.split();
-        if symbol == 0 {
-            (0, split)
-        } else {
-            (split, TOTAL - split)
-        }
+        std::hint::select_unpredictable(symbol == 0, (0, split), (split, TOTAL - split))
     }
 
     #[inline]
@@ -65,7 +63,7 @@ impl Distribution for Bit {
     }
 }
 
-/// One of 16 symbols. The loops have no branches, so that the compiler turns them into vector instructions.
+/// One of 16 symbols. All 16 shares fit one vector, so finding and learning take no branches.
 #[derive(Clone, Copy)]
 pub(crate) struct Nibble {
     /// `last[s]` is the last quantile of symbol `s`. It rises strictly, so no share is empty.
@@ -97,14 +95,15 @@ impl Nibble {
     };
 
     /// Codes the low four bits of `value`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn code(&mut self, coder: &mut impl Coder, value: usize) -> usize {
         let value = usize::from(coder.symbol(self, value as u16 & 15)) & 15;
-        let rate = i32::from(RATES[usize::from(self.seen)]);
-        for (last, target) in self.last.iter_mut().zip(CERTAIN[value]) {
-            *last =
-                last.wrapping_add(((i32::from(target.wrapping_sub(*last)) * rate) >> 16) as i16);
-        }
+        let (last, rate) = (
+            i16x16::from_array(self.last),
+            i16x16::splat(RATES[usize::from(self.seen)]),
+        );
+        self.last =
+            (last + (i16x16::from_array(CERTAIN[value]) - last).mul_keep_high(rate)).to_array();
         self.seen = self.seen.saturating_add(1);
         value
     }
@@ -114,19 +113,15 @@ impl Distribution for Nibble {
     #[inline]
     fn interval(&self, symbol: u16) -> (u16, u16) {
         let symbol = usize::from(symbol) & 15;
-        let start = if symbol == 0 {
-            0
-        } else {
-            self.last[symbol - 1] as u16 + 1
-        };
+        // Before symbol 0 comes symbol 15, whose last quantile is the last of all.
+        let start = (self.last[(symbol + 15) & 15] as u16 + 1) % TOTAL;
         (start, self.last[symbol] as u16 + 1 - start)
     }
 
     #[inline]
     fn symbol_at(&self, quantile: u16) -> u16 {
-        self.last.iter().fold(0, |below: u16, &last| {
-            below.wrapping_add(u16::from(last < quantile as i16))
-        })
+        let before = i16x16::from_array(self.last) - i16x16::splat(quantile as i16);
+        before.to_bitmask().trailing_ones() as u16
     }
 }
 

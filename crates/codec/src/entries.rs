@@ -76,7 +76,9 @@ pub(crate) fn decode(
     }
 
     let mut joined = newcomers.into_entries();
-    joined.sort_by_cached_key(|entry| order(&entry.profile.identity));
+    // The first sort moves each entry once and compares one word. The second has work only where that word is equal.
+    joined.sort_by_cached_key(|entry| order(&entry.profile.identity)[0]);
+    joined.sort_unstable_by_key(|entry| order(&entry.profile.identity));
     let entries = if old.entries.is_empty() {
         joined
     } else {

@@ -11,7 +11,7 @@
 //! let new = network.sign(network.body(Period(2), Some(&old), (1..101).map(testing::entry).collect()));
 //!
 //! let delta = lanternway_codec::encode(Some(old.body()), &new);
-//! let rebuilt = lanternway_codec::decode(Some(old.body()), &delta)?;
+//! let rebuilt = lanternway_codec::apply(&old, &delta)?;
 //! assert_eq!(network.trust().verify(rebuilt)?.text(), new.text());
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
@@ -27,7 +27,7 @@ mod header;
 mod model;
 mod newcomers;
 
-use lanternway_format::{Body, MAX_DOCUMENT_BYTES, Period, UnverifiedDocument};
+use lanternway_format::{Body, Endorsement, MAX_DOCUMENT_BYTES, Period, UnverifiedDocument};
 
 use crate::{
     coder::{Decoder, Encoder},
@@ -61,6 +61,21 @@ pub fn encode(base: Option<&Body>, target: &UnverifiedDocument) -> Vec<u8> {
 /// The result is always what [`UnverifiedDocument::parse`] would make of its text, so signatures on the text vouch for
 /// every field. Time and memory are linear in the sizes of `base` and `bytes`.
 pub fn decode(base: Option<&Body>, bytes: &[u8]) -> Result<UnverifiedDocument, DecodeError> {
+    rebuild(base, bytes, UnverifiedDocument::new)
+}
+
+/// As [`decode`] from the body of `base`, but faster, because it copies the lines that haven't changed.
+pub fn apply(base: &UnverifiedDocument, bytes: &[u8]) -> Result<UnverifiedDocument, DecodeError> {
+    rebuild(Some(base.unverified_body()), bytes, |body, signatures| {
+        base.successor(body, signatures)
+    })
+}
+
+fn rebuild(
+    base: Option<&Body>,
+    bytes: &[u8],
+    write: impl FnOnce(Body, Vec<Endorsement>) -> UnverifiedDocument,
+) -> Result<UnverifiedDocument, DecodeError> {
     let frame = Frame::read(bytes)?;
     let nothing = Body::default();
     let old = match frame.summary.base {
@@ -74,7 +89,7 @@ pub fn decode(base: Option<&Body>, bytes: &[u8]) -> Result<UnverifiedDocument, D
     body.entries = entries::decode(&mut decoder, old, body.height)?;
     decoder.finish()?;
 
-    let document = UnverifiedDocument::new(body, signatures);
+    let document = write(body, signatures);
     if document.text().len() > MAX_DOCUMENT_BYTES {
         return Err(DecodeError::DocumentTooLarge);
     }

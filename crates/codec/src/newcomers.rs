@@ -11,7 +11,7 @@ use crate::{
     DecodeError,
     adaptive::{Bit, Number},
     coder::Coder,
-    model::{Fields, Likeness, nickname::shared_prefix},
+    model::{Fields, Likeness, flags, nickname::shared_prefix},
 };
 
 /// Nicknames that start with this many equal characters probably have one operator.
@@ -35,6 +35,7 @@ pub(crate) struct Newcomers<'a> {
     has_namesake: [Bit; Likeness::COUNT],
     namesake_is_old: Bit,
     namesake_distance: Number,
+    is_usual: Bit,
     revision: Number,
 }
 
@@ -65,6 +66,7 @@ impl<'a> Newcomers<'a> {
             has_namesake: [Bit::NEW; Likeness::COUNT],
             namesake_is_old: Bit::NEW,
             namesake_distance: Number::NEW,
+            is_usual: Bit::NEW,
             revision: Number::NEW,
         }
     }
@@ -128,13 +130,28 @@ impl<'a> Newcomers<'a> {
             fields
                 .nickname
                 .code(coder, likeness, &like.profile.nickname, &wanted.nickname)?;
-        if shared_prefix(&nickname, &like.profile.nickname) >= ALIKE_CHARACTERS {
+        let start = |nickname: &Nickname| {
+            nickname
+                .as_bytes()
+                .first_chunk::<ALIKE_CHARACTERS>()
+                .copied()
+        };
+        if start(&nickname).is_some_and(|own| Some(own) == start(&like.profile.nickname)) {
             likeness = likeness.with_like_name();
         }
 
-        let role = fields.code_role(coder, wanted.role);
+        let usual = self.is_usual.code(coder, is_usual(entry));
+        let role = if usual {
+            Role::Relay
+        } else {
+            fields.code_role(coder, wanted.role)
+        };
         let identity = PublicKey(coder.raw(&wanted.identity.0));
-        let onion_key = fields.code_onion_key(coder, role, &wanted.onion_key);
+        let onion_key = if usual {
+            PublicKey(coder.raw(&wanted.onion_key.0))
+        } else {
+            fields.code_onion_key(coder, role, &wanted.onion_key)
+        };
         let ipv4 = fields
             .ipv4
             .code_port(coder, ip, likeness, like.profile.ipv4, wanted.ipv4);
@@ -147,7 +164,9 @@ impl<'a> Newcomers<'a> {
             guesses,
             wanted.ipv6,
         );
-        let flags = fields.flags.code(coder, likeness, like.flags, entry.flags);
+        let flags = fields
+            .flags
+            .code(coder, likeness, usual, like.flags, entry.flags);
         let weight = fields
             .weight
             .code(coder, likeness, like, flags, entry.weight);
@@ -155,12 +174,16 @@ impl<'a> Newcomers<'a> {
         let (version, policy, family) =
             fields.code_shared(coder, likeness, other_kind, &like.profile, wanted)?;
         let revision = self.revision.code(coder, wanted.revision.into()) as u32;
-        let idle_since = fields.code_idle(
-            coder,
-            flags.contains(Flags::RUNNING),
-            None,
-            entry.idle_since,
-        );
+        let idle_since = if usual {
+            None
+        } else {
+            fields.code_idle(
+                coder,
+                flags.contains(Flags::RUNNING),
+                None,
+                entry.idle_since,
+            )
+        };
         coder.check()?;
 
         if C::ENCODING {
@@ -218,6 +241,14 @@ pub(crate) fn place(entry: &Entry) -> u64 {
         .profile
         .ipv4
         .map_or(1 << 32, |address| address.ip().to_bits().into())
+}
+
+/// Nearly all entries are usual, so one symbol saves decoding four.
+fn is_usual(entry: &Entry) -> bool {
+    entry.profile.role == Role::Relay
+        && entry.profile.onion_key != PublicKey::default()
+        && flags::are_usual(entry.flags)
+        && entry.idle_since.is_none()
 }
 
 fn blank() -> Entry {

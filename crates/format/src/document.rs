@@ -49,22 +49,41 @@ pub struct UnverifiedDocument {
     body: Arc<Body>,
     signatures: Vec<Endorsement>,
     text: Bytes,
-    body_bytes: usize,
+    /// Where each entry's line starts in `text`, then where the body ends.
+    line_bounds: Arc<[usize]>,
     digest: Digest,
 }
 
 impl UnverifiedDocument {
     /// Writes out and hashes a document.
     pub fn new(body: impl Into<Arc<Body>>, signatures: Vec<Endorsement>) -> Self {
-        let body = body.into();
-        let mut text = text::render_body(&body);
-        let (body_bytes, digest) = (text.len(), Digest::of(&text));
+        Self::write(body.into(), signatures, std::iter::empty())
+    }
+
+    /// As [`new`](Self::new), but faster for a body that has most of this document's entries.
+    #[must_use]
+    pub fn successor(&self, body: impl Into<Arc<Body>>, signatures: Vec<Endorsement>) -> Self {
+        let lines = self
+            .line_bounds
+            .windows(2)
+            .map(|bounds| &self.text[bounds[0]..bounds[1]]);
+        Self::write(body.into(), signatures, self.body.entries.iter().zip(lines))
+    }
+
+    fn write<'a>(
+        body: Arc<Body>,
+        signatures: Vec<Endorsement>,
+        known: impl Iterator<Item = (&'a Entry, &'a [u8])>,
+    ) -> Self {
+        let mut text = text::render_header(&body);
+        let line_bounds = text::render_entries(&body.entries, known, &mut text);
+        let digest = Digest::of(&text);
         text::render_signatures(&signatures, &mut text);
         Self {
             body,
             signatures,
             text: text.into(),
-            body_bytes,
+            line_bounds,
             digest,
         }
     }
@@ -79,7 +98,8 @@ impl UnverifiedDocument {
     pub fn with_signatures(&self, signatures: Vec<Endorsement>) -> Self {
         let mut lines = Vec::new();
         text::render_signatures(&signatures, &mut lines);
-        let text = [&self.text[..self.body_bytes], &lines].concat().into();
+        let body_bytes = self.line_bounds[self.body.entries.len()];
+        let text = [&self.text[..body_bytes], &lines].concat().into();
         Self {
             signatures,
             text,

@@ -4,7 +4,13 @@
 
 mod entry_line;
 
-use std::{io::Write as _, iter::Peekable, str::FromStr, str::Split};
+use std::{
+    io::Write as _,
+    iter::{Peekable, once},
+    str::FromStr,
+    str::Split,
+    sync::Arc,
+};
 
 use crate::{
     Body, Committee, DocumentId, Endorsement, Entry, FieldError, Handover, KeyCertificate,
@@ -43,7 +49,8 @@ macro_rules! line {
     };
 }
 
-pub(crate) fn render_body(body: &Body) -> Vec<u8> {
+/// Writes a body's lines before its entries, with room for the rest of the document.
+pub(crate) fn render_header(body: &Body) -> Vec<u8> {
     let mut out = Vec::with_capacity(8192 + body.entries.len() * 240);
     line!(out, "{FIRST_LINE}");
     line!(out, "network {}", body.network);
@@ -85,10 +92,30 @@ pub(crate) fn render_body(body: &Body) -> Vec<u8> {
     {
         line!(out, "key {seat} {floor} {floor_since} {certificate}");
     }
-    for entry in &body.entries {
-        entry_line::write(entry, &mut out);
-    }
     out
+}
+
+/// Writes the entries' lines, and returns where each starts and the last ends. A line that is
+/// among `known`, in order of identity, is copied: that takes a fraction of the time.
+pub(crate) fn render_entries<'a>(
+    entries: &[Entry],
+    known: impl Iterator<Item = (&'a Entry, &'a [u8])>,
+    out: &mut Vec<u8>,
+) -> Arc<[usize]> {
+    let (start, mut known) = (out.len(), known.peekable());
+    let write = |entry: &Entry| {
+        let identity = &entry.profile.identity;
+        let is_gone = |(old, _): &(&Entry, _)| {
+            old.profile.identity != *identity && old.profile.identity < *identity
+        };
+        while known.next_if(is_gone).is_some() {}
+        match known.next_if(|(old, _)| *old == entry) {
+            Some((_, line)) => out.extend_from_slice(line),
+            None => entry_line::write(entry, out),
+        }
+        out.len()
+    };
+    once(start).chain(entries.iter().map(write)).collect()
 }
 
 pub(crate) fn render_signatures(signatures: &[Endorsement], out: &mut Vec<u8>) {

@@ -5,6 +5,13 @@ use lanternway_format::Flags;
 use super::Likeness;
 use crate::{adaptive::Nibble, coder::Coder};
 
+/// Of the rare flags, `Running` and `Valid`.
+const USUAL: usize = 6;
+
+pub(crate) fn are_usual(flags: Flags) -> bool {
+    split(flags).1 == USUAL
+}
+
 pub(crate) struct Model {
     /// `Exit`, `Fast`, `Guard` and `Stable`: by how alike the entries are, and the like entry's.
     common: [[Nibble; 16]; 3],
@@ -25,10 +32,12 @@ impl Model {
         }
     }
 
+    /// `usual` says that the flags are known to be [`are_usual`].
     pub(crate) fn code(
         &mut self,
         coder: &mut impl Coder,
         likeness: Likeness,
+        usual: bool,
         like: Flags,
         new: Flags,
     ) -> Flags {
@@ -38,7 +47,15 @@ impl Model {
             Likeness::Host | Likeness::NameAndHost => &mut self.common[1][like],
             _ => &mut self.common[2][like],
         };
-        join(model.code(coder, common), self.rare.code(coder, rare))
+        let common = model.code(coder, common);
+        join(
+            common,
+            if usual {
+                USUAL
+            } else {
+                self.rare.code(coder, rare)
+            },
+        )
     }
 
     pub(crate) fn code_change(&mut self, coder: &mut impl Coder, old: Flags, new: Flags) -> Flags {

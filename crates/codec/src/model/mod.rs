@@ -1,6 +1,6 @@
 //! A model for each field of an entry. Each codes a value given that of an entry which it is probably like.
 
-mod flags;
+pub(crate) mod flags;
 mod ipv4;
 mod ipv6;
 pub(crate) mod nickname;

@@ -200,8 +200,13 @@ fn entry() -> impl Strategy<Value = Entry> {
         any::<u32>(),
         Just(u32::MAX)
     ];
-    (profile, any::<u8>(), weight, option::of(number())).prop_map(
-        |(profile, flags, weight, idle_since)| {
+    (
+        profile,
+        prop_oneof![any::<u8>(), any::<u8>().prop_map(|bits| bits & !1 | 0x50)],
+        weight,
+        option::of(number()),
+    )
+        .prop_map(|(profile, flags, weight, idle_since)| {
             let (
                 role,
                 identity,
@@ -233,8 +238,7 @@ fn entry() -> impl Strategy<Value = Entry> {
                 weight,
                 idle_since,
             }
-        },
-    )
+        })
 }
 
 fn policy() -> impl Strategy<Value = ExitPolicy> {

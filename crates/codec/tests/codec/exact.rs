@@ -1,6 +1,6 @@
 //! What is encoded comes back, and small changes are small.
 
-use lanternway_codec::{Summary, decode, encode, peek};
+use lanternway_codec::{Summary, apply, decode, encode, peek};
 use lanternway_format::{Body, Period, UnverifiedDocument};
 use proptest::prelude::*;
 
@@ -18,6 +18,14 @@ proptest! {
             prop_assert_eq!(rebuilt.unverified_body(), new.unverified_body());
             prop_assert_eq!(peek(&bytes[..22])?, Summary { period: new.period(), base: base.map(|base| base.period) });
         }
+    }
+
+    #[test]
+    fn copying_unchanged_lines_gives_the_same_text((old, new) in arbitrary::pair()) {
+        let rebuilt = apply(&old, &encode(Some(old.unverified_body()), &new))?;
+        prop_assert_eq!(rebuilt.text(), new.text());
+        let back = apply(&rebuilt, &encode(Some(new.unverified_body()), &old))?;
+        prop_assert_eq!(back.text(), old.text());
     }
 
     #[test]
