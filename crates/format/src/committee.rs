@@ -302,6 +302,7 @@ pub(crate) fn check_url(url: &str) -> Result<(), FieldError> {
     let plain = |uri: http::Uri| {
         uri.scheme_str() == Some("http")
             && uri.query().is_none()
+            && uri.path() == "/"
             && uri.authority().is_some_and(is_host)
     };
     if url.len() <= MAX_ADDRESS_BYTES
@@ -334,6 +335,7 @@ fn check_host_and_port(address: &str) -> Result<(), FieldError> {
 fn is_host(authority: &http::uri::Authority) -> bool {
     let host = authority.host();
     !host.is_empty()
+        && authority.port_u16() != Some(0)
         && (authority.as_str() == host || authority.port().is_some())
         && !authority.as_str().contains('@')
 }

@@ -1,0 +1,107 @@
+//! Merges all of a body but its entries.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternway_format::{Body, Digest, Handover, KeyRecord, Network, Period, Word};
+
+use crate::{Ballot, MERGE_VERSION, tally};
+
+pub(crate) fn merge(network: &Network, period: Period, old: &Body, ballots: &[Ballot<'_>]) -> Body {
+    let height = old.height + 1;
+    let handover = ballots
+        .iter()
+        .find_map(|ballot| ballot.vote.handover.as_ref());
+    let digests: Vec<Digest> = ballots.iter().map(|ballot| ballot.digest).collect();
+    Body {
+        network: network.id(),
+        period,
+        valid_after: network.schedule().valid_after(period),
+        valid_until: network.schedule().valid_until(period),
+        height,
+        merge_version: MERGE_VERSION,
+        voters: ballots.iter().map(|ballot| ballot.seat).collect(),
+        votes: Digest::of_value(&digests),
+        params: params(old, ballots),
+        recommended_versions: versions(old, ballots),
+        handovers: old.handovers.iter().chain(handover).cloned().collect(),
+        keys: keys(network, old, handover, ballots),
+        ..Body::default()
+    }
+}
+
+fn params(old: &Body, ballots: &[Ballot<'_>]) -> BTreeMap<Word, u32> {
+    let opinions = || ballots.iter().map(|ballot| &ballot.vote.settings.params);
+    let names: BTreeSet<&Word> = opinions()
+        .chain([&old.params])
+        .flat_map(BTreeMap::keys)
+        .collect();
+    let tally = |name: &Word| {
+        let parent = old.params.get(name).copied().unwrap_or(0);
+        let value = tally::number(
+            parent,
+            opinions().map(|params| params.get(name).copied()),
+            &mut Vec::new(),
+        );
+        (value != 0).then(|| (name.clone(), value))
+    };
+    names.into_iter().filter_map(tally).collect()
+}
+
+fn versions(old: &Body, ballots: &[Ballot<'_>]) -> BTreeSet<Word> {
+    let opinions = || {
+        ballots
+            .iter()
+            .map(|ballot| ballot.vote.settings.recommended_versions.as_ref())
+    };
+    let named: BTreeSet<&Word> = opinions()
+        .flatten()
+        .flatten()
+        .chain(&old.recommended_versions)
+        .collect();
+    let recommended = |version: &&Word| {
+        let votes = opinions().map(|versions| Some(versions?.contains(*version)));
+        tally::choice(old.recommended_versions.contains(*version), votes)
+    };
+    named.into_iter().filter(recommended).cloned().collect()
+}
+
+fn keys(
+    network: &Network,
+    old: &Body,
+    handover: Option<&Handover>,
+    ballots: &[Ballot<'_>],
+) -> Vec<KeyRecord> {
+    let mut records: BTreeMap<_, _> = old
+        .keys
+        .iter()
+        .map(|record| (record.seat, *record))
+        .collect();
+    if let Some(Handover { seat, member, .. }) = handover {
+        let seated = old
+            .handovers
+            .iter()
+            .rfind(|earlier| earlier.seat == *seat)
+            .map(|earlier| &earlier.member);
+        let leaver = seated.or(network.founders().member(*seat));
+        if leaver.is_none_or(|leaver| leaver.identity != member.identity) {
+            records.remove(seat);
+        }
+    }
+    for Ballot { seat, vote, .. } in ballots {
+        let certificate = vote.certificate;
+        let record = records.entry(*seat).or_insert(KeyRecord {
+            seat: *seat,
+            floor: 0,
+            floor_since: 0,
+            certificate,
+        });
+        if certificate.serial > record.certificate.serial {
+            record.certificate = certificate;
+        }
+        let floor = certificate.revokes_below.min(certificate.serial);
+        if floor > record.floor {
+            (record.floor, record.floor_since) = (floor, old.height + 1);
+        }
+    }
+    records.into_values().collect()
+}

@@ -1,0 +1,75 @@
+//! Votes, and the pure function that merges them into a document's body.
+//!
+//! With `m` votes a majority is more than `m / 2`: always more than the liars, and never more
+//! than the honest voters. So liars can neither make a change nor, against the agreed honest
+//! voters, prevent one.
+
+#![warn(missing_docs)]
+
+mod entries;
+mod header;
+mod position;
+mod tally;
+mod vote;
+mod weight;
+
+use lanternway_format::{
+    Body, Digest, Network, Period, Seat, SignedDescriptor, UnverifiedDocument,
+};
+
+pub use position::position_weights;
+pub use vote::{Newcomer, Opinion, Settings, Vote, VoteError, continues};
+pub use weight::round_weight;
+
+/// The version of these rules, as documents name it.
+pub const MERGE_VERSION: u32 = 1;
+
+/// For how many documents a certified upload can be merged. Fewer than
+/// [`Entry::IDLE_DOCUMENTS`](lanternway_format::Entry::IDLE_DOCUMENTS), so that an old one can't
+/// revive a relay that was dropped.
+pub const CERTIFICATE_DOCUMENTS: u64 = 12;
+
+/// Whether an upload certified at one height is too old to merge into a parent of the other.
+pub fn is_expired(certified_at: u64, parent_height: u64) -> bool {
+    parent_height > certified_at.saturating_add(CERTIFICATE_DOCUMENTS)
+}
+
+/// One authority's vote.
+#[derive(Clone, Copy, Debug)]
+pub struct Ballot<'a> {
+    /// Who voted.
+    pub seat: Seat,
+    /// What it signed.
+    pub digest: Digest,
+    /// Made on the merge's parent.
+    pub vote: &'a Vote,
+}
+
+/// A certified descriptor that a vote names.
+#[derive(Clone, Copy, Debug)]
+pub struct Upload<'a> {
+    /// Its batch's height.
+    pub height: u64,
+    /// Accepted by a quorum.
+    pub descriptor: &'a SignedDescriptor,
+}
+
+/// Merges votes and the uploads that they name into their common parent. Neither the order of
+/// the ballots nor that of the uploads matters.
+pub fn merge<'a>(
+    network: &Network,
+    period: Period,
+    parent: Option<&UnverifiedDocument>,
+    ballots: &[Ballot<'_>],
+    uploads: impl IntoIterator<Item = Upload<'a>>,
+) -> Body {
+    let mut ballots = ballots.to_vec();
+    ballots.sort_by_key(|ballot| ballot.seat);
+    let nothing = Body::default();
+    let old = parent.map_or(&nothing, |parent| parent.unverified_body());
+    let mut body = header::merge(network, period, old, &ballots);
+    body.parent = parent.map(UnverifiedDocument::id);
+    body.entries = entries::merge(network, old, &body, &ballots, uploads);
+    body.position_weights = position_weights(&body.entries);
+    body
+}

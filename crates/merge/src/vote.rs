@@ -1,0 +1,255 @@
+//! What one authority thinks, and how that travels: as its difference from the parent.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+};
+
+use bytes::Bytes;
+use lanternway_format::{
+    Digest, Entry, Flags, Handover, KeyCertificate, MAX_ENTRIES, Profile, PublicKey, Word,
+    binary::{self, BinaryError},
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::weight;
+
+/// One authority's input to the merge, relative to a parent document.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Vote {
+    /// For the key that signs the vote.
+    pub certificate: KeyCertificate,
+    /// The hand-over that takes effect with this document.
+    pub handover: Option<Handover>,
+    /// The upload certificates that hold something the parent doesn't show, ascending.
+    pub uploads: Vec<Digest>,
+    /// On each of the parent's entries, in order.
+    pub listed: Vec<Opinion>,
+    /// On uploads that continue none of the parent's entries, in order of identity.
+    pub newcomers: Vec<Newcomer>,
+    /// On the network as a whole.
+    pub settings: Settings,
+}
+
+/// Whether a new profile is the same thing at the same address, so that opinions on one hold for
+/// the other.
+pub fn continues(old: &Profile, new: &Profile) -> bool {
+    old.role == new.role && old.address() == new.address()
+}
+
+/// An opinion on a key at an address where the parent doesn't list it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Newcomer {
+    /// The key.
+    pub identity: PublicKey,
+    /// Its [`Profile::address`].
+    pub address: Option<SocketAddr>,
+    /// The opinion.
+    pub opinion: Opinion,
+}
+
+/// An opinion on one entry. The default abstains on everything.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Opinion {
+    /// The flags that it has an opinion on.
+    pub known: Flags,
+    /// Those of them that it would set.
+    pub set: Flags,
+    /// In kB/s. Travels with three significant digits.
+    pub weight: Option<u32>,
+}
+
+impl Opinion {
+    /// Its vote on one flag.
+    pub fn on(&self, flag: Flags) -> Option<bool> {
+        self.known.contains(flag).then_some(self.set.contains(flag))
+    }
+}
+
+/// Opinions on the network as a whole. What is absent is an abstention.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// Network parameters; zero votes to unset one.
+    pub params: BTreeMap<Word, u32>,
+    /// Every version that it recommends.
+    pub recommended_versions: Option<BTreeSet<Word>>,
+}
+
+impl Settings {
+    /// The most parameters, and the most versions, in a vote.
+    pub const MAX_NAMES: usize = 64;
+
+    /// Whether a vote can carry them.
+    pub fn fit(&self) -> bool {
+        self.params
+            .len()
+            .max(self.recommended_versions.as_ref().map_or(0, BTreeSet::len))
+            <= Self::MAX_NAMES
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Wire {
+    certificate: KeyCertificate,
+    handover: Option<Handover>,
+    uploads: Vec<Digest>,
+    newcomers: Vec<(PublicKey, Option<SocketAddr>)>,
+    settings: Settings,
+    /// One compressed column each, over the listed entries and then the newcomers.
+    known: Bytes,
+    flipped: Bytes,
+    steps: Bytes,
+}
+
+impl Vote {
+    /// The largest encoded vote: room for the most entries, all new and each in its own batch.
+    pub const MAX_BYTES: usize = 24 << 20;
+
+    /// Its opinion on a profile, which continues the parent's entry at `index` if that is given.
+    pub fn opinion(&self, index: Option<usize>, profile: &Profile) -> Opinion {
+        let newcomer = || {
+            let found = self
+                .newcomers
+                .binary_search_by_key(&profile.identity, |newcomer| newcomer.identity);
+            let newcomer = &self.newcomers[found.ok()?];
+            (newcomer.address == profile.address()).then_some(newcomer.opinion)
+        };
+        index
+            .map_or_else(newcomer, |index| self.listed.get(index).copied())
+            .unwrap_or_default()
+    }
+
+    /// Its bytes, given the parent's entries.
+    pub fn encode(&self, parent: &[Entry]) -> Vec<u8> {
+        let (mut known, mut flipped, mut steps) = (Vec::new(), Vec::new(), Vec::new());
+        let newcomers = self.newcomers.iter().map(|newcomer| &newcomer.opinion);
+        for (opinion, (flags, step)) in self.listed.iter().chain(newcomers).zip(bases(parent)) {
+            known.push(
+                opinion.known.bits()
+                    | if opinion.weight.is_some() {
+                        HAS_WEIGHT
+                    } else {
+                        0
+                    },
+            );
+            flipped.push(((opinion.set ^ flags) & opinion.known).bits());
+            steps.push(
+                opinion
+                    .weight
+                    .map_or(0, |weight| weight::to_step(weight) - step) as i16,
+            );
+        }
+        binary::seal(&Wire {
+            certificate: self.certificate,
+            handover: self.handover.clone(),
+            uploads: self.uploads.clone(),
+            newcomers: self
+                .newcomers
+                .iter()
+                .map(|newcomer| (newcomer.identity, newcomer.address))
+                .collect(),
+            settings: self.settings.clone(),
+            known: compress(&known),
+            flipped: compress(&flipped),
+            steps: compress(&steps),
+        })
+    }
+
+    /// Reads what [`encode`](Self::encode) wrote on the same parent.
+    pub fn decode(bytes: &[u8], parent: &[Entry]) -> Result<Self, VoteError> {
+        if bytes.len() > Self::MAX_BYTES {
+            return Err(VoteError::TooLarge(bytes.len()));
+        }
+        let wire: Wire = binary::open(bytes)?;
+        if !wire.settings.fit() || wire.uploads.len().max(wire.newcomers.len()) > MAX_ENTRIES {
+            return Err(VoteError::TooMany);
+        }
+        if !wire.uploads.is_sorted_by(|a, b| a < b)
+            || !wire.newcomers.is_sorted_by(|a, b| a.0 < b.0)
+        {
+            return Err(VoteError::Order);
+        }
+        let count = parent.len() + wire.newcomers.len();
+        let known = decompress::<u8>(&wire.known, count)?;
+        let flipped = decompress::<u8>(&wire.flipped, count)?;
+        let steps = decompress::<i16>(&wire.steps, count)?;
+        let opinion = |(index, (flags, step)): (usize, (Flags, i32))| {
+            let weight = (known[index] & HAS_WEIGHT != 0)
+                .then(|| weight::from_step(step + i32::from(steps[index])));
+            let known = Flags::from_bits_truncate(known[index]);
+            let set = (flags ^ Flags::from_bits_truncate(flipped[index])) & known;
+            Ok(Opinion {
+                known,
+                set,
+                weight: weight
+                    .map(|weight| weight.ok_or(VoteError::Column))
+                    .transpose()?,
+            })
+        };
+        let mut listed = (0..count)
+            .zip(bases(parent))
+            .map(opinion)
+            .collect::<Result<Vec<_>, VoteError>>()?;
+        let newcomers = wire
+            .newcomers
+            .into_iter()
+            .zip(listed.split_off(parent.len()));
+        Ok(Self {
+            certificate: wire.certificate,
+            handover: wire.handover,
+            uploads: wire.uploads,
+            listed,
+            newcomers: newcomers
+                .map(|((identity, address), opinion)| Newcomer {
+                    identity,
+                    address,
+                    opinion,
+                })
+                .collect(),
+            settings: wire.settings,
+        })
+    }
+}
+
+/// The bit of the `known` column that no flag uses.
+const HAS_WEIGHT: u8 = 0x80;
+
+/// What each opinion is coded against: the parent's values, then nothing.
+fn bases(parent: &[Entry]) -> impl Iterator<Item = (Flags, i32)> {
+    let listed = parent
+        .iter()
+        .map(|entry| (entry.flags, weight::to_step(entry.weight)));
+    listed.chain(std::iter::repeat((Flags::empty(), 0)))
+}
+
+fn compress<T: Serialize>(column: &[T]) -> Bytes {
+    zstd::bulk::compress(&binary::encode(&column), 1)
+        .expect("compressing in memory")
+        .into()
+}
+
+fn decompress<T: DeserializeOwned>(bytes: &[u8], count: usize) -> Result<Vec<T>, VoteError> {
+    let raw = zstd::bulk::decompress(bytes, 3 * count + 8).map_err(|_| VoteError::Column)?;
+    Some(binary::decode::<Vec<T>>(&raw)?)
+        .filter(|column| column.len() == count)
+        .ok_or(VoteError::Column)
+}
+
+/// Why bytes are not a vote on this parent.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message names its fields")]
+pub enum VoteError {
+    #[error("the vote has {0} bytes, above the limit of {max}", max = Vote::MAX_BYTES)]
+    TooLarge(usize),
+    #[error("the vote can't be read: {0}")]
+    Malformed(#[from] BinaryError),
+    #[error(
+        "the vote names more than {MAX_ENTRIES} uploads or newcomers, or more than {} parameters or versions",
+        Settings::MAX_NAMES
+    )]
+    TooMany,
+    #[error("the vote's uploads or newcomers are repeated or out of order")]
+    Order,
+    #[error("the vote's opinions don't match its parent's entries")]
+    Column,
+}

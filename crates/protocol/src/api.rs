@@ -1,0 +1,296 @@
+//! What a driver gives the protocol, and what it must do in return.
+
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use lanternway_format::{
+    Descriptor, DescriptorError, Digest, Document, Endorsement, Entry, Handover, Network, Period,
+    Profile, PublicKey, Receipt, Seat, Signer, Timestamp, Trust, UnverifiedDocument,
+    admission::AdmissionError,
+};
+use lanternway_merge::{Opinion, Settings};
+use serde::{Deserialize, Serialize};
+
+use crate::{Equivocation, Evidence};
+
+/// An authority's state machine.
+///
+/// Call [`handle`](Self::handle) for each input that is waiting, then once with [`Input::Tick`],
+/// then [`poll_action`](Self::poll_action) until it returns `None`. Tick again by
+/// [`wakeup`](Self::wakeup) at the latest. Uploads handled before one tick share a batch.
+///
+/// The one rule for actions: **every [`Action::Store`] is durable before any later `Send`, `Reply`
+/// or `Publish` is performed.** A driver that can't store must stop performing them.
+pub trait Node: Send {
+    /// Takes one input.
+    fn handle(&mut self, input: Input, now: Now);
+    /// The next thing to do.
+    fn poll_action(&mut self) -> Option<Action>;
+    /// When it next needs a tick, on the scale of [`Now::monotonic`].
+    fn wakeup(&self) -> Duration;
+}
+
+/// The two clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Now {
+    /// The system clock, which may be wrong and may step.
+    pub wall: Timestamp,
+    /// Time since any fixed instant. Never goes back.
+    pub monotonic: Duration,
+}
+
+/// What an authority starts with.
+pub struct Start {
+    /// The network file.
+    pub network: Arc<Network>,
+    /// Its signing key.
+    pub signer: Signer,
+    /// Its opinions.
+    pub judge: Box<dyn Judge>,
+    /// Everything stored by earlier runs that is still there.
+    pub stored: Stored,
+    /// The newest document on its disk.
+    pub document: Option<UnverifiedDocument>,
+    /// Fresh randomness, from which nonces follow.
+    pub seed: [u8; 32],
+    /// The time of the start.
+    pub now: Now,
+}
+
+/// The content of the three places.
+pub type Stored = BTreeMap<(Place, String), Bytes>;
+
+/// Where a record is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Place {
+    /// The data folder. It may come back old or empty.
+    Disk,
+    /// The runtime folder. It survives a crash of the process, and is otherwise lost whole: it is
+    /// never old, and never partly there.
+    Journal,
+    /// Beside the signing key. Written only for hand-overs.
+    Keys,
+}
+
+/// Something that happened.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Input {
+    /// Time has passed, or a run of other inputs has ended.
+    Tick,
+    /// Bytes from the authority with this identity key, over an authenticated link.
+    Message { from: PublicKey, bytes: Bytes },
+    /// The link to this authority was made anew, so earlier messages may have been lost.
+    Connected(PublicKey),
+    /// The body of an upload. Exactly one [`Action::Reply`] will carry its ticket.
+    Upload { ticket: u64, bytes: Bytes },
+    /// The outcome of an [`Action::Probe`].
+    Probed {
+        identity: PublicKey,
+        address: SocketAddr,
+        reachable: bool,
+    },
+    /// A document from a cache.
+    Document(UnverifiedDocument),
+    /// Every fallback cache has been asked, and what they had was given as [`Input::Document`].
+    /// Until then an authority with no document doesn't vote.
+    FallbacksChecked,
+    /// A hand-over that the operator installed. It spreads to the other authorities.
+    Handover(Handover),
+    /// A newer signing key.
+    NewKey(Signer),
+}
+
+/// Something that the driver must do.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Action {
+    /// Keep a record, or with `None` forget it. Keys are short, of `a-z`, `0-9` and `-`. Within a
+    /// place, stores take effect in order.
+    Store {
+        place: Place,
+        key: String,
+        value: Option<Bytes>,
+    },
+    /// Send, if the link allows. Messages may be lost, repeated and reordered.
+    Send {
+        to: PublicKey,
+        lane: Lane,
+        bytes: Bytes,
+    },
+    /// Answer an upload.
+    Reply {
+        ticket: u64,
+        result: Result<Receipt, UploadError>,
+    },
+    /// Probe a relay, and answer with [`Input::Probed`] within [`Timing::probe`](crate::Timing::probe).
+    Probe {
+        identity: PublicKey,
+        address: SocketAddr,
+    },
+    /// Serve this document. Periods only go up.
+    Publish(Document),
+    /// Keep links to the members of `trust.committee()`, and to those of epoch `epoch`, which is
+    /// one behind while a hand-over is pending. Refuse keys that `trust` knows as revoked.
+    /// Given at the start and with each change or new document.
+    Peers { trust: Trust, epoch: u32 },
+    /// For logs and status. Needs nothing done.
+    Event(Event),
+}
+
+/// Kinds of traffic that must not queue behind each other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// Clocks, votes and agreement.
+    Round,
+    /// Batches, acceptances and stamps.
+    Uploads,
+    /// What a peer fetched.
+    Bulk,
+}
+
+/// The source of an authority's opinions.
+pub trait Judge: Send {
+    /// One opinion for each subject, at the cut.
+    fn opinions(&mut self, subjects: &[Subject<'_>], now: Now) -> Vec<Opinion>;
+    /// Its opinions on the network as a whole. Ignored unless they [`Settings::fit`].
+    fn settings(&mut self) -> Settings;
+    /// Whether the operator's reject list names this relay.
+    fn rejects(&mut self, profile: &Profile) -> bool;
+    /// A certified descriptor is now held; not always the relay's newest. This is the only source
+    /// of the relay's own bandwidth figure.
+    fn certified(&mut self, descriptor: &Descriptor);
+}
+
+/// A relay or cache to be judged.
+#[derive(Clone, Copy, Debug)]
+pub struct Subject<'a> {
+    /// Its newest profile at this address. A relay that moves is two subjects.
+    pub profile: &'a Profile,
+    /// Its entry in the parent, at any address.
+    pub listed: Option<&'a Entry>,
+}
+
+/// Why an upload gets no receipt.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message names its fields")]
+pub enum UploadError {
+    #[error(transparent)]
+    Descriptor(#[from] DescriptorError),
+    #[error(transparent)]
+    Admission(#[from] AdmissionError),
+    #[error("revision {known} is already taken; upload a higher one")]
+    Revision { known: u32 },
+    #[error("the relay is on this authority's reject list")]
+    Rejected,
+    #[error("the relay did not answer a probe at {0}")]
+    Unreachable(SocketAddr),
+    #[error("the relay has too many revisions waiting to be listed; try again next period")]
+    TooOften,
+    #[error("this authority has too many uploads waiting to be listed; try another")]
+    Full,
+    #[error("this authority is not ready for uploads; try another")]
+    NotReady,
+    #[error("no quorum of authorities accepted and stored the upload in time; try another")]
+    NoQuorum,
+}
+
+impl UploadError {
+    /// The HTTP status for it.
+    pub fn status(&self) -> u16 {
+        match self {
+            Self::Descriptor(DescriptorError::TooLarge(_)) => 413,
+            Self::Descriptor(_) | Self::Admission(_) => 400,
+            Self::Rejected => 403,
+            Self::Revision { .. } => 409,
+            Self::Unreachable(_) => 422,
+            Self::TooOften => 429,
+            Self::Full | Self::NotReady | Self::NoQuorum => 503,
+        }
+    }
+}
+
+/// Progress and trouble.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Event {
+    /// It has caught up since its start, and may answer clients.
+    CaughtUp,
+    /// A peer's clock is this far ahead of ours.
+    Clock {
+        peer: PublicKey,
+        offset_ms: i64,
+        round_trip: Duration,
+    },
+    /// Our clock is this far ahead of the median of our peers', which is more than is tolerated.
+    WrongClock { offset_ms: i64 },
+    /// A round opened in which it doesn't vote, or not yet.
+    Waiting { period: Period, reason: Waiting },
+    /// An authority, perhaps this one, was first seen to take a step.
+    Step {
+        period: Period,
+        seat: Seat,
+        step: Step,
+    },
+    /// A view began. View 0 begins when a quorum of votes is held.
+    View {
+        period: Period,
+        view: u32,
+        leader: Seat,
+    },
+    /// A quorum committed to this document.
+    Decided {
+        period: Period,
+        view: u32,
+        digest: Digest,
+    },
+    /// This authority signed a document.
+    Signed {
+        period: Period,
+        digest: Digest,
+        endorsement: Endorsement,
+    },
+    /// What anyone needs to recompute the document just published, if this authority has it.
+    Evidence(Arc<Evidence>),
+    /// An authority signed two conflicting messages. Given again at each start.
+    Equivocation(Arc<Equivocation>),
+    /// It holds an approved hand-over, and has left the old committee from this period on.
+    Handover { handover: Handover, from: Period },
+    /// A peer's message, or with no `from` a local input, was refused.
+    Refused {
+        from: Option<PublicKey>,
+        cause: String,
+    },
+}
+
+/// The steps of a round, in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+#[allow(missing_docs, reason = "named after the messages")]
+pub enum Step {
+    Vote,
+    Propose,
+    Prepare,
+    Commit,
+    ViewChange,
+    Sign,
+}
+
+/// Why an authority isn't voting.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[serde(rename_all = "kebab-case")]
+#[allow(missing_docs, reason = "each message explains itself")]
+pub enum Waiting {
+    #[error("it has not yet checked its clock against a quorum's")]
+    Clock,
+    #[error("it is catching up")]
+    CatchingUp,
+    #[error("it sits out a round that it may have entered before it restarted")]
+    SittingOut,
+    #[error("it has no document, and has not yet made sure that there is none")]
+    NoDocument,
+    #[error("it is not in this period's committee, or a hand-over lacks a quorum of releases")]
+    NotSeated,
+    #[error("its signing key is not certified for this period, or is revoked")]
+    Key,
+}

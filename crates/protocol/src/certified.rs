@@ -1,0 +1,163 @@
+//! An upload certificate that has been checked.
+
+use bytes::Bytes;
+use lanternway_format::{
+    BatchHeader, DescriptorError, Digest, EndorsementError, MAX_BATCH_DESCRIPTORS,
+    MAX_DESCRIPTOR_BYTES, SignedDescriptor, Trust, binary,
+};
+use lanternway_merge::Upload;
+
+use crate::message::{Acceptance, Batch, Certificate};
+
+/// How many hand-overs a certificate outlives. Each adds at most one retired key to the liars'.
+const EPOCHS_OF_LIFE: u32 = 2;
+
+/// Descriptors that a quorum accepted, with the proof.
+#[derive(Debug)]
+pub struct Certified {
+    /// The [`BatchHeader::selection`] by which votes and stamps name it.
+    pub id: Digest,
+    /// The batch's digest.
+    pub batch: Digest,
+    /// Which of the batch's descriptors are certified.
+    pub mask: u64,
+    /// The batch's epoch.
+    pub epoch: u32,
+    /// The batch's height.
+    pub height: u64,
+    /// The certified descriptors.
+    pub descriptors: Vec<SignedDescriptor>,
+    /// The sealed [`Certificate`].
+    pub sealed: Bytes,
+}
+
+impl Certified {
+    /// Checks a certificate's acceptances.
+    pub fn check(certificate: &Certificate, trust: &Trust) -> Result<Self, CertificateError> {
+        let certified = Self::unchecked(certificate, trust.committee().quorum())?;
+        let BatchHeader {
+            epoch,
+            period,
+            height,
+            ..
+        } = certificate.batch.header;
+        let signed = certificate.acceptances.iter().map(|acceptance| {
+            (
+                Acceptance::statement(trust.network(), period, certified.batch, acceptance.mask),
+                &acceptance.endorsement,
+            )
+        });
+        trust.check_quorum(epoch, height, signed)?;
+        Ok(certified)
+    }
+
+    /// For a certificate whose signatures were checked before.
+    pub(crate) fn unchecked(
+        certificate: &Certificate,
+        quorum: usize,
+    ) -> Result<Self, CertificateError> {
+        let Batch {
+            header,
+            descriptors,
+        } = &certificate.batch;
+        check_shape(&certificate.batch)?;
+        let (batch, mask) = (
+            header.digest(),
+            accepted_by(quorum, certificate.acceptances.iter()),
+        );
+        let parse = |index: usize| {
+            let descriptor = SignedDescriptor::parse(
+                descriptors
+                    .get(index)
+                    .ok_or(CertificateError::Shape)?
+                    .clone(),
+            )?;
+            Some(descriptor)
+                .filter(|parsed| parsed.digest() == header.descriptors[index])
+                .ok_or(CertificateError::Shape)
+        };
+        if mask == 0 {
+            return Err(CertificateError::Empty);
+        }
+        Ok(Self {
+            id: BatchHeader::selection(batch, mask),
+            batch,
+            mask,
+            epoch: header.epoch,
+            height: header.height,
+            descriptors: bits(mask).map(parse).collect::<Result<_, _>>()?,
+            sealed: binary::seal(certificate).into(),
+        })
+    }
+
+    /// The certificate that it was made from.
+    pub fn certificate(&self) -> Certificate {
+        binary::open(&self.sealed).expect("sealed here")
+    }
+
+    /// Whether the committee of this epoch honours it.
+    pub fn is_honoured_in(&self, epoch: u32) -> bool {
+        self.epoch.saturating_add(EPOCHS_OF_LIFE) >= epoch
+    }
+
+    /// Its descriptors, as the merge takes them.
+    pub fn uploads(&self) -> impl Iterator<Item = Upload<'_>> {
+        self.descriptors.iter().map(|descriptor| Upload {
+            height: self.height,
+            descriptor,
+        })
+    }
+}
+
+pub(crate) fn check_shape(
+    Batch {
+        header,
+        descriptors,
+    }: &Batch,
+) -> Result<(), CertificateError> {
+    let fits = descriptors.len() == header.descriptors.len()
+        && descriptors.len() <= MAX_BATCH_DESCRIPTORS
+        && descriptors
+            .iter()
+            .all(|descriptor| descriptor.len() <= MAX_DESCRIPTOR_BYTES);
+    fits.then_some(()).ok_or(CertificateError::Shape)
+}
+
+/// The descriptors that at least `quorum` of the acceptances have.
+pub(crate) fn accepted_by<'a>(
+    quorum: usize,
+    acceptances: impl Iterator<Item = &'a Acceptance> + Clone,
+) -> u64 {
+    let any = acceptances
+        .clone()
+        .fold(0, |any, acceptance| any | acceptance.mask);
+    let enough = |bit: &usize| {
+        acceptances
+            .clone()
+            .filter(|acceptance| acceptance.mask >> bit & 1 == 1)
+            .count()
+            >= quorum
+    };
+    bits(any)
+        .filter(enough)
+        .fold(0, |mask, bit| mask | 1 << bit)
+}
+
+/// The positions of a mask's set bits.
+pub(crate) fn bits(mask: u64) -> impl Iterator<Item = usize> {
+    (0..(u64::BITS - mask.leading_zeros()) as usize).filter(move |bit| mask >> bit & 1 == 1)
+}
+
+/// Why a batch or certificate is refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message explains itself")]
+pub enum CertificateError {
+    #[error("the batch is too large, or its descriptors are not those that its header names")]
+    Shape,
+    #[error("no descriptor of the batch has a quorum of acceptances")]
+    Empty,
+    #[error(transparent)]
+    Descriptor(#[from] DescriptorError),
+    #[error("the batch's acceptances are not good: {0}")]
+    Acceptances(#[from] EndorsementError),
+}

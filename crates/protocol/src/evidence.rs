@@ -1,0 +1,193 @@
+//! Checking and merging a set of votes: what an authority does before it prepares, and what an
+//! auditor repeats.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use lanternway_format::{
+    Committee, Digest, EndorsementError, Handover, HandoverError, Period, Purpose, Seat, Trust,
+    UnverifiedDocument,
+};
+use lanternway_merge::{Ballot, Vote, VoteError, merge};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    CertificateError, Certified,
+    message::{Certificate, SignedVote},
+};
+
+/// The votes and uploads behind one document.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Evidence {
+    /// The document's period.
+    pub period: Period,
+    /// In order of seat.
+    pub votes: Vec<SignedVote>,
+    /// Every certificate that a vote names.
+    pub certificates: Vec<Certificate>,
+}
+
+/// What checked evidence comes to.
+#[derive(Debug)]
+pub struct Recomputed {
+    /// The unsigned result of the merge.
+    pub document: UnverifiedDocument,
+    /// Each voter's vote.
+    pub votes: Vec<(Seat, Vote)>,
+    /// The uploads, by the digests that votes name.
+    pub certificates: BTreeMap<Digest, Arc<Certified>>,
+}
+
+impl Evidence {
+    /// Checks every signature and repeats the merge. `trust` must know the document's epoch.
+    pub fn recompute(
+        &self,
+        trust: &Trust,
+        parent: Option<&UnverifiedDocument>,
+    ) -> Result<Recomputed, EvidenceError> {
+        let epoch = self.votes.first().map_or(0, |vote| vote.signed.claim.epoch);
+        let signed = self.votes.iter().map(|vote| {
+            (
+                vote.signed.claim.statement(trust.network()),
+                &vote.signed.endorsement,
+            )
+        });
+        trust.check_quorum(
+            epoch,
+            parent.map_or(0, |parent| parent.unverified_body().height),
+            signed,
+        )?;
+        let mut votes = Vec::new();
+        for vote in &self.votes {
+            check_envelope(vote, epoch, self.period)?;
+            votes.push((vote.signed.seat(), open(vote, trust, parent)?));
+        }
+        let mut certificates = BTreeMap::new();
+        for certificate in &self.certificates {
+            let certified = Certified::check(certificate, trust)?;
+            certificates.insert(certified.id, Arc::new(certified));
+        }
+        let opened: Vec<_> = self
+            .votes
+            .iter()
+            .zip(&votes)
+            .map(|(signed, (_, vote))| (signed, vote))
+            .collect();
+        let document = merge_votes(trust, parent, &opened, |id| certificates.get(id))?;
+        Ok(Recomputed {
+            document,
+            votes,
+            certificates,
+        })
+    }
+}
+
+/// Checks that a vote's claim is for this round and names this content.
+pub(crate) fn check_envelope(
+    vote: &SignedVote,
+    epoch: u32,
+    period: Period,
+) -> Result<(), EvidenceError> {
+    let (claim, parent) = (
+        vote.signed.claim,
+        vote.parent.map_or(Period(0), |parent| parent.period),
+    );
+    let fits = (claim.purpose, claim.epoch, claim.period, claim.slot)
+        == (Purpose::Vote, epoch, period, parent.0)
+        && parent < period
+        && vote.content.len() <= Vote::MAX_BYTES
+        && claim.subject
+            == SignedVote::subject(vote.signed.seat(), period, vote.parent, &vote.content);
+    fits.then_some(())
+        .ok_or(EvidenceError::Envelope(vote.signed.seat()))
+}
+
+/// Decodes a vote on its parent, and checks the key and hand-over that it would put in the document.
+pub(crate) fn open(
+    signed: &SignedVote,
+    trust: &Trust,
+    parent: Option<&UnverifiedDocument>,
+) -> Result<Vote, EvidenceError> {
+    let (seat, epoch) = (signed.signed.seat(), signed.signed.claim.epoch);
+    if signed.parent != parent.map(UnverifiedDocument::id) {
+        return Err(EvidenceError::Parent(seat));
+    }
+    let parent = parent.map(|parent| parent.unverified_body());
+    let vote = Vote::decode(
+        &signed.content,
+        parent.map_or(&[], |parent| &parent.entries),
+    )?;
+    let parent_epoch = parent.map_or(0, |parent| parent.handovers.len() as u32);
+    let known = trust
+        .handovers()
+        .get(parent_epoch as usize)
+        .map(Handover::digest);
+    let follows = match (&vote.handover, trust.committee_at(parent_epoch)) {
+        (None, _) => parent_epoch == epoch,
+        (Some(handover), Some(before)) if known == Some(handover.digest()) => {
+            Committee::after(before, handover, trust.network().id())?.epoch() == epoch
+        }
+        _ => false,
+    };
+    if !follows || vote.certificate != signed.signed.endorsement.certificate {
+        return Err(EvidenceError::Envelope(seat));
+    }
+    Ok(vote)
+}
+
+/// Merges opened votes of one round on their parent.
+pub(crate) fn merge_votes<'a>(
+    trust: &Trust,
+    parent: Option<&UnverifiedDocument>,
+    votes: &[(&SignedVote, &Vote)],
+    certificate: impl Fn(&Digest) -> Option<&'a Arc<Certified>>,
+) -> Result<UnverifiedDocument, EvidenceError> {
+    let claim = votes
+        .first()
+        .ok_or(EndorsementError::NoQuorum(trust.committee().quorum()))?
+        .0
+        .signed
+        .claim;
+    let mut certificates = BTreeMap::new();
+    for id in votes.iter().flat_map(|(_, vote)| &vote.uploads) {
+        certificates.insert(id, certificate(id).ok_or(EvidenceError::Missing(*id))?);
+    }
+    let honoured = certificates
+        .into_values()
+        .filter(|certified| certified.is_honoured_in(claim.epoch));
+    let ballots: Vec<_> = votes
+        .iter()
+        .map(|(vote, opened)| Ballot {
+            seat: vote.signed.seat(),
+            digest: vote.signed.claim.subject,
+            vote: opened,
+        })
+        .collect();
+    let body = merge(
+        trust.network(),
+        claim.period,
+        parent,
+        &ballots,
+        honoured.flat_map(|certified| certified.uploads()),
+    );
+    Ok(UnverifiedDocument::new(body, Vec::new()))
+}
+
+/// Why votes can't be merged.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message names its fields")]
+pub enum EvidenceError {
+    #[error("the vote of seat {0} is not for this round, or its content is not what was signed")]
+    Envelope(Seat),
+    #[error("the vote of seat {0} is on another parent")]
+    Parent(Seat),
+    #[error("a vote names upload certificate {0}, which is missing")]
+    Missing(Digest),
+    #[error("the votes' signatures are not good: {0}")]
+    Signature(#[from] EndorsementError),
+    #[error(transparent)]
+    Vote(#[from] VoteError),
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+    #[error("a vote's hand-over is not valid: {0}")]
+    Handover(#[from] HandoverError),
+}

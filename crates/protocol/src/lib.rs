@@ -1,0 +1,26 @@
+//! The protocol between Lanternway's directory authorities, without sockets, clock or disk.
+//!
+//! `docs/protocol.md` gives the rules and the argument for them. A driver runs a [`Node`].
+
+#![warn(missing_docs)]
+#![allow(
+    clippy::large_enum_variant,
+    reason = "inputs, actions and messages are moved once, not kept"
+)]
+
+mod api;
+mod certified;
+mod claim;
+mod evidence;
+pub mod message;
+mod timing;
+
+pub use api::{
+    Action, Event, Input, Judge, Lane, Node, Now, Place, Start, Step, Stored, Subject, UploadError,
+    Waiting,
+};
+pub use certified::{CertificateError, Certified};
+pub use claim::{Claim, Equivocation, EquivocationError, Quorum, Signed};
+pub use evidence::{Evidence, EvidenceError, Recomputed};
+pub use message::{MAX_MESSAGE_BYTES, Message};
+pub use timing::Timing;

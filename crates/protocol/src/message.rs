@@ -1,0 +1,263 @@
+//! What authorities send each other. The link says who sent a message; signatures inside let it
+//! be shown to others.
+
+use bytes::Bytes;
+use lanternway_format::{
+    BatchHeader, Digest, DocumentId, Endorsement, Handover, Network, Period, Purpose, Stamp,
+    Statement, Timestamp,
+    binary::{self, BinaryError},
+};
+use lanternway_merge::Vote;
+use serde::{Deserialize, Serialize};
+
+use crate::{Equivocation, Lane, Quorum, Signed};
+
+/// The largest message: a vote or a snapshot of the largest list.
+pub const MAX_MESSAGE_BYTES: usize = Vote::MAX_BYTES + (8 << 20);
+
+/// The largest message of any other kind.
+pub const MAX_SMALL_MESSAGE_BYTES: usize = 256 << 10;
+
+/// One message between authorities.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Message {
+    /// A vote, sent at the cut or fetched.
+    Vote(SignedVote),
+    /// A fetched document or unsigned body, as a delta or snapshot.
+    Body { digest: Digest, encoded: Bytes },
+    /// Answers `CatchUp`: the newest document, and the recent or unlisted certificates held.
+    Holdings {
+        nonce: u64,
+        newest: Option<DocumentId>,
+        certificates: Vec<Digest>,
+    },
+
+    /// Asks for the time.
+    Ping { nonce: u64 },
+    /// Answers `Ping`, and names the newest document held.
+    Pong {
+        nonce: u64,
+        clock: Timestamp,
+        newest: Option<DocumentId>,
+    },
+    /// Asks what the peer holds.
+    CatchUp { nonce: u64 },
+    /// A pending hand-over, and the releases known for it.
+    Handover {
+        handover: Handover,
+        releases: Vec<Signed>,
+    },
+
+    /// From an origin: admit these.
+    Admit(Batch),
+    /// To an origin. Sent again with more bits as probes end.
+    Accept {
+        batch: Digest,
+        acceptance: Acceptance,
+    },
+    /// From an origin: hold and stamp these.
+    Hold(Certificate),
+    /// To an origin.
+    Stamp { selection: Digest, stamp: Stamp },
+    /// A fetched certificate.
+    Certificate(Certificate),
+
+    /// The sender's own prepare, commit or document signature, or notice of its vote.
+    Claim(Signed),
+    /// From a view's leader.
+    Propose(Proposal),
+    /// Asks for the view in the claim's slot.
+    ViewChange(ViewChange),
+    /// Proof that a view has begun.
+    NewView(NewView),
+    /// A commit certificate.
+    Decided(Quorum),
+    /// The signatures that the sender serves a document with.
+    Published {
+        id: DocumentId,
+        signatures: Vec<Endorsement>,
+    },
+
+    /// Asks for things by digest. A body comes as a delta from `base`, if the peer has that.
+    Fetch {
+        items: Vec<Item>,
+        base: Option<Digest>,
+    },
+    /// Proof against an authority.
+    Equivocation(Box<Equivocation>),
+}
+
+impl Message {
+    /// Its bytes on the link.
+    pub fn encode(&self) -> Bytes {
+        binary::seal(self).into()
+    }
+
+    /// Reads a message, refusing one that is large for its kind before looking further.
+    pub fn decode(bytes: &[u8]) -> Result<Self, MessageError> {
+        // The byte after the version is the variant's index, and the first three may be large.
+        let limit = if matches!(bytes.get(1), Some(0..3)) {
+            MAX_MESSAGE_BYTES
+        } else {
+            MAX_SMALL_MESSAGE_BYTES
+        };
+        if bytes.len() > limit {
+            return Err(MessageError::TooLarge {
+                bytes: bytes.len(),
+                limit,
+            });
+        }
+        Ok(binary::open(bytes)?)
+    }
+
+    /// The lane that it takes.
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Admit(_) | Self::Accept { .. } | Self::Hold(_) | Self::Stamp { .. } => {
+                Lane::Uploads
+            }
+            Self::Body { .. } | Self::Holdings { .. } | Self::Certificate(_) => Lane::Bulk,
+            _ => Lane::Round,
+        }
+    }
+
+    /// The claim that places a message in a round, if it belongs to one.
+    pub fn round_claim(&self) -> Option<&crate::Claim> {
+        match self {
+            Self::Vote(SignedVote { signed, .. })
+            | Self::Claim(signed)
+            | Self::Propose(Proposal { signed, .. })
+            | Self::ViewChange(ViewChange {
+                request: Request { signed, .. },
+                ..
+            }) => Some(&signed.claim),
+            Self::NewView(new_view) => new_view
+                .requests
+                .first()
+                .map(|request| &request.signed.claim),
+            Self::Decided(quorum) => Some(&quorum.claim),
+            _ => None,
+        }
+    }
+}
+
+/// Why bytes are not a message.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message names its fields")]
+pub enum MessageError {
+    #[error("the message has {bytes} bytes, above the limit of {limit} for its kind")]
+    TooLarge { bytes: usize, limit: usize },
+    #[error("the message can't be read: {0}")]
+    Malformed(#[from] BinaryError),
+}
+
+/// Something named by digest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Item {
+    /// By its claim's subject.
+    Vote(Digest),
+    /// By its [`BatchHeader::selection`].
+    Certificate(Digest),
+    /// By the body's digest.
+    Body(Digest),
+}
+
+/// Uploads on their way to being certified.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// Names the descriptors.
+    pub header: BatchHeader,
+    /// As uploaded.
+    pub descriptors: Vec<Bytes>,
+}
+
+/// Which descriptors of a batch one authority accepts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Acceptance {
+    /// Bit 0 is the first descriptor.
+    pub mask: u64,
+    /// Over [`Self::statement`].
+    pub endorsement: Endorsement,
+}
+
+impl Acceptance {
+    /// What an acceptance signs, given its batch's period and digest.
+    pub fn statement(network: &Network, period: Period, batch: Digest, mask: u64) -> Statement {
+        network.statement(
+            Purpose::Acceptance,
+            period,
+            BatchHeader::selection(batch, mask),
+        )
+    }
+}
+
+/// A batch with acceptances. The descriptors that a quorum accepts are *certified*.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Certificate {
+    /// The whole batch.
+    pub batch: Batch,
+    /// In order of seat.
+    pub acceptances: Vec<Acceptance>,
+}
+
+/// A vote as it travels.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedVote {
+    /// Its subject is [`Self::subject`], and its slot the parent's period.
+    pub signed: Signed,
+    /// The voter's newest document.
+    pub parent: Option<DocumentId>,
+    /// [`Vote::encode`] on that parent.
+    pub content: Bytes,
+}
+
+impl SignedVote {
+    /// The digest that names the vote of this seat.
+    pub fn subject(
+        seat: lanternway_format::Seat,
+        period: Period,
+        parent: Option<DocumentId>,
+        content: &[u8],
+    ) -> Digest {
+        Digest::of_value(&(seat, period, parent, Digest::of(content)))
+    }
+}
+
+/// A leader's choice of document.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    /// Its subject is the document's digest, and its slot the view.
+    pub signed: Signed,
+    /// The claims of the votes merged, in order of seat. Empty if a prepared value is repeated.
+    pub votes: Vec<Signed>,
+    /// Needed after view 0.
+    pub justification: Option<NewView>,
+}
+
+/// One authority's signed request for a view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// Its subject is the digest of `prepared`, and its slot the view asked for.
+    pub signed: Signed,
+    /// The view and document of the highest prepare certificate that it holds.
+    pub prepared: Option<(u64, Digest)>,
+}
+
+/// A request with the proof of what it reports.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewChange {
+    /// The request.
+    pub request: Request,
+    /// The certificate for `request.prepared`.
+    pub prepared: Option<Quorum>,
+}
+
+/// A quorum of requests for one view.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewView {
+    /// In order of seat.
+    pub requests: Vec<Request>,
+    /// The certificate for the highest that any of them reports.
+    pub prepared: Option<Quorum>,
+}
