@@ -96,24 +96,24 @@ impl Crowding {
 
     /// Counts one more entry, unless one of its addresses is full.
     pub fn add(&mut self, profile: &Profile) -> Result<(), AdmissionError> {
-        self.check(profile)?;
+        self.check_move(None, profile).map(|()| self.count(profile))
+    }
+
+    /// Counts one more entry, whatever the limits.
+    pub fn count(&mut self, profile: &Profile) {
         for address in profile.addresses() {
             if self.limit(address) != u32::MAX {
                 *self.counts.entry(Self::place(address)).or_default() += 1;
             }
         }
-        Ok(())
     }
 
-    /// Whether there is room for one more entry on each of these addresses.
-    pub fn check(&self, profile: &Profile) -> Result<(), AdmissionError> {
-        for address in profile.addresses() {
-            let limit = self.limit(address);
-            if self
-                .counts
-                .get(&Self::place(address))
-                .is_some_and(|count| *count >= limit)
-            {
+    /// Whether there is room on each address of `new` that `old` didn't already have.
+    pub fn check_move(&self, old: Option<&Profile>, new: &Profile) -> Result<(), AdmissionError> {
+        for address in new.addresses() {
+            let (place, limit) = (Self::place(address), self.limit(address));
+            let stays = old.is_some_and(|old| old.addresses().any(|had| Self::place(had) == place));
+            if !stays && self.counts.get(&place).is_some_and(|count| *count >= limit) {
                 return Err(AdmissionError::Crowded {
                     address: address.ip(),
                     limit,

@@ -17,6 +17,9 @@ pub enum BinaryError {
     /// Cut short, or a field holds what it may not.
     #[error("it is cut short or has a malformed field ({0})")]
     Malformed(postcard::Error),
+    /// It decodes, but to something that can't be.
+    #[error("its content contradicts itself")]
+    Content,
     /// Bytes follow the value.
     #[error("{0} bytes follow its end")]
     Trailing(usize),

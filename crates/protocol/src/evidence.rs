@@ -128,7 +128,13 @@ pub(crate) fn open(
         }
         _ => false,
     };
-    if !follows || vote.certificate != signed.signed.endorsement.certificate {
+    // The verdict must depend on the content alone, since a liar can sign that with two keys.
+    let voter = trust
+        .committee_at(epoch)
+        .and_then(|committee| committee.member(seat));
+    let is_own_key = vote.certificate == signed.signed.endorsement.certificate
+        || voter.is_some_and(|voter| vote.certificate.is_from(&voter.identity));
+    if !follows || !is_own_key {
         return Err(EvidenceError::Envelope(seat));
     }
     Ok(vote)

@@ -9,18 +9,32 @@
 )]
 
 mod api;
+mod authority;
+mod bodies;
+mod catch_up;
 mod certified;
 mod claim;
+mod clock;
+mod context;
 mod evidence;
+mod fetch;
 pub mod message;
+mod offence;
+mod proofs;
+mod records;
+mod round;
+mod seating;
 mod timing;
+mod uploads;
 
 pub use api::{
     Action, Event, Input, Judge, Lane, Node, Now, Place, Start, Step, Stored, Subject, UploadError,
     Waiting,
 };
+pub use authority::Authority;
 pub use certified::{CertificateError, Certified};
 pub use claim::{Claim, Equivocation, EquivocationError, Quorum, Signed};
 pub use evidence::{Evidence, EvidenceError, Recomputed};
 pub use message::{MAX_MESSAGE_BYTES, Message};
+pub use records::StartError;
 pub use timing::Timing;

@@ -1,0 +1,375 @@
+//! The whole authority: what it restores, when it may vote and stamp, and the order of a tick.
+
+mod messages;
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use lanternway_format::{
+    Document, DocumentId, Period, PublicKey, Purpose, Trust, UnverifiedDocument, VerifyError,
+};
+
+use crate::{
+    Action, Event, Input, Message, Node, Now, Start, Waiting,
+    catch_up::CatchUp,
+    clock::Clocks,
+    context::Context,
+    fetch::Fetcher,
+    message::Item,
+    proofs::Proofs,
+    records::{self, ENTERED, FLOOR, SIGNED, StartError},
+    round::Round,
+    seating::Seating,
+    uploads::{Acceptor, Holdings, Ledger, Origin},
+};
+
+/// An honest authority.
+pub struct Authority {
+    cx: Context,
+    clocks: Clocks,
+    seating: Seating,
+    /// `None` once it has caught up.
+    catch_up: Option<CatchUp>,
+    fallbacks_checked: bool,
+    /// The first round that it may vote in: it knows all that it has said from then on. `None`
+    /// after a start without a journal, until the peers' clocks tell.
+    floor: Option<Period>,
+    /// The highest period that it is known to have voted in.
+    entered: Period,
+    signed: Option<DocumentId>,
+    round: Round,
+    reported: Option<(Period, Waiting)>,
+    origin: Origin,
+    acceptor: Acceptor,
+    ledger: Ledger,
+    held: Holdings,
+    fetcher: Fetcher,
+    proofs: Proofs,
+    peers: BTreeMap<PublicKey, Peer>,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// The newest document that it claims.
+    newest: Option<DocumentId>,
+    /// Its latest message of each kind for a round that has not opened here.
+    early: Vec<(Purpose, Message)>,
+    /// When it may next be given each of the costly answers.
+    next_body: Duration,
+    next_holdings: Duration,
+    next_published: Duration,
+}
+
+impl Authority {
+    /// Restores an authority from what earlier runs stored.
+    pub fn new(start: Start) -> Result<Self, StartError> {
+        let Start {
+            network,
+            signer,
+            judge,
+            stored,
+            document,
+            seed,
+            now,
+        } = start;
+        let mut cx = Context::new(Trust::new(network), signer, judge, seed, now);
+        let mut seating = Seating::restore(&mut cx, &stored)?;
+        match document.map(|document| seating.learned().verify(document)) {
+            Some(Ok(document)) => {
+                seating.learn(&mut cx, &document);
+                cx.push_document(document);
+            }
+            Some(Err(error)) => {
+                cx.refuse(None, format!("the stored document is not valid: {error}"))
+            }
+            None => {}
+        }
+        cx.committee = seating.learned().committee().clone();
+        let round = Round::restore(&mut cx, &stored)?;
+        let entered = records::read(&stored, ENTERED)?.unwrap_or(Period(0));
+        let mut ledger = Ledger::new(&cx);
+        ledger.handle_document(&cx);
+        Ok(Self {
+            clocks: Clocks::new(now.monotonic),
+            seating,
+            catch_up: Some(CatchUp::new(&mut cx)),
+            fallbacks_checked: false,
+            floor: records::read(&stored, FLOOR)?,
+            entered: if round.has_voted() {
+                entered.max(round.period())
+            } else {
+                entered
+            },
+            signed: records::read(&stored, SIGNED)?,
+            round,
+            reported: None,
+            origin: Origin::default(),
+            acceptor: Acceptor::default(),
+            ledger,
+            held: Holdings::restore(&mut cx, &stored)?,
+            fetcher: Fetcher::default(),
+            proofs: Proofs::restore(&mut cx, &stored)?,
+            peers: BTreeMap::new(),
+            cx,
+        })
+    }
+
+    fn tick(&mut self) {
+        self.cx.wakeup = self.cx.after(self.cx.timing.ping);
+        loop {
+            self.follow_clocks();
+            self.advance();
+            self.fetcher.flush(&mut self.cx);
+            if self.cx.loopback.is_empty() {
+                return;
+            }
+            while let Some(message) = self.cx.loopback.pop_front() {
+                self.receive(self.cx.identity, Ok(message));
+            }
+        }
+    }
+
+    /// Fixes the floor, and opens each round at its cut.
+    fn follow_clocks(&mut self) {
+        if self.floor.is_none()
+            && let Some(unused) = self.clocks.first_unused_round(&self.cx)
+        {
+            let floor = unused.max(self.entered.next());
+            self.cx.store(FLOOR.0, FLOOR.1, &floor);
+            self.floor = Some(floor);
+        }
+        if let Some(unused) = self.first_unentered() {
+            self.seating.tick(&mut self.cx, unused);
+        }
+        let (schedule, agreed) = (*self.cx.network().schedule(), self.clocks.agreed(&self.cx));
+        let period = agreed
+            .map_or(Period(0), |time| schedule.round_at(time))
+            .max(self.round.period());
+        self.open_round(period);
+        if let Some(time) = agreed {
+            self.cx.is_due(
+                self.cx
+                    .after(schedule.cut(period.next()).since(time).min(schedule.length)),
+            );
+        }
+        let urgent = self.floor.is_none()
+            || agreed.is_none()
+            || schedule.round_at(self.cx.now.wall) > period;
+        if self.clocks.tick(&mut self.cx, urgent) {
+            self.seating.spread(&mut self.cx, None);
+        }
+        if agreed.is_none() {
+            self.report(schedule.round_at(self.cx.now.wall), Waiting::Clock);
+        }
+    }
+
+    fn open_round(&mut self, period: Period) {
+        // An authority that has voted stays in that committee for the round, so that no honest one
+        // is ever in two.
+        let stays = period == self.round.period()
+            && self.round.has_voted()
+            && !self.round.is_published(&self.cx);
+        let committee = self.seating.committee(&self.cx, period);
+        let epoch = if stays {
+            self.round.epoch()
+        } else {
+            committee.epoch()
+        };
+        self.cx.committee = self
+            .cx
+            .trust
+            .committee_at(epoch)
+            .cloned()
+            .unwrap_or(committee);
+        if (period, epoch) == (self.round.period(), self.round.epoch()) {
+            return;
+        }
+        mem::replace(&mut self.round, Round::new(period, epoch)).close(&mut self.cx);
+        let early: Vec<_> = self
+            .peers
+            .iter_mut()
+            .map(|(identity, peer)| (*identity, mem::take(&mut peer.early)))
+            .collect();
+        for (from, messages) in early {
+            messages
+                .into_iter()
+                .for_each(|(_, message)| self.receive(from, Ok(message)));
+        }
+    }
+
+    fn advance(&mut self) {
+        let cx = &mut self.cx;
+        for (identity, peer) in &self.peers {
+            if let Some(newer) = peer.newest.filter(|id| id.period > cx.newest_period()) {
+                self.fetcher.want(cx, Item::Body(newer.digest), *identity);
+            }
+        }
+        // A new member catches up when it is seated, as the old committee then stamps no more.
+        if cx.seat().is_some()
+            && self
+                .catch_up
+                .take_if(|catch_up| catch_up.tick(cx, &mut self.fetcher))
+                .is_some()
+        {
+            cx.emit(Event::CaughtUp);
+        }
+        if self.round.needs_vote(&self.cx) {
+            match self.may_vote() {
+                Ok(()) => {
+                    self.entered = self.round.period();
+                    self.round.cast_vote(&mut self.cx, &self.held);
+                }
+                Err(reason) => self.report(self.round.period(), reason),
+            }
+        }
+        if self.is_in_round()
+            && let Some(document) = self.round.tick(
+                &mut self.cx,
+                &self.held,
+                &mut self.fetcher,
+                &mut self.signed,
+            )
+            && self.adopt(document).is_ok()
+        {
+            let peers = self.cx.peers();
+            self.tell_published(&peers);
+        }
+        let next = self.next_vote();
+        self.origin.tick(&mut self.cx, &mut self.ledger, next);
+        self.acceptor.tick(&mut self.cx);
+    }
+
+    /// Whether it may act in the open round at all, if only to sign.
+    fn is_in_round(&self) -> bool {
+        let (epoch, period) = (self.round.epoch(), self.round.period());
+        self.entered <= period
+            && epoch == self.cx.committee.epoch()
+            && self.seating.allows(epoch, period)
+    }
+
+    fn may_vote(&self) -> Result<(), Waiting> {
+        let require = |holds: bool, otherwise| holds.then_some(()).ok_or(otherwise);
+        let period = self.round.period();
+        require(
+            self.floor.ok_or(Waiting::Clock)? <= period && self.entered <= period,
+            Waiting::SittingOut,
+        )?;
+        require(
+            self.cx.seat().is_some() && self.is_in_round(),
+            Waiting::NotSeated,
+        )?;
+        self.is_current()?;
+        require(self.cx.signer(period).is_some(), Waiting::Key)
+    }
+
+    fn is_current(&self) -> Result<(), Waiting> {
+        if self.catch_up.is_some() {
+            Err(Waiting::CatchingUp)
+        } else if self.cx.newest().is_none() && !self.fallbacks_checked {
+            Err(Waiting::NoDocument)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// One past the highest period that it has voted in, sat out or seen published.
+    fn first_unentered(&self) -> Option<Period> {
+        let after = self.entered.max(self.cx.newest_period()).next();
+        Some(self.floor?.max(after).max(self.round.period()))
+    }
+
+    /// The period from which all its votes will have an upload that it holds now, if it may stamp.
+    fn next_vote(&self) -> Option<Period> {
+        self.is_current().ok().and(self.first_unentered())
+    }
+
+    fn report(&mut self, period: Period, reason: Waiting) {
+        if period > Period(0) && self.reported.replace((period, reason)) != Some((period, reason)) {
+            self.cx.emit(Event::Waiting { period, reason });
+        }
+    }
+
+    /// Publishes a document, if it is valid and newer than ours.
+    fn adopt(&mut self, document: UnverifiedDocument) -> Result<(), VerifyError> {
+        if document.period() <= self.cx.newest_period() {
+            return Ok(());
+        }
+        let document: Document = self.seating.learned().verify(document)?;
+        let cx = &mut self.cx;
+        cx.actions.push_back(Action::Publish(document.clone()));
+        cx.push_document(document.clone());
+        if document.period() == self.round.period() {
+            self.round.handle_published(cx, &document);
+        }
+        self.seating.learn(cx, &document);
+        self.held.prune(cx);
+        self.ledger.handle_document(cx);
+        self.origin.handle_document();
+        // The vote, the committee and what is worth fetching may all have changed.
+        cx.wakeup = cx.now.monotonic;
+        Ok(())
+    }
+
+    fn handle_connected(&mut self, peer: PublicKey) {
+        let cx = &mut self.cx;
+        self.clocks.ping(cx, &[peer]);
+        self.seating.spread(cx, Some(peer));
+        self.round.repeat(cx, &[peer], true);
+        self.fetcher.retry(peer);
+        if let Some(catch_up) = self.catch_up.as_ref().filter(|_| cx.seat().is_some()) {
+            catch_up.ask(cx, peer);
+        }
+    }
+}
+
+impl Node for Authority {
+    fn handle(&mut self, input: Input, now: Now) {
+        let cx = &mut self.cx;
+        cx.now = now;
+        cx.wakeup = now.monotonic;
+        match input {
+            Input::Tick => self.tick(),
+            // Only what this authority told itself is taken unchecked.
+            Input::Message { from, .. } | Input::Connected(from) if from == cx.identity => {}
+            Input::Message { from, bytes } => self.receive(from, Message::decode(&bytes)),
+            Input::Connected(peer) => self.handle_connected(peer),
+            Input::Upload { ticket, bytes } => self.origin.handle_upload(cx, ticket, bytes),
+            Input::Probed {
+                identity,
+                address,
+                reachable,
+            } => {
+                let target = (identity, address);
+                self.ledger.handle_probed(&target);
+                self.origin
+                    .handle_probed(cx, &mut self.ledger, &target, reachable);
+                self.acceptor
+                    .handle_probed(cx, &mut self.ledger, &target, reachable);
+            }
+            Input::Document(document) => {
+                if let Err(error) = self.adopt(document) {
+                    self.cx
+                        .refuse(None, format!("a cache's document is not valid: {error}"));
+                }
+            }
+            Input::FallbacksChecked => self.fallbacks_checked = true,
+            Input::Handover(handover) => {
+                if let Err(error) = self.seating.install(cx, handover) {
+                    cx.refuse(
+                        None,
+                        format!("the installed hand-over is not valid: {error}"),
+                    );
+                }
+            }
+            Input::NewKey(signer) if signer.identity == cx.identity => cx.add_signer(signer),
+            Input::NewKey(_) => cx.refuse(None, "the new signing key is another authority's"),
+        }
+    }
+
+    fn poll_action(&mut self) -> Option<Action> {
+        self.cx.actions.pop_front()
+    }
+
+    fn wakeup(&self) -> Duration {
+        self.cx.wakeup
+    }
+}

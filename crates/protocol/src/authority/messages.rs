@@ -1,0 +1,298 @@
+//! Routes peers' messages, and answers those that only ask for something.
+
+use std::{mem, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use lanternway_format::{Digest, DocumentId, Endorsement, PublicKey, Stamp};
+use lanternway_merge::CERTIFICATE_DOCUMENTS;
+
+use super::Authority;
+use crate::{
+    Certified, Message, bodies,
+    context::Context,
+    fetch::MAX_FETCH_ITEMS,
+    message::{Certificate, Item, MessageError},
+    offence::{Offence, require},
+};
+
+/// A certificate is stamped only while this young, so that it can't expire before it is listed.
+const MAX_AGE_FOR_STAMP: u64 = CERTIFICATE_DOCUMENTS / 2;
+
+impl Authority {
+    pub(super) fn receive(&mut self, from: PublicKey, message: Result<Message, MessageError>) {
+        if let Err(offence) = message
+            .map_err(Offence::from)
+            .and_then(|message| self.route(from, message))
+        {
+            self.cx.refuse(Some(from), offence);
+        }
+    }
+
+    fn route(&mut self, from: PublicKey, message: Message) -> Result<(), Offence> {
+        let next = self.next_vote();
+        let cx = &mut self.cx;
+        let is_member = cx.committee.seat_of(&from).is_some();
+        match message {
+            Message::Ping { nonce } => {
+                let newest = cx.newest().map(|document| document.id());
+                cx.send(
+                    from,
+                    Message::Pong {
+                        nonce,
+                        clock: cx.now.wall,
+                        newest,
+                    },
+                );
+            }
+            Message::Pong {
+                nonce,
+                clock,
+                newest,
+            } => {
+                self.clocks.handle_pong(cx, from, nonce, clock);
+                self.peers.entry(from).or_default().newest = newest;
+            }
+            Message::CatchUp { nonce } => {
+                if is_member
+                    && may_answer(cx, &mut self.peers.entry(from).or_default().next_holdings)
+                {
+                    let (newest, certificates) = (
+                        cx.newest().map(|document| document.id()),
+                        self.held.for_catch_up(cx),
+                    );
+                    cx.send(
+                        from,
+                        Message::Holdings {
+                            nonce,
+                            newest,
+                            certificates,
+                        },
+                    );
+                }
+            }
+            Message::Holdings {
+                nonce,
+                newest,
+                certificates,
+            } => {
+                if let Some(catch_up) = &mut self.catch_up {
+                    self.peers.entry(from).or_default().newest = newest;
+                    catch_up.handle_holdings(cx, &self.held, from, nonce, newest, certificates)?;
+                }
+            }
+            Message::Handover { handover, releases } => {
+                self.seating.handle_handover(cx, handover, releases)?
+            }
+            Message::Admit(batch) => {
+                if let Some(next) = next {
+                    self.acceptor
+                        .handle_batch(cx, &mut self.ledger, next, from, &batch)?;
+                }
+            }
+            Message::Accept { batch, acceptance } => self
+                .origin
+                .receipts
+                .handle_acceptance(cx, from, batch, acceptance)?,
+            Message::Hold(certificate) => self.handle_hold(from, &certificate)?,
+            Message::Stamp { selection, stamp } => self
+                .origin
+                .receipts
+                .handle_stamp(cx, from, selection, stamp, next)?,
+            Message::Certificate(certificate) => {
+                let id = Certified::unchecked(&certificate, cx.committee.quorum())?.id;
+                if self.fetcher.accept_answer(Item::Certificate(id), from) {
+                    self.keep(from, &certificate)?;
+                }
+            }
+            Message::Fetch { items, base } => self.handle_fetch(from, &items, base)?,
+            Message::Body { digest, encoded } => self.handle_body(from, digest, &encoded)?,
+            Message::Published { id, signatures } => self.handle_published(from, id, signatures)?,
+            Message::Equivocation(proof) => self.proofs.handle(cx, *proof)?,
+            Message::Vote(_)
+            | Message::Claim(_)
+            | Message::Propose(_)
+            | Message::ViewChange(_)
+            | Message::NewView(_)
+            | Message::Decided(_) => {
+                self.handle_round_message(from, message)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_round_message(&mut self, from: PublicKey, message: Message) -> Result<(), Offence> {
+        let claim = *message
+            .round_claim()
+            .ok_or(Offence::Rule("its view certificate is empty"))?;
+        let peer = self.peers.entry(from).or_default();
+        if claim.period <= self.cx.newest_period() && may_answer(&self.cx, &mut peer.next_published)
+        {
+            self.tell_published(&[from]);
+        }
+        if self.round.is_for(&claim) && claim.epoch == self.cx.committee.epoch() {
+            self.round.handle(&mut self.cx, from, message)?;
+        } else if (claim.period, claim.epoch) > (self.round.period(), self.round.epoch()) {
+            let early = &mut self.peers.entry(from).or_default().early;
+            early.retain(|(purpose, other)| {
+                (*purpose, mem::discriminant(other)) != (claim.purpose, mem::discriminant(&message))
+            });
+            // Only a vote is large, and only one that claims to be a vote is worth keeping.
+            if !matches!(message, Message::Vote(_))
+                || claim.purpose == lanternway_format::Purpose::Vote
+            {
+                early.push((claim.purpose, message));
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores a certificate and stamps it. No vote can come between the two.
+    fn handle_hold(&mut self, from: PublicKey, certificate: &Certificate) -> Result<(), Offence> {
+        if certificate.batch.header.epoch != self.cx.committee.epoch() {
+            return Ok(());
+        }
+        let certified = self.keep(from, certificate)?;
+        let is_young = self.cx.height() <= certified.height.saturating_add(MAX_AGE_FOR_STAMP);
+        if let Some(next) = self.next_vote().filter(|_| is_young)
+            && let Some((signer, seat)) = self.cx.signer(next)
+        {
+            let endorsement = signer.endorse(
+                seat,
+                &Stamp::statement(self.cx.network(), certified.id, next),
+            );
+            self.cx.send(
+                from,
+                Message::Stamp {
+                    selection: certified.id,
+                    stamp: Stamp {
+                        from: next,
+                        endorsement,
+                    },
+                },
+            );
+        }
+        Ok(())
+    }
+
+    /// Checks a certificate, and gives it to every part that may be waiting for it.
+    fn keep(
+        &mut self,
+        from: PublicKey,
+        certificate: &Certificate,
+    ) -> Result<Arc<Certified>, Offence> {
+        let cx = &mut self.cx;
+        let certified = Arc::new(if from == cx.identity {
+            Certified::unchecked(certificate, cx.committee.quorum())?
+        } else {
+            Certified::check(certificate, &cx.trust)?
+        });
+        self.held.hold(cx, &certified);
+        self.round.handle_certificate(&certified);
+        if let Some(catch_up) = &mut self.catch_up {
+            catch_up.handle_certificate(&certified.id);
+        }
+        Ok(certified)
+    }
+
+    fn handle_fetch(
+        &mut self,
+        from: PublicKey,
+        items: &[Item],
+        base: Option<Digest>,
+    ) -> Result<(), Offence> {
+        let votes = items
+            .iter()
+            .filter(|item| matches!(item, Item::Vote(_)))
+            .count();
+        require(
+            items.len() <= MAX_FETCH_ITEMS && votes <= 2 * self.cx.committee.members().len(),
+            "it asks for too much at once",
+        )?;
+        let (cx, peer) = (&mut self.cx, self.peers.entry(from).or_default());
+        for item in items {
+            let answer = match item {
+                Item::Vote(digest) => self.round.vote(digest).cloned().map(Message::Vote),
+                Item::Certificate(id) => {
+                    let certified = self.held.get(id).or_else(|| self.round.certificate(id));
+                    certified.map(|certified| Message::Certificate(certified.certificate()))
+                }
+                Item::Body(digest) => {
+                    let body = cx
+                        .document(*digest)
+                        .map(|document| &**document)
+                        .or_else(|| self.round.body(digest));
+                    body.filter(|_| may_answer(cx, &mut peer.next_body))
+                        .map(|body| Message::Body {
+                            digest: *digest,
+                            encoded: bodies::encode(base.and_then(|base| cx.document(base)), body),
+                        })
+                }
+            };
+            if let Some(answer) = answer {
+                cx.send(from, answer);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_body(
+        &mut self,
+        from: PublicKey,
+        digest: Digest,
+        encoded: &Bytes,
+    ) -> Result<(), Offence> {
+        if !self.fetcher.accept_answer(Item::Body(digest), from) {
+            return Ok(());
+        }
+        let body = bodies::decode(&self.cx, encoded)?;
+        require(
+            body.digest() == digest,
+            "it sent another document than the one asked for",
+        )?;
+        if self.round.awaits_body(digest) {
+            self.round.handle_body(body.clone());
+        }
+        if !body.signatures().is_empty() {
+            self.adopt(body)?;
+        }
+        Ok(())
+    }
+
+    fn handle_published(
+        &mut self,
+        from: PublicKey,
+        id: DocumentId,
+        signatures: Vec<Endorsement>,
+    ) -> Result<(), Offence> {
+        require(
+            signatures.len() <= self.cx.committee.members().len(),
+            "it has more signatures than there are seats",
+        )?;
+        match self.round.body(&id.digest) {
+            Some(body) if id.period > self.cx.newest_period() => {
+                self.adopt(body.with_signatures(signatures))?
+            }
+            _ => self.peers.entry(from).or_default().newest = Some(id),
+        }
+        Ok(())
+    }
+
+    pub(super) fn tell_published(&mut self, peers: &[PublicKey]) {
+        if let Some(document) = self.cx.newest() {
+            let message = Message::Published {
+                id: document.id(),
+                signatures: document.signatures().to_vec(),
+            };
+            self.cx.send_to(peers, message);
+        }
+    }
+}
+
+/// Allows a peer one costly answer of a kind for each grace.
+fn may_answer(cx: &Context, next: &mut Duration) -> bool {
+    let allowed = *next <= cx.now.monotonic;
+    if allowed {
+        *next = cx.after(cx.timing.grace);
+    }
+    allowed
+}

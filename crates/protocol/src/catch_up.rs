@@ -1,0 +1,126 @@
+//! After every start: learn the newest document and the certified uploads from a quorum.
+//!
+//! A disk can't prove that it is current, so this runs whatever the disk holds. A peer counts only
+//! once we hold all that it named, so a liar's false names delay nothing past a short wait.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use lanternway_format::{Digest, DocumentId, MAX_ENTRIES, Period, PublicKey};
+
+use crate::{
+    Message,
+    context::Context,
+    fetch::Fetcher,
+    message::Item,
+    offence::{Offence, require},
+    uploads::Holdings,
+};
+
+pub(crate) struct CatchUp {
+    nonce: u64,
+    answers: BTreeMap<PublicKey, Answer>,
+    ask_again: Duration,
+    enough_since: Option<Duration>,
+}
+
+struct Answer {
+    newest: Period,
+    missing: BTreeSet<Digest>,
+    /// When to ask anew, since the peer may have dropped what it named.
+    stale: Duration,
+}
+
+impl CatchUp {
+    pub fn new(cx: &mut Context) -> Self {
+        Self {
+            nonce: cx.nonce(),
+            answers: BTreeMap::new(),
+            ask_again: Duration::ZERO,
+            enough_since: None,
+        }
+    }
+
+    pub fn ask(&self, cx: &mut Context, peer: PublicKey) {
+        cx.send(peer, Message::CatchUp { nonce: self.nonce });
+    }
+
+    pub fn handle_holdings(
+        &mut self,
+        cx: &Context,
+        held: &Holdings,
+        from: PublicKey,
+        nonce: u64,
+        newest: Option<DocumentId>,
+        certificates: Vec<Digest>,
+    ) -> Result<(), Offence> {
+        require(
+            certificates.len() <= 2 * MAX_ENTRIES,
+            "it claims more certificates than there can be",
+        )?;
+        if nonce == self.nonce {
+            let missing = certificates
+                .into_iter()
+                .filter(|id| held.get(id).is_none())
+                .collect();
+            let newest = newest.map_or(Period(0), |id| id.period);
+            self.answers.insert(
+                from,
+                Answer {
+                    newest,
+                    missing,
+                    stale: cx.after(cx.timing.view * 2),
+                },
+            );
+        }
+        Ok(())
+    }
+
+    pub fn handle_certificate(&mut self, id: &Digest) {
+        for answer in self.answers.values_mut() {
+            answer.missing.remove(id);
+        }
+    }
+
+    /// Returns whether it has caught up.
+    pub fn tick(&mut self, cx: &mut Context, fetcher: &mut Fetcher) -> bool {
+        let asking = cx.repeats(&mut self.ask_again, cx.timing.resend);
+        let (mut complete, mut partial, mut silent) = (0, 0, 0);
+        for peer in cx.peers() {
+            match self.answers.get(&peer) {
+                Some(answer)
+                    if answer.missing.is_empty() && answer.newest <= cx.newest_period() =>
+                {
+                    complete += 1
+                }
+                Some(answer) => {
+                    partial += 1;
+                    for id in answer
+                        .missing
+                        .iter()
+                        .take(4 * crate::fetch::MAX_FETCH_ITEMS)
+                    {
+                        fetcher.want(cx, Item::Certificate(*id), peer);
+                    }
+                    if asking && answer.stale <= cx.now.monotonic {
+                        self.ask(cx, peer);
+                    }
+                }
+                None => {
+                    silent += 1;
+                    if asking {
+                        self.ask(cx, peer);
+                    }
+                }
+            }
+        }
+        if complete < cx.enough_peers() {
+            return false;
+        }
+        let since = *self.enough_since.get_or_insert(cx.now.monotonic);
+        (partial == 0 || cx.is_due(since + cx.timing.view))
+            && (silent == 0 || cx.is_due(since + cx.timing.grace))
+    }
+}

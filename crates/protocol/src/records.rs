@@ -1,0 +1,62 @@
+//! The names of stored records, and reading them back.
+
+use lanternway_format::binary::{self, BinaryError};
+use serde::de::DeserializeOwned;
+
+use crate::{Place, Stored};
+
+/// A record's place, and its key or the start of its keys.
+pub(crate) type Name = (Place, &'static str);
+
+/// The highest period voted in.
+pub(crate) const ENTERED: Name = (Place::Disk, "entered");
+/// The newest document signed.
+pub(crate) const SIGNED: Name = (Place::Disk, "signed");
+pub(crate) const CERTIFICATE: Name = (Place::Disk, "certificate-");
+pub(crate) const PROOF: Name = (Place::Disk, "proof-");
+/// The first period of which the journal knows all that was said.
+pub(crate) const FLOOR: Name = (Place::Journal, "floor");
+pub(crate) const ROUND: Name = (Place::Journal, "round");
+pub(crate) const VOTE: Name = (Place::Journal, "vote");
+pub(crate) const BODY: Name = (Place::Journal, "body-");
+pub(crate) const PLEDGE: Name = (Place::Keys, "pledge-");
+
+/// A stored record can't be read. Starting without it could break a promise that it holds.
+#[derive(Debug, thiserror::Error)]
+#[error("the record `{key}` ({place:?}) can't be read: {cause}")]
+pub struct StartError {
+    /// Where it is.
+    pub place: Place,
+    /// Its key.
+    pub key: String,
+    /// What is wrong.
+    pub cause: BinaryError,
+}
+
+pub(crate) fn read<T: DeserializeOwned>(
+    stored: &Stored,
+    name: Name,
+) -> Result<Option<T>, StartError> {
+    Ok(read_all(stored, name)?
+        .into_iter()
+        .next()
+        .map(|(_, value)| value))
+}
+
+pub(crate) fn read_all<T: DeserializeOwned>(
+    stored: &Stored,
+    (place, prefix): Name,
+) -> Result<Vec<(String, T)>, StartError> {
+    let records = stored.range((place, prefix.to_owned())..);
+    records
+        .take_while(|((other, key), _)| *other == place && key.starts_with(prefix))
+        .map(|((_, key), bytes)| match binary::open(bytes) {
+            Ok(value) => Ok((key.clone(), value)),
+            Err(cause) => Err(StartError {
+                place,
+                key: key.clone(),
+                cause,
+            }),
+        })
+        .collect()
+}

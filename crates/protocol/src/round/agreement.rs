@@ -1,0 +1,277 @@
+//! Within one view: propose, prepare, commit.
+
+use bytes::Bytes;
+use lanternway_format::{Digest, PublicKey, Purpose};
+
+use super::Round;
+use crate::{
+    Claim, Event, Message, Quorum, Signed, Step, bodies,
+    context::Context,
+    fetch::Fetcher,
+    message::{Item, NewView, Proposal},
+    offence::{Offence, require},
+    records::{BODY, ROUND},
+};
+
+impl Round {
+    pub(super) fn propose(&mut self, cx: &mut Context) {
+        let view = self.said.view;
+        let proposed = self
+            .said
+            .proposal
+            .as_ref()
+            .is_some_and(|proposal| proposal.signed.claim.slot >= view);
+        if proposed || self.is_leaving_view() || cx.seat() != Some(self.leader(cx, view)) {
+            return;
+        }
+        let justification = self.said.new_view.clone();
+        let choice = match justification.as_ref().and_then(NewView::locked) {
+            Some(digest) => Some((digest, Vec::new())),
+            None => self.choose_votes(cx),
+        };
+        if let Some((digest, votes)) = choice
+            && let Some(signed) = self.claim(cx, Purpose::Proposal, view, digest)
+        {
+            let proposal = Proposal {
+                signed,
+                votes,
+                justification,
+            };
+            self.said.proposal = Some(proposal.clone());
+            self.say(cx, Message::Propose(proposal));
+        }
+    }
+
+    fn choose_votes(&mut self, cx: &mut Context) -> Option<(Digest, Vec<Signed>)> {
+        let votes = self.usable_votes(cx);
+        let is_time = votes.len() == cx.committee.members().len()
+            || cx.is_due(self.votes_held_since? + cx.timing.grace);
+        if votes.len() < cx.committee.quorum() || !is_time {
+            return None;
+        }
+        let (body, set) = self.votes.merge(cx, &votes, |_| None)?.ok()?;
+        let digest = body.digest();
+        self.bodies.insert(digest, (body, Some(set)));
+        Some((digest, votes))
+    }
+
+    /// The complete votes on our newest document.
+    pub(super) fn usable_votes(&self, cx: &Context) -> Vec<Signed> {
+        let parent = cx.newest().map(|document| document.id());
+        let on_parent = |signed: &Signed| {
+            self.votes
+                .signed(&signed.claim.subject)
+                .is_some_and(|vote| vote.parent == parent)
+        };
+        self.claims
+            .of(Step::Vote)
+            .filter(|signed| self.votes.is_complete(signed) && on_parent(signed))
+            .copied()
+            .collect()
+    }
+
+    pub(super) fn handle_proposal(
+        &mut self,
+        cx: &mut Context,
+        from: PublicKey,
+        proposal: Proposal,
+    ) -> Result<(), Offence> {
+        let Claim {
+            purpose,
+            slot: view,
+            subject,
+            ..
+        } = proposal.signed.claim;
+        let leader = self.leader(cx, view);
+        require(
+            purpose == Purpose::Proposal && proposal.signed.seat() == leader,
+            "its proposal is not a leader's",
+        )?;
+        // The signature doesn't cover the votes, so nobody else may attach them.
+        require(
+            from == cx.identity_of(leader),
+            "it passes on another's proposal",
+        )?;
+        self.claims.record(cx, from, &proposal.signed)?;
+        if view < self.said.view
+            || view == self.said.view && (self.proposal.is_some() || self.has_prepared())
+        {
+            return Ok(());
+        }
+        let justification = proposal.justification.as_ref().filter(|_| view > 0);
+        require(
+            justification.map_or(0, NewView::view) == view,
+            "its proposal lacks the certificate for its view",
+        )?;
+        if let Some(new_view) =
+            justification.filter(|_| justification != self.said.new_view.as_ref())
+        {
+            self.check_new_view(cx, new_view)?;
+        }
+        match justification.and_then(NewView::locked) {
+            Some(locked) => require(
+                subject == locked && proposal.votes.is_empty(),
+                "its proposal ignores a prepared value",
+            )?,
+            None => self.check_vote_claims(cx, from, &proposal.votes)?,
+        }
+        if let Some(new_view) = justification.filter(|_| view > self.said.view) {
+            self.enter_view(cx, new_view.clone());
+        }
+        self.proposal = Some(proposal);
+        Ok(())
+    }
+
+    fn check_vote_claims(
+        &mut self,
+        cx: &mut Context,
+        from: PublicKey,
+        votes: &[Signed],
+    ) -> Result<(), Offence> {
+        let is_quorum =
+            votes.len() >= cx.committee.quorum() && votes.is_sorted_by(|a, b| a.seat() < b.seat());
+        require(is_quorum, "its proposal lacks a quorum of votes")?;
+        for vote in votes {
+            require(
+                vote.claim.purpose == Purpose::Vote && self.is_for(&vote.claim),
+                "its proposal names a vote of another round",
+            )?;
+            self.claims.record(cx, from, vote)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn prepare(&mut self, cx: &mut Context, fetcher: &mut Fetcher) {
+        let Some(proposal) = self
+            .proposal
+            .as_ref()
+            .filter(|_| !self.has_prepared() && !self.is_leaving_view())
+        else {
+            return;
+        };
+        let (digest, leader) = (
+            proposal.signed.claim.subject,
+            cx.identity_of(proposal.signed.seat()),
+        );
+        if let Some(prepared) = proposal
+            .justification
+            .as_ref()
+            .and_then(|new_view| new_view.prepared.as_ref())
+            .filter(|_| proposal.votes.is_empty())
+        {
+            if !self.has_body(cx, fetcher, prepared) {
+                return;
+            }
+        } else if !matches!(self.bodies.get(&digest), Some((_, Some(_)))) {
+            match self
+                .votes
+                .merge(cx, &proposal.votes, |digest| self.body(&digest))
+            {
+                None => return,
+                Some(Ok((body, set))) if body.digest() == digest => {
+                    self.bodies.insert(digest, (body, Some(set)))
+                }
+                Some(merged) => {
+                    let cause = merged.map_or_else(
+                        |error| error.to_string(),
+                        |_| "its votes merge to another document".into(),
+                    );
+                    cx.refuse(Some(leader), cause);
+                    self.proposal = None;
+                    return self.request_view(cx, self.said.view + 1);
+                }
+            };
+        }
+        if let Some(prepare) = self.claim(cx, Purpose::Prepare, self.said.view, digest) {
+            self.journal_body(cx, digest);
+            self.said.prepare = Some(prepare);
+            self.say(cx, Message::Claim(prepare));
+        }
+    }
+
+    /// A later view may need this body from those who prepared it, even after they all restart.
+    fn journal_body(&mut self, cx: &mut Context, digest: Digest) {
+        let key = format!("{}{digest}", BODY.1);
+        if !self.journaled_bodies.contains(&key) {
+            let encoded: Bytes = bodies::encode(cx.newest(), &self.bodies[&digest].0);
+            cx.store(BODY.0, key.clone(), &encoded);
+            self.journaled_bodies.push(key);
+        }
+    }
+
+    /// Whether we hold the body that a certificate names. If not, asks its signers.
+    pub(super) fn has_body(
+        &self,
+        cx: &mut Context,
+        fetcher: &mut Fetcher,
+        certificate: &Quorum,
+    ) -> bool {
+        let digest = certificate.claim.subject;
+        if !self.bodies.contains_key(&digest) {
+            for endorsement in &certificate.endorsements {
+                fetcher.want(cx, Item::Body(digest), cx.identity_of(endorsement.seat));
+            }
+            // A commit doesn't prove that its signer holds the body.
+            for peer in cx.peers() {
+                fetcher.want(cx, Item::Body(digest), peer);
+            }
+        }
+        self.bodies.contains_key(&digest)
+    }
+
+    pub(super) fn commit(&mut self, cx: &mut Context) {
+        let view = self.said.view;
+        if self.is_leaving_view()
+            || self
+                .said
+                .commit
+                .is_some_and(|commit| commit.claim.slot >= view)
+        {
+            return;
+        }
+        if let Some(prepared) = self
+            .claims
+            .quorum(cx, Step::Prepare, |claim| claim.slot == view)
+            && let Some(commit) = self.claim(cx, Purpose::Commit, view, prepared.claim.subject)
+        {
+            (self.said.prepared, self.said.commit) = (Some(prepared), Some(commit));
+            self.say(cx, Message::Claim(commit));
+        }
+    }
+
+    pub(super) fn decide(&mut self, cx: &mut Context, commits: Quorum) {
+        let Claim {
+            period,
+            slot,
+            subject,
+            ..
+        } = commits.claim;
+        cx.emit(Event::Decided {
+            period,
+            view: slot as u32,
+            digest: subject,
+        });
+        self.said.decided = Some(commits.clone());
+        cx.store(ROUND.0, ROUND.1, &self.said);
+        cx.send_to(&cx.peers(), Message::Decided(commits));
+        self.resend = cx.after(cx.timing.resend);
+    }
+
+    /// A peer that prepares another value was shown another proposal. Ours completes the proof.
+    pub(super) fn compare_proposals(&self, cx: &mut Context, peer: PublicKey, prepare: &Claim) {
+        let proposal = self
+            .claims
+            .get(Step::Propose, self.leader(cx, prepare.slot));
+        if let Some(ours) = proposal
+            .filter(|ours| ours.claim.slot == prepare.slot && ours.claim.subject != prepare.subject)
+        {
+            cx.send(peer, Message::Claim(*ours));
+        }
+    }
+
+    fn has_prepared(&self) -> bool {
+        self.said
+            .prepare
+            .is_some_and(|prepare| prepare.claim.slot >= self.said.view)
+    }
+}

@@ -1,0 +1,331 @@
+//! One period's round: vote, agree, sign, publish.
+//!
+//! The agreement is single-shot PBFT on the digest of a merged document. Unlike the paper, the
+//! quorum is the committee's and not `2f + 1`, views are entered on a certificate so that they
+//! can't run away in a partition, and a commit is not yet a signature on the document.
+//!
+//! All that this authority says in a round is in [`Said`], which is journaled before it is sent.
+
+mod agreement;
+mod claims;
+mod signing;
+mod views;
+mod votes;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use lanternway_format::{
+    Digest, Document, DocumentId, Period, PublicKey, Purpose, Seat, UnverifiedDocument,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Certified, Claim, Message, Quorum, Signed, Step, Stored, bodies,
+    context::Context,
+    fetch::Fetcher,
+    message::{NewView, Proposal, SignedVote, ViewChange},
+    offence::{Offence, require},
+    records::{self, BODY, ROUND, StartError, VOTE},
+    uploads::Holdings,
+};
+use claims::Claims;
+use votes::Votes;
+
+pub(crate) struct Round {
+    said: Said,
+    /// This authority takes part in the agreement once it has voted.
+    vote: Option<SignedVote>,
+    claims: Claims,
+    votes: Votes,
+    /// The current view's, until it is prepared or found wrong.
+    proposal: Option<Proposal>,
+    requests: BTreeMap<Seat, ViewChange>,
+    /// Bodies that we merged or fetched, with the votes behind those we merged.
+    bodies: BTreeMap<Digest, (UnverifiedDocument, Option<votes::Set>)>,
+    journaled_bodies: Vec<String>,
+    votes_held_since: Option<Duration>,
+    view_since: Option<Duration>,
+    signatures_since: Option<Duration>,
+    signature: Option<Signed>,
+    resend: Duration,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Said {
+    period: Period,
+    epoch: u32,
+    /// The view entered, and the certificate for it.
+    view: u64,
+    new_view: Option<NewView>,
+    proposal: Option<Proposal>,
+    prepare: Option<Signed>,
+    commit: Option<Signed>,
+    /// The highest prepare certificate that we committed on.
+    prepared: Option<Quorum>,
+    request: Option<ViewChange>,
+    decided: Option<Quorum>,
+}
+
+impl Round {
+    pub fn new(period: Period, epoch: u32) -> Self {
+        Self {
+            said: Said {
+                period,
+                epoch,
+                ..Said::default()
+            },
+            vote: None,
+            claims: Claims::default(),
+            votes: Votes::default(),
+            proposal: None,
+            requests: BTreeMap::new(),
+            bodies: BTreeMap::new(),
+            journaled_bodies: Vec::new(),
+            votes_held_since: None,
+            view_since: None,
+            signatures_since: None,
+            signature: None,
+            resend: Duration::ZERO,
+        }
+    }
+
+    /// The round in the journal, or an empty one for period zero.
+    pub fn restore(cx: &mut Context, stored: &Stored) -> Result<Self, StartError> {
+        let mut round = Self::new(Period(0), cx.committee.epoch());
+        if let Some(said) = records::read(stored, ROUND)? {
+            round.said = said;
+        }
+        round.vote = records::read::<SignedVote>(stored, VOTE)?
+            .filter(|vote| round.is_for(&vote.signed.claim));
+        for (key, encoded) in records::read_all::<Bytes>(stored, BODY)? {
+            // A body coded against a document that the disk has lost is fetched again.
+            if let Ok(body) = bodies::decode(cx, &encoded) {
+                round.bodies.insert(body.digest(), (body, None));
+            }
+            round.journaled_bodies.push(key);
+        }
+        round.repeat(cx, &[cx.identity], true);
+        Ok(round)
+    }
+
+    /// Clears what the next round's records won't overwrite.
+    pub fn close(self, cx: &mut Context) {
+        for key in self.journaled_bodies {
+            cx.store_bytes(BODY.0, key, None);
+        }
+    }
+
+    pub fn period(&self) -> Period {
+        self.said.period
+    }
+
+    pub fn epoch(&self) -> u32 {
+        self.said.epoch
+    }
+
+    pub fn has_voted(&self) -> bool {
+        self.vote.is_some()
+    }
+
+    pub fn is_for(&self, claim: &Claim) -> bool {
+        (claim.period, claim.epoch) == (self.period(), self.epoch())
+    }
+
+    pub fn is_published(&self, cx: &Context) -> bool {
+        cx.newest_period() >= self.period()
+    }
+
+    /// Takes a message for which [`Self::is_for`] holds.
+    pub fn handle(
+        &mut self,
+        cx: &mut Context,
+        from: PublicKey,
+        message: Message,
+    ) -> Result<(), Offence> {
+        match message {
+            Message::Claim(signed) => {
+                let is_new = self.claims.record(cx, from, &signed)?;
+                if is_new && signed.claim.purpose == Purpose::Prepare {
+                    self.compare_proposals(cx, from, &signed.claim);
+                }
+            }
+            Message::Vote(vote) => {
+                crate::evidence::check_envelope(&vote, self.epoch(), self.period())?;
+                self.claims.record(cx, from, &vote.signed)?;
+                self.votes.insert(from, vote, &self.wanted_votes());
+            }
+            _ if self.is_published(cx) => {}
+            Message::Propose(proposal) => self.handle_proposal(cx, from, proposal)?,
+            Message::ViewChange(change) => self.handle_view_change(cx, from, change)?,
+            Message::NewView(new_view) if new_view.view() > self.said.view => {
+                self.check_new_view(cx, &new_view)?;
+                self.enter_view(cx, new_view);
+            }
+            Message::Decided(quorum) if self.said.decided.is_none() => {
+                require(
+                    quorum.claim.purpose == Purpose::Commit,
+                    "its commit certificate is of another kind",
+                )?;
+                quorum.check(&cx.trust)?;
+                self.decide(cx, quorum);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Takes every step that is possible now. Returns the document once it is to be published.
+    pub fn tick(
+        &mut self,
+        cx: &mut Context,
+        held: &Holdings,
+        fetcher: &mut Fetcher,
+        signed: &mut Option<DocumentId>,
+    ) -> Option<UnverifiedDocument> {
+        if self.is_published(cx) {
+            return None;
+        }
+        if self.said.decided.is_none() {
+            let (wanted, bodies) = (self.wanted_votes(), &self.bodies);
+            self.votes.tick(cx, held, fetcher, &wanted, |digest| {
+                bodies.get(&digest).map(|(body, _)| body)
+            });
+            self.follow_views(cx);
+            if self.has_voted() {
+                self.time_view(cx);
+                self.propose(cx);
+                self.prepare(cx, fetcher);
+                self.commit(cx);
+            }
+            if let Some(quorum) = self.claims.quorum(cx, Step::Commit, |_| true) {
+                self.decide(cx, quorum);
+            }
+        }
+        self.sign(cx, signed);
+        if cx.repeats(&mut self.resend, cx.timing.resend) {
+            self.repeat(cx, &cx.peers(), false);
+        }
+        self.assemble(cx, fetcher)
+    }
+
+    /// Sends our latest messages again. The vote itself is large, so it is usually only named.
+    pub fn repeat(&self, cx: &mut Context, receivers: &[PublicKey], whole_vote: bool) {
+        let said = &self.said;
+        let messages = match (&said.decided, &self.vote) {
+            _ if self.is_published(cx) => return,
+            (Some(decided), _) => vec![
+                Some(Message::Decided(decided.clone())),
+                self.signature.map(Message::Claim),
+            ],
+            (None, None) => return,
+            (None, Some(vote)) => vec![
+                Some(if whole_vote {
+                    Message::Vote(vote.clone())
+                } else {
+                    Message::Claim(vote.signed)
+                }),
+                said.new_view.clone().map(Message::NewView),
+                said.proposal
+                    .clone()
+                    .filter(|proposal| proposal.signed.claim.slot == said.view)
+                    .map(Message::Propose),
+                said.prepare.map(Message::Claim),
+                said.commit.map(Message::Claim),
+                said.request
+                    .clone()
+                    .filter(|_| self.is_leaving_view())
+                    .map(Message::ViewChange),
+            ],
+        };
+        messages
+            .into_iter()
+            .flatten()
+            .for_each(|message| cx.send_to(receivers, message));
+    }
+
+    pub fn handle_certificate(&mut self, certified: &Arc<Certified>) {
+        self.votes.handle_certificate(certified);
+    }
+
+    /// Whether a certificate or the proposal's votes name this body. Keeping only those bounds
+    /// what a liar can make us hold.
+    pub fn awaits_body(&self, digest: Digest) -> bool {
+        let decided = self
+            .said
+            .decided
+            .as_ref()
+            .map(|decided| decided.claim.subject);
+        let proposed = self
+            .proposal
+            .as_ref()
+            .and_then(|proposal| match proposal.votes.first() {
+                Some(vote) => Some(self.votes.signed(&vote.claim.subject)?.parent?.digest),
+                None => Some(proposal.signed.claim.subject),
+            });
+        decided == Some(digest) || proposed == Some(digest)
+    }
+
+    pub fn handle_body(&mut self, body: UnverifiedDocument) {
+        self.bodies.entry(body.digest()).or_insert((body, None));
+    }
+
+    /// Reports what is known of the round's document, and lets go of what is large.
+    pub fn handle_published(&mut self, cx: &mut Context, document: &Document) {
+        if let Some((_, Some(set))) = self.bodies.get(&document.digest()) {
+            cx.emit(crate::Event::Evidence(Arc::new(
+                set.evidence(self.period()),
+            )));
+        }
+        // Peers compared the votes in the proposal with theirs. Let them compare the others too.
+        let voters = &document.body().voters;
+        let left_out: Vec<_> = self
+            .claims
+            .of(Step::Vote)
+            .filter(|vote| !voters.contains(&vote.seat()))
+            .copied()
+            .collect();
+        left_out
+            .into_iter()
+            .for_each(|vote| cx.send_to(&cx.peers(), Message::Claim(vote)));
+        (self.votes, self.bodies) = Default::default();
+    }
+
+    pub fn vote(&self, digest: &Digest) -> Option<&SignedVote> {
+        self.votes.signed(digest)
+    }
+
+    pub fn certificate(&self, id: &Digest) -> Option<&Arc<Certified>> {
+        self.votes.certificate(id)
+    }
+
+    pub fn body(&self, digest: &Digest) -> Option<&UnverifiedDocument> {
+        self.bodies.get(digest).map(|(body, _)| body)
+    }
+
+    /// Signs a claim in this round, unless no key is good for it.
+    fn claim(&self, cx: &Context, purpose: Purpose, slot: u64, subject: Digest) -> Option<Signed> {
+        let (signer, seat) = cx.signer(self.period())?;
+        Some(
+            Claim {
+                purpose,
+                epoch: self.epoch(),
+                period: self.period(),
+                slot,
+                subject,
+            }
+            .sign(cx.network(), signer, seat),
+        )
+    }
+
+    /// Journals what has been said, and only then sends it.
+    fn say(&mut self, cx: &mut Context, message: Message) {
+        cx.store(ROUND.0, ROUND.1, &self.said);
+        cx.broadcast(message);
+    }
+
+    fn leader(&self, cx: &Context, view: u64) -> Seat {
+        let seats = cx.committee.members().len() as u64;
+        Seat(((self.period().0 % seats + view % seats) % seats) as u8)
+    }
+}

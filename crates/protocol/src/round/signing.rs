@@ -1,0 +1,66 @@
+//! After the decision: one signature, and one signature block for everybody.
+
+use lanternway_format::{DocumentId, Purpose, UnverifiedDocument};
+
+use super::Round;
+use crate::{Event, Message, Step, context::Context, fetch::Fetcher, records::SIGNED};
+
+/// How many graces the others wait for the deciding leader to name the signature block.
+const GRACES_FOR_THE_LEADER: u32 = 3;
+
+impl Round {
+    /// Signs the decided document, and only that. `signed` is the newest that the disk knows of.
+    pub(super) fn sign(&mut self, cx: &mut Context, signed: &mut Option<DocumentId>) {
+        let Some(decided) = self
+            .said
+            .decided
+            .as_ref()
+            .filter(|_| self.signature.is_none())
+        else {
+            return;
+        };
+        let id = DocumentId {
+            period: self.period(),
+            digest: decided.claim.subject,
+        };
+        if signed.is_some_and(|before| before.period >= id.period && before != id) {
+            return;
+        }
+        self.signature = self.claim(cx, Purpose::Document, 0, id.digest);
+        if let Some(signature) = self.signature {
+            *signed = Some(id);
+            cx.store(SIGNED.0, SIGNED.1, &id);
+            cx.broadcast(Message::Claim(signature));
+            cx.emit(Event::Signed {
+                period: id.period,
+                digest: id.digest,
+                endorsement: signature.endorsement,
+            });
+        }
+    }
+
+    /// The signed document, once it is our turn to choose its signature block.
+    pub(super) fn assemble(
+        &mut self,
+        cx: &mut Context,
+        fetcher: &mut Fetcher,
+    ) -> Option<UnverifiedDocument> {
+        let decided = self
+            .said
+            .decided
+            .as_ref()
+            .filter(|decided| self.has_body(cx, fetcher, decided))?;
+        let digest = decided.claim.subject;
+        let signatures = self
+            .claims
+            .quorum(cx, Step::Sign, |claim| claim.subject == digest)?
+            .endorsements;
+        let since = *self.signatures_since.get_or_insert(cx.now.monotonic);
+        let is_time = if cx.seat() == Some(self.leader(cx, decided.claim.slot)) {
+            signatures.len() == cx.committee.members().len() || cx.is_due(since + cx.timing.grace)
+        } else {
+            cx.is_due(since + cx.timing.grace * GRACES_FOR_THE_LEADER)
+        };
+        is_time.then(|| self.bodies[&digest].0.with_signatures(signatures))
+    }
+}

@@ -1,0 +1,341 @@
+//! Casting this authority's vote, and completing the others'.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use lanternway_format::{Digest, DocumentId, Period, PublicKey, Purpose, UnverifiedDocument};
+use lanternway_merge::{Newcomer, Opinion, Settings, Vote, continues};
+
+use super::Round;
+use crate::{
+    Certified, Evidence, EvidenceError, Message, Signed, Step, Subject,
+    context::Context,
+    evidence,
+    fetch::{Fetcher, MAX_FETCH_ITEMS},
+    message::{Item, SignedVote},
+    records::{ENTERED, ROUND, VOTE},
+    uploads::Holdings,
+};
+
+impl Round {
+    /// Whether we have yet to vote on our newest document. Votes are merged only with others on
+    /// the same parent, so an authority that learns of a newer one votes again.
+    pub fn needs_vote(&self, cx: &Context) -> bool {
+        !self.is_published(cx)
+            && self.said.decided.is_none()
+            && self
+                .vote
+                .as_ref()
+                .is_none_or(|vote| vote.signed.claim.slot < cx.newest_period().0)
+    }
+
+    pub fn cast_vote(&mut self, cx: &mut Context, held: &Holdings) {
+        let Some(vote) = self.make_vote(cx, held) else {
+            return;
+        };
+        cx.store(ENTERED.0, ENTERED.1, &self.period());
+        cx.store(ROUND.0, ROUND.1, &self.said);
+        cx.store(VOTE.0, VOTE.1, &vote);
+        self.vote = Some(vote.clone());
+        self.resend = cx.after(cx.timing.resend);
+        cx.broadcast(Message::Vote(vote));
+    }
+
+    fn make_vote(&mut self, cx: &mut Context, held: &Holdings) -> Option<SignedVote> {
+        let (certificate, seat) = cx
+            .signer(self.period())
+            .map(|(signer, seat)| (signer.certificate, seat))?;
+        let parent = cx.newest().cloned();
+        let body = parent.as_ref().map(|parent| &**parent.body());
+        let entries = body.map_or(&[][..], |body| &body.entries);
+        let mut subjects: Vec<_> = entries
+            .iter()
+            .map(|entry| Subject {
+                profile: &entry.profile,
+                listed: Some(entry),
+            })
+            .collect();
+        let mut uploads = BTreeSet::new();
+        for (certified, descriptor) in held.unlisted(body) {
+            let profile = descriptor.profile();
+            uploads.insert(certified.id);
+            // A newer upload may soon displace it from the holdings, and peers will ask for it.
+            self.votes
+                .certificates
+                .insert(certified.id, certified.clone());
+            match body.and_then(|body| body.index_of(&profile.identity)) {
+                Some(index) if continues(&entries[index].profile, profile) => {
+                    subjects[index].profile = profile
+                }
+                index => subjects.push(Subject {
+                    profile,
+                    listed: index.map(|index| &entries[index]),
+                }),
+            }
+        }
+        let mut listed = cx.judge.opinions(&subjects, cx.now);
+        listed.resize(subjects.len(), Opinion::default());
+        let newcomers = subjects[entries.len()..]
+            .iter()
+            .zip(listed.split_off(entries.len()));
+        let newcomers = newcomers.map(|(Subject { profile, .. }, opinion)| Newcomer {
+            identity: profile.identity,
+            address: profile.address(),
+            opinion,
+        });
+        let parent_epoch = body.map_or(0, |body| body.handovers.len());
+        let vote = Vote {
+            certificate,
+            handover: cx
+                .trust
+                .handovers()
+                .get(parent_epoch)
+                .filter(|next| next.epoch == self.epoch())
+                .cloned(),
+            uploads: uploads.into_iter().collect(),
+            listed,
+            newcomers: newcomers.collect(),
+            settings: Some(cx.judge.settings())
+                .filter(Settings::fit)
+                .unwrap_or_default(),
+        };
+        let (content, parent) = (
+            vote.encode(entries),
+            parent.as_ref().map(|parent| parent.id()),
+        );
+        let subject = SignedVote::subject(seat, self.period(), parent, &content);
+        let signed = self.claim(cx, Purpose::Vote, cx.newest_period().0, subject)?;
+        Some(SignedVote {
+            signed,
+            parent,
+            content: content.into(),
+        })
+    }
+
+    /// The votes worth holding: the proposal's, and each authority's latest.
+    pub(super) fn wanted_votes(&self) -> Vec<Wanted> {
+        let proposed = self.proposal.iter().flat_map(|proposal| {
+            proposal.votes.iter().map(|signed| Wanted {
+                signed: *signed,
+                leader: Some(proposal.signed.seat()),
+            })
+        });
+        proposed
+            .chain(self.claims.of(Step::Vote).map(|signed| Wanted {
+                signed: *signed,
+                leader: None,
+            }))
+            .collect()
+    }
+}
+
+pub(super) struct Wanted {
+    signed: Signed,
+    /// The leader that proposed it, and so should have it.
+    leader: Option<lanternway_format::Seat>,
+}
+
+#[derive(Default)]
+pub(super) struct Votes {
+    held: BTreeMap<Digest, Held>,
+    /// Those that the votes name.
+    certificates: BTreeMap<Digest, Arc<Certified>>,
+}
+
+struct Held {
+    signed: SignedVote,
+    from: PublicKey,
+    state: State,
+}
+
+enum State {
+    /// Its parent is not at hand.
+    Sealed,
+    Open {
+        vote: Vote,
+        missing: BTreeSet<Digest>,
+    },
+    Bad,
+}
+
+/// The votes and uploads behind one body.
+pub(super) struct Set {
+    votes: Vec<SignedVote>,
+    certificates: Vec<Arc<Certified>>,
+}
+
+impl Set {
+    pub fn evidence(&self, period: Period) -> Evidence {
+        let certificates = self
+            .certificates
+            .iter()
+            .map(|certified| certified.certificate())
+            .collect();
+        Evidence {
+            period,
+            votes: self.votes.clone(),
+            certificates,
+        }
+    }
+}
+
+impl Votes {
+    pub fn insert(&mut self, from: PublicKey, signed: SignedVote, wanted: &[Wanted]) {
+        let state = State::Sealed;
+        self.held
+            .entry(signed.signed.claim.subject)
+            .or_insert(Held {
+                signed,
+                from,
+                state,
+            });
+        self.held.retain(|digest, _| {
+            wanted
+                .iter()
+                .any(|wanted| wanted.signed.claim.subject == *digest)
+        });
+    }
+
+    pub fn handle_certificate(&mut self, certified: &Arc<Certified>) {
+        for held in self.held.values_mut() {
+            if let State::Open { missing, .. } = &mut held.state
+                && missing.remove(&certified.id)
+            {
+                self.certificates.insert(certified.id, certified.clone());
+            }
+        }
+    }
+
+    /// Opens the votes whose parent is at hand, and asks for all that is missing.
+    pub fn tick<'a>(
+        &mut self,
+        cx: &mut Context,
+        holdings: &Holdings,
+        fetcher: &mut Fetcher,
+        wanted: &[Wanted],
+        body: impl Fn(Digest) -> Option<&'a UnverifiedDocument>,
+    ) {
+        for Wanted { signed, leader } in wanted {
+            // A vote on an older parent is of use only to a leader that is still on that parent.
+            if leader.is_none() && signed.claim.slot < cx.newest_period().0 {
+                continue;
+            }
+            let source = cx.identity_of(leader.unwrap_or(signed.seat()));
+            let Some(held) = self.held.get_mut(&signed.claim.subject) else {
+                fetcher.want(cx, Item::Vote(signed.claim.subject), source);
+                continue;
+            };
+            if let State::Sealed = held.state {
+                let opened = match find_parent(cx, held.signed.parent, &body) {
+                    Ok(parent) => evidence::open(&held.signed, &cx.trust, parent.as_ref()),
+                    Err(digest) => {
+                        fetcher.want(cx, Item::Body(digest), source);
+                        continue;
+                    }
+                };
+                held.state = match opened {
+                    Ok(vote) => {
+                        let found = vote.uploads.iter().filter_map(|id| holdings.get(id));
+                        self.certificates
+                            .extend(found.map(|certified| (certified.id, certified.clone())));
+                        let missing = vote
+                            .uploads
+                            .iter()
+                            .filter(|id| !self.certificates.contains_key(id))
+                            .copied()
+                            .collect();
+                        State::Open { vote, missing }
+                    }
+                    Err(error) => {
+                        cx.refuse(Some(held.from), error);
+                        State::Bad
+                    }
+                };
+            }
+            if let State::Open { missing, .. } = &held.state {
+                for id in missing.iter().take(2 * MAX_FETCH_ITEMS) {
+                    fetcher.want(cx, Item::Certificate(*id), source);
+                }
+            }
+        }
+    }
+
+    /// Whether the vote is checked, and all that it names is held.
+    pub fn is_complete(&self, signed: &Signed) -> bool {
+        self.complete(signed).is_some()
+    }
+
+    fn complete(&self, signed: &Signed) -> Option<(&SignedVote, &Vote)> {
+        let held = self
+            .held
+            .get(&signed.claim.subject)
+            .filter(|held| held.signed.signed.seat() == signed.seat())?;
+        match &held.state {
+            State::Open { vote, missing }
+                if missing.is_empty() && held.signed.signed.claim == signed.claim =>
+            {
+                Some((&held.signed, vote))
+            }
+            _ => None,
+        }
+    }
+
+    /// Merges these votes, once all are complete.
+    pub fn merge<'a>(
+        &self,
+        cx: &Context,
+        claims: &[Signed],
+        body: impl Fn(Digest) -> Option<&'a UnverifiedDocument>,
+    ) -> Option<Result<(UnverifiedDocument, Set), EvidenceError>> {
+        let votes: Vec<_> = claims
+            .iter()
+            .map(|signed| self.complete(signed))
+            .collect::<Option<_>>()?;
+        let parent = votes.first()?.0.parent;
+        if let Some((other, _)) = votes.iter().find(|(vote, _)| vote.parent != parent) {
+            return Some(Err(EvidenceError::Parent(other.signed.seat())));
+        }
+        let parent = find_parent(cx, parent, body).ok()?;
+        let named: BTreeSet<_> = votes.iter().flat_map(|(_, vote)| &vote.uploads).collect();
+        let set = Set {
+            votes: votes.iter().map(|(signed, _)| (*signed).clone()).collect(),
+            certificates: named
+                .into_iter()
+                .filter_map(|id| self.certificates.get(id))
+                .cloned()
+                .collect(),
+        };
+        Some(
+            evidence::merge_votes(&cx.trust, parent.as_ref(), &votes, |id| {
+                self.certificates.get(id)
+            })
+            .map(|merged| (merged, set)),
+        )
+    }
+
+    pub fn signed(&self, digest: &Digest) -> Option<&SignedVote> {
+        self.held.get(digest).map(|held| &held.signed)
+    }
+
+    pub fn certificate(&self, id: &Digest) -> Option<&Arc<Certified>> {
+        self.certificates.get(id)
+    }
+}
+
+/// A vote's parent, or the digest to fetch. It needs no signatures: a quorum of votes name it, and
+/// honest authorities vote only on signed documents.
+fn find_parent<'a>(
+    cx: &Context,
+    parent: Option<DocumentId>,
+    body: impl Fn(Digest) -> Option<&'a UnverifiedDocument>,
+) -> Result<Option<UnverifiedDocument>, Digest> {
+    let find = |DocumentId { digest, .. }| {
+        let published = cx
+            .document(digest)
+            .map(|document| UnverifiedDocument::clone(document));
+        published.or_else(|| body(digest).cloned()).ok_or(digest)
+    };
+    parent.map(find).transpose()
+}

@@ -1,0 +1,180 @@
+//! Checks the batches that origins send, and signs which descriptors are accepted.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use lanternway_format::{BatchHeader, Digest, Period, PublicKey, Seat, SignedDescriptor};
+
+use super::{Ledger, Target, ledger::Admitted};
+use crate::{
+    Message,
+    certified::check_shape,
+    context::Context,
+    message::{Acceptance, Batch},
+    offence::{Offence, require},
+};
+
+/// How far a batch's height and period may be from ours.
+const MAX_DRIFT: u64 = 3;
+
+/// How long descriptors whose probes have answered wait for the rest of their batch.
+const STRAGGLER_WAIT: Duration = Duration::from_millis(250);
+
+/// Descriptors of one origin that may wait for probes.
+const MAX_PROBES_PER_ORIGIN: usize = 16_384;
+
+#[derive(Default)]
+pub(crate) struct Acceptor {
+    /// Batches that wait for probes, or whose acceptance is yet to be sent.
+    open: BTreeMap<Digest, Open>,
+    probing: BTreeMap<Target, Vec<(Digest, usize, SignedDescriptor)>>,
+    probes_by_origin: BTreeMap<Seat, usize>,
+}
+
+struct Open {
+    origin: (Seat, PublicKey),
+    period: Period,
+    mask: u64,
+    probes: usize,
+    /// When to send the bits that the origin hasn't been told of.
+    tell: Option<Duration>,
+}
+
+impl Acceptor {
+    pub fn handle_batch(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        next: Period,
+        from: PublicKey,
+        batch: &Batch,
+    ) -> Result<(), Offence> {
+        let BatchHeader {
+            epoch,
+            origin,
+            period,
+            height,
+            descriptors: ref digests,
+        } = batch.header;
+        check_shape(batch)?;
+        if epoch != cx.committee.epoch()
+            || height.abs_diff(cx.height()).max(period.0.abs_diff(next.0)) > MAX_DRIFT
+        {
+            return Ok(());
+        }
+        require(
+            cx.committee.seat_of(&from) == Some(origin),
+            "its batch names another origin",
+        )?;
+        let digest = batch.header.digest();
+        if let Some(open) = self.open.get_mut(&digest) {
+            open.tell = Some(cx.now.monotonic);
+            return Ok(());
+        }
+        let mut open = Open {
+            origin: (origin, from),
+            period,
+            mask: 0,
+            probes: 0,
+            tell: Some(cx.now.monotonic),
+        };
+        if from == cx.identity {
+            // Each was admitted on its way into the batch.
+            open.mask = (0..digests.len()).fold(0, |mask, bit| mask | 1 << bit);
+        } else {
+            require(
+                ledger.room(cx, origin) >= digests.len(),
+                "it is past its quota of uploads",
+            )?;
+            ledger.charge(origin, digests.len());
+            for (bit, descriptor) in well_signed(cx, batch) {
+                let probes = self.probes_by_origin.entry(origin).or_default();
+                match (*probes < MAX_PROBES_PER_ORIGIN)
+                    .then(|| ledger.admit(cx, &descriptor, false))
+                {
+                    Some(Ok(Admitted::Now)) => open.mask |= 1 << bit,
+                    Some(Ok(Admitted::AfterProbe(target))) => {
+                        self.probing
+                            .entry(target)
+                            .or_default()
+                            .push((digest, bit, descriptor));
+                        open.probes += 1;
+                        *probes += 1;
+                    }
+                    Some(Err(_)) | None => {}
+                }
+            }
+        }
+        self.open.insert(digest, open);
+        Ok(())
+    }
+
+    pub fn handle_probed(
+        &mut self,
+        cx: &mut Context,
+        ledger: &mut Ledger,
+        target: &Target,
+        reachable: bool,
+    ) {
+        for (digest, bit, descriptor) in self.probing.remove(target).unwrap_or_default() {
+            let open = self
+                .open
+                .get_mut(&digest)
+                .expect("a batch stays open while it has probes");
+            open.probes -= 1;
+            *self.probes_by_origin.entry(open.origin.0).or_default() -= 1;
+            if reachable && ledger.admit(cx, &descriptor, true).is_ok() {
+                open.mask |= 1 << bit;
+                open.tell.get_or_insert(cx.after(STRAGGLER_WAIT));
+            }
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.open.retain(|batch, open| {
+            if open
+                .tell
+                .take_if(|at| open.probes == 0 || cx.is_due(*at))
+                .is_some()
+                && open.mask != 0
+                && let Some((signer, seat)) = cx.signer(open.period)
+            {
+                let endorsement = signer.endorse(
+                    seat,
+                    &Acceptance::statement(cx.network(), open.period, *batch, open.mask),
+                );
+                cx.send(
+                    open.origin.1,
+                    Message::Accept {
+                        batch: *batch,
+                        acceptance: Acceptance {
+                            mask: open.mask,
+                            endorsement,
+                        },
+                    },
+                );
+            }
+            open.probes > 0
+        });
+    }
+}
+
+/// The descriptors that are what the header names and whose signatures are good, with their bits.
+fn well_signed(cx: &Context, batch: &Batch) -> Vec<(usize, SignedDescriptor)> {
+    let named = |(bit, bytes): (usize, &bytes::Bytes)| {
+        let descriptor = SignedDescriptor::parse(bytes.clone()).ok()?;
+        (descriptor.digest() == batch.header.descriptors[bit]).then_some((bit, descriptor))
+    };
+    let parsed: Vec<_> = batch
+        .descriptors
+        .iter()
+        .enumerate()
+        .filter_map(named)
+        .collect();
+    let descriptors: Vec<_> = parsed.iter().map(|(_, descriptor)| descriptor).collect();
+    let verdicts = SignedDescriptor::verify_each(&descriptors, cx.network());
+    parsed
+        .into_iter()
+        .zip(verdicts)
+        .filter_map(|(each, verdict)| verdict.is_ok().then_some(each))
+        .collect()
+}

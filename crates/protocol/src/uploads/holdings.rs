@@ -1,0 +1,198 @@
+//! The certified uploads that an authority keeps on disk.
+//!
+//! An upload is kept until its certificate expires, even once listed: a document that few have seen
+//! may be passed over, and the next vote must then carry the upload again. It goes sooner only when
+//! a certificate at least as young holds the same descriptor or a higher revision.
+
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
+
+use lanternway_format::{Body, Digest, PublicKey, SignedDescriptor, binary::BinaryError};
+use lanternway_merge::is_expired;
+
+use crate::{
+    Certified, Stored,
+    context::Context,
+    message::Certificate,
+    records::{self, CERTIFICATE, StartError},
+};
+
+/// A peer that catches up is also given listed uploads this recent.
+const RECENT_DOCUMENTS: u64 = 3;
+
+#[derive(Default)]
+pub(crate) struct Holdings {
+    /// Each with the number of slots that point to it.
+    certificates: BTreeMap<Digest, (Arc<Certified>, usize)>,
+    /// For each relay, the uploads that no other covers. Nearly always one.
+    relays: BTreeMap<PublicKey, Vec<Slot>>,
+}
+
+struct Slot {
+    certified: Arc<Certified>,
+    index: usize,
+}
+
+impl Slot {
+    fn descriptor(&self) -> &SignedDescriptor {
+        &self.certified.descriptors[self.index]
+    }
+
+    fn revision(&self) -> u32 {
+        self.descriptor().profile().revision
+    }
+
+    fn covers(&self, other: &Self) -> bool {
+        (self.revision() > other.revision()
+            || self.descriptor().digest() == other.descriptor().digest())
+            && self.certified.height >= other.certified.height
+            && self.certified.epoch >= other.certified.epoch
+    }
+}
+
+impl Holdings {
+    pub fn restore(cx: &mut Context, stored: &Stored) -> Result<Self, StartError> {
+        let mut holdings = Self::default();
+        for (key, certificate) in records::read_all::<Certificate>(stored, CERTIFICATE)? {
+            let Ok(certified) = Certified::unchecked(&certificate, cx.committee.quorum()) else {
+                return Err(StartError {
+                    place: CERTIFICATE.0,
+                    key,
+                    cause: BinaryError::Content,
+                });
+            };
+            let certified = Arc::new(certified);
+            let (kept, covered) = holdings.index(cx, &certified);
+            covered
+                .iter()
+                .chain((!kept).then_some(&certified.id))
+                .for_each(|id| forget(cx, id));
+        }
+        Ok(holdings)
+    }
+
+    /// Makes sure that the disk has these uploads, or ones that cover them.
+    pub fn hold(&mut self, cx: &mut Context, certified: &Arc<Certified>) {
+        if self.certificates.contains_key(&certified.id) {
+            return;
+        }
+        let (kept, covered) = self.index(cx, certified);
+        if kept {
+            cx.store_bytes(
+                CERTIFICATE.0,
+                key(&certified.id),
+                Some(certified.sealed.clone()),
+            );
+        }
+        covered.iter().for_each(|id| forget(cx, id));
+    }
+
+    /// Returns whether the certificate adds anything, and those that no longer do.
+    fn index(&mut self, cx: &mut Context, certified: &Arc<Certified>) -> (bool, Vec<Digest>) {
+        if !is_alive(cx, certified) {
+            return (false, Vec::new());
+        }
+        let (mut added, mut released) = (0, Vec::new());
+        for (index, descriptor) in certified.descriptors.iter().enumerate() {
+            let slot = Slot {
+                certified: certified.clone(),
+                index,
+            };
+            let slots = self
+                .relays
+                .entry(descriptor.profile().identity)
+                .or_insert_with(|| Vec::with_capacity(1));
+            if !slots.iter().any(|held| held.covers(&slot)) {
+                released.extend(
+                    slots
+                        .extract_if(.., |held| slot.covers(held))
+                        .map(|held| held.certified.id),
+                );
+                slots.push(slot);
+                added += 1;
+                cx.judge.certified(descriptor.descriptor());
+            }
+        }
+        if added > 0 {
+            self.certificates
+                .insert(certified.id, (certified.clone(), added));
+        }
+        released.retain(|id| {
+            let (_, slots) = self.certificates.get_mut(id).expect("a slot pointed to it");
+            *slots -= 1;
+            *slots == 0 && self.certificates.remove(id).is_some()
+        });
+        (added > 0, released)
+    }
+
+    /// Drops what a new document has made expire.
+    pub fn prune(&mut self, cx: &mut Context) {
+        let dead: Vec<_> = self
+            .certificates
+            .extract_if(.., |_, (certified, _)| !is_alive(cx, certified))
+            .collect();
+        for (id, (certified, _)) in dead {
+            for identity in certified
+                .descriptors
+                .iter()
+                .map(|descriptor| descriptor.profile().identity)
+            {
+                if let Some(slots) = self.relays.get_mut(&identity) {
+                    slots.retain(|slot| slot.certified.id != id);
+                    if slots.is_empty() {
+                        self.relays.remove(&identity);
+                    }
+                }
+            }
+            forget(cx, &id);
+        }
+    }
+
+    pub fn get(&self, id: &Digest) -> Option<&Arc<Certified>> {
+        self.certificates.get(id).map(|(certified, _)| certified)
+    }
+
+    /// Each relay's newest upload that the document doesn't show or supersede, in order of identity.
+    pub fn unlisted<'a>(
+        &'a self,
+        parent: Option<&'a Body>,
+    ) -> impl Iterator<Item = (&'a Arc<Certified>, &'a SignedDescriptor)> {
+        self.relays.iter().filter_map(move |(identity, slots)| {
+            let best = slots
+                .iter()
+                .max_by_key(|slot| (slot.revision(), Reverse(slot.descriptor().digest())))?;
+            let listed = parent.and_then(|parent| parent.entry(identity));
+            listed
+                .is_none_or(|entry| entry.profile.revision < best.revision())
+                .then(|| (&best.certified, best.descriptor()))
+        })
+    }
+
+    /// What a peer must hold to have caught up with us.
+    pub fn for_catch_up(&self, cx: &Context) -> Vec<Digest> {
+        let all = self.certificates.values().map(|(certified, _)| certified);
+        let recent = all
+            .filter(|certified| certified.height.saturating_add(RECENT_DOCUMENTS) >= cx.height());
+        let unlisted = self
+            .unlisted(cx.newest_body())
+            .map(|(certified, _)| certified);
+        let mut ids: Vec<_> = recent
+            .chain(unlisted)
+            .map(|certified| certified.id)
+            .collect();
+        ids.sort_unstable();
+        ids.dedup();
+        ids
+    }
+}
+
+fn is_alive(cx: &Context, certified: &Certified) -> bool {
+    !is_expired(certified.height, cx.height()) && certified.is_honoured_in(cx.committee.epoch())
+}
+
+fn forget(cx: &mut Context, id: &Digest) {
+    cx.store_bytes(CERTIFICATE.0, key(id), None);
+}
+
+fn key(id: &Digest) -> String {
+    format!("{}{id}", CERTIFICATE.1)
+}

@@ -1,0 +1,255 @@
+//! An origin's batches, from the first acceptance to the last receipt.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use lanternway_format::{BatchHeader, Digest, Period, PublicKey, Receipt, Seat, Stamp};
+
+use super::origin::refuse;
+use crate::{
+    Action, Message, UploadError,
+    certified::accepted_by,
+    context::Context,
+    message::{Acceptance, Batch, Certificate},
+    offence::{Offence, require},
+};
+
+/// How long certified descriptors wait for the rest of their batch before going on alone.
+const STRAGGLER_WAIT: Duration = Duration::from_millis(100);
+
+/// A peer that is slow is not helped by being asked more often than this.
+const RESEND: Duration = Duration::from_millis(1500);
+
+#[derive(Default)]
+pub(crate) struct Receipts {
+    batches: BTreeMap<Digest, Open>,
+    /// The batch of each selection that is being stamped.
+    selections: BTreeMap<Digest, Digest>,
+}
+
+struct Open {
+    batch: Batch,
+    /// Unanswered uploads, each with its bit.
+    tickets: Vec<(usize, u64)>,
+    acceptances: BTreeMap<Seat, Acceptance>,
+    /// What a quorum has accepted, and since when some of that has been in no certificate.
+    accepted: u64,
+    uncertified_since: Option<Duration>,
+    stampings: BTreeMap<Digest, Stamping>,
+    resend: Duration,
+    give_up: Duration,
+}
+
+struct Stamping {
+    mask: u64,
+    acceptances: Vec<Acceptance>,
+    stamps: BTreeMap<Seat, Stamp>,
+}
+
+impl Receipts {
+    pub fn open(&mut self, cx: &mut Context, batch: Batch, tickets: impl Iterator<Item = u64>) {
+        let open = self
+            .batches
+            .entry(batch.header.digest())
+            .or_insert_with(|| Open {
+                batch: batch.clone(),
+                tickets: Vec::new(),
+                acceptances: BTreeMap::new(),
+                accepted: 0,
+                uncertified_since: None,
+                stampings: BTreeMap::new(),
+                resend: cx.after(RESEND),
+                give_up: cx.after(cx.timing.upload),
+            });
+        open.tickets.extend(tickets.enumerate());
+        cx.broadcast(Message::Admit(batch));
+    }
+
+    pub fn handle_acceptance(
+        &mut self,
+        cx: &Context,
+        from: PublicKey,
+        batch: Digest,
+        acceptance: Acceptance,
+    ) -> Result<(), Offence> {
+        let Some(open) = self
+            .batches
+            .get_mut(&batch)
+            .filter(|open| open.accepted != open.whole())
+        else {
+            return Ok(());
+        };
+        let seat = acceptance.endorsement.seat;
+        let before = open
+            .acceptances
+            .get(&seat)
+            .map_or(0, |earlier| earlier.mask);
+        if acceptance.mask == before || acceptance.mask & before != before {
+            return Ok(());
+        }
+        require(
+            acceptance.mask & !open.whole() == 0,
+            "it accepts more than the batch holds",
+        )?;
+        if from != cx.identity {
+            let BatchHeader { epoch, period, .. } = open.batch.header;
+            let statement = Acceptance::statement(cx.network(), period, batch, acceptance.mask);
+            cx.trust
+                .check(epoch, u64::MAX, [(statement, &acceptance.endorsement)])?;
+        }
+        open.acceptances.insert(seat, acceptance);
+        let accepted = accepted_by(cx.committee.quorum(), open.acceptances.values());
+        if accepted != open.accepted {
+            open.accepted = accepted;
+            open.uncertified_since.get_or_insert(cx.now.monotonic);
+        }
+        Ok(())
+    }
+
+    pub fn handle_stamp(
+        &mut self,
+        cx: &Context,
+        from: PublicKey,
+        selection: Digest,
+        stamp: Stamp,
+        next: Option<Period>,
+    ) -> Result<(), Offence> {
+        let Some(open) = self
+            .selections
+            .get(&selection)
+            .and_then(|batch| self.batches.get_mut(batch))
+        else {
+            return Ok(());
+        };
+        let stamping = open
+            .stampings
+            .get_mut(&selection)
+            .expect("indexed when it was added");
+        if stamping.stamps.contains_key(&stamp.endorsement.seat)
+            || stamping.usable(cx, next).is_some()
+        {
+            return Ok(());
+        }
+        if from != cx.identity {
+            let statement = Stamp::statement(cx.network(), selection, stamp.from);
+            cx.trust.check(
+                open.batch.header.epoch,
+                u64::MAX,
+                [(statement, &stamp.endorsement)],
+            )?;
+        }
+        stamping.stamps.insert(stamp.endorsement.seat, stamp);
+        Ok(())
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, next: Option<Period>) {
+        self.batches.retain(|digest, open| {
+            let whole = open.accepted == open.whole();
+            if open
+                .uncertified_since
+                .take_if(|since| whole || cx.is_due(*since + STRAGGLER_WAIT))
+                .is_some()
+            {
+                let selection = BatchHeader::selection(*digest, open.accepted);
+                let acceptances = open.acceptances.values().copied().collect();
+                let stamping = Stamping {
+                    mask: open.accepted,
+                    acceptances,
+                    stamps: BTreeMap::new(),
+                };
+                cx.broadcast(stamping.hold(&open.batch));
+                open.stampings.insert(selection, stamping);
+                self.selections.insert(selection, *digest);
+            }
+            open.acknowledge(cx, next);
+            if cx.is_due(open.give_up) || open.batch.header.epoch != cx.committee.epoch() {
+                open.tickets
+                    .drain(..)
+                    .for_each(|(_, ticket)| refuse(cx, ticket, UploadError::NoQuorum));
+            }
+            if open.tickets.is_empty() {
+                for selection in open.stampings.keys() {
+                    self.selections.remove(selection);
+                }
+            } else if cx.repeats(&mut open.resend, RESEND) {
+                open.resend(cx);
+            }
+            !open.tickets.is_empty()
+        });
+    }
+}
+
+impl Open {
+    fn whole(&self) -> u64 {
+        u64::MAX >> (u64::BITS as usize - self.batch.descriptors.len())
+    }
+
+    fn acknowledge(&mut self, cx: &mut Context, next: Option<Period>) {
+        for stamping in self.stampings.values() {
+            if let Some(stamps) = stamping.usable(cx, next) {
+                let receipt = Receipt {
+                    batch: self.batch.header.clone(),
+                    mask: stamping.mask,
+                    stamps,
+                };
+                for (_, ticket) in self
+                    .tickets
+                    .extract_if(.., |(bit, _)| stamping.mask >> *bit & 1 == 1)
+                {
+                    cx.actions.push_back(Action::Reply {
+                        ticket,
+                        result: Ok(receipt.clone()),
+                    });
+                }
+            }
+        }
+    }
+
+    fn resend(&self, cx: &mut Context) {
+        let committee = cx.committee.clone();
+        let seats = |lacking: &dyn Fn(&Seat) -> bool| -> Vec<_> {
+            committee
+                .seats()
+                .filter(lacking)
+                .map(|seat| committee.members()[seat.index()].identity)
+                .collect()
+        };
+        if self.accepted != self.whole() {
+            let lacking = seats(&|seat| {
+                self.acceptances
+                    .get(seat)
+                    .is_none_or(|each| each.mask != self.whole())
+            });
+            cx.send_to(&lacking, Message::Admit(self.batch.clone()));
+        }
+        if let Some(stamping) = self.stampings.values().max_by_key(|stamping| stamping.mask) {
+            cx.send_to(
+                &seats(&|seat| !stamping.stamps.contains_key(seat)),
+                stamping.hold(&self.batch),
+            );
+        }
+    }
+}
+
+impl Stamping {
+    fn hold(&self, batch: &Batch) -> Message {
+        Message::Hold(Certificate {
+            batch: batch.clone(),
+            acceptances: self.acceptances.clone(),
+        })
+    }
+
+    /// The quorum of smallest stamps, once the largest of them is no later than the next period
+    /// that we vote in. Until then the next document that we vote on might lack the upload.
+    fn usable(&self, cx: &Context, next: Option<Period>) -> Option<Vec<Stamp>> {
+        let (next, quorum) = (next?, cx.committee.quorum());
+        let timely = || self.stamps.values().filter(|stamp| stamp.from <= next);
+        if timely().count() < quorum {
+            return None;
+        }
+        let mut stamps: Vec<_> = timely().copied().collect();
+        stamps.sort_by_key(|stamp| stamp.from);
+        stamps.truncate(quorum);
+        stamps.sort_by_key(|stamp| stamp.endorsement.seat);
+        Some(stamps)
+    }
+}
