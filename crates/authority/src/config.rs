@@ -1,0 +1,224 @@
+//! An authority's configuration file.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    net::{IpAddr, SocketAddr},
+    path::{Path, PathBuf},
+    str::FromStr,
+};
+
+use ipnet::IpNet;
+use lanternway_client::Endpoint;
+use lanternway_format::{
+    FieldError, Profile, PublicKey, Word,
+    config::{self, FileError},
+};
+use lanternway_merge::Settings;
+use serde::{Deserialize, Serialize};
+
+/// The content of the configuration file. Paths in it are relative to the file.
+///
+/// The fields up to `max_connections` are read at the start, and the rest whenever the file changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The network file.
+    pub network: PathBuf,
+    /// The folder with the signing key and hand-over files. It must be outside `data_dir`.
+    pub keys: PathBuf,
+    /// Documents, certified uploads and uptime history. Peers can replace all but the last.
+    pub data_dir: PathBuf,
+    /// The journal of the open round, on a file system that lives in memory. By default
+    /// `$RUNTIME_DIRECTORY`, or else a folder in `/dev/shm`.
+    pub runtime_dir: Option<PathBuf>,
+    /// The public port: uploads, downloads and status.
+    pub listen: Endpoint,
+    /// The port for other authorities.
+    pub peer_listen: Endpoint,
+    /// The share of the uplink for downloads, in kB/s.
+    pub download_capacity: Option<u32>,
+    /// The most connections open on the public port.
+    pub max_connections: Option<usize>,
+
+    /// A scanner's measurements, in Tor's format.
+    pub bandwidth_file: Option<PathBuf>,
+    /// The most weight, in kB/s, that a relay gets on its own word.
+    pub max_unmeasured_weight: Option<u32>,
+    /// The most capacity, in kB/s, that a cache gets.
+    pub max_cache_capacity: Option<u32>,
+    /// Relays and caches whose uploads are refused, and which lose `Valid`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub reject: Vec<Pattern>,
+    /// Relays that get `BadExit`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub bad_exits: Vec<Pattern>,
+    /// The software versions to recommend. Without the key, the authority abstains.
+    pub recommended_versions: Option<BTreeSet<Word>>,
+    /// Values for network parameters; zero unsets one. It abstains on all others.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub params: BTreeMap<Word, u32>,
+    /// Where to dial a peer, by its name, in place of the address that the network gives.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub peer_addresses: BTreeMap<Word, Endpoint>,
+}
+
+impl Config {
+    /// The required keys, and the default for every other.
+    pub fn new(
+        network: PathBuf,
+        keys: PathBuf,
+        data_dir: PathBuf,
+        listen: SocketAddr,
+        peer_listen: SocketAddr,
+    ) -> Self {
+        Self {
+            network,
+            keys,
+            data_dir,
+            runtime_dir: None,
+            listen: listen.into(),
+            peer_listen: peer_listen.into(),
+            download_capacity: None,
+            max_connections: None,
+            bandwidth_file: None,
+            max_unmeasured_weight: None,
+            max_cache_capacity: None,
+            reject: Vec::new(),
+            bad_exits: Vec::new(),
+            recommended_versions: None,
+            params: BTreeMap::new(),
+            peer_addresses: BTreeMap::new(),
+        }
+    }
+
+    /// Reads a file, and makes its paths relative to the working directory.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let mut config: Self = config::read_toml(path)?;
+        let folder = path.parent().unwrap_or(Path::new(""));
+        let required = [&mut config.network, &mut config.keys, &mut config.data_dir];
+        let optional = [&mut config.runtime_dir, &mut config.bandwidth_file];
+        for relative in required.into_iter().chain(optional.into_iter().flatten()) {
+            *relative = folder.join(&*relative);
+        }
+        config
+            .check()
+            .map_err(|cause| FileError::new(path, cause))?;
+        Ok(config)
+    }
+
+    fn check(&self) -> Result<(), String> {
+        if self.keys.starts_with(&self.data_dir) {
+            return Err(
+                "`keys` must be outside `data_dir`, so that it outlives a lost or restored disk"
+                    .into(),
+            );
+        }
+        if !self.settings().fit() {
+            let most = Settings::MAX_NAMES;
+            return Err(format!(
+                "`params` and `recommended_versions` may each have at most {most} names"
+            ));
+        }
+        let positive = [
+            ("download_capacity", self.download_capacity == Some(0)),
+            ("max_connections", self.max_connections == Some(0)),
+            (
+                "max_unmeasured_weight",
+                self.max_unmeasured_weight == Some(0),
+            ),
+            ("max_cache_capacity", self.max_cache_capacity == Some(0)),
+        ];
+        match positive.into_iter().find(|(_, is_zero)| *is_zero) {
+            Some((key, _)) => Err(format!("`{key}` must be above zero")),
+            None => Ok(()),
+        }
+    }
+
+    pub(crate) fn settings(&self) -> Settings {
+        Settings {
+            params: self.params.clone(),
+            recommended_versions: self.recommended_versions.clone(),
+        }
+    }
+
+    /// Whether the two differ in a key that is read only at the start.
+    pub(crate) fn needs_restart_for(&self, newer: &Self) -> bool {
+        let fixed = |config: &Self| {
+            let paths = [&config.network, &config.keys, &config.data_dir].map(PathBuf::clone);
+            let limits = (config.download_capacity, config.max_connections);
+            (
+                paths,
+                config.runtime_dir.clone(),
+                config.listen.clone(),
+                config.peer_listen.clone(),
+                limits,
+            )
+        };
+        fixed(self) != fixed(newer)
+    }
+}
+
+/// Picks out relays: an identity key as the document spells it, an address, or a CIDR range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Pattern {
+    /// The relay with this identity key, or the relays of this family key.
+    Key(PublicKey),
+    /// Every relay with an address in this range.
+    Range(IpNet),
+}
+
+impl Pattern {
+    /// Whether it picks out this relay.
+    pub fn matches(&self, profile: &Profile) -> bool {
+        match self {
+            Self::Key(key) => profile.identity == *key || profile.family == Some(*key),
+            Self::Range(range) => profile
+                .addresses()
+                .any(|address| range.contains(&address.ip())),
+        }
+    }
+}
+
+impl FromStr for Pattern {
+    type Err = FieldError;
+
+    fn from_str(text: &str) -> Result<Self, FieldError> {
+        let range = text
+            .parse()
+            .or_else(|_| text.parse::<IpAddr>().map(IpNet::from));
+        (range
+            .map(Self::Range)
+            .or_else(|_| text.parse().map(Self::Key)))
+        .map_err(|_| {
+            FieldError::new(
+                "an identity key, an address or a range such as 192.0.2.0/24",
+                text,
+            )
+        })
+    }
+}
+
+impl fmt::Display for Pattern {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Key(key) => key.fmt(f),
+            Self::Range(range) => range.fmt(f),
+        }
+    }
+}
+
+impl TryFrom<String> for Pattern {
+    type Error = FieldError;
+
+    fn try_from(text: String) -> Result<Self, FieldError> {
+        text.parse()
+    }
+}
+
+impl From<Pattern> for String {
+    fn from(pattern: Pattern) -> Self {
+        pattern.to_string()
+    }
+}

@@ -1,0 +1,126 @@
+//! The protocol's thread: it feeds the [`Node`], and never waits for a socket or a sync.
+
+use std::{
+    sync::{Arc, mpsc::SyncSender},
+    time::{Duration, Instant},
+};
+
+use http::HeaderValue;
+use lanternway_format::{Timestamp, Trust};
+use lanternway_protocol::{Action, Event, Input, Node, Now};
+use tokio::runtime::Handle;
+
+use crate::{
+    inbox::{Closed, Source},
+    link::Links,
+    prober::Prober,
+    state::State,
+};
+
+/// How long inputs are handled before their actions are taken.
+const TURN: Duration = Duration::from_millis(2);
+
+/// The system clock may step, so a wait is never longer than this.
+const MAX_WAIT: Duration = Duration::from_secs(1);
+
+pub struct Driver {
+    pub node: Box<dyn Node>,
+    pub clock: Clock,
+    pub state: Arc<State>,
+    pub links: Arc<Links>,
+    pub prober: Arc<Prober>,
+    pub prober_runtime: Handle,
+    /// To the [`Committer`](crate::committer::Committer), which keeps their order.
+    pub ordered: SyncSender<Vec<Action>>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Clock(Instant);
+
+impl Clock {
+    pub fn start() -> Self {
+        Self(Instant::now())
+    }
+
+    pub fn now(self) -> Now {
+        Now {
+            wall: Timestamp::now(),
+            monotonic: self.0.elapsed(),
+        }
+    }
+}
+
+impl Driver {
+    /// Runs until the inbox is closed or the committer is gone.
+    pub fn run(mut self) -> Result<(), Closed> {
+        loop {
+            self.node.handle(Input::Tick, self.clock.now());
+            self.take_actions()?;
+            let wait = self
+                .node
+                .wakeup()
+                .saturating_sub(self.clock.now().monotonic);
+            self.handle_inputs(wait.min(MAX_WAIT))?;
+        }
+    }
+
+    fn handle_inputs(&mut self, mut patience: Duration) -> Result<(), Closed> {
+        let mut spent = Duration::ZERO;
+        while spent < TURN
+            && let Some(item) = self.state.inbox.pop(patience)?
+        {
+            let now = self.clock.now();
+            item.inputs
+                .into_iter()
+                .for_each(|input| self.node.handle(input, now));
+            let took = self.clock.now().monotonic - now.monotonic;
+            self.state.inbox.charge(item.source, took);
+            spent += took;
+            patience = Duration::ZERO;
+        }
+        Ok(())
+    }
+
+    fn take_actions(&mut self) -> Result<(), Closed> {
+        let mut ordered = Vec::new();
+        while let Some(action) = self.node.poll_action() {
+            match action {
+                Action::Probe { identity, address } => {
+                    let (prober, inbox) = (self.prober.clone(), self.state.inbox.clone());
+                    self.prober_runtime.spawn(async move {
+                        let reachable = prober.admit(identity, address).await;
+                        let probed = Input::Probed {
+                            identity,
+                            address,
+                            reachable,
+                        };
+                        inbox.push(Source::Probes, vec![probed], None);
+                    });
+                }
+                Action::Peers { trust, epoch } => self.set_members(trust, epoch),
+                // Clients are let in only once the documents before this event are served.
+                Action::Event(Event::CaughtUp) => ordered.push(action),
+                Action::Event(event) => self.state.record().add_event(event, Timestamp::now()),
+                Action::Store { .. }
+                | Action::Send { .. }
+                | Action::Reply { .. }
+                | Action::Publish(_) => ordered.push(action),
+            }
+        }
+        if !ordered.is_empty() {
+            self.ordered.send(ordered).map_err(|_| Closed)?;
+        }
+        Ok(())
+    }
+
+    fn set_members(&self, trust: Trust, epoch: u32) {
+        let identity = self.state.signer.borrow().identity;
+        let members = trust.committee().members();
+        if let Some(own) = members.iter().find(|member| member.identity == identity) {
+            let name = HeaderValue::from_str(own.name.as_str()).expect("a word is plain ASCII");
+            self.prober.name.send_replace(name);
+        }
+        self.state.record().trust = trust.clone();
+        self.links.set_members(trust, epoch);
+    }
+}

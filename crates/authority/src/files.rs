@@ -1,0 +1,199 @@
+//! Takes up changes to the operator's files, and saves the uptime history.
+//!
+//! A file that can't be read is named in the log and the status, and its last good content stays.
+
+use std::{
+    collections::HashSet,
+    fs,
+    os::unix::fs::MetadataExt as _,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use lanternway_format::{Body, Handover, Timestamp, config::FileError, keyring::Keyring};
+use lanternway_protocol::Input;
+use tokio::sync::watch;
+use tracing::{info, warn};
+
+use crate::{
+    Config,
+    inbox::Source,
+    judge::{BandwidthFile, History, Policy},
+    link::Links,
+    state::State,
+};
+
+const HISTORY_FILE: &str = "uptime";
+
+pub struct Files {
+    state: Arc<State>,
+    links: Arc<Links>,
+    config_file: PathBuf,
+    started_with: Config,
+    config_version: Option<Version>,
+    bandwidth_version: Option<Version>,
+    handovers_given: HashSet<String>,
+    list: watch::Receiver<Option<Arc<Body>>>,
+}
+
+/// A file's inode, length and time of change.
+type Version = (u64, u64, i64, i64);
+
+impl Files {
+    /// Reads the history and the bandwidth file, so that the first vote has them.
+    pub fn open(state: Arc<State>, links: Arc<Links>, config_file: &Path) -> Self {
+        let started_with = state.policy.borrow().config.clone();
+        let path = started_with.data_dir.join(HISTORY_FILE);
+        match History::load(&path) {
+            Ok(history) => *state.history() = history,
+            Err(error) if path.exists() => warn!("{error}; starting with no uptime history"),
+            Err(_) => {}
+        }
+        let mut files = Self {
+            list: state.list.subscribe(),
+            state,
+            links,
+            config_file: config_file.into(),
+            started_with,
+            config_version: None,
+            bandwidth_version: None,
+            handovers_given: HashSet::new(),
+        };
+        files.poll();
+        files
+    }
+
+    pub async fn watch(mut self) {
+        let interval = (self.state.network.schedule().length / 20).min(Duration::from_secs(1));
+        loop {
+            tokio::time::sleep(interval).await;
+            self.poll();
+            self.save_history();
+        }
+    }
+
+    fn poll(&mut self) {
+        let mut policy = Policy::clone(&self.state.policy.borrow());
+        if self.poll_config(&mut policy) | self.poll_bandwidth(&mut policy) {
+            self.state.policy.send_replace(Arc::new(policy));
+        }
+        let keys = self.poll_keys();
+        self.state.record().note("keys", keys);
+    }
+
+    fn poll_config(&mut self, policy: &mut Policy) -> bool {
+        let version = version(&self.config_file);
+        if version.is_some() && version == self.config_version {
+            return false;
+        }
+        self.config_version = version;
+        let loaded = Config::load(&self.config_file);
+        let Some(config) = self.state.record().note("configuration", loaded) else {
+            return false;
+        };
+        if config != policy.config {
+            info!("took up the changed configuration");
+        }
+        if self.started_with.needs_restart_for(&config) {
+            warn!(
+                "a changed folder, port or limit of the public port takes effect at the next start"
+            );
+        }
+        self.links.set_addresses(config.peer_addresses.clone());
+        policy.config = config;
+        true
+    }
+
+    fn poll_bandwidth(&mut self, policy: &mut Policy) -> bool {
+        const PART: &str = "bandwidth file";
+        let path = policy.config.bandwidth_file.as_deref();
+        let version = path.and_then(version);
+        let changed = version != std::mem::replace(&mut self.bandwidth_version, version);
+        let outcome = match path {
+            None => Ok(None),
+            Some(path) if version.is_none() => Err(FileError::new(path, "there is no such file")),
+            Some(path) if changed => BandwidthFile::load(path).map(|file| Some(Arc::new(file))),
+            Some(path)
+                if policy
+                    .measurements
+                    .as_ref()
+                    .is_some_and(|file| !file.is_fresh(Timestamp::now())) =>
+            {
+                Err(FileError::new(
+                    path,
+                    "its last good measurements are more than three days old, and are not used",
+                ))
+            }
+            Some(_) => return false,
+        };
+        let loaded = self.state.record().note(PART, outcome);
+        if loaded.is_some() || version.is_none() {
+            policy.measurements = loaded.flatten();
+        }
+        changed
+    }
+
+    fn poll_keys(&mut self) -> Result<(), FileError> {
+        let keyring = Keyring::new(&self.started_with.keys);
+        let give = |input| self.state.inbox.push(Source::Local, vec![input], None);
+
+        let (found, held) = (keyring.signer()?, self.state.signer.borrow().clone());
+        if found.identity != held.identity {
+            return Err(FileError::new(
+                &self.started_with.keys,
+                "its newest signing key is another authority's",
+            ));
+        }
+        if found.certificate.serial > held.certificate.serial {
+            info!(
+                serial = found.certificate.serial,
+                "took up a new signing key"
+            );
+            self.state.signer.send_replace(found.clone());
+            give(Input::NewKey(found));
+        }
+
+        // The protocol takes a hand-over only when it knows the one before.
+        let next_epoch = self
+            .state
+            .list
+            .borrow()
+            .as_ref()
+            .map_or(0, |body| body.handovers.len())
+            + 1;
+        let is_next = |handover: &Handover| handover.epoch as usize == next_epoch;
+        for handover in keyring
+            .handovers(&self.state.network)?
+            .into_iter()
+            .filter(is_next)
+        {
+            if self.handovers_given.insert(handover.to_string()) {
+                give(Input::Handover(handover));
+            }
+        }
+        Ok(())
+    }
+
+    /// After a document rather than at the vote, when the round needs the disk.
+    fn save_history(&mut self) {
+        if !self.list.has_changed().unwrap_or(false) {
+            return;
+        }
+        let Some(body) = self.list.borrow_and_update().clone() else {
+            return;
+        };
+        let history = {
+            let mut history = self.state.history();
+            history.age_figures(|identity| body.entry(identity).is_some());
+            history.clone()
+        };
+        let saved = history.save(&self.started_with.data_dir.join(HISTORY_FILE));
+        self.state.record().note("uptime history", saved);
+    }
+}
+
+fn version(path: &Path) -> Option<Version> {
+    let file = fs::metadata(path).ok()?;
+    Some((file.ino(), file.len(), file.ctime(), file.ctime_nsec()))
+}

@@ -1,0 +1,163 @@
+//! How long each relay has been up, as this authority saw it. Time is counted in periods.
+
+use std::{collections::HashMap, path::Path};
+
+use lanternway_format::{
+    Descriptor, Entry, Period, PublicKey, binary,
+    config::{self, FileError},
+};
+use serde::{Deserialize, Serialize};
+
+/// What an observation still counts for one period later: 0.95 after twelve, as in Tor.
+const DECAY: f32 = 0.995_73;
+
+/// A relay that has not been listed for this many periods is forgotten.
+const FORGET_PERIODS: u64 = 30 * 24;
+
+/// Beyond this many relays, the unlisted are forgotten at once.
+const MAX_RELAYS: usize = 2 * lanternway_format::MAX_ENTRIES;
+
+const MAX_FILE_BYTES: u64 = 128 * MAX_RELAYS as u64;
+
+/// Every known relay's uptime.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct History {
+    last: Period,
+    periods: u32,
+    relays: HashMap<PublicKey, Uptime>,
+    /// Documents don't show what a relay says of its bandwidth, and its descriptor is soon dropped.
+    own_figures: HashMap<PublicKey, OwnFigure>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct OwnFigure {
+    revision: u32,
+    kilobytes_per_second: u32,
+    periods_unlisted: u32,
+}
+
+/// One relay's uptime. Periods in which the authority could not tell count for nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Uptime {
+    last: Period,
+    known_periods: u32,
+    /// The periods since it was last down.
+    run: u32,
+    weighted_up: f32,
+    weighted_known: f32,
+    weighted_run_periods: f32,
+    weighted_runs: f32,
+}
+
+impl History {
+    /// Reads what [`save`](Self::save) wrote.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        binary::open(&config::read_bytes(path, MAX_FILE_BYTES)?)
+            .map_err(|error| FileError::new(path, error))
+    }
+
+    /// Replaces the file durably.
+    pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        config::write_atomically(path, &binary::seal(self))
+    }
+
+    /// Records which relays were up in a period. A period is recorded at most once.
+    pub fn record(&mut self, period: Period, seen: impl IntoIterator<Item = (PublicKey, bool)>) {
+        if period <= self.last {
+            return;
+        }
+        for (identity, up) in seen {
+            self.relays.entry(identity).or_default().record(period, up);
+            self.last = period;
+        }
+        if self.last == period {
+            self.periods += 1;
+            let memory = if self.relays.len() > MAX_RELAYS {
+                0
+            } else {
+                FORGET_PERIODS
+            };
+            self.relays
+                .retain(|_, uptime| period.0 - uptime.last.0 <= memory);
+        }
+    }
+
+    /// Remembers the relay's own figure for its bandwidth, unless a newer one is known.
+    pub fn record_descriptor(&mut self, descriptor: &Descriptor) {
+        let known = self
+            .own_figures
+            .entry(descriptor.profile.identity)
+            .or_default();
+        // A relay that was dropped from the list may count its revisions afresh.
+        if descriptor.profile.revision >= known.revision || known.periods_unlisted > 0 {
+            *known = OwnFigure {
+                revision: descriptor.profile.revision,
+                kilobytes_per_second: descriptor.bandwidth,
+                periods_unlisted: 0,
+            };
+        }
+    }
+
+    /// Call once for each document: forgets the figures of relays that have long been absent.
+    pub fn age_figures(&mut self, is_listed: impl Fn(&PublicKey) -> bool) {
+        self.own_figures.retain(|identity, figure| {
+            figure.periods_unlisted = if is_listed(identity) {
+                0
+            } else {
+                figure.periods_unlisted + 1
+            };
+            u64::from(figure.periods_unlisted) <= Entry::IDLE_DOCUMENTS
+        });
+    }
+
+    /// What the relay last said of its bandwidth, in kB/s.
+    pub fn own_figure(&self, identity: &PublicKey) -> Option<u32> {
+        self.own_figures
+            .get(identity)
+            .map(|figure| figure.kilobytes_per_second)
+    }
+
+    /// How many periods were recorded.
+    pub fn periods(&self) -> u32 {
+        self.periods
+    }
+
+    /// A relay's uptime; all zero for a stranger.
+    pub fn of(&self, identity: &PublicKey) -> Uptime {
+        self.relays.get(identity).copied().unwrap_or_default()
+    }
+}
+
+impl Uptime {
+    fn record(&mut self, period: Period, up: bool) {
+        self.last = period;
+        self.known_periods += 1;
+        self.weighted_known = self.weighted_known * DECAY + 1.0;
+        self.weighted_up = self.weighted_up * DECAY + f32::from(up);
+        self.weighted_run_periods *= DECAY;
+        self.weighted_runs *= DECAY;
+        if up {
+            self.run += 1;
+        } else if self.run > 0 {
+            self.weighted_run_periods += std::mem::take(&mut self.run) as f32;
+            self.weighted_runs += 1.0;
+        }
+    }
+
+    /// In how many periods it was seen, up or down.
+    pub fn known_periods(&self) -> u32 {
+        self.known_periods
+    }
+
+    /// The weighted mean length of its runs, the present one included, in whole periods.
+    pub fn mean_run_periods(&self) -> u32 {
+        let runs = self.weighted_runs + f32::from(self.run > 0);
+        // The cast turns the NaN of a relay that never ran into zero.
+        ((self.weighted_run_periods + self.run as f32) / runs) as u32
+    }
+
+    /// The weighted share of periods in which it was up, in thousandths.
+    pub fn up_permille(&self) -> u32 {
+        (1000.0 * self.weighted_up / self.weighted_known) as u32
+    }
+}

@@ -1,0 +1,93 @@
+//! The rules for `Fast`, `Stable`, `Guard` and `Exit`, and for weights. They follow Tor's, with a
+//! period for each of its hours.
+
+use lanternway_format::{ExitPolicy, Flags};
+use serde::Serialize;
+
+use super::history::Uptime;
+
+/// The default cap on a relay's own figure for its bandwidth, in kB/s.
+pub const MAX_UNMEASURED_WEIGHT: u32 = 10_000;
+
+/// The default cap on a cache's capacity, in kB/s.
+pub const MAX_CACHE_CAPACITY: u32 = 25_000;
+
+/// What the rules know of a running, valid relay.
+#[derive(Clone, Copy, Debug)]
+pub struct Standing {
+    /// The weight that this authority votes for it.
+    pub weight: u32,
+    /// Its uptime, as this authority saw it.
+    pub uptime: Uptime,
+}
+
+/// What a relay must reach for each flag.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Thresholds {
+    /// The weight for `Fast`.
+    pub fast_weight: u32,
+    /// The mean run, in periods, for `Stable`.
+    pub stable_run_periods: u32,
+    /// The weight for `Guard`.
+    pub guard_weight: u32,
+    /// For how many periods a `Guard` must have been known.
+    pub guard_known_periods: u32,
+    /// The share of time, in thousandths, that a `Guard` must have been up.
+    pub guard_up_permille: u32,
+}
+
+impl Thresholds {
+    /// Figures that are always enough, however good the other relays are.
+    pub const ENOUGH: Self = Self {
+        fast_weight: 100,
+        stable_run_periods: 7 * 24,
+        guard_weight: 2000,
+        guard_known_periods: 8 * 24,
+        guard_up_permille: 980,
+    };
+
+    /// The thresholds among these running, valid relays.
+    pub fn among(relays: &[Standing]) -> Self {
+        // The figure that all but this many eighths of the relays reach.
+        let octile = |eighths: usize, enough: u32, figure: fn(&Standing) -> u32| {
+            let mut figures: Vec<_> = relays.iter().map(figure).collect();
+            match figures.len() {
+                0 => enough,
+                count => enough.min(*figures.select_nth_unstable(count * eighths / 8).1),
+            }
+        };
+        let enough = Self::ENOUGH;
+        Self {
+            fast_weight: octile(1, enough.fast_weight, |relay| relay.weight).max(1),
+            stable_run_periods: octile(4, enough.stable_run_periods, |relay| {
+                relay.uptime.mean_run_periods()
+            }),
+            guard_weight: octile(6, enough.guard_weight, |relay| relay.weight),
+            guard_known_periods: octile(1, enough.guard_known_periods, |relay| {
+                relay.uptime.known_periods()
+            }),
+            guard_up_permille: octile(4, enough.guard_up_permille, |relay| {
+                relay.uptime.up_permille()
+            }),
+        }
+    }
+
+    /// Which of `Fast`, `Stable` and `Guard` a running, valid relay earns.
+    pub fn flags(&self, relay: &Standing) -> Flags {
+        let fast = relay.weight >= self.fast_weight;
+        let stable = relay.uptime.mean_run_periods() >= self.stable_run_periods;
+        let guard = relay.weight >= self.guard_weight
+            && relay.uptime.known_periods() >= self.guard_known_periods
+            && relay.uptime.up_permille() >= self.guard_up_permille;
+        let mut flags = Flags::empty();
+        flags.set(Flags::FAST, fast);
+        flags.set(Flags::STABLE, stable);
+        flags.set(Flags::GUARD, fast && stable && guard);
+        flags
+    }
+}
+
+/// Whether a relay with this policy earns `Exit`.
+pub fn is_exit(policy: &ExitPolicy) -> bool {
+    policy.allows(80) && policy.allows(443)
+}

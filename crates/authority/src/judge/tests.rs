@@ -1,0 +1,255 @@
+use std::{path::Path, time::Duration};
+
+use lanternway_format::{
+    Body, PublicKey,
+    testing::{self, TestNetwork},
+};
+use lanternway_protocol::Judge as _;
+
+use super::*;
+
+struct Court {
+    judge: Judge,
+    entries: Vec<Entry>,
+    period: Period,
+}
+
+impl Court {
+    /// Relays that are listed with weight 1,000, and claim as much.
+    fn new(relays: u32) -> Self {
+        let net = TestNetwork::new(Timestamp::from_secs(1_000_000), Duration::from_secs(60));
+        let unused = ([127, 0, 0, 1], 0).into();
+        let config = Config::new(
+            "network".into(),
+            "keys".into(),
+            "data".into(),
+            unused,
+            unused,
+        );
+        let mut judge = Judge::new(State::new(net.network, net.signers[0].clone(), config));
+        (0..relays).for_each(|number| judge.certified(&testing::descriptor(number, Timestamp(0))));
+        Self {
+            judge,
+            entries: (0..relays).map(testing::entry).collect(),
+            period: Period(1),
+        }
+    }
+
+    fn claim(&mut self, relay: usize, bandwidth: u32) {
+        let profile = self.entries[relay].profile.clone();
+        self.judge.certified(&Descriptor {
+            profile,
+            bandwidth,
+            ..testing::descriptor(0, Timestamp(0))
+        });
+    }
+
+    fn set(&self, change: impl FnOnce(&mut Policy)) {
+        self.judge
+            .state
+            .policy
+            .send_modify(|policy| change(Arc::make_mut(policy)));
+    }
+
+    fn measure(&self, at: Timestamp, relay: usize, bandwidth: u32) {
+        let key = self.entries[relay].profile.identity;
+        let text = format!(
+            "{}\nbw={bandwidth} master_key_ed25519={key}\n",
+            at.as_secs()
+        );
+        self.set(|policy| {
+            policy.measurements = Some(Arc::new(BandwidthFile::parse(&text).unwrap()))
+        });
+    }
+
+    /// Votes in the next period, after these probes.
+    fn vote(&mut self, answers: impl Fn(usize) -> Option<bool>) -> Vec<Opinion> {
+        self.period = self.period.next();
+        for (index, Entry { profile, .. }) in self.entries.iter().enumerate() {
+            if let Some(answered) = answers(index) {
+                self.judge.state.findings.record(
+                    profile.identity,
+                    profile.address().unwrap(),
+                    answered,
+                );
+            }
+        }
+        let subjects: Vec<_> = self
+            .entries
+            .iter()
+            .map(|entry| Subject {
+                profile: &entry.profile,
+                listed: Some(entry),
+            })
+            .collect();
+        let wall = self.judge.state.network.schedule().cut(self.period);
+        self.judge.opinions(
+            &subjects,
+            Now {
+                wall,
+                ..Now::default()
+            },
+        )
+    }
+
+    fn weights(&mut self) -> Vec<Option<u32>> {
+        self.vote(|_| Some(true))
+            .iter()
+            .map(|opinion| opinion.weight)
+            .collect()
+    }
+}
+
+fn on(flag: Flags, opinions: &[Opinion]) -> Vec<Option<bool>> {
+    opinions.iter().map(|opinion| opinion.on(flag)).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn running_follows_fresh_probes_and_abstains_without_them() {
+    let mut court = Court::new(3);
+    let probes = [Some(true), Some(false), None];
+    assert_eq!(
+        on(Flags::RUNNING, &court.vote(|relay| probes[relay])),
+        probes
+    );
+    tokio::time::advance(Duration::from_secs(150)).await;
+    assert_eq!(on(Flags::RUNNING, &court.vote(|_| None)), probes);
+    tokio::time::advance(Duration::from_secs(1)).await;
+    assert_eq!(on(Flags::RUNNING, &court.vote(|_| None)), [None; 3]);
+}
+
+#[test]
+fn mass_failure_is_doubted_for_three_periods_and_total_failure_for_ever() {
+    let mut court = Court::new(20);
+    assert_eq!(
+        court.vote(|relay| Some(relay >= 10))[0].on(Flags::RUNNING),
+        Some(false)
+    );
+    let mostly = [(); 4].map(|()| court.vote(|relay| Some(relay >= 11))[0].on(Flags::RUNNING));
+    assert_eq!(mostly, [None, None, None, Some(false)]);
+    assert_eq!(on(Flags::RUNNING, &court.vote(|_| Some(false))), [None; 20]);
+}
+
+#[test]
+fn a_flapping_or_slow_relay_is_no_guard() {
+    let mut court = Court::new(16);
+    court.claim(1, 99);
+    court.claim(2, 999);
+    for period in 0..30 {
+        court.vote(|relay| Some(relay != 0 || period % 5 != 0));
+    }
+    let opinions = court.vote(|_| Some(true));
+    let earned = |relay: usize| opinions[relay].set - Flags::RUNNING - Flags::VALID;
+    let expected = ["Fast", "Stable", "Fast,Stable", "Fast,Guard,Stable"];
+    assert_eq!(
+        [0, 1, 2, 3].map(|relay| earned(relay).to_string()),
+        expected
+    );
+}
+
+#[test]
+fn an_authority_new_to_an_old_network_abstains_on_uptime_for_24_periods() {
+    let mut court = Court::new(4);
+    let old = Body {
+        height: 1000,
+        ..Body::default()
+    };
+    court.judge.state.list.send_replace(Some(Arc::new(old)));
+    for _ in 0..23 {
+        let opinion = court.vote(|_| Some(true))[0];
+        assert_eq!(
+            [Flags::FAST, Flags::STABLE, Flags::GUARD].map(|flag| opinion.on(flag)),
+            [Some(true), None, None]
+        );
+    }
+    assert_eq!(court.vote(|_| Some(true))[0].on(Flags::GUARD), Some(true));
+}
+
+#[test]
+fn exit_needs_both_web_ports_and_the_lists_take_valid_and_give_bad_exit() {
+    let mut court = Court::new(3);
+    court.entries[0].profile.policy = "accept:80,443".parse().unwrap();
+    court.entries[1].profile.policy = "accept:443".parse().unwrap();
+    let first = court.entries[0].profile.identity;
+    court.set(|policy| {
+        policy.config.reject = vec!["127.1.0.2/31".parse().unwrap()];
+        policy.config.bad_exits = vec![first.to_string().parse().unwrap()];
+    });
+    let opinions = court.vote(|_| Some(true));
+    assert_eq!(on(Flags::EXIT, &opinions), [true, false, false].map(Some));
+    assert_eq!(
+        on(Flags::BAD_EXIT, &opinions),
+        [true, false, false].map(Some)
+    );
+    assert_eq!(on(Flags::VALID, &opinions), [true, true, false].map(Some));
+    assert!(court.judge.rejects(&court.entries[2].profile));
+    assert!(!court.judge.rejects(&court.entries[1].profile));
+}
+
+#[test]
+fn only_a_fresh_measurement_lifts_a_weight_past_the_cap() {
+    let mut court = Court::new(3);
+    court.entries[2].profile.role = Role::Cache;
+    (0..3).for_each(|relay| court.claim(relay, 900_000));
+    let capped = [
+        MAX_UNMEASURED_WEIGHT,
+        MAX_UNMEASURED_WEIGHT,
+        MAX_CACHE_CAPACITY,
+    ]
+    .map(Some);
+    assert_eq!(court.weights(), capped);
+    court.measure(Timestamp::from_secs(1_000_000), 0, 54_321);
+    assert_eq!(court.weights(), [Some(54_300), capped[1], capped[2]]);
+    court.measure(Timestamp::from_secs(1_000_000 - 3 * 86_400), 0, 54_321);
+    assert_eq!(court.weights(), capped);
+}
+
+#[test]
+fn an_authority_without_measurements_leaves_a_measured_weight_alone() {
+    let mut court = Court::new(3);
+    court
+        .entries
+        .iter_mut()
+        .for_each(|entry| entry.weight = 50_000);
+    court.claim(0, 900_000);
+    court.claim(1, 20_000);
+    court.entries[2].profile.identity = PublicKey([9; 32]);
+    assert_eq!(court.weights(), [Some(50_000), Some(20_000), None]);
+    court.measure(Timestamp::from_secs(1_000_000), 1, 30_000);
+    assert_eq!(
+        court.weights(),
+        [MAX_UNMEASURED_WEIGHT, 30_000, MAX_UNMEASURED_WEIGHT].map(Some)
+    );
+}
+
+#[test]
+fn history_counts_a_period_once_and_forgets_the_long_absent() {
+    let (stays, leaves) = (PublicKey([1; 32]), PublicKey([2; 32]));
+    let mut history = History::default();
+    history.record(Period(1), [(stays, true), (leaves, true)]);
+    history.record(Period(1), [(stays, true), (leaves, true)]);
+    history.record(Period(721), [(stays, true)]);
+    assert_eq!(history.of(&leaves).known_periods(), 1);
+    history.record(Period(722), [(stays, true)]);
+    assert_eq!(history.of(&leaves), Uptime::default());
+    assert_eq!(history.of(&stays).mean_run_periods(), 3);
+}
+
+#[test]
+fn the_first_format_of_the_history_opens() {
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/uptime-v1");
+    let (history, relay) = (
+        History::load(&file).unwrap(),
+        testing::entry(0).profile.identity,
+    );
+    let uptime = history.of(&relay);
+    assert_eq!(
+        (
+            uptime.known_periods(),
+            uptime.mean_run_periods(),
+            uptime.up_permille()
+        ),
+        (10, 4, 900)
+    );
+    assert_eq!(history.own_figure(&relay), Some(1000));
+}

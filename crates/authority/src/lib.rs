@@ -1,0 +1,32 @@
+//! A directory authority: [`lanternway_protocol`] with a disk, a clock and sockets.
+//!
+//! | Thread | Does |
+//! |---|---|
+//! | `protocol` | Feeds the state machine, sharing its time fairly between peers and uploads |
+//! | `disk` | Stores in groups, then lets out messages, receipts and documents |
+//! | `links` | TLS to and from the other authorities |
+//! | `prober` | Probes relays, and asks the fallback caches at the start |
+//! | `files` | Takes up changes to the configuration, keys and bandwidth file |
+//! | the caller's runtime | The public port, and nothing that a round waits for |
+
+#![warn(missing_docs)]
+
+mod committer;
+mod config;
+mod driver;
+mod fallbacks;
+mod files;
+mod inbox;
+pub mod judge;
+mod link;
+mod prober;
+mod public;
+pub mod record;
+mod start;
+mod state;
+mod store;
+mod threads;
+mod uploads;
+
+pub use config::{Config, Pattern};
+pub use start::{Context, Error, honest, run};

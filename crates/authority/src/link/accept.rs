@@ -1,0 +1,191 @@
+//! The receiving end of a lane.
+
+use std::{
+    collections::VecDeque,
+    convert::Infallible,
+    io,
+    net::SocketAddr,
+    pin::pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use lanternway_protocol::{Input, MAX_MESSAGE_BYTES};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt as _, AsyncWrite, AsyncWriteExt as _},
+    net::{TcpListener, TcpStream},
+    sync::watch,
+    task::JoinHandle,
+    time::{sleep, timeout},
+};
+use tokio_util::sync::CancellationToken;
+use tracing::debug;
+
+use super::{
+    Channel, FRAME_HEADER_BYTES, INBOUND_BUDGET_BYTES, LANES, MESSAGE_OVERHEAD_BYTES, Shared,
+    tls::Credential,
+};
+use crate::inbox::Source;
+
+/// Connections that have not proved a key yet. One more closes the oldest from the busiest address.
+const MAX_HANDSHAKES: usize = 256;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Acknowledgements are at least this far apart, and this close while the protocol is behind.
+const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Having read this much more, the listener acknowledges at once, to keep a fast link full.
+const ACKNOWLEDGEMENT_BYTES: u64 = 256 << 10;
+
+type Connection = tokio_rustls::server::TlsStream<TcpStream>;
+
+pub(super) async fn listen(listener: TcpListener, shared: Arc<Shared>) {
+    let mut handshakes = VecDeque::<(SocketAddr, JoinHandle<()>)>::new();
+    loop {
+        let (socket, from) = match listener.accept().await {
+            Ok(accepted) => accepted,
+            Err(error) => {
+                debug!("the peer listener can't accept: {error}");
+                sleep(Duration::from_millis(50)).await;
+                continue;
+            }
+        };
+        handshakes.retain(|(_, task)| !task.is_finished());
+        if handshakes.len() >= MAX_HANDSHAKES {
+            let mut addresses: Vec<_> = handshakes.iter().map(|(from, _)| from.ip()).collect();
+            addresses.sort_unstable();
+            let busiest = addresses
+                .chunk_by(PartialEq::eq)
+                .max_by_key(|same| same.len());
+            let is_busiest = |from: &SocketAddr| busiest.is_some_and(|same| same[0] == from.ip());
+            let oldest = handshakes.iter().position(|(from, _)| is_busiest(from));
+            if let Some((_, task)) = oldest.and_then(|index| handshakes.remove(index)) {
+                task.abort();
+            }
+        }
+        let shared = shared.clone();
+        let handshake = async move {
+            let admitted = timeout(HANDSHAKE_TIMEOUT, admit(socket, shared)).await;
+            if let Err(error) = admitted.map_err(io::Error::from).flatten() {
+                debug!(%from, "refused a peer connection: {error}");
+            }
+        };
+        handshakes.push_back((from, tokio::spawn(handshake)));
+    }
+}
+
+/// A dialler may finish several handshakes, but names a lane only on the connection that it keeps.
+async fn admit(socket: TcpStream, shared: Arc<Shared>) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    let mut connection = shared.acceptor.accept(socket).await?;
+    let credential = Credential::of_peer(connection.get_ref().1);
+    let lane = LANES.get(usize::from(connection.read_u8().await?));
+    let channel = lane.and_then(|lane| {
+        shared
+            .channels()
+            .get(&(credential.identity, *lane))
+            .cloned()
+    });
+    let channel = channel.ok_or_else(|| io::Error::other("it names an unknown lane"))?;
+
+    let replaced = CancellationToken::new();
+    *channel.inbound.lock().expect("no holder panics") = Some(replaced.clone().drop_guard());
+    tokio::spawn(async move {
+        let error = tokio::select! {
+            Err(error) = receive(connection, &channel, &shared) => error,
+            error = shared.disowned(credential) => error,
+            () = replaced.cancelled() => return,
+        };
+        debug!(peer = %channel.name, lane = ?channel.lane, "its connection ended: {error}");
+    });
+    Ok(())
+}
+
+async fn receive(
+    connection: Connection,
+    channel: &Channel,
+    shared: &Shared,
+) -> io::Result<Infallible> {
+    let (reader, writer) = tokio::io::split(connection);
+    let read_bytes = watch::Sender::new(0);
+    tokio::select! {
+        failed = read_frames(reader, channel, shared, &read_bytes) => failed,
+        failed = acknowledge(writer, channel, read_bytes.subscribe()) => failed,
+    }
+}
+
+async fn read_frames(
+    reader: impl AsyncRead,
+    channel: &Channel,
+    shared: &Shared,
+    read_bytes: &watch::Sender<u64>,
+) -> io::Result<Infallible> {
+    let mut reader = pin!(reader);
+    let count = |bytes: usize| {
+        read_bytes.send_modify(|total| *total += bytes as u64);
+        channel
+            .traffic
+            .received_bytes
+            .fetch_add(bytes as u64, Relaxed);
+    };
+    loop {
+        // TLS reads come from a buffer, so nothing else here would let other peers have a turn.
+        tokio::task::coop::consume_budget().await;
+        let length = reader.read_u32().await? as usize;
+        if length > MAX_MESSAGE_BYTES {
+            return Err(io::Error::other(format!(
+                "it announced a message of {length} bytes, above the limit of {MAX_MESSAGE_BYTES}"
+            )));
+        }
+        count(FRAME_HEADER_BYTES);
+        if length == 0 {
+            continue;
+        }
+
+        let cost = (length + MESSAGE_OVERHEAD_BYTES).min(INBOUND_BUDGET_BYTES) as u32;
+        let mut room = pin!(channel.inbound_budget.clone().acquire_many_owned(cost));
+        let room = loop {
+            match timeout(ACKNOWLEDGEMENT_INTERVAL, &mut room).await {
+                Ok(room) => break room.expect("the budget is never closed"),
+                // Tells the peer that the link is alive, although we aren't reading.
+                Err(_) => count(0),
+            }
+        };
+
+        let mut message = Vec::with_capacity(length);
+        let mut rest = (&mut reader).take(length as u64);
+        while message.len() < length {
+            match rest.read_buf(&mut message).await? {
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                bytes => count(bytes),
+            }
+        }
+        let input = Input::Message {
+            from: channel.peer,
+            bytes: message.into(),
+        };
+        let source = Source::Peer(channel.peer, channel.lane);
+        shared.inbox.push(source, vec![input], Some(room));
+    }
+}
+
+async fn acknowledge(
+    writer: impl AsyncWrite,
+    channel: &Channel,
+    mut read_bytes: watch::Receiver<u64>,
+) -> io::Result<Infallible> {
+    let mut writer = pin!(writer);
+    let mut ahead = read_bytes.clone();
+    loop {
+        read_bytes.changed().await.map_err(io::Error::other)?;
+        let total = *read_bytes.borrow_and_update();
+        writer.write_u64(total).await?;
+        writer.flush().await?;
+        channel
+            .traffic
+            .sent_bytes
+            .fetch_add(size_of::<u64>() as u64, Relaxed);
+        let much_more = ahead.wait_for(|newer| *newer >= total + ACKNOWLEDGEMENT_BYTES);
+        let _ = timeout(ACKNOWLEDGEMENT_INTERVAL, much_more).await;
+    }
+}

@@ -1,0 +1,254 @@
+//! The sending end of a lane.
+//!
+//! TCP doubles its wait after each loss, so a connection that lived through a partition may stay
+//! silent for as long again after the heal. When acknowledgements stop, the dialler therefore races
+//! fresh connections against the old one. On a link that is only slow the old one wins, because
+//! its data is ahead of the new handshakes in the same queue.
+
+use std::{
+    convert::Infallible,
+    io,
+    pin::pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures_util::{StreamExt as _, stream::FuturesUnordered};
+use lanternway_client::{Endpoint, Stream, Tcp, Transport as _};
+use lanternway_protocol::{Input, Lane};
+use rustls::pki_types::ServerName;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt as _, AsyncWrite, AsyncWriteExt as _, BufWriter},
+    sync::watch,
+    time::{Instant, sleep, sleep_until, timeout},
+};
+use tracing::{info, warn};
+
+use super::{Channel, FRAME_HEADER_BYTES, LANES, Shared, tls::Credential};
+use crate::inbox::Source;
+
+/// How long data may go unacknowledged before other connections are tried.
+const PATIENCE: Duration = Duration::from_secs(1);
+const MAX_PATIENCE: Duration = Duration::from_secs(16);
+
+const DIAL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Most attempts are given up early, to bound the open sockets. A few wait for a congested link.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+const LONG_DIAL_TIMEOUT: Duration = Duration::from_secs(15);
+const DIALS_PER_LONG_DIAL: u64 = 16;
+
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
+
+/// A peer that is down is named in the log at most this often.
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(60);
+
+type Connection = tokio_rustls::client::TlsStream<Box<dyn Stream>>;
+
+/// Keeps a connection to the peer, and sends the channel's messages on it.
+pub(super) async fn maintain(channel: Arc<Channel>, addresses: Vec<Endpoint>, shared: Arc<Shared>) {
+    let mut dialler = Dialler {
+        channel: &channel,
+        addresses,
+        shared: &shared,
+        next_dial: Instant::now(),
+        next_complaint: Instant::now() + DIAL_TIMEOUT,
+        complained: false,
+    };
+    let mut patience = PATIENCE;
+    let mut connection = dialler.dial().await;
+    loop {
+        let progress = watch::Sender::new(Progress::default());
+        let outcome = tokio::select! {
+            error = send_on(connection, &channel, &shared, &progress) => Err(error),
+            replacement = dialler.replace_when_stalled(progress.subscribe(), patience) => Ok(replacement),
+        };
+        channel.traffic.up.store(false, Relaxed);
+        // A message starts again on each connection, so replacing them too eagerly could keep a
+        // long one from ever crossing a slow link.
+        patience = if progress.borrow().delivered || outcome.is_err() {
+            PATIENCE
+        } else {
+            (patience * 2).min(MAX_PATIENCE)
+        };
+        connection = match outcome {
+            Ok(replacement) => replacement,
+            Err(error) => {
+                dialler.complain(&error);
+                dialler.dial().await
+            }
+        };
+    }
+}
+
+#[derive(Default)]
+struct Progress {
+    /// When data was last acknowledged or first sent, while any is unacknowledged.
+    waiting_since: Option<Instant>,
+    /// Whether this connection has delivered a whole message.
+    delivered: bool,
+}
+
+struct Dialler<'a> {
+    channel: &'a Channel,
+    addresses: Vec<Endpoint>,
+    shared: &'a Shared,
+    next_dial: Instant,
+    next_complaint: Instant,
+    complained: bool,
+}
+
+impl Dialler<'_> {
+    async fn replace_when_stalled(
+        &mut self,
+        mut progress: watch::Receiver<Progress>,
+        patience: Duration,
+    ) -> Connection {
+        loop {
+            let (waiting_since, delivered) = {
+                let progress = progress.borrow_and_update();
+                (progress.waiting_since, progress.delivered)
+            };
+            self.channel.traffic.up.store(true, Relaxed);
+            if delivered && std::mem::take(&mut self.complained) {
+                info!(peer = %self.channel.name, "the link is up again");
+            }
+            let stalled = async {
+                match waiting_since {
+                    Some(since) => {
+                        sleep_until(since + if delivered { PATIENCE } else { patience }).await
+                    }
+                    None => std::future::pending().await,
+                }
+                self.channel.traffic.up.store(false, Relaxed);
+                self.dial().await
+            };
+            tokio::select! {
+                biased;
+                _ = progress.changed() => {}
+                connection = stalled => return connection,
+            }
+        }
+    }
+
+    /// Starts attempts at a steady rate, without waiting for earlier ones, until one succeeds.
+    async fn dial(&mut self) -> Connection {
+        let mut attempts = FuturesUnordered::new();
+        let mut started = 0;
+        loop {
+            tokio::select! {
+                () = sleep_until(self.next_dial) => {
+                    let long = started % DIALS_PER_LONG_DIAL == 0;
+                    let limit = if long { LONG_DIAL_TIMEOUT } else { DIAL_TIMEOUT };
+                    for address in self.addresses.clone() {
+                        attempts.push(timeout(limit, connect(address, self.channel, self.shared)));
+                    }
+                    started += 1;
+                    self.next_dial = Instant::now() + DIAL_INTERVAL;
+                }
+                Some(outcome) = attempts.next() => match outcome.map_err(io::Error::from).flatten() {
+                    Ok(connection) => return connection,
+                    Err(error) => self.complain(&error),
+                },
+            }
+        }
+    }
+
+    fn complain(&mut self, error: &io::Error) {
+        if self.channel.lane == Lane::Round && Instant::now() >= self.next_complaint {
+            self.next_complaint = Instant::now() + COMPLAINT_INTERVAL;
+            self.complained = true;
+            let addresses: Vec<_> = self.addresses.iter().map(Endpoint::to_string).collect();
+            warn!(peer = %self.channel.name, "no link to {}: {error}", addresses.join(" or "));
+        }
+    }
+}
+
+async fn connect(address: Endpoint, channel: &Channel, shared: &Shared) -> io::Result<Connection> {
+    let socket = Tcp.connect(&address).await?;
+    // Keys name the peers. An address in place of a host name keeps the name out of the handshake.
+    let no_name = ServerName::from(std::net::Ipv4Addr::UNSPECIFIED);
+    let connection = shared.connector.connect(no_name, socket).await?;
+    match Credential::of_peer(connection.get_ref().1).identity {
+        identity if identity == channel.peer => Ok(connection),
+        other => Err(io::Error::other(format!("authority {other} answers there"))),
+    }
+}
+
+/// Sends until the connection fails.
+async fn send_on(
+    connection: Connection,
+    channel: &Channel,
+    shared: &Shared,
+    progress: &watch::Sender<Progress>,
+) -> io::Error {
+    let credential = Credential::of_peer(connection.get_ref().1);
+    channel.outbox().restart(Instant::now());
+    channel.traffic.connections.fetch_add(1, Relaxed);
+    if channel.lane == Lane::Round {
+        let connected = Input::Connected(channel.peer);
+        let source = Source::Peer(channel.peer, channel.lane);
+        shared.inbox.push(source, vec![connected], None);
+    }
+    let (reader, writer) = tokio::io::split(connection);
+    tokio::select! {
+        Err(error) = write_frames(writer, channel, progress) => error,
+        Err(error) = read_acknowledgements(reader, channel, progress) => error,
+        error = shared.disowned(credential) => error,
+    }
+}
+
+async fn write_frames(
+    writer: impl AsyncWrite,
+    channel: &Channel,
+    progress: &watch::Sender<Progress>,
+) -> io::Result<Infallible> {
+    let mut writer = pin!(BufWriter::with_capacity(4096, writer));
+    let lane = LANES.iter().position(|lane| *lane == channel.lane);
+    writer
+        .write_u8(lane.expect("every lane is listed") as u8)
+        .await?;
+    loop {
+        let next = channel.outbox().start_next();
+        let Some(message) = next else {
+            writer.flush().await?;
+            tokio::select! {
+                () = channel.outbox_changed.notified() => {}
+                () = sleep(KEEPALIVE_INTERVAL) => channel.outbox().push(Bytes::new(), Instant::now()),
+            }
+            continue;
+        };
+        progress.send_if_modified(|progress| {
+            let first = progress.waiting_since.is_none();
+            progress.waiting_since.get_or_insert_with(Instant::now);
+            first
+        });
+        writer.write_u32(message.len() as u32).await?;
+        writer.write_all(&message).await?;
+        let frame_bytes = (FRAME_HEADER_BYTES + message.len()) as u64;
+        channel.traffic.sent_bytes.fetch_add(frame_bytes, Relaxed);
+    }
+}
+
+async fn read_acknowledgements(
+    reader: impl AsyncRead,
+    channel: &Channel,
+    progress: &watch::Sender<Progress>,
+) -> io::Result<Infallible> {
+    let mut reader = pin!(reader);
+    loop {
+        let stream_bytes = reader.read_u64().await?;
+        {
+            let mut outbox = channel.outbox();
+            let delivered = outbox.acknowledge(stream_bytes);
+            progress.send_modify(|progress| {
+                progress.delivered |= delivered;
+                progress.waiting_since = outbox.awaits_acknowledgement().then(Instant::now);
+            });
+        }
+        channel.outbox_changed.notify_one();
+        // A flood of acknowledgements must not keep the thread from other peers.
+        tokio::task::yield_now().await;
+    }
+}

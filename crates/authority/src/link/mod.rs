@@ -1,0 +1,229 @@
+//! Links between authorities.
+//!
+//! An authority dials each peer once for each [`Lane`], and sends only on connections that it
+//! dialled. After TLS, the dialler writes one byte that names the lane, then frames: a length in
+//! four big-endian bytes and a message. An empty frame keeps an idle link open. The listener writes
+//! back, in eight big-endian bytes, how much of the frames it has read.
+//!
+//! Those acknowledgements tell a dead link from a slow one, and cost nothing while it is idle.
+
+mod accept;
+mod dial;
+mod outbox;
+mod roster;
+#[cfg(test)]
+mod tests;
+mod tls;
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use lanternway_client::Endpoint;
+use lanternway_format::{Network, PublicKey, Signer, Trust, Word};
+use lanternway_protocol::Lane;
+use tokio::{
+    net::TcpListener,
+    runtime::Handle,
+    sync::{Notify, Semaphore, watch},
+    time::Instant,
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_util::{sync::DropGuard, task::AbortOnDropHandle};
+
+use crate::inbox::Inbox;
+use outbox::Outbox;
+use roster::Roster;
+
+/// The lanes, in the order of their numbers on the wire.
+pub const LANES: [Lane; 3] = [Lane::Round, Lane::Uploads, Lane::Bulk];
+
+const FRAME_HEADER_BYTES: usize = 4;
+
+/// What a queued message is counted to cost beyond its length, so that tiny ones are bounded too.
+const MESSAGE_OVERHEAD_BYTES: usize = 256;
+
+/// What one peer's lane may have waiting for the protocol, or else one larger message.
+const INBOUND_BUDGET_BYTES: usize = 512 << 10;
+
+/// What one lane to one peer has carried. Bytes are counted before TLS.
+#[derive(Debug, Default)]
+pub struct Traffic {
+    /// Whether the connection that we dialled is open and making progress.
+    pub up: AtomicBool,
+    /// Connections made.
+    pub connections: AtomicU64,
+    /// Frames, and acknowledgements of the peer's frames.
+    pub sent_bytes: AtomicU64,
+    /// Frames.
+    pub received_bytes: AtomicU64,
+}
+
+/// All of one authority's links.
+pub struct Links {
+    shared: Arc<Shared>,
+    roster: watch::Sender<Roster>,
+    diallers: Mutex<HashMap<PublicKey, Diallers>>,
+    runtime: Handle,
+    _listener: AbortOnDropHandle<()>,
+}
+
+/// The addresses that a peer is dialled at, and the task of each lane.
+type Diallers = (Vec<Endpoint>, [AbortOnDropHandle<()>; LANES.len()]);
+
+struct Shared {
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+    roster: watch::Receiver<Roster>,
+    inbox: Arc<Inbox>,
+    channels: Mutex<HashMap<(PublicKey, Lane), Arc<Channel>>>,
+}
+
+/// One lane to and from one peer. It outlives the connections.
+struct Channel {
+    peer: PublicKey,
+    name: Word,
+    lane: Lane,
+    outbox: Mutex<Outbox>,
+    outbox_changed: Notify,
+    inbound_budget: Arc<Semaphore>,
+    /// Replacing it closes the connection that the peer dialled before.
+    inbound: Mutex<Option<DropGuard>>,
+    traffic: Arc<Traffic>,
+}
+
+impl Links {
+    /// Starts listening on `runtime`, and dials nobody until it is given members.
+    pub fn start(
+        runtime: Handle,
+        listener: std::net::TcpListener,
+        network: Arc<Network>,
+        signer: watch::Receiver<Signer>,
+        inbox: Arc<Inbox>,
+    ) -> std::io::Result<Self> {
+        let _entered = runtime.enter();
+        listener.set_nonblocking(true)?;
+        let listener = TcpListener::from_std(listener)?;
+        let roster = watch::Sender::new(Roster::new(
+            Trust::new(network.clone()),
+            signer.borrow().identity,
+        ));
+        let (connector, acceptor) = tls::endpoints(network, signer, roster.subscribe());
+        let shared = Arc::new(Shared {
+            connector,
+            acceptor,
+            roster: roster.subscribe(),
+            inbox,
+            channels: Mutex::default(),
+        });
+        let listening = runtime.spawn(accept::listen(listener, shared.clone()));
+        Ok(Self {
+            shared,
+            roster,
+            diallers: Mutex::default(),
+            runtime: runtime.clone(),
+            _listener: AbortOnDropHandle::new(listening),
+        })
+    }
+
+    /// Keeps links to the members of `trust`'s newest committee and of `epoch`'s, and closes
+    /// those of all others and of revoked keys.
+    pub fn set_members(&self, trust: Trust, epoch: u32) {
+        self.change_roster(|roster| (roster.trust, roster.epoch) = (trust, epoch));
+    }
+
+    /// Dials these peers elsewhere than the network says.
+    pub fn set_addresses(&self, addresses: BTreeMap<Word, Endpoint>) {
+        self.change_roster(|roster| roster.addresses = addresses);
+    }
+
+    fn change_roster(&self, change: impl FnOnce(&mut Roster)) {
+        let mut diallers = self.diallers.lock().expect("no holder panics");
+        self.roster.send_modify(change);
+        let peers = self.roster.borrow().peers();
+        let mut channels = self.shared.channels();
+        channels.retain(|(identity, _), _| peers.contains_key(identity));
+        diallers.retain(|identity, (addresses, _)| {
+            (peers.get(identity)).is_some_and(|peer| peer.addresses == *addresses)
+        });
+        for (identity, peer) in peers {
+            let mut dial = |lane| {
+                let channel = channels.entry((identity, lane));
+                let channel = channel.or_insert_with(|| Channel::new(identity, &peer.name, lane));
+                let work =
+                    dial::maintain(channel.clone(), peer.addresses.clone(), self.shared.clone());
+                AbortOnDropHandle::new(self.runtime.spawn(work))
+            };
+            let start = || (peer.addresses.clone(), LANES.map(&mut dial));
+            diallers.entry(identity).or_insert_with(start);
+        }
+    }
+
+    /// Queues a message without waiting. It may be lost or delivered twice.
+    pub fn send(&self, to: PublicKey, lane: Lane, bytes: Bytes) {
+        let channel = self.shared.channels().get(&(to, lane)).cloned();
+        if let Some(channel) = channel {
+            channel.outbox().push(bytes, Instant::now());
+            channel.outbox_changed.notify_one();
+        }
+    }
+
+    /// What has been sent to the present peers on one lane.
+    pub fn sent_bytes(&self, lane: Lane) -> u64 {
+        let of_lane = self.traffic().into_iter().filter(|row| row.1 == lane);
+        of_lane
+            .map(|(_, _, traffic)| traffic.sent_bytes.load(Relaxed))
+            .sum()
+    }
+
+    /// The counters of each peer's lanes.
+    pub fn traffic(&self) -> Vec<(Word, Lane, Arc<Traffic>)> {
+        let channels = self.shared.channels();
+        let row =
+            |channel: &Arc<Channel>| (channel.name.clone(), channel.lane, channel.traffic.clone());
+        channels.values().map(row).collect()
+    }
+}
+
+impl Shared {
+    fn channels(&self) -> std::sync::MutexGuard<'_, HashMap<(PublicKey, Lane), Arc<Channel>>> {
+        self.channels.lock().expect("no holder panics")
+    }
+
+    /// Completes when the credential's key is revoked, or its authority is no longer a peer.
+    async fn disowned(&self, credential: tls::Credential) -> std::io::Error {
+        let mut roster = self.roster.clone();
+        loop {
+            if let Err(refusal) = roster.borrow_and_update().check(&credential) {
+                return std::io::Error::other(refusal);
+            }
+            if roster.changed().await.is_err() {
+                return std::io::Error::other("the authority is stopping");
+            }
+        }
+    }
+}
+
+impl Channel {
+    fn new(peer: PublicKey, name: &Word, lane: Lane) -> Arc<Self> {
+        Arc::new(Self {
+            peer,
+            name: name.clone(),
+            lane,
+            outbox: Mutex::default(),
+            outbox_changed: Notify::new(),
+            inbound_budget: Arc::new(Semaphore::new(INBOUND_BUDGET_BYTES)),
+            inbound: Mutex::default(),
+            traffic: Arc::default(),
+        })
+    }
+
+    fn outbox(&self) -> std::sync::MutexGuard<'_, Outbox> {
+        self.outbox.lock().expect("no holder panics")
+    }
+}

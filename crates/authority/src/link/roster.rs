@@ -1,0 +1,74 @@
+//! Who the peers are, and where.
+
+use std::collections::BTreeMap;
+
+use lanternway_client::Endpoint;
+use lanternway_format::{Member, PublicKey, Trust, Word};
+
+use super::tls::{Credential, Refusal};
+
+#[derive(Debug)]
+pub struct Roster {
+    pub trust: Trust,
+    /// The epoch that signs now. It is behind `trust`'s newest while a hand-over is pending.
+    pub epoch: u32,
+    /// The operator's choice of address, by name.
+    pub addresses: BTreeMap<Word, Endpoint>,
+    own_identity: PublicKey,
+}
+
+pub struct Peer {
+    pub name: Word,
+    /// Two while a hand-over moves it.
+    pub addresses: Vec<Endpoint>,
+}
+
+impl Roster {
+    pub fn new(trust: Trust, own_identity: PublicKey) -> Self {
+        Self {
+            trust,
+            epoch: 0,
+            addresses: BTreeMap::new(),
+            own_identity,
+        }
+    }
+
+    pub fn peers(&self) -> BTreeMap<PublicKey, Peer> {
+        let mut peers = BTreeMap::new();
+        for member in self.others() {
+            let peer = peers.entry(member.identity).or_insert_with(|| Peer {
+                name: member.name.clone(),
+                addresses: Vec::new(),
+            });
+            let chosen = self.addresses.get(&member.name).cloned();
+            peer.addresses
+                .extend(chosen.or_else(|| member.peer.parse().ok()));
+            peer.addresses.dedup();
+        }
+        peers
+    }
+
+    /// Whether the credential names a peer, and a key that isn't revoked.
+    pub fn check(&self, credential: &Credential) -> Result<(), Refusal> {
+        let Credential {
+            identity,
+            certificate,
+        } = credential;
+        if !self.others().any(|member| member.identity == *identity) {
+            return Err(Refusal::Stranger(*identity));
+        }
+        if self.trust.is_revoked(identity, certificate, u64::MAX) {
+            return Err(Refusal::Revoked(certificate.serial));
+        }
+        Ok(())
+    }
+
+    fn others(&self) -> impl Iterator<Item = &Member> {
+        let committees = [self.trust.committee()]
+            .into_iter()
+            .chain(self.trust.committee_at(self.epoch));
+        committees
+            .flat_map(|committee| committee.members())
+            .filter(|member| member.identity != self.own_identity)
+    }
+}

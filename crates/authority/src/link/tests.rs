@@ -1,0 +1,304 @@
+use std::{net::SocketAddr, sync::atomic::Ordering::Relaxed, time::Duration};
+
+use lanternway_format::{
+    KeyCertificate, Period, Timestamp,
+    testing::{self, TestNetwork},
+};
+use lanternway_protocol::{Input, MAX_MESSAGE_BYTES};
+use tokio::{
+    io::{AsyncReadExt as _, AsyncWriteExt as _},
+    net::TcpStream,
+    time::{sleep, timeout},
+};
+
+use super::*;
+
+/// Long enough for a busy machine. A test that passes never waits it out.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+fn network() -> TestNetwork {
+    TestNetwork::new(Timestamp::from_secs(1_000_000), Duration::from_secs(60))
+}
+
+struct End {
+    links: Links,
+    identity: PublicKey,
+    address: SocketAddr,
+}
+
+impl End {
+    fn start(net: &TestNetwork, signer: &Signer) -> Self {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let key = watch::Sender::new(signer.clone()).subscribe();
+        let links = Links::start(
+            Handle::current(),
+            listener,
+            net.network.clone(),
+            key,
+            Arc::default(),
+        )
+        .unwrap();
+        links.set_members(net.trust(), 0);
+        Self {
+            links,
+            identity: signer.identity,
+            address,
+        }
+    }
+
+    fn dial(&self, seat: u8, address: SocketAddr) {
+        let name = format!("authority{seat}").parse().unwrap();
+        self.links.set_addresses([(name, address.into())].into());
+    }
+
+    fn try_receive(&self) -> Option<(PublicKey, Bytes)> {
+        let items = std::iter::from_fn(|| self.links.shared.inbox.pop(Duration::ZERO).unwrap());
+        items
+            .flat_map(|item| item.inputs)
+            .find_map(|input| match input {
+                Input::Message { from, bytes } => Some((from, bytes)),
+                _ => None,
+            })
+    }
+
+    async fn receive(&self) -> (PublicKey, Bytes) {
+        until(|| self.try_receive()).await
+    }
+
+    fn traffic(&self, peer: &End, lane: Lane) -> Arc<Traffic> {
+        self.links.shared.channels()[&(peer.identity, lane)]
+            .traffic
+            .clone()
+    }
+
+    /// A connection that has named the round lane, for a test to write frames on.
+    async fn raw_connection(&self, to: &End) -> tokio_rustls::client::TlsStream<TcpStream> {
+        let socket = TcpStream::connect(to.address).await.unwrap();
+        let connecting = self
+            .links
+            .shared
+            .connector
+            .connect(to.address.ip().into(), socket);
+        let mut connection = connecting.await.unwrap();
+        let _ = connection.write_u8(0).await;
+        connection
+    }
+
+    /// Whether `to` acknowledges a frame from this end.
+    async fn is_heard_by(&self, to: &End) -> bool {
+        let mut connection = self.raw_connection(to).await;
+        let _ = connection.write_u32(0).await;
+        timeout(PATIENCE, connection.read_u64())
+            .await
+            .unwrap()
+            .is_ok()
+    }
+}
+
+async fn until<T>(mut check: impl FnMut() -> Option<T>) -> T {
+    let poll = async {
+        loop {
+            match check() {
+                Some(found) => return found,
+                None => sleep(Duration::from_millis(2)).await,
+            }
+        }
+    };
+    timeout(PATIENCE, poll).await.expect("it never happened")
+}
+
+fn pair(net: &TestNetwork) -> (End, End) {
+    (
+        End::start(net, &net.signers[0]),
+        End::start(net, &net.signers[1]),
+    )
+}
+
+/// Forwards to `target`, 4 KiB at a time with `pause` between. Raising the returned counter
+/// silences every open connection for good, as TCP's back-off would for a long while.
+async fn proxy(target: SocketAddr, pause: Duration) -> (SocketAddr, watch::Sender<u32>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, cuts) = (listener.local_addr().unwrap(), watch::Sender::new(0));
+    let counter = cuts.clone();
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            let mut cut = counter.subscribe();
+            tokio::spawn(async move {
+                let mut far = TcpStream::connect(target).await.unwrap();
+                let ((mut near_in, mut near_out), (mut far_in, mut far_out)) =
+                    (near.split(), far.split());
+                let forward = async {
+                    let mut chunk = [0; 4096];
+                    while let Ok(length @ 1..) = near_in.read(&mut chunk).await
+                        && far_out.write_all(&chunk[..length]).await.is_ok()
+                    {
+                        sleep(pause).await;
+                    }
+                };
+                tokio::select! {
+                    () = forward => {}
+                    _ = tokio::io::copy(&mut far_in, &mut near_out) => {}
+                    _ = cut.changed() => std::future::pending().await,
+                }
+            });
+        }
+    });
+    (address, cuts)
+}
+
+#[tokio::test]
+async fn a_message_arrives_with_its_senders_identity() {
+    let (a, b) = pair(&network());
+    a.dial(1, b.address);
+    for lane in LANES {
+        let message = Bytes::from(format!("{lane:?}").repeat(200_000));
+        a.links.send(b.identity, lane, message.clone());
+        assert_eq!(b.receive().await, (a.identity, message));
+    }
+}
+
+#[tokio::test]
+async fn only_a_members_certified_and_current_key_is_heard() {
+    let net = network();
+    let (honest, b) = pair(&net);
+    assert!(honest.is_heard_by(&b).await);
+
+    let (own, stranger) = (
+        net.signers[0].clone(),
+        testing::signer(&testing::key("stranger", 0), 1, 0),
+    );
+    let past = Timestamp(0)..Timestamp::now() - Duration::from_secs(120);
+    let expired = KeyCertificate::issue(&net.identities[0], own.key.public(), 1, 0, past);
+    let impostors = [
+        ("a stranger", stranger.clone()),
+        (
+            "an uncertified key",
+            Signer {
+                identity: own.identity,
+                ..stranger.clone()
+            },
+        ),
+        (
+            "a copied certificate",
+            Signer {
+                key: stranger.key,
+                ..own.clone()
+            },
+        ),
+        (
+            "an expired key",
+            Signer {
+                certificate: expired,
+                ..own
+            },
+        ),
+    ];
+    for (who, signer) in impostors {
+        assert!(
+            !End::start(&net, &signer).is_heard_by(&b).await,
+            "{who} was heard"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_revocation_closes_the_keys_links_and_lets_its_successor_in() {
+    let net = network();
+    let (a, b) = pair(&net);
+    let mut open = a.raw_connection(&b).await;
+    open.write_u32(0).await.unwrap();
+    assert_eq!(open.read_u64().await.unwrap(), 4);
+
+    let successor = testing::signer(&net.identities[0], 2, 2);
+    let mut body = net.body(Period(1), None, Vec::new());
+    (
+        body.keys[0].floor,
+        body.keys[0].floor_since,
+        body.keys[0].certificate,
+    ) = (2, 1, successor.certificate);
+    let mut trust = net.trust();
+    trust.learn(&trust.verify(net.sign_by(body, 1..9)).unwrap());
+    b.links.set_members(trust, 0);
+
+    assert!(timeout(PATIENCE, open.read_u64()).await.unwrap().is_err());
+    assert!(!a.is_heard_by(&b).await);
+    assert!(End::start(&net, &successor).is_heard_by(&b).await);
+}
+
+#[tokio::test]
+async fn a_message_past_the_limit_closes_the_link_before_it_is_read() {
+    let (a, b) = pair(&network());
+    for (length, accepted) in [(MAX_MESSAGE_BYTES, true), (MAX_MESSAGE_BYTES + 1, false)] {
+        let mut connection = a.raw_connection(&b).await;
+        connection.write_u32(length as u32).await.unwrap();
+        assert_eq!(
+            timeout(PATIENCE, connection.read_u64())
+                .await
+                .unwrap()
+                .is_ok(),
+            accepted
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_flood_waits_in_the_network_and_holds_up_no_other_lane() {
+    let (a, b) = pair(&network());
+    a.dial(1, b.address);
+    for number in 0..32 {
+        a.links
+            .send(b.identity, Lane::Uploads, vec![number; 100_000].into());
+    }
+    let flood = b.traffic(&a, Lane::Uploads);
+    until(|| (flood.received_bytes.load(Relaxed) >= 500_000).then_some(())).await;
+    a.links.send(b.identity, Lane::Round, "vote".into());
+    let round = b.traffic(&a, Lane::Round);
+    until(|| (round.received_bytes.load(Relaxed) == 8).then_some(())).await;
+    assert!(flood.received_bytes.load(Relaxed) <= INBOUND_BUDGET_BYTES as u64);
+}
+
+#[tokio::test]
+async fn a_connection_that_falls_silent_is_replaced_and_its_message_delivered() {
+    let (a, b) = pair(&network());
+    let (address, cuts) = proxy(b.address, Duration::ZERO).await;
+    a.dial(1, address);
+    a.links.send(b.identity, Lane::Round, "before".into());
+    assert_eq!(b.receive().await.1, "before");
+    cuts.send_replace(1);
+    tokio::task::yield_now().await;
+    until(|| {
+        a.links.send(b.identity, Lane::Round, "after".into());
+        b.try_receive().filter(|(_, message)| message == "after")
+    })
+    .await;
+    assert!(a.traffic(&b, Lane::Round).connections.load(Relaxed) >= 2);
+}
+
+#[tokio::test]
+async fn a_long_message_crosses_a_slow_link_behind_a_short_one() {
+    let (a, b) = pair(&network());
+    let (address, _cuts) = proxy(b.address, Duration::from_millis(100)).await;
+    a.dial(1, address);
+    let long = Bytes::from(vec![7; 160_000]);
+    a.links.send(b.identity, Lane::Bulk, long.clone());
+    a.links.send(b.identity, Lane::Round, "vote".into());
+    assert_eq!(b.receive().await.1, "vote");
+    assert_eq!(b.receive().await.1, long);
+}
+
+#[tokio::test]
+async fn idle_strangers_keep_no_peer_out() {
+    let (a, b) = pair(&network());
+    let mut idle = Vec::new();
+    for _ in 0..300 {
+        idle.push(TcpStream::connect(b.address).await.unwrap());
+    }
+    assert!(a.is_heard_by(&b).await);
+    assert!(
+        timeout(Duration::from_secs(10), idle[0].read_u8())
+            .await
+            .unwrap()
+            .is_err()
+    );
+}

@@ -1,0 +1,278 @@
+//! TLS 1.3 in which each side proves that it holds an authority's certified signing key.
+//!
+//! In place of an X.509 chain a side presents a [`Credential`], and it signs the handshake under
+//! [`Purpose::Link`], so that the signature serves no other purpose and no other network.
+
+use std::sync::Arc;
+
+use lanternway_format::{
+    Digest, KeyCertificate, Network, Period, PublicKey, Purpose, Signature, Signer, Statement,
+    Timestamp, binary,
+};
+use rustls::{
+    ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, OtherError, ServerConfig,
+    SignatureAlgorithm, SignatureScheme,
+    client::{
+        ResolvesClientCert, Resumption,
+        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
+    },
+    pki_types::{CertificateDer, ServerName, UnixTime},
+    server::{
+        ClientHello, ResolvesServerCert,
+        danger::{ClientCertVerified, ClientCertVerifier},
+    },
+    sign::{self, CertifiedKey},
+};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use super::Roster;
+
+const ALPN: &[u8] = b"lanternway-peer/1";
+
+/// A record is readable only when all of it has come, so short ones show a slow link's progress.
+const RECORD_BYTES: usize = 4096;
+
+/// Who is at the other end of a link.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Credential {
+    pub identity: PublicKey,
+    pub certificate: KeyCertificate,
+}
+
+impl Credential {
+    /// The credential that a finished handshake proved.
+    pub fn of_peer(session: &CommonState) -> Self {
+        let presented = session.peer_certificates().and_then(<[_]>::first);
+        Self::read(presented.expect("both sides must authenticate")).expect("the handshake read it")
+    }
+
+    fn read(presented: &CertificateDer<'_>) -> Result<Self, Refusal> {
+        binary::open(presented).map_err(|_| Refusal::Malformed)
+    }
+}
+
+/// Why the other end is not accepted.
+#[derive(Debug, thiserror::Error)]
+pub enum Refusal {
+    #[error("it presented no authority's credential")]
+    Malformed,
+    #[error("identity {0} is not among this authority's peers")]
+    Stranger(PublicKey),
+    #[error("its signing key is not certified by its identity key")]
+    Uncertified,
+    #[error("its signing key, serial {0}, is revoked")]
+    Revoked(u32),
+    #[error("its signing key expired at {0}, by this authority's clock")]
+    Expired(Timestamp),
+    #[error("it does not hold its signing key, or belongs to another network")]
+    Signature,
+}
+
+impl From<Refusal> for rustls::Error {
+    fn from(refusal: Refusal) -> Self {
+        Self::Other(OtherError(Arc::new(refusal)))
+    }
+}
+
+/// Both halves of TLS. They follow changes to the roster and the signing key.
+pub fn endpoints(
+    network: Arc<Network>,
+    signer: watch::Receiver<Signer>,
+    roster: watch::Receiver<Roster>,
+) -> (TlsConnector, TlsAcceptor) {
+    let keys = Arc::new(Keys {
+        network,
+        signer,
+        roster,
+    });
+    #[allow(
+        deprecated,
+        reason = "ring lacks post-quantum secrecy, but peers exchange nothing secret"
+    )]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let versions = [&rustls::version::TLS13];
+
+    // A resumed session would skip the check for revocation.
+    let mut client = ClientConfig::builder_with_provider(provider.clone())
+        .with_protocol_versions(&versions)
+        .expect("ring has TLS 1.3")
+        .dangerous()
+        .with_custom_certificate_verifier(keys.clone())
+        .with_client_cert_resolver(keys.clone());
+    client.resumption = Resumption::disabled();
+    client.alpn_protocols = vec![ALPN.into()];
+    client.max_fragment_size = Some(RECORD_BYTES);
+
+    let mut server = ServerConfig::builder_with_provider(provider)
+        .with_protocol_versions(&versions)
+        .expect("ring has TLS 1.3")
+        .with_client_cert_verifier(keys.clone())
+        .with_cert_resolver(keys);
+    server.send_tls13_tickets = 0;
+    server.alpn_protocols = vec![ALPN.into()];
+
+    (Arc::new(client).into(), Arc::new(server).into())
+}
+
+#[derive(Debug)]
+struct Keys {
+    network: Arc<Network>,
+    signer: watch::Receiver<Signer>,
+    roster: watch::Receiver<Roster>,
+}
+
+impl Keys {
+    fn own(&self) -> Arc<CertifiedKey> {
+        let signer = self.signer.borrow().clone();
+        let credential = binary::seal(&Credential {
+            identity: signer.identity,
+            certificate: signer.certificate,
+        });
+        let key = OwnKey {
+            network: self.network.clone(),
+            signer,
+        };
+        Arc::new(CertifiedKey::new(vec![credential.into()], Arc::new(key)))
+    }
+
+    fn check_credential(&self, presented: &CertificateDer<'_>) -> Result<(), Refusal> {
+        let credential = Credential::read(presented)?;
+        self.roster.borrow().check(&credential)?;
+        if !credential.certificate.is_from(&credential.identity) {
+            return Err(Refusal::Uncertified);
+        }
+        // A key still signs for the period in which it expires.
+        let until = Timestamp::from_secs(credential.certificate.until);
+        if Timestamp::now() > until + self.network.schedule().length {
+            return Err(Refusal::Expired(until));
+        }
+        Ok(())
+    }
+
+    fn check_signature(
+        &self,
+        transcript: &[u8],
+        presented: &CertificateDer<'_>,
+        signed: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        let key = Credential::read(presented)?.certificate.key;
+        let signature = signed.signature().try_into().map(Signature);
+        let statement = statement(&self.network, transcript);
+        if signature.is_ok_and(|signature| key.verify(&statement, &signature)) {
+            Ok(HandshakeSignatureValid::assertion())
+        } else {
+            Err(Refusal::Signature.into())
+        }
+    }
+}
+
+fn statement(network: &Network, transcript: &[u8]) -> Statement {
+    network.statement(Purpose::Link, Period(0), Digest::of(transcript))
+}
+
+/// The methods that rustls's two verifier traits have in common.
+macro_rules! handshake_signatures {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer<'_>,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            transcript: &[u8],
+            presented: &CertificateDer<'_>,
+            signed: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            self.check_signature(transcript, presented, signed)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+    };
+}
+
+impl ServerCertVerifier for Keys {
+    fn verify_server_cert(
+        &self,
+        presented: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        self.check_credential(presented)?;
+        Ok(ServerCertVerified::assertion())
+    }
+
+    handshake_signatures!();
+}
+
+impl ClientCertVerifier for Keys {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        presented: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        self.check_credential(presented)?;
+        Ok(ClientCertVerified::assertion())
+    }
+
+    handshake_signatures!();
+}
+
+impl ResolvesClientCert for Keys {
+    fn resolve(&self, _: &[&[u8]], _: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+        Some(self.own())
+    }
+
+    fn has_certs(&self) -> bool {
+        true
+    }
+}
+
+impl ResolvesServerCert for Keys {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.own())
+    }
+}
+
+#[derive(Clone, Debug)]
+struct OwnKey {
+    network: Arc<Network>,
+    signer: Signer,
+}
+
+impl sign::SigningKey for OwnKey {
+    fn choose_scheme(&self, offered: &[SignatureScheme]) -> Option<Box<dyn sign::Signer>> {
+        let agreed = offered.contains(&SignatureScheme::ED25519);
+        agreed.then(|| Box::new(self.clone()) as _)
+    }
+
+    fn algorithm(&self) -> SignatureAlgorithm {
+        SignatureAlgorithm::ED25519
+    }
+}
+
+impl sign::Signer for OwnKey {
+    fn sign(&self, transcript: &[u8]) -> Result<Vec<u8>, rustls::Error> {
+        let statement = statement(&self.network, transcript);
+        Ok(self.signer.key.sign(&statement).0.into())
+    }
+
+    fn scheme(&self) -> SignatureScheme {
+        SignatureScheme::ED25519
+    }
+}

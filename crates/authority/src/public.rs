@@ -1,0 +1,30 @@
+//! The public port's routes, other than the downloads that every cache serves too.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use http::{HeaderValue, Method, Request, Response, StatusCode, header};
+use lanternway_cache::text_reply;
+use lanternway_client::wire;
+
+use crate::uploads::Uploads;
+
+pub struct Routes {
+    pub uploads: Arc<Uploads>,
+}
+
+impl Routes {
+    pub async fn reply(self: Arc<Self>, request: Request<Bytes>) -> Response<Bytes> {
+        match (request.method(), request.uri().path()) {
+            (&Method::POST, wire::UPLOAD_PATH) => self.uploads.reply(request.body()).await,
+            (_, wire::UPLOAD_PATH) => {
+                let mut reply = text_reply(StatusCode::METHOD_NOT_ALLOWED, "an upload is a POST");
+                reply
+                    .headers_mut()
+                    .insert(header::ALLOW, HeaderValue::from_static("POST"));
+                reply
+            }
+            _ => text_reply(StatusCode::NOT_FOUND, "an authority has no such path"),
+        }
+    }
+}

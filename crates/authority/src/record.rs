@@ -1,0 +1,242 @@
+//! A bounded memory of what happened lately, for status, metrics and audits. It also writes the log.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    fmt,
+    sync::Arc,
+    time::Duration,
+};
+
+use lanternway_format::{Digest, Document, Network, Period, PublicKey, Seat, Timestamp, Trust};
+use lanternway_protocol::{Equivocation, Event, Evidence};
+use tracing::{debug, error, info, warn};
+
+use crate::judge::Thresholds;
+
+const MAX_PERIODS: usize = 72;
+
+/// Evidence holds a period's uploads, so less of it is kept.
+const MAX_EVIDENCE_PERIODS: usize = 6;
+const MAX_EVENTS_PER_PERIOD: usize = 256;
+const MAX_EQUIVOCATIONS: usize = 256;
+const MAX_REFUSALS: usize = 32;
+
+/// A warning that others can cause is logged at most this often.
+const WARNING_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Recent periods and present troubles.
+#[derive(Clone, Debug)]
+pub struct Record {
+    /// The committees and revocations that the protocol knows.
+    pub trust: Trust,
+    /// Whether it has caught up since its start.
+    pub caught_up: bool,
+    /// The latest periods.
+    pub periods: BTreeMap<Period, PeriodRecord>,
+    /// The latest comparison with each peer's clock.
+    pub clocks: BTreeMap<PublicKey, ClockReading>,
+    /// When its own clock was last found wrong, and how many milliseconds ahead.
+    pub wrong_clock: Option<(Timestamp, i64)>,
+    /// Proofs against authorities, oldest first.
+    pub equivocations: Vec<Arc<Equivocation>>,
+    /// The latest refused messages: when, from whom and why.
+    pub refusals: VecDeque<(Timestamp, Option<PublicKey>, String)>,
+    /// What an operator should mend, by the part that is at fault.
+    pub problems: BTreeMap<&'static str, String>,
+    next_warning: Timestamp,
+}
+
+/// One period's round.
+#[derive(Clone, Debug, Default)]
+pub struct PeriodRecord {
+    /// Its `Waiting`, `Step`, `View`, `Decided` and `Signed` events, with their times.
+    pub events: Vec<(Timestamp, Event)>,
+    /// The thresholds behind this authority's vote.
+    pub thresholds: Option<Thresholds>,
+    /// The votes and uploads behind its document.
+    pub evidence: Option<Arc<Evidence>>,
+    /// Its document, once served.
+    pub published: Option<Publication>,
+}
+
+/// A document that this authority served.
+#[derive(Clone, Debug)]
+pub struct Publication {
+    /// From when.
+    pub at: Timestamp,
+    /// Its body's digest.
+    pub digest: Digest,
+    /// Whose votes were merged.
+    pub voters: Vec<Seat>,
+    /// Whose signatures it carries.
+    pub signers: Vec<Seat>,
+    /// How many relays it lists.
+    pub relays: usize,
+}
+
+/// A comparison with a peer's clock.
+#[derive(Clone, Copy, Debug)]
+pub struct ClockReading {
+    /// When it was made.
+    pub at: Timestamp,
+    /// How far the peer is ahead.
+    pub offset_ms: i64,
+    /// The time from question to answer.
+    pub round_trip: Duration,
+}
+
+impl Record {
+    pub(crate) fn new(network: Arc<Network>) -> Self {
+        Self {
+            trust: Trust::new(network),
+            caught_up: false,
+            periods: BTreeMap::new(),
+            clocks: BTreeMap::new(),
+            wrong_clock: None,
+            equivocations: Vec::new(),
+            refusals: VecDeque::new(),
+            problems: BTreeMap::new(),
+            next_warning: Timestamp(0),
+        }
+    }
+
+    pub(crate) fn add_event(&mut self, event: Event, at: Timestamp) {
+        match event {
+            Event::CaughtUp => {
+                info!("caught up with its peers");
+                self.caught_up = true;
+            }
+            Event::Clock {
+                peer,
+                offset_ms,
+                round_trip,
+            } => {
+                self.clocks.insert(
+                    peer,
+                    ClockReading {
+                        at,
+                        offset_ms,
+                        round_trip,
+                    },
+                );
+            }
+            Event::WrongClock { offset_ms } => {
+                if self.may_warn(at) {
+                    let direction = if offset_ms > 0 { "ahead of" } else { "behind" };
+                    warn!(
+                        "this clock is {} ms {direction} the peers'; set it right",
+                        offset_ms.unsigned_abs()
+                    );
+                }
+                self.wrong_clock = Some((at, offset_ms));
+            }
+            Event::Waiting { period, reason } => {
+                warn!(%period, "not voting: {reason}");
+                self.add_to_round(period, event, at);
+            }
+            Event::Step { period, .. }
+            | Event::View { period, .. }
+            | Event::Decided { period, .. }
+            | Event::Signed { period, .. } => {
+                debug!(?event);
+                self.add_to_round(period, event, at);
+            }
+            Event::Evidence(evidence) => {
+                self.period(evidence.period).evidence = Some(evidence.clone());
+                let older = self.periods.values_mut().rev().skip(MAX_EVIDENCE_PERIODS);
+                older.for_each(|period| period.evidence = None);
+            }
+            Event::Equivocation(proof) => {
+                if self.equivocations.len() < MAX_EQUIVOCATIONS
+                    && !self.equivocations.contains(&proof)
+                {
+                    error!(seat = %proof.first.seat(), period = %proof.first.claim.period, "an authority signed two conflicting messages");
+                    self.equivocations.push(proof);
+                }
+            }
+            Event::Handover { handover, from } => {
+                info!(epoch = handover.epoch, %from, "holds a hand-over of seat {} to {}", handover.seat, handover.member.name);
+            }
+            Event::Refused { from, cause } => {
+                match from {
+                    None => warn!("refused: {cause}"),
+                    Some(peer) if self.may_warn(at) => warn!(%peer, "refused a message: {cause}"),
+                    Some(peer) => debug!(%peer, "refused a message: {cause}"),
+                }
+                self.refusals.push_front((at, from, cause));
+                self.refusals.truncate(MAX_REFUSALS);
+            }
+        }
+    }
+
+    pub(crate) fn add_publication(&mut self, document: &Document, at: Timestamp) {
+        let period = document.period();
+        let publication = Publication {
+            at,
+            digest: document.digest(),
+            voters: document.body().voters.clone(),
+            signers: document
+                .signatures()
+                .iter()
+                .map(|signature| signature.seat)
+                .collect(),
+            relays: document.body().relays().count(),
+        };
+        let since_cut = at.since(self.trust.network().schedule().cut(period));
+        info!(
+            %period,
+            relays = publication.relays,
+            votes = publication.voters.len(),
+            signatures = publication.signers.len(),
+            since_cut_ms = since_cut.as_millis() as u64,
+            "published"
+        );
+        self.period(period).published = Some(publication);
+    }
+
+    pub(crate) fn set_thresholds(&mut self, period: Period, thresholds: Thresholds) {
+        self.period(period).thresholds = Some(thresholds);
+    }
+
+    /// Notes that a part works or doesn't, and logs each change.
+    pub(crate) fn note<T>(
+        &mut self,
+        part: &'static str,
+        outcome: Result<T, impl fmt::Display>,
+    ) -> Option<T> {
+        match &outcome {
+            Ok(_) if self.problems.remove(part).is_some() => info!("{part}: in order again"),
+            Ok(_) => {}
+            Err(cause) => {
+                let cause = cause.to_string();
+                if self.problems.get(part) != Some(&cause) {
+                    error!("{part}: {cause}");
+                    self.problems.insert(part, cause);
+                }
+            }
+        }
+        outcome.ok()
+    }
+
+    fn add_to_round(&mut self, period: Period, event: Event, at: Timestamp) {
+        let events = &mut self.period(period).events;
+        if events.len() < MAX_EVENTS_PER_PERIOD {
+            events.push((at, event));
+        }
+    }
+
+    fn period(&mut self, period: Period) -> &mut PeriodRecord {
+        if self.periods.len() >= MAX_PERIODS && !self.periods.contains_key(&period) {
+            self.periods.pop_first();
+        }
+        self.periods.entry(period).or_default()
+    }
+
+    fn may_warn(&mut self, now: Timestamp) -> bool {
+        let due = now >= self.next_warning || now + WARNING_INTERVAL < self.next_warning;
+        if due {
+            self.next_warning = now + WARNING_INTERVAL;
+        }
+        due
+    }
+}

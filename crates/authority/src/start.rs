@@ -1,0 +1,203 @@
+//! Puts an authority together, and takes it apart.
+
+use std::{
+    io,
+    net::SocketAddr,
+    path::Path,
+    sync::{Arc, mpsc},
+};
+
+use lanternway_cache::{Archive, ArchiveError, Limits, Server};
+use lanternway_client::Endpoint;
+use lanternway_format::{Network, Signer, config::FileError, keyring::Keyring};
+use lanternway_protocol::{Authority, Node, Start};
+use tokio::net::{TcpListener, lookup_host};
+use tokio_util::sync::CancellationToken;
+use tracing::info;
+
+use crate::{
+    Config,
+    committer::{Committer, MAX_WAITING_TURNS},
+    driver::{Clock, Driver},
+    fallbacks,
+    files::Files,
+    judge::Judge,
+    link::Links,
+    prober::Prober,
+    public::Routes,
+    state::State,
+    store::Store,
+    threads::Threads,
+    uploads::Uploads,
+};
+
+/// What a wrapper round the protocol may need.
+#[derive(Clone, Debug)]
+pub struct Context {
+    /// The network.
+    pub network: Arc<Network>,
+    /// The signing key at the start.
+    pub signer: Signer,
+}
+
+/// The `wrap` for [`run`] that changes nothing.
+pub fn honest(authority: Authority, _: &Context) -> Box<dyn Node> {
+    Box::new(authority)
+}
+
+/// Runs the authority of this configuration file until `stop` is cancelled.
+///
+/// `wrap` lets a test watch or alter what the protocol hears and says. Pass [`honest`].
+pub async fn run(
+    config_file: &Path,
+    wrap: impl FnOnce(Authority, &Context) -> Box<dyn Node> + Send + 'static,
+    stop: CancellationToken,
+) -> Result<(), Error> {
+    let halt = stop.child_token();
+    let mut threads = Threads::new(halt.clone());
+    let served = serve(config_file, wrap, &mut threads, &halt).await;
+    let joined = threads.join().await;
+    served.and(joined)?;
+    if stop.is_cancelled() {
+        Ok(())
+    } else {
+        Err(Error::Crashed)
+    }
+}
+
+async fn serve(
+    config_file: &Path,
+    wrap: impl FnOnce(Authority, &Context) -> Box<dyn Node> + Send + 'static,
+    threads: &mut Threads,
+    halt: &CancellationToken,
+) -> Result<(), Error> {
+    let _halts_on_return = halt.clone().drop_guard();
+    let config = Config::load(config_file)?;
+    let network = Arc::new(Network::load(&config.network)?);
+    let signer = Keyring::new(&config.keys).signer()?;
+    let (store, stored) = Store::open(&config, network.id(), signer.identity)?;
+    let archive = Archive::open(&config.data_dir.join("documents"), &network)?;
+    let newest = archive.newest();
+
+    let defaults = Limits::default();
+    let limits = Limits {
+        capacity_kb_s: config.download_capacity.unwrap_or(defaults.capacity_kb_s),
+        max_connections: config.max_connections.unwrap_or(defaults.max_connections),
+        ..defaults
+    };
+    let server = listen(&config.listen, async |address| {
+        Server::bind(address, archive.clone(), limits)
+    })
+    .await?;
+    let peer_listener = listen(&config.peer_listen, async |address| {
+        TcpListener::bind(address).await
+    })
+    .await?;
+    info!(public = %config.listen, peers = %config.peer_listen, identity = %signer.identity, "listening");
+
+    let state = State::new(network.clone(), signer.clone(), config);
+    state
+        .list
+        .send_replace(newest.as_ref().map(|newest| newest.body().clone()));
+    let _closes_on_return = state.inbox.close_on_drop();
+
+    let links_runtime = threads.runtime("links")?;
+    let links = Links::start(
+        links_runtime.clone(),
+        peer_listener.into_std()?,
+        network.clone(),
+        state.signer.subscribe(),
+        state.inbox.clone(),
+    );
+    let links = Arc::new(links?);
+    let (uploads, batching) = Uploads::new(state.clone());
+    threads.keep(&links_runtime, batching);
+
+    let files_runtime = threads.runtime("files")?;
+    threads.keep(
+        &files_runtime,
+        Files::open(state.clone(), links.clone(), config_file).watch(),
+    );
+
+    let prober_runtime = threads.runtime("prober")?;
+    let prober = Prober::new(network.clone(), state.findings.clone());
+    // Each authority starts at its own place in the list, so that a relay's probes are spread out.
+    threads.keep(
+        &prober_runtime,
+        prober
+            .clone()
+            .sweep(state.list.subscribe(), signer.identity),
+    );
+    prober_runtime.spawn(fallbacks::check(state.clone(), newest.clone()));
+
+    let (ordered, turns) = mpsc::sync_channel(MAX_WAITING_TURNS);
+    let committer = Committer {
+        store,
+        archive,
+        gate: server.gate(),
+        links: links.clone(),
+        uploads: uploads.clone(),
+        state: state.clone(),
+        stop: halt.clone(),
+    };
+    threads.spawn("disk", move || committer.run(turns))?;
+
+    let clock = Clock::start();
+    let authority = Authority::new(Start {
+        network: network.clone(),
+        signer: signer.clone(),
+        judge: Box::new(Judge::new(state.clone())),
+        stored,
+        document: newest.map(|newest| (*newest).clone()),
+        seed: rand::random(),
+        now: clock.now(),
+    });
+    let driver = Driver {
+        node: wrap(authority, &Context { network, signer }),
+        clock,
+        state,
+        links,
+        prober,
+        prober_runtime,
+        ordered,
+    };
+    threads.spawn("protocol", move || driver.run())?;
+
+    let routes = Arc::new(Routes { uploads });
+    halt.run_until_cancelled(server.serve(move |request| routes.clone().reply(request)))
+        .await;
+    Ok(())
+}
+
+async fn listen<T>(
+    endpoint: &Endpoint,
+    bind: impl AsyncFnOnce(SocketAddr) -> io::Result<T>,
+) -> Result<T, Error> {
+    let failed = |cause| Error::Listen {
+        address: endpoint.clone(),
+        cause,
+    };
+    let address = lookup_host(endpoint.to_string())
+        .await
+        .map_err(failed)?
+        .next();
+    bind(address.ok_or_else(|| failed(io::ErrorKind::NotFound.into()))?)
+        .await
+        .map_err(failed)
+}
+
+/// Why an authority didn't start, or stopped unasked.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message names its fields")]
+pub enum Error {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+    #[error("can't listen on {address}: {cause}")]
+    Listen { address: Endpoint, cause: io::Error },
+    #[error("the system refused a thread or a socket: {0}")]
+    System(#[from] io::Error),
+    #[error("a part of the authority failed; its message is above")]
+    Crashed,
+}

@@ -1,0 +1,55 @@
+//! What the authority's threads share.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use lanternway_format::{Body, Network, Signer};
+use tokio::sync::watch;
+
+use crate::{
+    Config,
+    inbox::Inbox,
+    judge::{History, Policy},
+    prober::Findings,
+    record::Record,
+};
+
+pub struct State {
+    pub network: Arc<Network>,
+    /// The newest signing key.
+    pub signer: watch::Sender<Signer>,
+    pub policy: watch::Sender<Arc<Policy>>,
+    /// The body of the newest document.
+    pub list: watch::Sender<Option<Arc<Body>>>,
+    pub inbox: Arc<Inbox>,
+    pub findings: Arc<Findings>,
+    history: Mutex<History>,
+    record: Mutex<Record>,
+}
+
+impl State {
+    pub fn new(network: Arc<Network>, signer: Signer, config: Config) -> Arc<Self> {
+        let policy = Policy {
+            config,
+            measurements: None,
+        };
+        Arc::new(Self {
+            record: Mutex::new(Record::new(network.clone())),
+            network,
+            signer: watch::Sender::new(signer),
+            policy: watch::Sender::new(Arc::new(policy)),
+            list: watch::Sender::new(None),
+            inbox: Arc::default(),
+            findings: Arc::default(),
+            history: Mutex::default(),
+        })
+    }
+
+    pub fn history(&self) -> MutexGuard<'_, History> {
+        self.history.lock().expect("no holder panics")
+    }
+
+    /// The protocol waits for this lock, so copy what is needed and let go.
+    pub fn record(&self) -> MutexGuard<'_, Record> {
+        self.record.lock().expect("no holder panics")
+    }
+}

@@ -1,0 +1,75 @@
+//! Claiming the authority's folders, and deciding whether the journal can be believed.
+
+use std::{
+    fs::{self, DirBuilder, File, TryLockError},
+    io,
+    os::unix::fs::{DirBuilderExt as _, MetadataExt as _},
+    path::{Path, PathBuf},
+};
+
+use lanternway_format::{Digest, PublicKey, config::FileError};
+
+/// Linux's numbers for tmpfs and ramfs.
+const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
+
+const BOOT_ID_FILE: &str = "/proc/sys/kernel/random/boot_id";
+
+/// The runtime folder of an authority whose configuration names none.
+pub fn default_runtime_dir(identity: &PublicKey) -> PathBuf {
+    let name = format!("lanternway-{:.16}", Digest(identity.0));
+    let parent = std::env::var_os("RUNTIME_DIRECTORY").unwrap_or("/dev/shm".into());
+    Path::new(&parent).join(name)
+}
+
+/// Creates the folder if need be, and locks it for as long as the returned file is open.
+pub fn claim(folder: &Path) -> Result<File, FileError> {
+    let named = |error: io::Error| FileError::new(folder, error);
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(folder)
+        .map_err(named)?;
+    let lock = File::open(folder).map_err(named)?;
+    match lock.try_lock() {
+        Ok(()) => Ok(lock),
+        Err(TryLockError::WouldBlock) => Err(FileError::new(
+            folder,
+            "another authority is using this folder; each needs its own keys, data_dir and runtime_dir",
+        )),
+        Err(TryLockError::Error(error)) => Err(named(error)),
+    }
+}
+
+/// Refuses a folder in which another user could have put an old journal.
+pub fn check_private(path: &Path, folder: &File) -> Result<(), FileError> {
+    let metadata = folder
+        .metadata()
+        .map_err(|error| FileError::new(path, error))?;
+    if metadata.uid() != rustix::process::geteuid().as_raw() || metadata.mode() & 0o022 != 0 {
+        let cause = "runtime_dir must belong to this user, and no other may write to it";
+        return Err(FileError::new(path, cause));
+    }
+    Ok(())
+}
+
+/// Whether the folder lives in memory, where no disk snapshot or backup reaches it.
+pub fn is_in_memory(folder: &File) -> bool {
+    rustix::fs::fstatfs(folder)
+        .is_ok_and(|system| MEMORY_FILE_SYSTEMS.contains(&(system.f_type as u32)))
+}
+
+/// What tells this boot of the machine from every other; empty if the system doesn't say.
+pub fn boot_id() -> String {
+    fs::read_to_string(BOOT_ID_FILE).unwrap_or_default()
+}
+
+/// Makes the folder's list of files durable, and its own name in its parent.
+pub fn sync(folder: &Path) -> Result<(), FileError> {
+    [folder.into(), folder.join("..")]
+        .iter()
+        .try_for_each(|path: &PathBuf| {
+            File::open(path)
+                .and_then(|open| open.sync_all())
+                .map_err(|error| FileError::new(path, error))
+        })
+}

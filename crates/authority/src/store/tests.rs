@@ -1,0 +1,210 @@
+use tempfile::TempDir;
+
+use super::*;
+
+const NETWORK: Digest = Digest([1; 32]);
+const IDENTITY: PublicKey = PublicKey([2; 32]);
+const PLACES: [Place; 3] = [Place::Disk, Place::Journal, Place::Keys];
+
+struct Folders {
+    config: Config,
+    _temporary: [TempDir; 2],
+}
+
+impl Folders {
+    fn new() -> Self {
+        let (disk, memory) = (
+            TempDir::new().unwrap(),
+            TempDir::new_in("/dev/shm").unwrap(),
+        );
+        let (at, unused) = (|name| disk.path().join(name), ([127, 0, 0, 1], 0).into());
+        let mut config = Config::new(at("network"), at("keys"), at("data"), unused, unused);
+        config.runtime_dir = Some(memory.path().join("run"));
+        Self {
+            config,
+            _temporary: [disk, memory],
+        }
+    }
+
+    fn open(&self) -> Result<(Store, Stored), FileError> {
+        Store::open(&self.config, NETWORK, IDENTITY)
+    }
+
+    /// A run that leaves a record in each place.
+    fn run(&self) {
+        let changes = PLACES.map(|place| change(place, "key", Some("value")));
+        self.open().unwrap().0.apply(&changes).unwrap();
+    }
+
+    fn surviving_places(&self) -> Vec<Place> {
+        self.open()
+            .unwrap()
+            .1
+            .into_keys()
+            .map(|(place, _)| place)
+            .collect()
+    }
+
+    fn journal(&self) -> PathBuf {
+        self.config.runtime_dir.as_ref().unwrap().join(JOURNAL_FILE)
+    }
+}
+
+fn change(place: Place, key: &str, value: Option<&'static str>) -> Change {
+    Change {
+        place,
+        key: key.into(),
+        value: value.map(Bytes::from),
+    }
+}
+
+#[test]
+fn a_restart_finds_the_last_value_of_each_key_in_each_place() {
+    let folders = Folders::new();
+    let writes = [
+        ("kept", Some("old")),
+        ("gone", Some("old")),
+        ("kept", Some("new")),
+        ("gone", None),
+        ("never", None),
+    ];
+    let changes = PLACES.map(|place| writes.map(|(key, value)| change(place, key, value)));
+    folders
+        .open()
+        .unwrap()
+        .0
+        .apply(changes.as_flattened())
+        .unwrap();
+    let expected = PLACES.map(|place| ((place, "kept".into()), "new".into()));
+    assert_eq!(folders.open().unwrap().1, Stored::from(expected));
+}
+
+#[test]
+fn a_journal_outlives_a_lost_disk() {
+    let folders = Folders::new();
+    folders.run();
+    fs::remove_dir_all(&folders.config.data_dir).unwrap();
+    assert_eq!(folders.surviving_places(), [Place::Journal, Place::Keys]);
+}
+
+#[test]
+fn a_journal_from_another_boot_is_discarded() {
+    let folders = Folders::new();
+    folders.run();
+    let mut journal = Table::at(&folders.journal());
+    let label = Label {
+        boot: "another".into(),
+        ..journal.label().unwrap().unwrap()
+    };
+    journal.set_label(&label).unwrap();
+    drop(journal);
+    assert_eq!(folders.surviving_places(), [Place::Disk, Place::Keys]);
+}
+
+#[test]
+fn a_journal_that_missed_a_run_is_discarded() {
+    let folders = Folders::new();
+    folders.run();
+    let copy = fs::read(folders.journal()).unwrap();
+    folders.run();
+    fs::write(folders.journal(), copy).unwrap();
+    assert_eq!(folders.surviving_places(), [Place::Disk, Place::Keys]);
+}
+
+#[test]
+fn a_damaged_journal_is_discarded_and_a_damaged_disk_is_named() {
+    let folders = Folders::new();
+    folders.run();
+    fs::write(folders.journal(), [0x55; 10_000]).unwrap();
+    assert_eq!(folders.surviving_places(), [Place::Disk, Place::Keys]);
+    fs::write(folders.config.data_dir.join(DISK_FILE), [0x55; 10_000]).unwrap();
+    let error = folders.open().err().unwrap();
+    assert!(
+        error.path.ends_with(DISK_FILE) && error.cause.contains("delete data_dir"),
+        "{error}"
+    );
+}
+
+#[test]
+fn a_journal_is_believed_only_in_memory() {
+    let mut folders = Folders::new();
+    let beside_the_tests =
+        TempDir::new_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+    folders.config.runtime_dir = Some(beside_the_tests.path().join("run"));
+    folders.run();
+    let in_memory = folders::is_in_memory(&File::open(beside_the_tests.path()).unwrap());
+    assert_eq!(
+        folders.surviving_places().contains(&Place::Journal),
+        in_memory
+    );
+    assert!(!folders::is_in_memory(&File::open("/proc").unwrap()));
+}
+
+#[test]
+fn no_folder_serves_two_processes_or_two_authorities() {
+    let first = Folders::new();
+    let running = first.open().unwrap();
+    let shares: [fn(&mut Config, &Config); 3] = [
+        |config, first| config.keys = first.keys.clone(),
+        |config, first| config.data_dir = first.data_dir.clone(),
+        |config, first| config.runtime_dir = first.runtime_dir.clone(),
+    ];
+    for share in shares {
+        let mut second = Folders::new();
+        share(&mut second.config, &first.config);
+        assert!(
+            second
+                .open()
+                .err()
+                .unwrap()
+                .cause
+                .contains("another authority is using")
+        );
+    }
+    drop(running);
+    let other = Store::open(&first.config, NETWORK, PublicKey([3; 32]));
+    assert!(
+        other
+            .err()
+            .unwrap()
+            .cause
+            .contains("belongs to another authority")
+    );
+}
+
+#[test]
+fn the_file_stops_growing_when_old_records_are_forgotten() {
+    let folders = Folders::new();
+    let (mut store, _) = folders.open().unwrap();
+    let size = || fs::metadata(folders.journal()).unwrap().len();
+    let mut early = 0;
+    for period in 3..1003 {
+        let value = Some(vec![0; 20_000 + period % 7 * 1000].into());
+        let new = Change {
+            place: Place::Journal,
+            key: format!("round-{period}"),
+            value,
+        };
+        store
+            .apply(&[
+                new,
+                change(Place::Journal, &format!("round-{}", period - 3), None),
+            ])
+            .unwrap();
+        if period < 100 {
+            early = early.max(size());
+        }
+    }
+    assert!(size() <= early, "{} bytes, from {early}", size());
+}
+
+#[test]
+fn the_first_format_of_the_disk_opens() {
+    let folders = Folders::new();
+    let file =
+        zstd::decode_all(&include_bytes!("../../tests/fixtures/records-v1.redb.zst")[..]).unwrap();
+    fs::create_dir(&folders.config.data_dir).unwrap();
+    fs::write(folders.config.data_dir.join(DISK_FILE), file).unwrap();
+    let expected = Stored::from([((Place::Disk, "key".into()), "value".into())]);
+    assert_eq!(folders.open().unwrap().1, expected);
+}

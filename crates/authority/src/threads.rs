@@ -1,0 +1,70 @@
+//! The authority's own threads. When any of them ends, all do.
+
+use std::{io, thread::JoinHandle};
+
+use tokio::runtime::{Builder, Handle};
+use tokio_util::sync::CancellationToken;
+
+use crate::Error;
+
+pub struct Threads {
+    stop: CancellationToken,
+    running: Vec<JoinHandle<()>>,
+}
+
+impl Threads {
+    pub fn new(stop: CancellationToken) -> Self {
+        Self {
+            stop,
+            running: Vec::new(),
+        }
+    }
+
+    pub fn spawn<T>(
+        &mut self,
+        name: &str,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> io::Result<()> {
+        let stops_all = self.stop.clone().drop_guard();
+        let thread = std::thread::Builder::new()
+            .name(name.into())
+            .spawn(move || {
+                let _stops_all = stops_all;
+                work();
+            })?;
+        self.running.push(thread);
+        Ok(())
+    }
+
+    /// A thread for tasks that no other load may delay.
+    pub fn runtime(&mut self, name: &str) -> io::Result<Handle> {
+        let runtime = Builder::new_current_thread().enable_all().build()?;
+        let (handle, stop) = (runtime.handle().clone(), self.stop.clone());
+        self.spawn(name, move || {
+            runtime.block_on(stop.cancelled());
+            runtime.shutdown_background();
+        })?;
+        Ok(handle)
+    }
+
+    /// Runs a task without which the authority must not go on.
+    pub fn keep(&self, runtime: &Handle, task: impl Future<Output = ()> + Send + 'static) {
+        let stops_all = self.stop.clone().drop_guard();
+        runtime.spawn(async move {
+            let _stops_all = stops_all;
+            task.await;
+        });
+    }
+
+    /// Waits for the threads, which frees the folders.
+    pub async fn join(self) -> Result<(), Error> {
+        let join_all = move || {
+            let outcomes: Vec<_> = self.running.into_iter().map(JoinHandle::join).collect();
+            outcomes.iter().all(Result::is_ok)
+        };
+        match tokio::task::spawn_blocking(join_all).await {
+            Ok(true) => Ok(()),
+            _ => Err(Error::Crashed),
+        }
+    }
+}

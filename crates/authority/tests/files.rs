@@ -1,0 +1,111 @@
+//! The files that an operator writes.
+
+use std::fs;
+
+use lanternway_authority::{
+    Config,
+    judge::{BandwidthError, BandwidthFile},
+};
+use lanternway_format::{PublicKey, config::FileError};
+
+const A: PublicKey = PublicKey([1; 32]);
+const B: PublicKey = PublicKey([2; 32]);
+
+const REQUIRED: &str = "network = 'network.toml'\nkeys = 'keys'\ndata_dir = 'data'\nlisten = '[::]:80'\npeer_listen = '[::]:81'\n";
+
+fn load<T>(text: &str, read: fn(&std::path::Path) -> Result<T, FileError>) -> Result<T, String> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, text).unwrap();
+    read(file.path()).map_err(|error| error.cause)
+}
+
+#[test]
+fn every_version_of_the_bandwidth_file_reads_alike() {
+    let relays = format!(
+        "node_id=$AA bw=760 nick=a master_key_ed25519={A} unknown=x\n\
+         bw=1 master_key_ed25519={B} unmeasured=1 vote=0\n\
+         node_id=$BB bw=5\n"
+    );
+    for header in [
+        "",
+        "version=1.1.0\n====\n",
+        "version=1.6.0\nsoftware=sbws\nodd line\n=====\n",
+    ] {
+        let clean = format!("1523911758\n{header}{relays}");
+        for text in [
+            clean.clone(),
+            format!("\u{feff}{}", clean.replace('\n', "\r\n")),
+        ] {
+            let file = load(&text, BandwidthFile::load).unwrap();
+            assert_eq!((file.get(&A), file.get(&B)), (Some(760), None), "{text}");
+        }
+    }
+}
+
+#[test]
+fn a_bad_bandwidth_file_is_refused_with_its_line() {
+    let good = format!("bw=10 master_key_ed25519={A}\n");
+    let cases = [
+        (String::new(), BandwidthError::NoTimestamp),
+        (good.clone(), BandwidthError::NoTimestamp),
+        ("1\n=====\n".into(), BandwidthError::NoRelays),
+        (format!("1\n{}", good.trim_end()), BandwidthError::CutShort),
+        (
+            format!("1\n{good}bw=-1 master_key_ed25519={B}\n"),
+            BandwidthError::Bandwidth(3),
+        ),
+        (
+            format!("1\n{good}bw=1 master_key_ed25519=short\n"),
+            BandwidthError::Key(3),
+        ),
+        ("1\nnode_id=$AA bw=1\n".into(), BandwidthError::Key(2)),
+        (format!("1\n{good}{good}"), BandwidthError::Repeated(3)),
+    ];
+    for (text, error) in cases {
+        assert_eq!(BandwidthFile::parse(&text), Err(error), "{text}");
+    }
+}
+
+#[test]
+fn paths_are_relative_to_the_configuration_file() {
+    let config = load(
+        &format!("{REQUIRED}bandwidth_file = '/srv/bw'\n"),
+        Config::load,
+    )
+    .unwrap();
+    assert_eq!(config.data_dir, std::env::temp_dir().join("data"));
+    assert_eq!(config.bandwidth_file, Some("/srv/bw".into()));
+}
+
+#[test]
+fn a_bad_configuration_is_refused_with_its_key() {
+    let params = |count| {
+        (0..count)
+            .map(|number| format!("params.p{number} = 1\n"))
+            .collect::<String>()
+    };
+    assert!(load(&format!("{REQUIRED}{}", params(64)), Config::load).is_ok());
+    let cases = [
+        (
+            format!("{REQUIRED}reject = ['192.0.2.0/33']"),
+            "line 6, key `reject[0]`",
+        ),
+        (
+            format!("{REQUIRED}bandwith_file = 'x'"),
+            "unknown field `bandwith_file`",
+        ),
+        (
+            format!("{REQUIRED}max_cache_capacity = 0"),
+            "`max_cache_capacity` must be above zero",
+        ),
+        (format!("{REQUIRED}{}", params(65)), "at most 64 names"),
+        (
+            REQUIRED.replace("'keys'", "'data/keys'"),
+            "outside `data_dir`",
+        ),
+    ];
+    for (text, expected) in cases {
+        let cause = load(&text, Config::load).unwrap_err();
+        assert!(cause.contains(expected), "{cause}");
+    }
+}
