@@ -10,7 +10,7 @@ use std::{
 use lanternway_cache::{Archive, ArchiveError, Limits, Server};
 use lanternway_client::Endpoint;
 use lanternway_format::{Network, Signer, config::FileError, keyring::Keyring};
-use lanternway_protocol::{Authority, Node, Start};
+use lanternway_protocol::{Authority, Node, Start, StartError};
 use tokio::net::{TcpListener, lookup_host};
 use tokio_util::sync::CancellationToken;
 use tracing::info;
@@ -151,7 +151,7 @@ async fn serve(
         document: newest.map(|newest| (*newest).clone()),
         seed: rand::random(),
         now: clock.now(),
-    });
+    })?;
     let driver = Driver {
         node: wrap(authority, &Context { network, signer }),
         clock,
@@ -180,7 +180,7 @@ async fn listen<T>(
     let address = lookup_host(endpoint.to_string())
         .await
         .map_err(failed)?
-        .next();
+        .min_by_key(SocketAddr::is_ipv6);
     bind(address.ok_or_else(|| failed(io::ErrorKind::NotFound.into()))?)
         .await
         .map_err(failed)
@@ -194,6 +194,8 @@ pub enum Error {
     File(#[from] FileError),
     #[error(transparent)]
     Archive(#[from] ArchiveError),
+    #[error(transparent)]
+    Protocol(#[from] StartError),
     #[error("can't listen on {address}: {cause}")]
     Listen { address: Endpoint, cause: io::Error },
     #[error("the system refused a thread or a socket: {0}")]
