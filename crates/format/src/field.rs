@@ -1,8 +1,9 @@
 //! The free-form fields of a document. None can hold a space, a line break or markup.
 
-use std::{fmt, ops::RangeInclusive, str::FromStr, sync::Arc};
+use std::{fmt, ops::RangeInclusive, str::FromStr};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
+use smol_str::SmolStr;
 
 /// A field's text is not what the field holds.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -72,7 +73,7 @@ impl FromStr for Nickname {
 /// A version, or the name of a network, authority or parameter: 1 to 40 ASCII letters, digits
 /// and `.-_+`.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Word(Arc<str>);
+pub struct Word(SmolStr);
 
 impl Word {
     /// The longest word.
@@ -100,7 +101,7 @@ impl FromStr for Word {
 /// The ports that a relay connects to for clients: `accept:80,443` or `reject:25,135-139`.
 /// Ranges ascend and don't overlap.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct ExitPolicy(Arc<str>);
+pub struct ExitPolicy(SmolStr);
 
 impl ExitPolicy {
     /// The longest policy.
