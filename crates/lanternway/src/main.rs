@@ -7,11 +7,13 @@ mod operator;
 mod output;
 mod relay;
 mod signals;
+mod up;
 mod values;
 
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use tokio::runtime::Builder;
 
 use crate::output::Output;
 
@@ -30,6 +32,9 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a whole test network on loopback
+    #[command(after_help = up::EXAMPLE)]
+    Up(up::Options),
     /// Get a relay listed: make its keys, answer probes, upload, and check the receipt
     #[command(after_help = relay::EXAMPLE)]
     Relay(relay::Options),
@@ -39,6 +44,20 @@ enum Command {
     Client(client::Command),
     #[command(flatten)]
     Manuals(manuals::Command),
+}
+
+impl Command {
+    /// Each thread costs memory, and no command has work for more than a few.
+    fn runtime(&self) -> Builder {
+        let most_threads = match self {
+            Self::Up(_) => up::USEFUL_CORES,
+            _ => return Builder::new_current_thread(),
+        };
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let mut builder = Builder::new_multi_thread();
+        builder.worker_threads(cores.min(most_threads));
+        builder
+    }
 }
 
 fn main() -> ExitCode {
@@ -56,11 +75,10 @@ fn main() -> ExitCode {
 }
 
 fn run(command: Command, output: &Output) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()?;
+    let runtime = command.runtime().enable_all().build()?;
     let result = runtime.block_on(async {
         match command {
+            Command::Up(options) => up::run(options, output).await,
             Command::Relay(options) => relay::run(options, output).await,
             Command::Operator(command) => operator::run(command, output),
             Command::Client(command) => client::run(command, output).await,
