@@ -3,6 +3,7 @@
 mod client;
 mod logging;
 mod manuals;
+mod node;
 mod operator;
 mod output;
 mod relay;
@@ -35,6 +36,8 @@ enum Command {
     /// Run a whole test network on loopback
     #[command(after_help = up::EXAMPLE)]
     Up(up::Options),
+    #[command(flatten)]
+    Node(node::Command),
     /// Get a relay listed: make its keys, answer probes, upload, and check the receipt
     #[command(after_help = relay::EXAMPLE)]
     Relay(relay::Options),
@@ -51,6 +54,7 @@ impl Command {
     fn runtime(&self) -> Builder {
         let most_threads = match self {
             Self::Up(_) => up::USEFUL_CORES,
+            Self::Node(node::Command::Authority { .. }) => 4,
             _ => return Builder::new_current_thread(),
         };
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -78,6 +82,7 @@ fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     let runtime = command.runtime().enable_all().build()?;
     let result = runtime.block_on(async {
         match command {
+            Command::Node(command) => node::run(command, output).await,
             Command::Up(options) => up::run(options, output).await,
             Command::Relay(options) => relay::run(options, output).await,
             Command::Operator(command) => operator::run(command, output),
