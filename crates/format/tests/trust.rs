@@ -1,0 +1,251 @@
+use std::time::Duration;
+
+use lanternway_format::{
+    AgeError, Body, Committee, CommitteeError, EndorsementError, Handover, HandoverError,
+    KeyCertificate, ParseError, Period, Purpose, Seat, Signer, Timestamp, UnverifiedDocument,
+    VerifyError,
+    testing::{self, TestNetwork},
+};
+
+fn network() -> TestNetwork {
+    TestNetwork::new(Timestamp::from_secs(1_800_000_000), Duration::from_secs(60))
+}
+
+fn body(test: &TestNetwork, period: u64) -> Body {
+    test.body(Period(period), None, (0..3).map(testing::entry).collect())
+}
+
+fn handover(test: &TestNetwork, approvals: u8) -> (Handover, Signer) {
+    let identity = testing::key("authority", 9);
+    let member = testing::member(9, &identity);
+    let mut handover = Handover {
+        epoch: 1,
+        from: Period(5),
+        seat: Seat(0),
+        member,
+        approvals: Vec::new(),
+    };
+    for seat in 0..approvals {
+        handover.approve(
+            test.network.id(),
+            Seat(seat),
+            &test.identities[usize::from(seat)],
+        );
+    }
+    (handover, testing::signer(&identity, 1, 0))
+}
+
+#[test]
+fn six_signatures_make_a_document_and_five_do_not() {
+    let test = network();
+    assert!(
+        test.trust()
+            .verify(test.sign_by(body(&test, 1), 3..9))
+            .is_ok()
+    );
+    let five = test.trust().verify(test.sign_by(body(&test, 1), 4..9));
+    assert_eq!(
+        five,
+        Err(VerifyError::TooFewSignatures {
+            got: 5,
+            quorum: 6,
+            revoked: 0
+        })
+    );
+}
+
+#[test]
+fn two_keys_of_one_authority_are_not_two_signatures() {
+    let test = network();
+    let five = test.sign_by(body(&test, 1), 0..5);
+    let statement = test
+        .network
+        .statement(Purpose::Document, Period(1), five.digest());
+    let second_key = testing::signer(&test.identities[4], 2, 0);
+    let with = |seat| {
+        five.with_signatures(
+            [
+                five.signatures(),
+                &[second_key.endorse(Seat(seat), &statement)],
+            ]
+            .concat(),
+        )
+    };
+    assert_eq!(test.trust().verify(with(4)), Err(VerifyError::Order));
+    assert_eq!(
+        test.trust().verify(with(5)),
+        Err(EndorsementError::Bad("authority5".parse().unwrap()).into())
+    );
+}
+
+#[test]
+fn no_change_of_one_byte_verifies() {
+    let test = network();
+    let (trust, text) = (
+        test.trust(),
+        test.sign_by(body(&test, 1), 0..7).text().to_vec(),
+    );
+    assert!(
+        trust
+            .verify(UnverifiedDocument::parse(&text).unwrap())
+            .is_ok()
+    );
+    for index in 0..text.len() {
+        let mut altered = text.clone();
+        altered[index] ^= 1;
+        assert!(
+            !UnverifiedDocument::parse(&altered)
+                .is_ok_and(|document| trust.verify(document).is_ok()),
+            "byte {index}"
+        );
+    }
+}
+
+#[test]
+fn a_resaved_or_cut_file_is_refused_by_name() {
+    let test = network();
+    let text = String::from_utf8(test.sign(body(&test, 1)).text().to_vec()).unwrap();
+    let parse = |text: &str| UnverifiedDocument::parse(text.as_bytes()).unwrap_err();
+    assert_eq!(parse(&text.replace('\n', "\r\n")), ParseError::Resaved);
+    assert_eq!(parse(&format!("\u{feff}{text}")), ParseError::Resaved);
+    assert_eq!(parse(text.trim_end()), ParseError::Truncated);
+    assert_eq!(
+        parse(&text.replace("period 1\n", "period 01\n")),
+        ParseError::Spelling { line: 3 }
+    );
+}
+
+#[test]
+fn a_document_is_usable_from_its_start_until_three_periods_past_its_end() {
+    let schedule = *network().network.schedule();
+    let (from, until) = (
+        schedule.genesis + Duration::from_secs(60),
+        schedule.genesis + Duration::from_secs(300),
+    );
+    let at = |now| schedule.check_usable(Period(2), now);
+    assert!(matches!(
+        at(Timestamp(from.0 - 1)),
+        Err(AgeError::NotYetValid { .. })
+    ));
+    assert_eq!((at(from), at(until)), (Ok(()), Ok(())));
+    assert!(matches!(
+        at(Timestamp(until.0 + 1)),
+        Err(AgeError::Expired { .. })
+    ));
+}
+
+#[test]
+fn a_key_signs_only_for_the_periods_of_its_certificate() {
+    let mut test = network();
+    let span = Timestamp(0)..test.network.schedule().valid_until(Period(2));
+    test.signers[0].certificate = KeyCertificate::issue(
+        &test.identities[0],
+        test.signers[0].key.public(),
+        1,
+        0,
+        span,
+    );
+    assert!(
+        test.trust()
+            .verify(test.sign_by(body(&test, 2), 0..6))
+            .is_ok()
+    );
+    let expired = EndorsementError::Expired {
+        name: "authority0".parse().unwrap(),
+        period: Period(3),
+    };
+    assert_eq!(
+        test.trust().verify(test.sign_by(body(&test, 3), 0..6)),
+        Err(expired.into())
+    );
+}
+
+#[test]
+fn a_revoked_key_stops_counting_once_a_document_says_so() {
+    let test = network();
+    let mut revoking = body(&test, 1);
+    revoking.keys[0].floor = 2;
+    let mut trust = test.trust();
+    assert!(trust.verify(test.sign_by(body(&test, 2), 0..6)).is_ok());
+    trust.learn(&trust.verify(test.sign_by(revoking, 1..7)).unwrap());
+    assert_eq!(
+        trust.verify(test.sign_by(body(&test, 2), 0..6)),
+        Err(VerifyError::TooFewSignatures {
+            got: 5,
+            quorum: 6,
+            revoked: 1
+        })
+    );
+}
+
+#[test]
+fn a_hand_over_needs_a_quorum_and_retires_the_old_committee() {
+    let old = network();
+    let mut new = old.clone();
+    let (approved, signer) = handover(&old, 6);
+    new.signers[0] = signer;
+    let document = |handover: &Handover, period| {
+        new.sign_by(
+            Body {
+                handovers: vec![handover.clone()],
+                ..body(&new, period)
+            },
+            0..6,
+        )
+    };
+    let mut trust = old.trust();
+    let too_few = HandoverError::TooFewApprovals { got: 5, quorum: 6 };
+    assert_eq!(
+        trust.verify(document(&handover(&old, 5).0, 5)),
+        Err(too_few.into())
+    );
+    assert_eq!(
+        trust.verify(document(&approved, 4)),
+        Err(VerifyError::EarlyEpoch {
+            epoch: 1,
+            period: Period(4)
+        })
+    );
+    trust.learn(&trust.verify(document(&approved, 5)).unwrap());
+    assert_eq!(
+        trust.verify(old.sign_by(body(&old, 6), 0..9)),
+        Err(VerifyError::RetiredEpoch { got: 0, known: 1 })
+    );
+}
+
+#[test]
+fn a_quorum_that_liars_could_split_or_block_is_refused() {
+    let found = |quorum, liars| {
+        Committee::found(
+            network().network.founders().members().to_vec(),
+            quorum,
+            liars,
+        )
+        .map(drop)
+    };
+    assert_eq!((found(6, 2), found(7, 2)), (Ok(()), Ok(())));
+    assert_eq!(
+        found(5, 2),
+        Err(CommitteeError::Unsafe {
+            size: 9,
+            quorum: 5,
+            liars: 2
+        })
+    );
+    assert_eq!(
+        found(6, 3),
+        Err(CommitteeError::Unsafe {
+            size: 9,
+            quorum: 6,
+            liars: 3
+        })
+    );
+    assert_eq!(
+        found(8, 2),
+        Err(CommitteeError::Unreachable {
+            size: 9,
+            quorum: 8,
+            liars: 2
+        })
+    );
+}

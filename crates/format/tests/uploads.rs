@@ -1,0 +1,157 @@
+use std::time::Duration;
+
+use lanternway_format::{
+    BatchHeader, DescriptorError, Digest, EndorsementError, MAX_DESCRIPTOR_BYTES, Period, Receipt,
+    ReceiptError, Seat, SignedDescriptor, Stamp, Timestamp,
+    admission::{self, AdmissionError, MAX_DATE_ERROR},
+    testing::{self, TestNetwork},
+};
+
+const GENESIS: Timestamp = Timestamp(1_800_000_000_000);
+
+fn network() -> TestNetwork {
+    TestNetwork::new(GENESIS, Duration::from_secs(60))
+}
+
+fn descriptor(test: &TestNetwork) -> SignedDescriptor {
+    testing::descriptor(1, GENESIS).sign(&test.network, &testing::key("relay", 1))
+}
+
+fn receipt(test: &TestNetwork, stamps: u8) -> Receipt {
+    let descriptors = vec![Digest::of(b"not certified"), descriptor(test).digest()];
+    let batch = BatchHeader {
+        epoch: 0,
+        origin: Seat(0),
+        period: Period(2),
+        height: 1,
+        descriptors,
+    };
+    let selection = BatchHeader::selection(batch.digest(), 0b10);
+    let stamp = |seat: u8| {
+        let from = Period(2 + u64::from(seat == 3));
+        Stamp {
+            from,
+            endorsement: test.signers[usize::from(seat)].endorse(
+                Seat(seat),
+                &Stamp::statement(&test.network, selection, from),
+            ),
+        }
+    };
+    Receipt {
+        batch,
+        mask: 0b10,
+        stamps: (0..stamps).map(stamp).collect(),
+    }
+}
+
+#[test]
+fn the_committed_vectors_are_what_we_write_and_still_verify() {
+    let test = network();
+    let read = |text: &str| hex::decode(text.split_whitespace().collect::<String>()).unwrap();
+    let (upload, reply) = (
+        read(include_str!("vectors/descriptor.hex")),
+        read(include_str!("vectors/receipt.hex")),
+    );
+    assert_eq!(
+        (&upload[..], &reply),
+        (
+            &descriptor(&test).bytes()[..],
+            &receipt(&test, 6).to_bytes()
+        )
+    );
+    let upload = SignedDescriptor::parse(upload.into()).unwrap();
+    assert_eq!(upload.verify(&test.network), Ok(()));
+    assert_eq!(
+        Receipt::parse(&reply)
+            .unwrap()
+            .verify(&test.trust(), upload.digest()),
+        Ok(Period(3))
+    );
+}
+
+#[test]
+fn five_stamps_or_an_uncertified_slot_are_no_receipt() {
+    let test = network();
+    assert_eq!(
+        receipt(&test, 5).verify(&test.trust(), descriptor(&test).digest()),
+        Err(EndorsementError::NoQuorum(6).into())
+    );
+    assert_eq!(
+        receipt(&test, 6).verify(&test.trust(), Digest::of(b"not certified")),
+        Err(ReceiptError::OtherDescriptor)
+    );
+}
+
+#[test]
+fn a_descriptor_is_good_for_one_network_and_names_no_family_without_its_consent() {
+    let (test, other) = (
+        network(),
+        TestNetwork::new(GENESIS, Duration::from_secs(30)),
+    );
+    let mut member = testing::descriptor(1, GENESIS);
+    member.join_family(&test.network, &testing::key("family", 1));
+    let mut impostor = testing::descriptor(2, GENESIS);
+    (impostor.profile.family, impostor.family_proof) = (member.profile.family, member.family_proof);
+    let member = member.sign(&test.network, &testing::key("relay", 1));
+    let impostor = impostor.sign(&test.network, &testing::key("relay", 2));
+    let verdicts =
+        SignedDescriptor::verify_each(&[&member, &impostor, &descriptor(&other)], &test.network);
+    assert_eq!(
+        verdicts,
+        [
+            Ok(()),
+            Err(DescriptorError::Signature),
+            Err(DescriptorError::Signature)
+        ]
+    );
+    let large = SignedDescriptor::parse(vec![1; MAX_DESCRIPTOR_BYTES + 1].into());
+    assert_eq!(
+        large,
+        Err(DescriptorError::TooLarge(MAX_DESCRIPTOR_BYTES + 1))
+    );
+}
+
+#[test]
+fn the_date_may_be_two_hours_off_and_no_more() {
+    let (test, descriptor) = (network(), testing::descriptor(1, GENESIS));
+    let late = GENESIS + MAX_DATE_ERROR;
+    assert_eq!(admission::check(&descriptor, &test.network, late), Ok(()));
+    let now = Timestamp(late.0 + 1);
+    assert_eq!(
+        admission::check(&descriptor, &test.network, now),
+        Err(AdmissionError::Date {
+            published: GENESIS,
+            now
+        })
+    );
+}
+
+#[test]
+fn only_a_test_network_admits_private_addresses() {
+    let real = TestNetwork::with(GENESIS, Duration::from_secs(60), |file| {
+        file.test_network = false
+    });
+    for private in [
+        "127.0.0.1:1",
+        "10.0.0.1:1",
+        "100.64.0.1:1",
+        "169.254.0.1:1",
+        "192.0.2.1:1",
+        "[::1]:1",
+        "[fd00::1]:1",
+        "[::ffff:10.0.0.1]:1",
+    ] {
+        let address = private.parse().unwrap();
+        assert!(
+            admission::may_dial(address, &network().network)
+                && !admission::may_dial(address, &real.network),
+            "{private}"
+        );
+    }
+    for public in ["100.128.0.1:1", "[2400::1]:1"] {
+        assert!(
+            admission::may_dial(public.parse().unwrap(), &real.network),
+            "{public}"
+        );
+    }
+}

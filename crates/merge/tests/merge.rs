@@ -1,0 +1,289 @@
+use std::{collections::BTreeMap, time::Duration};
+
+use lanternway_format::{
+    Body, Digest, Entry, Flags, Period, Position, Seat, SignedDescriptor, Timestamp,
+    UnverifiedDocument,
+    testing::{self, TestNetwork},
+};
+use lanternway_merge::{
+    Ballot, Newcomer, Opinion, Settings, Upload, Vote, VoteError, merge, position_weights,
+    round_weight,
+};
+use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
+
+const RELAYS: usize = 6;
+const UP: Opinion = Opinion {
+    known: Flags::all(),
+    set: Flags::RUNNING.union(Flags::VALID),
+    weight: Some(1000),
+};
+const DOWN: Opinion = Opinion {
+    known: Flags::RUNNING,
+    set: Flags::empty(),
+    weight: None,
+};
+
+struct World {
+    test: TestNetwork,
+    parent: UnverifiedDocument,
+}
+
+impl World {
+    fn new(entries: impl IntoIterator<Item = Entry>) -> Self {
+        let test = TestNetwork::with(
+            Timestamp::from_secs(1_800_000_000),
+            Duration::from_secs(60),
+            |file| file.test_network = false,
+        );
+        let parent = UnverifiedDocument::new(
+            test.body(Period(1), None, entries.into_iter().collect()),
+            Vec::new(),
+        );
+        Self { test, parent }
+    }
+
+    fn vote(&self, listed: Vec<Opinion>) -> Vote {
+        let certificate = self.test.signers[0].certificate;
+        Vote {
+            certificate,
+            handover: None,
+            uploads: Vec::new(),
+            listed,
+            newcomers: Vec::new(),
+            settings: Settings::default(),
+        }
+    }
+
+    fn upload(
+        &self,
+        relay: u32,
+        edit: impl FnOnce(&mut lanternway_format::Profile),
+    ) -> SignedDescriptor {
+        let mut descriptor = testing::descriptor(relay, Timestamp(0));
+        edit(&mut descriptor.profile);
+        descriptor.sign(&self.test.network, &testing::key("relay", relay.into()))
+    }
+
+    fn merge(&self, votes: &[Vote], uploads: &[(u64, &SignedDescriptor)]) -> Body {
+        self.merge_ballots(&ballots(votes), uploads)
+    }
+
+    fn merge_ballots(&self, ballots: &[Ballot<'_>], uploads: &[(u64, &SignedDescriptor)]) -> Body {
+        let uploads = uploads.iter().map(|(height, descriptor)| Upload {
+            height: *height,
+            descriptor,
+        });
+        merge(
+            &self.test.network,
+            self.parent.period().next(),
+            Some(&self.parent),
+            ballots,
+            uploads,
+        )
+    }
+
+    fn advance(&mut self, votes: &[Vote]) {
+        self.parent = UnverifiedDocument::new(self.merge(votes, &[]), Vec::new());
+    }
+
+    fn entries(&self) -> &[Entry] {
+        &self.parent.unverified_body().entries
+    }
+}
+
+fn ballots(votes: &[Vote]) -> Vec<Ballot<'_>> {
+    (0..)
+        .zip(votes)
+        .map(|(seat, vote)| Ballot {
+            seat: Seat(seat),
+            digest: Digest::of(&[seat]),
+            vote,
+        })
+        .collect()
+}
+
+fn newcomer(upload: &SignedDescriptor) -> Newcomer {
+    Newcomer {
+        identity: upload.profile().identity,
+        address: upload.profile().address(),
+        opinion: UP,
+    }
+}
+
+fn opinion() -> impl Strategy<Value = Opinion> {
+    (
+        any::<u8>(),
+        any::<u8>(),
+        proptest::option::of(prop_oneof![0..3000_u32, any::<u32>()]),
+    )
+        .prop_map(|(known, set, weight)| Opinion {
+            known: Flags::from_bits_truncate(known),
+            set: Flags::from_bits_truncate(known & set),
+            weight: weight.map(round_weight),
+        })
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn the_order_of_votes_and_uploads_does_not_matter(
+        opinions in vec(vec(opinion(), RELAYS), 6..=9),
+        uploads in vec((0..12_u32, 1..4_u32, 0..3_u8), 0..20),
+        order in Just((0..20_usize).collect::<Vec<_>>()).prop_shuffle(),
+    ) {
+        let world = World::new((0..RELAYS as u32).map(testing::entry));
+        let votes: Vec<_> = opinions.into_iter().map(|listed| world.vote(listed)).collect();
+        let uploads: Vec<_> = uploads.iter().map(|(relay, revision, twin)| world.upload(*relay, |profile| {
+            profile.revision = *revision;
+            profile.onion_key.0[0] = *twin;
+        })).collect();
+        let (ballots, uploads) = (ballots(&votes), uploads.iter().map(|upload| (1, upload)).collect::<Vec<_>>());
+        let shuffled_ballots: Vec<_> = order.iter().filter_map(|index| ballots.get(*index).copied()).collect();
+        let shuffled_uploads: Vec<_> = order.iter().filter_map(|index| uploads.get(*index).copied()).collect();
+        prop_assert_eq!(world.merge_ballots(&ballots, &uploads), world.merge_ballots(&shuffled_ballots, &shuffled_uploads));
+    }
+
+    #[test]
+    fn two_liars_cannot_add_or_drop_a_relay_or_leave_the_honest_range(
+        honest in vec(vec(opinion(), RELAYS), 4..=7),
+        lies in vec(vec(opinion(), RELAYS), 2),
+        lied_param in any::<u32>(),
+    ) {
+        let world = World::new((0..RELAYS as u32).map(testing::entry));
+        let mut votes: Vec<_> = honest.iter().chain(&lies).map(|listed| world.vote(listed.clone())).collect();
+        for lie in &mut votes[honest.len()..] {
+            lie.newcomers.push(newcomer(&world.upload(99, |_| {})));
+            lie.settings.params.insert("invented".parse().unwrap(), lied_param);
+            lie.settings.recommended_versions = Some(["6.6.6".parse().unwrap()].into());
+        }
+        let body = world.merge(&votes, &[]);
+        prop_assert!(body.params.is_empty() && body.recommended_versions.is_empty());
+        prop_assert_eq!(body.entries.len(), RELAYS);
+        for (index, (before, after)) in world.entries().iter().zip(&body.entries).enumerate() {
+            prop_assert_eq!(&before.profile, &after.profile);
+            let weights = || honest.iter().map(|vote| vote[index].weight.unwrap_or(before.weight));
+            prop_assert!((weights().min().unwrap()..=weights().max().unwrap()).contains(&after.weight));
+            for flag in Flags::all().iter() {
+                let for_change = honest.iter().filter(|vote| vote[index].on(flag) == Some(!before.flags.contains(flag))).count();
+                let changed = before.flags.contains(flag) != after.flags.contains(flag);
+                prop_assert!(!changed || for_change >= 2, "liars and one dissenter changed {flag}");
+                prop_assert!(changed || for_change < honest.len(), "liars blocked {flag}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_vote_survives_its_encoding(listed in vec(opinion(), RELAYS), extra in opinion()) {
+        let world = World::new((0..RELAYS as u32).map(testing::entry));
+        let mut vote = world.vote(listed);
+        vote.newcomers.push(Newcomer { opinion: extra, ..newcomer(&world.upload(99, |_| {})) });
+        let bytes = vote.encode(world.entries());
+        prop_assert_eq!(Vote::decode(&bytes, world.entries()), Ok(vote));
+        prop_assert_eq!(Vote::decode(&bytes, &world.entries()[1..]), Err(VoteError::Column));
+    }
+
+    #[test]
+    fn weights_keep_three_digits(weight in 0..999_000_000_u32) {
+        let (text, rounded) = (weight.to_string(), round_weight(weight).to_string());
+        prop_assert_eq!(format!("{:0<width$}", &text[..text.len().min(3)], width = text.len()), rounded);
+    }
+
+    #[test]
+    fn every_position_that_some_relay_can_fill_gets_weight(weights in [0..4_u32, 0..4, 0..4, 0..4]) {
+        let kinds = [Flags::empty(), Flags::GUARD, Flags::EXIT, Flags::GUARD | Flags::EXIT];
+        let entry = |(kind, size): (Flags, u32)| Entry { flags: UP.set | kind, weight: size * size * 1000, ..testing::entry(0) };
+        let entries: Vec<_> = kinds.into_iter().zip(weights).map(entry).collect();
+        let shares = position_weights(&entries);
+        let total = |position| entries.iter().map(|entry| u64::from(entry.weight) * u64::from(shares.share(entry.flags, position))).sum::<u64>();
+        prop_assert_eq!(total(Position::Guard) > 0, weights[1] + weights[3] > 0);
+        prop_assert_eq!(total(Position::Exit) > 0, weights[2] + weights[3] > 0);
+        prop_assert_eq!(total(Position::Middle) > 0, weights.iter().sum::<u32>() > 0);
+    }
+}
+
+#[test]
+fn a_stopped_relay_is_listed_for_24_documents_and_no_more() {
+    let mut world = World::new([testing::entry(0)]);
+    for _ in 0..24 {
+        world.advance(&vec![world.vote(vec![DOWN]); 6]);
+        assert_eq!(world.entries()[0].idle_since, Some(2));
+    }
+    world.advance(&vec![world.vote(vec![DOWN]); 6]);
+    assert_eq!(world.entries(), []);
+}
+
+#[test]
+fn a_certificate_is_merged_for_12_documents_and_no_more() {
+    let mut world = World::new([]);
+    let (upload, votes) = (world.upload(1, |_| {}), vec![world.vote(Vec::new()); 6]);
+    (0..12).for_each(|_| world.advance(&votes));
+    assert_eq!(world.merge(&votes, &[(1, &upload)]).entries.len(), 1);
+    world.advance(&votes);
+    assert_eq!(world.merge(&votes, &[(1, &upload)]).entries.len(), 0);
+}
+
+#[test]
+fn running_does_not_follow_a_key_to_another_address() {
+    let world = World::new([testing::entry(0)]);
+    let moved = world.upload(0, |profile| {
+        profile.revision = 2;
+        profile.ipv4 = Some("127.9.9.9:1".parse().unwrap());
+    });
+    let mut votes = vec![world.vote(vec![UP]); 6];
+    let entry = &world.merge(&votes, &[(1, &moved)]).entries[0];
+    assert_eq!(
+        (&entry.profile, entry.flags, entry.weight),
+        (moved.profile(), Flags::VALID, 1000)
+    );
+    votes[..4]
+        .iter_mut()
+        .for_each(|vote| vote.newcomers.push(newcomer(&moved)));
+    assert!(world.merge(&votes, &[(1, &moved)]).entries[0].is_usable());
+}
+
+#[test]
+fn the_ninth_relay_on_an_address_loses_valid_and_the_incumbents_keep_it() {
+    let shared = Some("127.9.9.9:1".parse().unwrap());
+    let at_shared = |relay| {
+        let mut entry = testing::entry(relay);
+        entry.profile.ipv4 = shared;
+        entry
+    };
+    for (incumbents, admitted) in [(7, true), (8, false)] {
+        let world = World::new((0..incumbents).map(at_shared));
+        let upload = world.upload(50, |profile| profile.ipv4 = shared);
+        let vote = Vote {
+            newcomers: vec![newcomer(&upload)],
+            ..world.vote(vec![UP; incumbents as usize])
+        };
+        let body = world.merge(&vec![vote; 6], &[(1, &upload)]);
+        assert_eq!(
+            body.entry(&upload.profile().identity).unwrap().is_usable(),
+            admitted
+        );
+        assert_eq!(
+            body.entries
+                .iter()
+                .filter(|entry| entry.is_usable())
+                .count(),
+            8
+        );
+    }
+}
+
+#[test]
+fn a_majority_sets_and_unsets_a_parameter() {
+    let mut world = World::new([]);
+    let votes = |world: &World, count: usize, value: u32| {
+        let mut votes = vec![world.vote(Vec::new()); 9];
+        votes[..count].iter_mut().for_each(|vote| {
+            vote.settings.params = BTreeMap::from([("x".parse().unwrap(), value)])
+        });
+        votes
+    };
+    for (count, value, expected) in [(4, 7, None), (5, 7, Some(7)), (4, 0, Some(7)), (5, 0, None)] {
+        world.advance(&votes(&world, count, value));
+        assert_eq!(world.parent.unverified_body().param("x"), expected);
+    }
+}
