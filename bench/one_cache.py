@@ -1,0 +1,180 @@
+#!/usr/bin/env python3
+"""Measures one cache on one core. Needs nginx, wrk and taskset.
+
+  rate     replies a second beside stock nginx serving the same bytes, in alternating runs
+  memory   resident memory and disk over many periods, with full history and under load
+"""
+
+import argparse
+import os
+import re
+import socket
+import statistics
+import subprocess
+import tempfile
+import time
+import urllib.request
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+HISTORY = 168
+UNPACED_KB_S = 2**32 - 1
+NGINX_CONF = """
+daemon off; master_process off; worker_processes 1; pid nginx.pid;
+events {{ worker_connections 4096; }}
+http {{
+    access_log off; sendfile on; tcp_nopush on;
+    keepalive_requests 1000000; open_file_cache max=16;
+    server {{ listen {address} backlog=4096; root .; }}
+}}
+"""
+# The herd's mix, with every base in the history asked for now and then.
+HERD_SCRIPT = """
+request = function()
+  local lot, lag = math.random(), 1
+  if lot > 0.98 then return wrk.format(nil, "/v1/update/0") end
+  if lot > 0.97 then lag = math.random(13, 167) elseif lot > 0.9 then lag = math.random(2, 12) end
+  return wrk.format(nil, "/v1/update/" .. math.max(0, (newest or 0) - lag))
+end
+response = function(status, headers)
+  newest = tonumber(headers["lanternway-period"]) or newest
+end
+"""
+
+
+def free_address() -> str:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return f"127.0.0.1:{listener.getsockname()[1]}"
+
+
+def fetch(address: str, path: str, data: bytes | None = None) -> bytes:
+    """Retries for half a minute, while a server starts or catches up."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    deadline = time.monotonic() + 30
+    while True:
+        try:
+            with opener.open(f"http://{address}{path}", data, timeout=30) as reply:
+                return bytes(reply.read())
+        except OSError:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.02)
+
+
+@contextmanager
+def running(cpus: str, *command: str | Path) -> Iterator[int]:
+    process = subprocess.Popen(["taskset", "-c", cpus, *command], stdout=subprocess.DEVNULL)
+    try:
+        yield process.pid
+    finally:
+        process.kill()
+        process.wait()
+
+
+class Rig:
+    """An origin, and a cache that follows it on a core of its own."""
+
+    def __init__(self, stack: ExitStack, first_cpu: int, periods: int, capacity: int) -> None:
+        self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        self.server_cpu, self.load_cpus = str(first_cpu), f"{first_cpu + 2}-{first_cpu + 5}"
+        self.origin, self.cache = free_address(), free_address()
+        programs = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "release"
+        origin = (programs / "examples/origin", self.folder, self.origin, str(periods))
+        stack.enter_context(running(self.load_cpus, *origin))
+        fetch(self.origin, "/publish", b"")
+        config = self.folder / "cache.toml"
+        config.write_text(
+            'network = "network.toml"\nkeys = "keys"\ndata_dir = "data"\n'
+            f'listen = "{self.cache}"\ncapacity = {capacity}\n'
+        )
+        cache = ("env", "RUST_LOG=error", programs / "lanternway", "cache", "--config", config)
+        self.pid = stack.enter_context(running(self.server_cpu, *cache))
+
+    def publish(self) -> None:
+        period = int(fetch(self.origin, "/publish", b""))
+        fetch(self.cache, f"/v1/next/{period - 1}")
+
+
+def cpu_seconds(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def load(rig: Rig, pid: int, url: str, mode: str, seconds: int) -> tuple[float, float]:
+    """Replies a second, and microseconds of the server's CPU for each."""
+    before = cpu_seconds(pid)
+    command = ["wrk", "-t4", "-c32", f"-d{seconds}s", f"-HConnection: {mode}", url]
+    output = subprocess.check_output(["taskset", "-c", rig.load_cpus, *command], text=True)
+    replies = re.search(r"(\d+) requests in", output)
+    if replies is None or "Non-2xx" in output:
+        raise SystemExit(f"not every request was served:\n{output}")
+    return int(replies[1]) / seconds, (cpu_seconds(pid) - before) / int(replies[1]) * 1e6
+
+
+def rate(stack: ExitStack, options: argparse.Namespace) -> None:
+    periods = 14
+    rig = Rig(stack, options.first_cpu, periods, UNPACED_KB_S)
+    for _ in range(1, periods):
+        rig.publish()
+    nginx = free_address()
+    (rig.folder / "nginx.conf").write_text(NGINX_CONF.format(address=nginx))
+    (rig.folder / "v1/update").mkdir(parents=True)
+    command = ("nginx", "-p", rig.folder, "-c", "nginx.conf", "-e", "stderr")
+    servers = {"cache": (rig.cache, rig.pid)}
+    servers["nginx"] = (nginx, stack.enter_context(running(rig.server_cpu, *command)))
+    for held in (periods - 1, periods - 12, 0):
+        path = f"/v1/update/{held}"
+        size = (rig.folder / path[1:]).write_bytes(fetch(rig.cache, path))
+        fetch(nginx, path)
+        for mode in ("close", "keep-alive"):
+            runs: dict[str, list[tuple[float, float]]] = {name: [] for name in servers}
+            for _ in range(options.repeats):
+                for name, (address, pid) in servers.items():
+                    url = f"http://{address}{path}"
+                    runs[name].append(load(rig, pid, url, mode, options.seconds))
+            line = f"{size:>7} bytes, {mode:<10}"
+            for name, results in runs.items():
+                per_second, cpu = (statistics.median(part) for part in zip(*results, strict=True))
+                line += f"   {name} {per_second:>7.0f}/s {cpu:>5.1f} us"
+            print(line, flush=True)
+
+
+def memory(stack: ExitStack, options: argparse.Namespace) -> None:
+    rig = Rig(stack, options.first_cpu, options.periods, 12_500)
+    script = rig.folder / "herd.lua"
+    script.write_text(HERD_SCRIPT)
+    fetch(rig.cache, "/v1/update/0")
+    wrk = ("wrk", "-t2", "-c500", "-d1h", "-HConnection: close", "-s", script)
+    stack.enter_context(running(rig.load_cpus, *wrk, f"http://{rig.cache}"))
+    for period in range(2, options.periods + 1):
+        rig.publish()
+        if period % 100 == 0 or period == options.periods:
+            # The worst case: every delta to the newest document is in memory.
+            for base in range(max(1, period - HISTORY + 1), period):
+                fetch(rig.cache, f"/v1/update/{base}")
+            status = Path(f"/proc/{rig.pid}/status").read_text()
+            peak, now = (int(kb) / 1024 for kb in re.findall(r"Vm(?:HWM|RSS):\s+(\d+)", status))
+            disk = sum(file.stat().st_size for file in (rig.folder / "data").iterdir()) / 2**20
+            print(f"period {period}: {now:.1f} MiB, peak {peak:.1f}, disk {disk:.0f}", flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("what", choices=["rate", "memory"])
+    parser.add_argument("--first-cpu", type=int, default=0, help="first of the six CPUs to use")
+    parser.add_argument("--seconds", type=int, default=3, help="length of a run of `rate`")
+    parser.add_argument("--repeats", type=int, default=3, help="runs for each figure of `rate`")
+    parser.add_argument("--periods", type=int, default=1000, help="length of `memory`")
+    options = parser.parse_args()
+    for target in (["-p", "lanternway"], ["-p", "lanternway-cache", "--example", "origin"]):
+        subprocess.run(["cargo", "build", "--quiet", "--release", *target], cwd=ROOT, check=True)
+    with ExitStack() as stack:
+        {"rate": rate, "memory": memory}[options.what](stack, options)
+
+
+if __name__ == "__main__":
+    main()
