@@ -89,7 +89,7 @@ class Rig:
             'network = "network.toml"\nkeys = "keys"\ndata_dir = "data"\n'
             f'listen = "{self.cache}"\ncapacity = {capacity}\n'
         )
-        cache = ("env", "RUST_LOG=error", programs / "lanternway", "cache", "--config", config)
+        cache = (programs / "lanternway", "cache", "--config", config, "--log-level=error")
         self.pid = stack.enter_context(running(self.server_cpu, *cache))
 
     def publish(self) -> None:

@@ -41,17 +41,24 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let population = Mutex::new(Population::new(RELAYS, [1; 32], Addressing::unserved()));
     let routes = move |request: Request<Bytes>| {
         if request.uri().path() != "/publish" {
-            return ready(text_reply(StatusCode::SERVICE_UNAVAILABLE, "this origin only publishes"));
+            return ready(text_reply(
+                StatusCode::SERVICE_UNAVAILABLE,
+                "this origin only publishes",
+            ));
         }
         let mut population = population.lock().expect("no panic under the lock");
         population.step(&Churn::default());
         let parent = archive.newest();
-        let period = parent.as_ref().map_or(Period(1), |parent| parent.period().next());
+        let period = parent
+            .as_ref()
+            .map_or(Period(1), |parent| parent.period().next());
         let document = test.sign(test.body(period, parent.as_ref(), population.entries()));
-        ready(match tokio::task::block_in_place(|| archive.insert(document)) {
-            Ok(_) => text_reply(StatusCode::OK, period),
-            Err(error) => text_reply(StatusCode::INTERNAL_SERVER_ERROR, error),
-        })
+        ready(
+            match tokio::task::block_in_place(|| archive.insert(document)) {
+                Ok(_) => text_reply(StatusCode::OK, period),
+                Err(error) => text_reply(StatusCode::INTERNAL_SERVER_ERROR, error),
+            },
+        )
     };
     match server.serve(routes).await {}
 }

@@ -283,8 +283,10 @@ impl Follower {
                 self.trust.lock().expect("no panic under the lock").clone(),
             );
             let check = move || {
-                let base = lanternway_codec::peek(&bytes)?.base.and(base.as_ref());
-                let document = lanternway_codec::decode(base.map(|base| &**base.body()), &bytes)?;
+                let document = match &base {
+                    Some(base) => lanternway_codec::apply(base, &bytes)?,
+                    None => lanternway_codec::decode(None, &bytes)?,
+                };
                 Ok::<_, SourceError>(trust.verify(document)?)
             };
             let document = spawn_blocking(check)
