@@ -19,8 +19,8 @@ pub(super) const SMALL_BYTES: usize = 48 * 1024;
 const MAX_SMALL_WAIT: Duration = Duration::from_millis(100);
 /// Clients see the wait and choose for themselves; this only bounds the queue.
 const MAX_LARGE_WAIT: Duration = Duration::from_secs(15);
-/// A burst of small replies passes, so a wait is reckoned at no less than this part of the link.
-const EXPECTED_LARGE_SHARE: f64 = 0.5;
+/// Bursts pass: a wait is reckoned as if small replies kept their present rate for only this long.
+const EXPECTED_BURST_S: f64 = 1.5;
 /// The part of the link that large replies keep when small ones would fill it.
 const LARGE_SHARE: f64 = 0.125;
 /// Left unused, so that the link's own queue drains.
@@ -124,8 +124,13 @@ impl Uplink {
             (state.small.bytes as f64 / self.bytes_per_s, MAX_SMALL_WAIT)
         } else {
             let spare = self.bytes_per_s - state.recent_small_bytes / AVERAGE_S;
-            let rate = spare.max(self.bytes_per_s * EXPECTED_LARGE_SHARE);
-            (state.large.bytes as f64 / rate, MAX_LARGE_WAIT)
+            let spare = spare.max(self.bytes_per_s * LARGE_SHARE);
+            let backlog = state.large.bytes as f64;
+            let during_burst = backlog.min(spare * EXPECTED_BURST_S);
+            (
+                during_burst / spare + (backlog - during_burst) / self.bytes_per_s,
+                MAX_LARGE_WAIT,
+            )
         };
         let expected_wait = Duration::from_secs_f64(wait_s);
         if expected_wait > limit || state.queue(small).waiters.len() >= self.max_waiters {
