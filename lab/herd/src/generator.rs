@@ -20,6 +20,8 @@ use crate::{Caches, Clients, Shard, WaveRecord, visit};
 /// How many servers are asked for a document that clients are to start from.
 const SETUP_TRIES: usize = 6;
 const SETUP_TIMEOUT: Duration = Duration::from_secs(10);
+/// How far back clients' last document is looked for, when their periods have none.
+const MAX_OUTAGE_PERIODS: usize = 16;
 /// The most deltas that are verified before the wave. Others are verified when they first come.
 const MAX_REHEARSED: usize = 24;
 
@@ -82,6 +84,11 @@ impl Generator {
         let oldest = Period(period.0.saturating_sub(clients.most_behind()).max(1));
         self.library.forget(oldest.previous(), period.previous());
         join_all((oldest.0..period.0).map(|old| self.stock(Period(old)))).await;
+        for older in (1..oldest.0).rev().take(MAX_OUTAGE_PERIODS) {
+            if self.library.at_or_before(oldest).is_none() {
+                self.stock(Period(older)).await;
+            }
+        }
 
         let wave = Wave {
             setup: setup.clone(),

@@ -4,6 +4,7 @@
 //! makes it, the [`link`] gives it round trips and queues on one machine, and a [`WaveRecord`] holds what the clients saw.
 
 pub mod bad_cache;
+mod bench;
 mod caches;
 mod clients;
 mod generator;
@@ -18,6 +19,7 @@ mod visit;
 mod wave;
 
 pub use bad_cache::BadCache;
+pub use bench::{Command, run};
 pub use caches::{Caches, Popularity};
 pub use clients::{Arrival, Behind, Clients, Speed};
 pub use generator::{Generator, Setup};

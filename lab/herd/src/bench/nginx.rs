@@ -2,9 +2,10 @@
 
 use std::net::SocketAddr;
 use std::path::Path;
+use std::process::Command;
 
 use anyhow::Context;
-use tokio::process::{Child, Command};
+use lanternway_testnet::Process;
 
 /// Starts nginx at `address` with the files of `root`, keeping its own in `folder`.
 ///
@@ -14,22 +15,24 @@ pub(super) fn start(
     root: &Path,
     directives: &str,
     folder: &Path,
-) -> anyhow::Result<Child> {
+) -> anyhow::Result<Process> {
+    let found = Command::new("nginx").arg("-v").output();
+    found.context("this comparison needs the program nginx")?;
     let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
     let temporary = temporary.map(|kind| format!("{kind}_temp_path .;")).concat();
     // Without a master, the one process is the worker, so killing it leaves nothing behind.
     let config = format!(
-        "daemon off; master_process off; user root; pid nginx.pid; error_log stderr crit;
+        "daemon off; master_process off; pid nginx.pid; error_log stderr crit;
          events {{ worker_connections 19000; multi_accept on; }}
          http {{
              {temporary} access_log off; server_tokens off; sendfile on; tcp_nopush on;
              server {{ listen {address} backlog=4096; root {root:?}; {directives} }}
          }}"
     );
-    std::fs::create_dir_all(folder)?;
     std::fs::write(folder.join("nginx.conf"), config)?;
-    let mut command = Command::new("nginx");
+    // Nor does a bench that is interrupted: nginx is then killed with it.
+    let mut command = Command::new("setpriv");
+    command.args(["--pdeathsig", "KILL", "nginx"]);
     command.args(["-e", "stderr", "-c", "nginx.conf", "-p"]).arg(folder);
-    let child = command.kill_on_drop(true).spawn();
-    child.context("this comparison needs the program nginx")
+    Ok(Process::spawn(command)?)
 }

@@ -9,10 +9,11 @@ use std::time::Duration;
 use anyhow::ensure;
 use lanternway_client::http;
 use rand::RngCore;
-use tokio::time::Instant;
+use lanternway_format::Period;
 
-use crate::visit::{self, Shard, Visit};
-use crate::{Clients, Draw, WaveRecord};
+use crate::visit::{self, Visit};
+use crate::wave::instant;
+use crate::{Clients, Draw, Setup, WaveRecord};
 
 /// Tor's diff with its new microdescriptors, one period behind and several, and its cold start.
 const SIZES_BYTES: [usize; 3] = [20_000, 40_000, 2_600_000];
@@ -26,16 +27,12 @@ pub(super) fn write_files(root: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Runs one shard's clients from `top`. One whose connection fails tries again at once.
-pub(super) async fn wave(
-    clients: &Clients,
-    servers: &[SocketAddr],
-    shard: Shard,
-    seed: u64,
-    top: Instant,
-    patience: Duration,
-) -> anyhow::Result<WaveRecord> {
-    let visits = visit::draw(clients, &[1.0], shard, seed, 0)?;
+/// Runs one shard's clients. One whose connection fails tries again at once.
+pub(super) async fn wave(setup: &Setup, period: Period, clients: &Clients) -> anyhow::Result<WaveRecord> {
+    let (servers, schedule) = (&setup.caches, setup.network.schedule());
+    let top = instant(schedule.valid_after(period));
+    let patience = schedule.length.mul_f64(clients.patience_periods);
+    let visits = visit::draw(clients, &[1.0], setup.shard, setup.seed, period.0)?;
     let visits = visits.into_iter().map(|visit| (top + visit.after_top, visit));
     let content: Arc<[u8]> = content().into();
     let record = Arc::new(Mutex::new(WaveRecord::default()));
