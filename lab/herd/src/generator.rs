@@ -18,8 +18,10 @@ use crate::wave::{Wave, instant};
 use crate::{Caches, Clients, Shard, WaveRecord, visit};
 
 /// How many servers are asked for a document that clients are to start from.
-const SETUP_TRIES: usize = 6;
+const SETUP_TRIES: usize = 10;
+const SETUP_PAUSE: Duration = Duration::from_millis(500);
 const SETUP_TIMEOUT: Duration = Duration::from_secs(10);
+const NAP: Duration = Duration::from_millis(1);
 /// How far back clients' last document is looked for, when their periods have none.
 const MAX_OUTAGE_PERIODS: usize = 16;
 /// The most deltas that are verified before the wave. Others are verified when they first come.
@@ -50,6 +52,13 @@ pub struct Generator {
 }
 
 impl Generator {
+    /// A runtime for a shard's process. It naps before it waits for sockets, so that it handles
+    /// their events in batches: being woken for each costs more than the client's own work.
+    pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.on_thread_park(|| std::thread::sleep(NAP)).enable_all().build()
+    }
+
     /// Makes a generator. It connects to nothing yet.
     pub fn new(setup: Setup) -> Self {
         Self {
@@ -89,6 +98,10 @@ impl Generator {
                 self.stock(Period(older)).await;
             }
         }
+        ensure!(
+            period.0 <= 1 || self.library.at_or_before(period.previous()).is_some(),
+            "no cache gave a document from before period {period}, so no client can be warm"
+        );
 
         let wave = Wave {
             setup: setup.clone(),
@@ -120,7 +133,7 @@ impl Generator {
                 }
                 Err(Some(StatusCode::NOT_FOUND)) if missing == 2 => return,
                 Err(Some(StatusCode::NOT_FOUND)) => missing += 1,
-                Err(_) => tokio::time::sleep(Duration::from_millis(200)).await,
+                Err(_) => tokio::time::sleep(SETUP_PAUSE).await,
             }
         }
         tracing::warn!("no cache gave the document of period {period}, so no client holds it");

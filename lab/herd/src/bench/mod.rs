@@ -66,7 +66,6 @@ struct Plan {
 
 /// Runs `command`. The program must have mounted it as its subcommand `herd`.
 pub fn run(command: Command) -> anyhow::Result<()> {
-    let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
     match command {
         Command::Bench { file, servers, seed, out } => {
             let bench = Bench::load(&file)?;
@@ -78,8 +77,11 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             }
             Ok(())
         }
-        Command::Shard { folder, index } => runtime()?.block_on(shard(&folder, index)),
-        Command::Cache { config } => runtime()?.block_on(servers::run_cache(&config)),
+        Command::Shard { folder, index } => Generator::runtime()?.block_on(shard(&folder, index)),
+        Command::Cache { config } => {
+ let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+ runtime?.block_on(servers::run_cache(&config))
+}
     }
 }
 
@@ -158,7 +160,7 @@ fn record_path(folder: &Path, index: usize) -> PathBuf {
 
 fn own_command(subcommand: &str, path: &Path) -> anyhow::Result<std::process::Command> {
     let program = std::env::current_exe().context("can't find this program")?;
-    let mut command = std::process::Command::new(program);
+    let mut command = link::yielding(program);
     command.args(["herd", subcommand]).arg(path);
     Ok(command)
 }

@@ -31,7 +31,7 @@ pub(super) fn start(
     );
     std::fs::write(folder.join("nginx.conf"), config)?;
     // Nor does a bench that is interrupted: nginx is then killed with it.
-    let mut command = Command::new("setpriv");
+    let mut command = crate::link::yielding("setpriv");
     command.args(["--pdeathsig", "KILL", "nginx"]);
     command.args(["-e", "stderr", "-c", "nginx.conf", "-p"]).arg(folder);
     Ok(Process::spawn(command)?)

@@ -2,11 +2,14 @@
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::Path;
+use std::time::Duration;
 
+use anyhow::Context;
 use bytes::Bytes;
+use futures_util::future::join_all;
 use lanternway_cache::{Archive, Config, Limits, Server};
-use lanternway_client::http::{Request, StatusCode};
-use lanternway_client::wire;
+use lanternway_client::http::{self, Request, StatusCode};
+use lanternway_client::{Tcp, wire};
 use lanternway_format::Timestamp;
 use lanternway_testnet::Process;
 use serde::{Deserialize, Serialize};
@@ -55,7 +58,23 @@ pub(super) async fn start(plan: &Plan, history: &History) -> anyhow::Result<Vec<
             Servers::TorSizes => nginx::start(*address, &root, "", &folder),
         }
     };
-    plan.addresses.iter().enumerate().map(start_one).collect()
+    let processes = plan.addresses.iter().enumerate().map(start_one);
+    let processes = processes.collect::<anyhow::Result<_>>()?;
+    if plan.servers != Servers::TorSizes {
+        let ready = join_all(plan.addresses.iter().map(|address| await_history(*address)));
+        let top = history.network.schedule().valid_after(plan.period);
+        let ready = tokio::time::timeout_at(instant(top), ready).await;
+        ready.context("the servers didn't have the history by the top of the period")?;
+    }
+    Ok(processes)
+}
+
+async fn await_history(server: SocketAddr) {
+    let (server, path) = (server.into(), wire::document_path(1));
+    let ask = || http::send(&Tcp, &server, http::get(&path));
+    while !ask().await.is_ok_and(|reply| reply.status().is_success()) {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
 }
 
 pub(super) async fn run_cache(config: &Path) -> anyhow::Result<()> {
@@ -68,7 +87,7 @@ fn start_cache(plan: &Plan, index: usize, folder: &Path) -> anyhow::Result<Proce
         network: plan.folder.join("network.toml"),
         keys: folder.join("keys"),
         data_dir: folder.join("data"),
-        listen: plan.addresses[index],
+        listen: plan.addresses[index].into(),
         address: None,
         nickname: None,
         capacity: Some(plan.bench.caches.advertised(index, plan.addresses.len(), plan.seed)),

@@ -7,19 +7,22 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use etherparse::{Ipv4HeaderSlice, TcpHeaderSlice};
-use tun_rs::SyncDevice;
+use tun_rs::{SyncDevice, VIRTIO_NET_HDR_LEN};
 
-use super::namespace::MTU_BYTES;
+use super::namespace::{MAX_SEGMENTS, MTU_BYTES};
 use super::{DOWNLINKS, Shape, Shared, client_number};
 use crate::{Draw, Histogram};
 
 /// Packets are delivered in batches this far apart.
-const TICK: Duration = Duration::from_micros(500);
+const TICK: Duration = Duration::from_millis(1);
 /// The most packets read before the due ones get their turn.
 const READ_BATCH: usize = 512;
+/// What Ethernet's header adds to each segment.
+const FRAME_BYTES: usize = 14;
 
 struct Packet {
     bytes: Box<[u8]>,
+    wire_bytes: u64,
     /// The slow downlink that it has yet to pass: the client's number and kB/s.
     downlink: Option<(u32, u32)>,
 }
@@ -32,7 +35,7 @@ struct Line(BTreeMap<u64, Vec<Packet>>);
 pub(super) fn run(device: &SyncDevice, shared: &Shared) -> anyhow::Result<Histogram> {
     let mut line = Line::default();
     let mut lateness = Histogram::default();
-    let mut buffer = [0; MTU_BYTES as usize];
+    let mut buffer = [0; VIRTIO_NET_HDR_LEN + MAX_SEGMENTS * MTU_BYTES];
     while !shared.stopping.load(Ordering::Relaxed) {
         let mut idle = true;
         let shape = shared.shape.read().expect("no holder panics");
@@ -58,13 +61,13 @@ pub(super) fn run(device: &SyncDevice, shared: &Shared) -> anyhow::Result<Histog
                     continue;
                 };
                 let queue = &shared.downlinks[client as usize % DOWNLINKS];
-                if let Some(due) = queue.admit(packet.bytes.len(), rate, due) {
+                if let Some(due) = queue.admit(packet.wire_bytes, rate, due) {
                     line.hold(due, packet);
                 }
             }
         }
         if idle {
-            std::thread::sleep(TICK);
+            std::thread::sleep(TICK / 2);
         }
     }
     Ok(lateness)
@@ -72,8 +75,14 @@ pub(super) fn run(device: &SyncDevice, shared: &Shared) -> anyhow::Result<Histog
 
 /// When the packet reaches the far end of its path, or `None` if it is lost.
 fn route(bytes: &[u8], shape: &Shape, shared: &Shared) -> Option<(Duration, Packet)> {
-    let ip = Ipv4HeaderSlice::from_slice(bytes).ok()?;
-    let tcp = TcpHeaderSlice::from_slice(&bytes[ip.slice().len()..]).ok()?;
+    let datagram = bytes.get(VIRTIO_NET_HDR_LEN..)?;
+    let ip = Ipv4HeaderSlice::from_slice(datagram).ok()?;
+    let tcp = TcpHeaderSlice::from_slice(&datagram[ip.slice().len()..]).ok()?;
+    let header_bytes = ip.slice().len() + tcp.slice().len();
+    let payload_bytes = datagram.len() - header_bytes;
+    let segments = payload_bytes.div_ceil(MTU_BYTES - header_bytes).max(1);
+    let wire_bytes = (payload_bytes + segments * (header_bytes + FRAME_BYTES)) as u64;
+
     let from = SocketAddr::from((ip.source_addr(), tcp.source_port()));
     let to = SocketAddr::from((ip.destination_addr(), tcp.destination_port()));
     let (client, server) = match client_number(ip.source_addr()) {
@@ -90,11 +99,12 @@ fn route(bytes: &[u8], shape: &Shape, shared: &Shared) -> Option<(Duration, Pack
     let is_reply = server == from;
     let now = shared.epoch.elapsed();
     let sent = match is_reply {
-        true => uplink.queue.admit(bytes.len(), uplink.kb_per_second, now)?,
+        true => uplink.queue.admit(wire_bytes, uplink.kb_per_second, now)?,
         false => now,
     };
     let packet = Packet {
         bytes: bytes.into(),
+        wire_bytes,
         downlink: downlink.filter(|_| is_reply).map(|rate| (client, rate)),
     };
     Some((sent + round_trip / 2, packet))

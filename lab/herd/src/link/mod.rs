@@ -18,6 +18,8 @@ mod namespace;
 mod queue;
 
 use std::collections::HashMap;
+use std::ffi::OsStr;
+use std::process::Command;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, RwLock};
@@ -36,7 +38,7 @@ const FIRST_CLIENT: Ipv4Addr = Ipv4Addr::new(127, 128, 0, 0);
 /// Clients this far apart in number share a downlink.
 const DOWNLINKS: usize = 1 << 20;
 /// The most threads that move packets. One moves about 200,000 a second.
-const MAX_THREADS: usize = 8;
+const MAX_THREADS: usize = 10;
 
 /// The shaped network. Dropping it cuts every client off.
 pub struct Link {
@@ -163,6 +165,14 @@ impl Drop for Link {
     fn drop(&mut self) {
         self.shared.stopping.store(true, Ordering::Relaxed);
     }
+}
+
+/// A command for `program` that yields the processor to the link, which stands for a wire. At equal
+/// priority each process that a packet wakes displaces the thread that delivered it.
+pub fn yielding(program: impl AsRef<OsStr>) -> Command {
+    let mut command = Command::new("nice");
+    command.args(["-n", "15"]).arg(program);
+    command
 }
 
 /// The address that client `number` binds.

@@ -8,7 +8,9 @@ use tun_rs::{DeviceBuilder, SyncDevice};
 
 use super::FIRST_CLIENT;
 
-pub(super) const MTU_BYTES: u16 = 1500;
+pub(super) const MTU_BYTES: usize = 1500;
+/// As with a network card's offloads, a burst of up to this many segments is handled as one packet.
+pub(super) const MAX_SEGMENTS: usize = 8;
 
 const DEVICE: &str = "herd";
 /// Set in the environment of a process that [`enter_namespace`] started.
@@ -37,7 +39,7 @@ pub(super) fn open_device(queues: usize) -> anyhow::Result<Vec<SyncDevice>> {
         std::env::var_os(INSIDE).is_some(),
         "links are shaped only inside the run's own network namespace"
     );
-    let builder = DeviceBuilder::new().name(DEVICE).multi_queue(true);
+    let builder = DeviceBuilder::new().name(DEVICE).multi_queue(true).offload(true);
     let mut devices = vec![builder.build_sync().context("can't open /dev/net/tun")?];
     for _ in 1..queues {
         devices.push(devices[0].try_clone()?);
@@ -59,6 +61,7 @@ pub(super) fn open_device(queues: usize) -> anyhow::Result<Vec<SyncDevice>> {
     // `iif lo` matches only packets made here, so one that the link writes back is delivered.
     for command in [
         &format!("link set {DEVICE} up mtu {MTU_BYTES} txqueuelen {DEVICE_QUEUE_PACKETS}"),
+        &format!("link set {DEVICE} gso_max_segs {MAX_SEGMENTS}"),
         &format!("route add default dev {DEVICE} table 1"),
         &format!("rule add priority 1 iif lo from {FIRST_CLIENT}/9 table 1"),
         &format!("rule add priority 2 iif lo to {FIRST_CLIENT}/9 table 1"),

@@ -7,8 +7,6 @@ use std::time::Duration;
 const DEPTH: Duration = Duration::from_millis(100);
 /// However slow its link, a queue holds this much.
 const MIN_DEPTH_BYTES: u64 = 64 * 1024;
-/// What Ethernet's header adds to each packet.
-const FRAME_BYTES: u64 = 14;
 
 /// A queue that any thread may add to.
 #[derive(Default)]
@@ -20,8 +18,7 @@ pub(super) struct Queue {
 
 impl Queue {
     /// When a packet that comes at `now` has left the link, or `None` if it is dropped.
-    pub fn admit(&self, length: usize, kb_per_second: u32, now: Duration) -> Option<Duration> {
-        let bytes = length as u64 + FRAME_BYTES;
+    pub fn admit(&self, bytes: u64, kb_per_second: u32, now: Duration) -> Option<Duration> {
         let ns_for = |bytes: u64| bytes * 1_000_000 / u64::from(kb_per_second);
         let now_ns = now.as_nanos() as u64;
         let full_ns = now_ns + ns_for(MIN_DEPTH_BYTES).max(DEPTH.as_nanos() as u64);
@@ -55,7 +52,7 @@ mod tests {
     fn a_burst_leaves_at_the_link_rate_and_its_excess_is_dropped() {
         let queue = Queue::default();
         let now = Duration::from_secs(1);
-        let left: Vec<_> = (0..150).map(|_| queue.admit(986, 1000, now)).collect();
+        let left: Vec<_> = (0..150).map(|_| queue.admit(1000, 1000, now)).collect();
         for (index, time) in left[..100].iter().enumerate() {
             assert_eq!(*time, Some(now + Duration::from_millis(index as u64 + 1)));
         }
@@ -69,8 +66,8 @@ mod tests {
     #[test]
     fn an_idle_link_saves_up_nothing() {
         let queue = Queue::default();
-        queue.admit(986, 1000, Duration::ZERO);
-        let left = queue.admit(986, 1000, Duration::from_secs(9));
+        queue.admit(1000, 1000, Duration::ZERO);
+        let left = queue.admit(1000, 1000, Duration::from_secs(9));
         assert_eq!(left, Some(Duration::from_millis(9001)));
     }
 }
