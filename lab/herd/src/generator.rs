@@ -56,7 +56,10 @@ impl Generator {
     /// their events in batches: being woken for each costs more than the client's own work.
     pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
         let mut builder = tokio::runtime::Builder::new_current_thread();
-        builder.on_thread_park(|| std::thread::sleep(NAP)).enable_all().build()
+        builder
+            .on_thread_park(|| std::thread::sleep(NAP))
+            .enable_all()
+            .build()
     }
 
     /// Makes a generator. It connects to nothing yet.

@@ -121,8 +121,10 @@ impl Library {
 
     fn rebuild(&self, base: Option<&Held>, bytes: Bytes) -> anyhow::Result<Arc<Update>> {
         let from = lanternway_codec::peek(&bytes)?.base;
-        let body = from.and(base).map(|base| &**base.document.body());
-        let document = lanternway_codec::decode(body, &bytes)?;
+        let document = match base {
+            Some(base) => lanternway_codec::apply(&base.document, &bytes)?,
+            None => lanternway_codec::decode(None, &bytes)?,
+        };
         Ok(Arc::new(Update {
             bytes,
             base: from,

@@ -28,7 +28,9 @@ fn zipfs_law_halves_the_second_cache() {
 fn uplinks_are_dealt_in_equal_numbers() {
     let caches = caches("uplinks = [100, 300]\nadvertised = 2.0");
     let sum = |each: fn(&Caches, usize, usize, u64) -> u32| {
-        (0..10).map(|index| each(&caches, index, 10, 3)).sum::<u32>()
+        (0..10)
+            .map(|index| each(&caches, index, 10, 3))
+            .sum::<u32>()
     };
     assert_eq!((sum(Caches::uplink), sum(Caches::advertised)), (2000, 4000));
 }
@@ -40,12 +42,18 @@ fn values_that_describe_no_load_are_refused_by_key() {
         ("cold = nan", "clients.cold"),
         ("real = 0.001", "clients.real"),
         ("behind = []", "clients.behind"),
-        ("behind = [{ periods = [3, 2], share = 1.0 }]", "clients.behind"),
+        (
+            "behind = [{ periods = [3, 2], share = 1.0 }]",
+            "clients.behind",
+        ),
         ("round_trip_ms = [250, 30]", "clients.round_trip_ms"),
         ("speeds = [{ downlink = 0, share = 0.5 }]", "clients.speeds"),
         ("patience_periods = 0.0", "clients.patience_periods"),
     ] {
-        let error = toml::from_str::<Clients>(text).unwrap().check().unwrap_err();
+        let error = toml::from_str::<Clients>(text)
+            .unwrap()
+            .check()
+            .unwrap_err();
         assert!(error.to_string().starts_with(key), "{text}: {error}");
     }
     let error = caches("uplinks = []").check().unwrap_err();
@@ -57,7 +65,10 @@ fn a_second_unfinished_client_in_a_hundred_makes_p99_infinite() {
     let mut waits = Histogram::default();
     (1..=99).for_each(|ms| waits.record(Some(Duration::from_millis(ms))));
     waits.record(None);
-    assert_eq!((waits.quantile(0.99), waits.quantile(1.0)), (0.099, f64::INFINITY));
+    assert_eq!(
+        (waits.quantile(0.99), waits.quantile(1.0)),
+        (0.099, f64::INFINITY)
+    );
     waits.record(None);
     assert_eq!(waits.quantile(0.99), f64::INFINITY);
 }
@@ -68,6 +79,9 @@ fn a_wait_is_never_rounded_down() {
         let (wait, mut waits) = (Duration::from_micros(micros), Histogram::default());
         waits.record(Some(wait));
         let (reported, seconds) = (waits.quantile(1.0), wait.as_secs_f64());
-        assert!(seconds <= reported && reported <= seconds * 1.016 + 0.001, "{reported}");
+        assert!(
+            seconds <= reported && reported <= seconds * 1.016 + 0.001,
+            "{reported}"
+        );
     }
 }

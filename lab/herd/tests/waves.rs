@@ -36,9 +36,15 @@ impl Rig {
         for _ in 0..4 {
             listeners.push(TcpListener::bind("127.0.0.1:0").await.unwrap());
         }
-        let caches: Vec<_> = listeners.iter().map(|one| one.local_addr().unwrap()).collect();
+        let caches: Vec<_> = listeners
+            .iter()
+            .map(|one| one.local_addr().unwrap())
+            .collect();
         let test = TestNetwork::with(Timestamp::now() - PERIOD * 3, PERIOD, |file| {
-            file.fallbacks = caches.iter().map(|cache| format!("http://{cache}")).collect();
+            file.fallbacks = caches
+                .iter()
+                .map(|cache| format!("http://{cache}"))
+                .collect();
             for authority in &mut file.authorities {
                 authority.url = file.fallbacks[1].clone();
             }
@@ -50,15 +56,25 @@ impl Rig {
         for document in &documents[..3] {
             archive.insert(document.clone()).unwrap();
         }
-        let server = Server::bind(([127, 0, 0, 1], 0).into(), archive.clone(), Limits::default());
+        let server = Server::bind(
+            ([127, 0, 0, 1], 0).into(),
+            archive.clone(),
+            Limits::default(),
+        );
         let server = server.unwrap();
         let first_cache = watch::Sender::new(None);
         for (index, listener) in listeners.into_iter().enumerate() {
-            let how = if index == 0 { first_cache.subscribe() } else { watch::channel(None).1 };
+            let how = if index == 0 {
+                first_cache.subscribe()
+            } else {
+                watch::channel(None).1
+            };
             tokio::spawn(bad_cache::serve(listener, server.local_addr(), how));
         }
         server.gate().open();
-        tokio::spawn(server.serve(|_: Request<Bytes>| async { text_reply(StatusCode::NOT_FOUND, "no") }));
+        tokio::spawn(
+            server.serve(|_: Request<Bytes>| async { text_reply(StatusCode::NOT_FOUND, "no") }),
+        );
 
         let setup = Setup {
             network: test.network,
@@ -68,7 +84,13 @@ impl Rig {
             shard: Shard { index: 0, count: 1 },
             shaped: false,
         };
-        Self { setup, archive, documents, first_cache, _folder: folder }
+        Self {
+            setup,
+            archive,
+            documents,
+            first_cache,
+            _folder: folder,
+        }
     }
 
     fn publish(&self) {
@@ -76,13 +98,19 @@ impl Rig {
     }
 
     async fn wave(&self, generator: &Generator, clients: &Clients) -> WaveRecord {
-        let caches = Caches { popularity: Popularity::Uniform, ..Caches::default() };
+        let caches = Caches {
+            popularity: Popularity::Uniform,
+            ..Caches::default()
+        };
         generator.wave(NOW, clients, &caches).await.unwrap()
     }
 
     fn assert_all_hold_the_signed_file(&self, record: &WaveRecord, count: u64) {
         let file = Digest::of(self.documents[3].text()).to_string();
-        let right = record.refreshes.iter().filter(|one| one.period == NOW.0 && one.file == file);
+        let right = record
+            .refreshes
+            .iter()
+            .filter(|one| one.period == NOW.0 && one.file == file);
         assert_eq!(right.map(|one| one.count).sum::<u64>(), count, "{record}");
     }
 }
@@ -107,7 +135,10 @@ fn clients() -> Clients {
     Clients {
         count: 100,
         cold: 0.2,
-        behind: vec![Behind { periods: [1, 3], share: 1.0 }],
+        behind: vec![Behind {
+            periods: [1, 3],
+            share: 1.0,
+        }],
         window: Duration::from_millis(100),
         real: 0.1,
         ..Clients::default()
@@ -121,23 +152,43 @@ async fn two_shards_bring_every_client_the_signed_file() {
     let mut record = WaveRecord::default();
     for index in 0..2 {
         let shard = Shard { index, count: 2 };
-        let part = rig.wave(&Generator::new(Setup { shard, ..rig.setup.clone() }), &clients()).await;
+        let part = rig
+            .wave(
+                &Generator::new(Setup {
+                    shard,
+                    ..rig.setup.clone()
+                }),
+                &clients(),
+            )
+            .await;
         record.merge(&serde_json::from_str(&serde_json::to_string(&part).unwrap()).unwrap());
     }
     rig.assert_all_hold_the_signed_file(&record, 100);
     let deltas = record.refreshes.iter().filter(|one| one.via == Via::Delta);
-    assert_eq!(deltas.map(|one| one.count).sum::<u64>(), record.warm.waits.count());
+    assert_eq!(
+        deltas.map(|one| one.count).sum::<u64>(),
+        record.warm.waits.count()
+    );
     assert!((10..30).contains(&record.cold.waits.count()), "{record}");
-    assert_eq!(record.warm.real_waits.count() + record.cold.real_waits.count(), 10);
+    assert_eq!(
+        record.warm.real_waits.count() + record.cold.real_waits.count(),
+        10
+    );
     assert_eq!(record.lateness.count(), 100);
 }
 
 #[tokio::test]
 async fn clients_that_never_get_the_document_wait_for_ever() {
     let rig = Rig::start().await;
-    let clients = Clients { patience_periods: 0.05, ..clients() };
+    let clients = Clients {
+        patience_periods: 0.05,
+        ..clients()
+    };
     let record = rig.wave(&Generator::new(rig.setup.clone()), &clients).await;
-    assert_eq!(record.warm.waits.unfinished() + record.cold.waits.unfinished(), 100);
+    assert_eq!(
+        record.warm.waits.unfinished() + record.cold.waits.unfinished(),
+        100
+    );
     assert_eq!(record.warm.waits.quantile(0.5), f64::INFINITY);
     assert_eq!(record.refreshes, []);
 }
@@ -146,20 +197,32 @@ async fn assert_clients_get_past(how: BadCache, fault: &str) {
     let rig = Rig::start().await;
     let generator = Generator::new(rig.setup.clone());
     // This stocks the generator while all caches are good.
-    let hasty = Clients { count: 1, patience_periods: 0.001, ..clients() };
+    let hasty = Clients {
+        count: 1,
+        patience_periods: 0.001,
+        ..clients()
+    };
     rig.wave(&generator, &hasty).await;
     rig.first_cache.send_replace(Some(how));
     if how == BadCache::Stale {
         let request = lanternway_client::http::get("/v1/update/0");
         let cache = rig.setup.caches[0].into();
-        lanternway_client::http::send(&lanternway_client::Tcp, &cache, request).await.unwrap();
+        lanternway_client::http::send(&lanternway_client::Tcp, &cache, request)
+            .await
+            .unwrap();
     }
     rig.publish();
 
     let record = rig.wave(&generator, &clients()).await;
     rig.assert_all_hold_the_signed_file(&record, 100);
-    assert!(record.faults.get(fault).is_some_and(|count| *count >= 10), "{record}");
-    let from_bad = record.refreshes.iter().find(|one| one.source == Some(rig.setup.caches[0]));
+    assert!(
+        record.faults.get(fault).is_some_and(|count| *count >= 10),
+        "{record}"
+    );
+    let from_bad = record
+        .refreshes
+        .iter()
+        .find(|one| one.source == Some(rig.setup.caches[0]));
     assert_eq!(from_bad, None);
 }
 
@@ -190,7 +253,7 @@ async fn clients_get_past_five_signatures() {
 
 #[tokio::test]
 async fn clients_get_past_a_reply_without_end() {
-    assert_clients_get_past(BadCache::Expanding, "hedged").await;
+    assert_clients_get_past(BadCache::Expanding, "broken").await;
 }
 
 #[tokio::test]

@@ -59,7 +59,9 @@ impl Bench {
             "fallback_count: must be from 1 to cache_count"
         );
         ensure!(
-            self.silence.as_ref().is_none_or(|silence| (0.0..=1.0).contains(&silence.share)),
+            self.silence
+                .as_ref()
+                .is_none_or(|silence| (0.0..=1.0).contains(&silence.share)),
             "silence.share: must be from 0 to 1"
         );
         self.clients.check()?;

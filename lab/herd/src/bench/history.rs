@@ -28,15 +28,26 @@ pub(super) struct History {
 impl History {
     pub fn sign(bench: &Bench, caches: &[SocketAddr], seed: u64) -> Self {
         // Stopped relays stay listed for a while, so the list has its usual size only after that.
-        let mut population = Population::new(bench.relays, Digest::of_value(&seed).0, Addressing::unserved());
+        let mut population = Population::new(
+            bench.relays,
+            Digest::of_value(&seed).0,
+            Addressing::unserved(),
+        );
         for _ in 0..Entry::IDLE_DOCUMENTS {
             population.step(&Churn::default());
         }
 
         let depth = bench.clients.most_behind();
-        let missed = bench.outage.as_ref().map_or(0, |outage| outage.missed_periods.into());
+        let missed = bench
+            .outage
+            .as_ref()
+            .map_or(0, |outage| outage.missed_periods.into());
         let period = Period(depth + missed + 1);
-        let lead = if bench.clients.fetch_ahead { SET_UP + PERIOD / 2 } else { SET_UP };
+        let lead = if bench.clients.fetch_ahead {
+            SET_UP + PERIOD / 2
+        } else {
+            SET_UP
+        };
         let genesis = Timestamp::now() + lead - PERIOD * period.previous().0 as u32;
         let test = TestNetwork::with(genesis, PERIOD, |file| {
             let fallbacks = caches.iter().take(bench.fallback_count);
@@ -46,7 +57,8 @@ impl History {
             }
         });
         let schedule = test.network.schedule();
-        let resumes = (bench.outage.as_ref()).map(|outage| schedule.valid_after(period) + outage.ends_after_top);
+        let resumes = (bench.outage.as_ref())
+            .map(|outage| schedule.valid_after(period) + outage.ends_after_top);
 
         let last = period.0 + bench.clients.patience_periods.ceil().min(4.0) as u64;
         let mut documents: Vec<(Timestamp, Document)> = Vec::new();
@@ -60,7 +72,9 @@ impl History {
             let mut body = test.body(this, documents.last().map(|(_, parent)| parent), entries);
             body.height = population.height();
             let on_time = schedule.cut(this) + ROUND;
-            let published = resumes.filter(|_| this >= period).map_or(on_time, |time| time.max(on_time));
+            let published = resumes
+                .filter(|_| this >= period)
+                .map_or(on_time, |time| time.max(on_time));
             documents.push((published, test.sign(body)));
         }
         Self {

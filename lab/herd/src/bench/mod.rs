@@ -31,7 +31,9 @@ use crate::{Generator, Setup, Shard, WaveRecord};
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
     /// Runs one wave against real caches, or nginx, that serve a history signed beforehand
-    #[command(after_help = "Example:\n  lanternway-lab herd bench bench/herd/herd.toml --servers nginx")]
+    #[command(
+        after_help = "Example:\n  lanternway-lab herd bench bench/herd/herd.toml --servers nginx"
+    )]
     Bench {
         /// The load
         file: PathBuf,
@@ -67,10 +69,16 @@ struct Plan {
 /// Runs `command`. The program must have mounted it as its subcommand `herd`.
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Bench { file, servers, seed, out } => {
+        Command::Bench {
+            file,
+            servers,
+            seed,
+            out,
+        } => {
             let bench = Bench::load(&file)?;
             link::enter_namespace()?;
-            let outcome = tokio::runtime::Runtime::new()?.block_on(measure(bench, servers, seed))?;
+            let outcome =
+                tokio::runtime::Runtime::new()?.block_on(measure(bench, servers, seed))?;
             println!("{outcome}");
             if let Some(out) = out {
                 config::write_atomically(&out, &serde_json::to_vec(&outcome)?)?;
@@ -79,9 +87,11 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         }
         Command::Shard { folder, index } => Generator::runtime()?.block_on(shard(&folder, index)),
         Command::Cache { config } => {
- let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
- runtime?.block_on(servers::run_cache(&config))
-}
+            let runtime = tokio::runtime::Builder::new_current_thread()
+                .enable_all()
+                .build();
+            runtime?.block_on(servers::run_cache(&config))
+        }
     }
 }
 
@@ -97,18 +107,23 @@ async fn measure(bench: Bench, servers: Servers, seed: u64) -> anyhow::Result<Ou
         addresses,
         folder: folder.path().into(),
     };
-    std::fs::write(plan.folder.join("network.toml"), history.network.file().to_toml())?;
+    std::fs::write(
+        plan.folder.join("network.toml"),
+        history.network.file().to_toml(),
+    )?;
     std::fs::write(plan.folder.join("plan.json"), serde_json::to_vec(&plan)?)?;
 
     let link = Link::start(seed)?;
     link.configure(&plan.bench.clients, &plan.bench.caches, &plan.addresses);
     let mut running = servers::start(&plan, &history).await?;
     let top = history.network.schedule().valid_after(plan.period);
-    let shards = try_join_all((0..plan.bench.clients.shards()).map(|index| await_shard(&plan, index)));
+    let shards =
+        try_join_all((0..plan.bench.clients.shards()).map(|index| await_shard(&plan, index)));
     let silence = async {
         if let Some(silence) = &plan.bench.silence {
             tokio::time::sleep_until(instant(top + silence.after_top)).await;
-            for index in silence.busiest(&plan.bench.caches.popularity(plan.addresses.len(), seed)) {
+            for index in silence.busiest(&plan.bench.caches.popularity(plan.addresses.len(), seed))
+            {
                 link.silence(plan.addresses[index], true);
             }
         }
@@ -143,15 +158,25 @@ async fn shard(folder: &Path, index: usize) -> anyhow::Result<()> {
         caches: plan.addresses,
         authorities: vec![servers::ORIGIN],
         seed: plan.seed,
-        shard: Shard { index, count: plan.bench.clients.shards() },
+        shard: Shard {
+            index,
+            count: plan.bench.clients.shards(),
+        },
         shaped: true,
     };
     let (clients, caches) = (&plan.bench.clients, &plan.bench.caches);
     let record = match plan.servers {
         Servers::TorSizes => tor_sizes::wave(&setup, plan.period, clients).await?,
-        _ => Generator::new(setup).wave(plan.period, clients, caches).await?,
+        _ => {
+            Generator::new(setup)
+                .wave(plan.period, clients, caches)
+                .await?
+        }
     };
-    Ok(std::fs::write(record_path(folder, index), serde_json::to_vec(&record)?)?)
+    Ok(std::fs::write(
+        record_path(folder, index),
+        serde_json::to_vec(&record)?,
+    )?)
 }
 
 fn record_path(folder: &Path, index: usize) -> PathBuf {

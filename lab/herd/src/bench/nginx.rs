@@ -19,7 +19,9 @@ pub(super) fn start(
     let found = Command::new("nginx").arg("-v").output();
     found.context("this comparison needs the program nginx")?;
     let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
-    let temporary = temporary.map(|kind| format!("{kind}_temp_path .;")).concat();
+    let temporary = temporary
+        .map(|kind| format!("{kind}_temp_path .;"))
+        .concat();
     // Without a master, the one process is the worker, so killing it leaves nothing behind.
     let config = format!(
         "daemon off; master_process off; pid nginx.pid; error_log stderr crit;
@@ -33,6 +35,8 @@ pub(super) fn start(
     // Nor does a bench that is interrupted: nginx is then killed with it.
     let mut command = crate::link::yielding("setpriv");
     command.args(["--pdeathsig", "KILL", "nginx"]);
-    command.args(["-e", "stderr", "-c", "nginx.conf", "-p"]).arg(folder);
+    command
+        .args(["-e", "stderr", "-c", "nginx.conf", "-p"])
+        .arg(folder);
     Ok(Process::spawn(command)?)
 }

@@ -37,14 +37,23 @@ impl Outcome {
     ) -> anyhow::Result<Self> {
         let (mut peak_kib, mut ticks) = (0, 0);
         for server in servers {
-            ensure!(server.exit_status().is_none(), "a server ended during the run");
+            ensure!(
+                server.exit_status().is_none(),
+                "a server ended during the run"
+            );
             let process = procfs::process::Process::new(server.pid().try_into()?)?;
             peak_kib = peak_kib.max(process.status()?.vmhwm.unwrap_or(0));
             ticks = ticks.max(process.stat().map(|stat| stat.utime + stat.stime)?);
         }
-        let resumed = plan.bench.outage.as_ref().map(|outage| outage.ends_after_top);
-        let recovered = |resumed: Duration| record.finished_at.quantile(0.99) - resumed.as_secs_f64();
-        let congestion_control = std::fs::read_to_string("/proc/sys/net/ipv4/tcp_congestion_control")?;
+        let resumed = plan
+            .bench
+            .outage
+            .as_ref()
+            .map(|outage| outage.ends_after_top);
+        let recovered =
+            |resumed: Duration| record.finished_at.quantile(0.99) - resumed.as_secs_f64();
+        let congestion_control =
+            std::fs::read_to_string("/proc/sys/net/ipv4/tcp_congestion_control")?;
         Ok(Self {
             servers: plan.servers,
             seed: plan.seed,
@@ -79,7 +88,10 @@ impl fmt::Display for Outcome {
             write!(f, " {:.0}", megabytes(*bytes))?;
         }
         if let Some(seconds) = self.recovered_s {
-            write!(f, "\n99% current {seconds:.1} s after the first new document")?;
+            write!(
+                f,
+                "\n99% current {seconds:.1} s after the first new document"
+            )?;
         }
         write!(
             f,

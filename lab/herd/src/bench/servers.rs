@@ -37,7 +37,9 @@ pub enum Servers {
 
 pub(super) fn addresses(count: usize) -> Vec<SocketAddr> {
     let ip = |index| Ipv4Addr::from_bits(FIRST_CACHE.to_bits() + index as u32);
-    (0..count).map(|index| (ip(index), ORIGIN.port()).into()).collect()
+    (0..count)
+        .map(|index| (ip(index), ORIGIN.port()).into())
+        .collect()
 }
 
 /// Starts one process for each cache.
@@ -90,7 +92,11 @@ fn start_cache(plan: &Plan, index: usize, folder: &Path) -> anyhow::Result<Proce
         listen: plan.addresses[index].into(),
         address: None,
         nickname: None,
-        capacity: Some(plan.bench.caches.advertised(index, plan.addresses.len(), plan.seed)),
+        capacity: Some(
+            plan.bench
+                .caches
+                .advertised(index, plan.addresses.len(), plan.seed),
+        ),
     };
     let path = folder.join("cache.toml");
     std::fs::write(&path, toml::to_string(&config)?)?;
@@ -134,12 +140,19 @@ fn write_replies(history: &History, root: &Path) -> anyhow::Result<()> {
         std::fs::write(path, bytes)
     };
     let documents = history.documents.iter().map(|(_, document)| document);
-    let documents: Vec<_> = documents.filter(|document| document.period() <= history.period).collect();
-    let (target, bases) = documents.split_last().expect("the wave's period has a document");
+    let documents: Vec<_> = documents
+        .filter(|document| document.period() <= history.period)
+        .collect();
+    let (target, bases) = documents
+        .split_last()
+        .expect("the wave's period has a document");
     for document in &documents {
         write(wire::document_path(document.period().0), document.text())?;
     }
-    write(wire::update_path(0), &lanternway_codec::encode(None, target))?;
+    write(
+        wire::update_path(0),
+        &lanternway_codec::encode(None, target),
+    )?;
     for base in bases {
         let delta = lanternway_codec::encode(Some(base.body()), target);
         write(wire::update_path(base.period().0), &delta)?;

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use lanternway_client::http;
-use rand::RngCore;
 use lanternway_format::Period;
+use rand::RngCore;
 
 use crate::visit::{self, Visit};
 use crate::wave::instant;
@@ -28,12 +28,18 @@ pub(super) fn write_files(root: &Path) -> anyhow::Result<()> {
 }
 
 /// Runs one shard's clients. One whose connection fails tries again at once.
-pub(super) async fn wave(setup: &Setup, period: Period, clients: &Clients) -> anyhow::Result<WaveRecord> {
+pub(super) async fn wave(
+    setup: &Setup,
+    period: Period,
+    clients: &Clients,
+) -> anyhow::Result<WaveRecord> {
     let (servers, schedule) = (&setup.caches, setup.network.schedule());
     let top = instant(schedule.valid_after(period));
     let patience = schedule.length.mul_f64(clients.patience_periods);
     let visits = visit::draw(clients, &[1.0], setup.shard, setup.seed, period.0)?;
-    let visits = visits.into_iter().map(|visit| (top + visit.after_top, visit));
+    let visits = visits
+        .into_iter()
+        .map(|visit| (top + visit.after_top, visit));
     let content: Arc<[u8]> = content().into();
     let record = Arc::new(Mutex::new(WaveRecord::default()));
     let lateness = visit::open_loop(visits.collect(), |due, visit| {
@@ -69,7 +75,9 @@ pub(super) async fn wave(setup: &Setup, period: Period, clients: &Clients) -> an
 async fn fetch(visit: &Visit, server: SocketAddr, mut expected: &[u8]) -> anyhow::Result<()> {
     let request = http::get(&format!("/{}", expected.len()));
     let path = visit::Path::new(visit.number, true);
-    let mut body = http::send(&path, &server.into(), request).await?.into_body();
+    let mut body = http::send(&path, &server.into(), request)
+        .await?
+        .into_body();
     while let Some(chunk) = body.chunk().await? {
         ensure!(expected.starts_with(&chunk), "wrong bytes");
         expected = &expected[chunk.len()..];

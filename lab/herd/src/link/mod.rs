@@ -19,8 +19,8 @@ mod queue;
 
 use std::collections::HashMap;
 use std::ffi::OsStr;
-use std::process::Command;
 use std::net::{Ipv4Addr, SocketAddr};
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, RwLock};
 use std::thread::JoinHandle;

@@ -39,7 +39,10 @@ pub(super) fn open_device(queues: usize) -> anyhow::Result<Vec<SyncDevice>> {
         std::env::var_os(INSIDE).is_some(),
         "links are shaped only inside the run's own network namespace"
     );
-    let builder = DeviceBuilder::new().name(DEVICE).multi_queue(true).offload(true);
+    let builder = DeviceBuilder::new()
+        .name(DEVICE)
+        .multi_queue(true)
+        .offload(true);
     let mut devices = vec![builder.build_sync().context("can't open /dev/net/tun")?];
     for _ in 1..queues {
         devices.push(devices[0].try_clone()?);
