@@ -1,0 +1,211 @@
+//! Authorities that lie, and try to win.
+//!
+//! A [`Liar`] wraps an honest [`Node`], which keeps it up to date and drafts its messages. Each
+//! [`Lie`] then rewrites, withholds or adds messages. Accomplices hold each other's keys, and draw
+//! their shared choices from one seed, so they collude without a channel of their own. The same
+//! code runs in the simulator and in real processes.
+
+mod cabal;
+mod forge;
+mod lies;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use lanternway_format::{Network, Period, PublicKey, Signer};
+use lanternway_protocol::{Action, Input, Message, Node, Now};
+
+use crate::{
+    cabal::{Cabal, Letter},
+    lies::Behaviour,
+};
+pub use lies::Lie;
+
+/// How many times a period a liar acts on its own initiative.
+const BEATS_PER_PERIOD: u32 = 30;
+
+/// What a liar knows from the start.
+pub struct Plot {
+    /// The network file.
+    pub network: Arc<Network>,
+    /// Its own signing key.
+    pub signer: Signer,
+    /// The other liars' signing keys.
+    pub accomplices: Vec<Signer>,
+    /// The same for all accomplices.
+    pub seed: u64,
+    /// The lies to tell from just before a period's cut until just before the next. They combine,
+    /// and with none the liar is honest.
+    pub plan: Box<dyn Fn(Period) -> Vec<Lie> + Send>,
+}
+
+/// An authority that tells the lies of a [`Plot`].
+pub struct Liar {
+    inner: Box<dyn Node>,
+    plan: Box<dyn Fn(Period) -> Vec<Lie> + Send>,
+    cabal: Cabal,
+    /// In the order of [`Lie`], so that what one forges, a later one may delay or withhold.
+    behaviours: Vec<Box<dyn Behaviour>>,
+    uploads: BTreeMap<u64, Bytes>,
+    next_beat: Duration,
+    delayed: BTreeMap<Duration, Vec<Action>>,
+    actions: VecDeque<Action>,
+}
+
+impl Liar {
+    /// Corrupts an authority.
+    pub fn new(inner: Box<dyn Node>, plot: Plot) -> Self {
+        Self {
+            inner,
+            plan: plot.plan,
+            cabal: Cabal::new(plot.network, plot.signer, plot.accomplices, plot.seed),
+            behaviours: Vec::new(),
+            uploads: BTreeMap::new(),
+            next_beat: Duration::ZERO,
+            delayed: BTreeMap::new(),
+            actions: VecDeque::new(),
+        }
+    }
+
+    /// Shows it a message between other authorities, as a wiretap would.
+    pub fn overhear(&mut self, message: &Message) {
+        self.cabal.note(message);
+    }
+
+    fn follow_plan(&mut self, now: Now) {
+        if self.cabal.advance(now) {
+            let mut lies = (self.plan)(self.cabal.period);
+            lies.sort_unstable();
+            lies.dedup();
+            self.behaviours = lies.into_iter().map(Lie::behaviour).collect();
+        }
+    }
+
+    fn hear(&mut self, from: PublicKey, bytes: &[u8]) {
+        let Ok(message) = Message::decode(bytes) else {
+            return;
+        };
+        self.cabal.note(&message);
+        if self.behaviours.is_empty() {
+            return;
+        }
+        if let Message::Fetch { items, .. } = &message {
+            for forgery in self.cabal.forgeries(items) {
+                self.pass(0, Letter::new(from, forgery));
+            }
+        }
+        if !self.cabal.is_accomplice(&from) {
+            self.let_each(|behaviour, cabal| behaviour.hear(cabal, from, &message));
+        }
+    }
+
+    fn beat(&mut self, now: Now) {
+        if now.monotonic >= self.next_beat {
+            self.next_beat = now.monotonic + self.cabal.schedule().length / BEATS_PER_PERIOD;
+            self.let_each(|behaviour, cabal| behaviour.beat(cabal));
+        }
+        while let Some(due) = self
+            .delayed
+            .first_entry()
+            .filter(|due| *due.key() <= now.monotonic)
+        {
+            self.actions.extend(due.remove());
+        }
+    }
+
+    fn let_each(&mut self, mut act: impl FnMut(&mut dyn Behaviour, &mut Cabal) -> Vec<Letter>) {
+        for index in 0..self.behaviours.len() {
+            for letter in act(&mut *self.behaviours[index], &mut self.cabal) {
+                self.pass(index + 1, letter);
+            }
+        }
+    }
+
+    fn edit_action(&mut self, action: Action) {
+        match action {
+            Action::Send { to, ref bytes, .. } => match Message::decode(bytes) {
+                Ok(message) => {
+                    self.cabal.note(&message);
+                    self.pass(0, Letter::new(to, message));
+                }
+                Err(_) => self.actions.push_back(action),
+            },
+            Action::Reply { ticket, mut result } => {
+                let upload = self.uploads.remove(&ticket).unwrap_or_default();
+                for behaviour in &mut self.behaviours {
+                    result = behaviour.reply(&mut self.cabal, &upload, result);
+                }
+                self.actions.push_back(Action::Reply { ticket, result });
+            }
+            action => {
+                self.cabal.learn(&action);
+                self.actions.push_back(action);
+            }
+        }
+    }
+
+    /// Takes a letter through the behaviours from `first` on, and sends what is left of it.
+    fn pass(&mut self, first: usize, letter: Letter) {
+        let mut later = self.behaviours[first..].iter_mut();
+        let Some(letter) = later.try_fold(letter, |letter, behaviour| {
+            behaviour.send(&mut self.cabal, letter)
+        }) else {
+            return;
+        };
+        let bytes = letter.garbled.unwrap_or_else(|| letter.message.encode());
+        let action = Action::Send {
+            to: letter.to,
+            lane: letter.message.lane(),
+            bytes,
+        };
+        if letter.delay.is_zero() {
+            self.actions.push_back(action);
+        } else {
+            self.delayed
+                .entry(self.cabal.now.monotonic + letter.delay)
+                .or_default()
+                .push(action);
+        }
+    }
+}
+
+impl Node for Liar {
+    fn handle(&mut self, input: Input, now: Now) {
+        self.follow_plan(now);
+        match &input {
+            Input::Tick => self.beat(now),
+            Input::Message { from, bytes } => self.hear(*from, bytes),
+            Input::Upload { ticket, bytes } => drop(self.uploads.insert(*ticket, bytes.clone())),
+            Input::NewKey(signer) => self.cabal.signer = signer.clone(),
+            _ => {}
+        }
+        if !self
+            .behaviours
+            .iter()
+            .any(|behaviour| behaviour.ignores(&input))
+        {
+            self.inner.handle(input, now);
+        }
+    }
+
+    fn poll_action(&mut self) -> Option<Action> {
+        while self.actions.is_empty() {
+            let action = self.inner.poll_action()?;
+            self.edit_action(action);
+        }
+        self.actions.pop_front()
+    }
+
+    fn wakeup(&self) -> Duration {
+        let own = self
+            .delayed
+            .keys()
+            .next()
+            .map_or(self.next_beat, |due| self.next_beat.min(*due));
+        self.inner.wakeup().min(own)
+    }
+}

@@ -1,0 +1,40 @@
+//! Either the network is new and empty, or it has documents and certificates that can never be
+//! fetched.
+
+use lanternway_format::{DocumentId, Period};
+use lanternway_protocol::Message;
+use rand::Rng as _;
+
+use super::Behaviour;
+use crate::cabal::{Cabal, Letter};
+
+pub(super) struct FalseCatchUp;
+
+impl Behaviour for FalseCatchUp {
+    fn send(&mut self, cabal: &mut Cabal, mut letter: Letter) -> Option<Letter> {
+        let mut agreed = cabal.agreed("catch up");
+        let invents: bool = agreed.random();
+        let period = Period(cabal.period.0 + agreed.random_range(0..2) * 1000);
+        let invented = invents.then(|| DocumentId {
+            period,
+            digest: cabal.random_digest(),
+        });
+        match &mut letter.message {
+            Message::Holdings {
+                newest,
+                certificates,
+                ..
+            } => {
+                *newest = invented;
+                *certificates = (0..if invents { 100 } else { 0 })
+                    .map(|_| cabal.random_digest())
+                    .collect();
+            }
+            Message::Pong { newest, .. } => *newest = invented,
+            Message::Body { encoded, .. } => encoded.truncate(encoded.len() / 2),
+            Message::Certificate(certificate) => drop(certificate.acceptances.pop()),
+            _ => {}
+        }
+        Some(letter)
+    }
+}

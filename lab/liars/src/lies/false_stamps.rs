@@ -1,0 +1,57 @@
+//! An early stamp tempts an origin to promise a period that too few honest holders will vote it
+//! into. A late one tempts it to wait.
+
+use lanternway_format::{Period, PublicKey, Stamp};
+use lanternway_protocol::{Message, message::Acceptance};
+use rand::Rng as _;
+
+use super::Behaviour;
+use crate::cabal::{Cabal, Letter};
+
+pub(super) struct FalseStamps;
+
+impl Behaviour for FalseStamps {
+    fn hear(&mut self, cabal: &mut Cabal, from: PublicKey, message: &Message) -> Vec<Letter> {
+        let Message::Admit(batch) = message else {
+            return Vec::new();
+        };
+        let (header, mask) = (&batch.header, u64::MAX);
+        let statement =
+            Acceptance::statement(cabal.network(), header.period, header.digest(), mask);
+        let accept = |seat| Acceptance {
+            mask,
+            endorsement: cabal.signer.endorse(seat, &statement),
+        };
+        let answer = |acceptance| {
+            Letter::new(
+                from,
+                Message::Accept {
+                    batch: header.digest(),
+                    acceptance,
+                },
+            )
+        };
+        cabal
+            .seat(header.epoch)
+            .map(accept)
+            .map(answer)
+            .into_iter()
+            .collect()
+    }
+
+    fn send(&mut self, cabal: &mut Cabal, mut letter: Letter) -> Option<Letter> {
+        if let Message::Stamp { selection, stamp } = &mut letter.message {
+            let from = match cabal.agreed("stamp").random_range(0..3) {
+                0 => Period(1),
+                1 => stamp.from.next(),
+                _ => Period(stamp.from.0 + 1000),
+            };
+            let statement = Stamp::statement(cabal.network(), *selection, from);
+            *stamp = Stamp {
+                from,
+                endorsement: cabal.signer.endorse(stamp.endorsement.seat, &statement),
+            };
+        }
+        Some(letter)
+    }
+}

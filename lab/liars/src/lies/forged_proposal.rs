@@ -1,0 +1,96 @@
+//! A document with a relay dropped and the rest re-weighted, offered as the merge of true votes, as
+//! the merge of the liars' votes alone, as a value already prepared, and as one already decided or
+//! published.
+
+use lanternway_format::{Body, Purpose, UnverifiedDocument};
+use lanternway_protocol::{
+    Claim, Message,
+    message::{Item, Proposal},
+};
+use rand::Rng as _;
+
+use super::Behaviour;
+use crate::cabal::{Cabal, Letter};
+use crate::forge::Proposals;
+
+#[derive(Default)]
+pub(super) struct ForgedProposal {
+    proposals: Proposals,
+    document: Option<UnverifiedDocument>,
+}
+
+impl Behaviour for ForgedProposal {
+    fn beat(&mut self, cabal: &mut Cabal) -> Vec<Letter> {
+        let claim = cabal.claim(Purpose::Commit, 0, Default::default());
+        let Some(document) = self
+            .document(cabal, &claim)
+            .filter(|_| cabal.rng.random_ratio(1, 4))
+        else {
+            return Vec::new();
+        };
+        let subject = document.digest();
+        let decided = cabal.counterfeit_quorum(Claim { subject, ..claim });
+        let signatures = cabal
+            .counterfeit_quorum(cabal.claim(Purpose::Document, 0, subject))
+            .endorsements;
+        cabal.to_victims([
+            Message::Decided(decided),
+            Message::Published {
+                id: document.id(),
+                signatures,
+            },
+        ])
+    }
+
+    fn send(&mut self, cabal: &mut Cabal, letter: Letter) -> Option<Letter> {
+        let Message::Propose(honest) = &letter.message else {
+            return Some(letter);
+        };
+        let claim = honest.signed.claim;
+        let subject = self.document(cabal, &claim)?.digest();
+        Some(self.proposals.rewrite(letter, 0, |honest| {
+            let mut votes = cabal.candidates(&claim)?;
+            match cabal.rng.random_range(0..4) {
+                0 => votes.retain(|vote| cabal.is_by_liar(&vote.signed)),
+                1 => votes.clear(),
+                _ => {}
+            }
+            let mut forged: Proposal = cabal.propose(honest, &votes, subject)?;
+            if let Some(justification) = forged.justification.as_mut().filter(|_| votes.is_empty())
+            {
+                let prepared = Claim {
+                    purpose: Purpose::Prepare,
+                    slot: claim.slot.saturating_sub(1),
+                    subject,
+                    ..claim
+                };
+                justification.prepared = Some(cabal.counterfeit_quorum(prepared));
+            }
+            Some(forged)
+        }))
+    }
+}
+
+impl ForgedProposal {
+    fn document(&mut self, cabal: &mut Cabal, round: &Claim) -> Option<UnverifiedDocument> {
+        if self.document.is_none() {
+            let merged = cabal.merge(&cabal.candidates(round)?)?;
+            let mut body = Body::clone(merged.unverified_body());
+            body.entries.pop();
+            body.entries
+                .iter_mut()
+                .for_each(|entry| entry.weight = 999_000);
+            let document = UnverifiedDocument::new(body, Vec::new());
+            let (digest, encoded) = (
+                document.digest(),
+                lanternway_codec::encode(None, &document).into(),
+            );
+            cabal
+                .round(round.period)
+                .forgeries
+                .insert(Item::Body(digest), Message::Body { digest, encoded });
+            self.document = Some(document);
+        }
+        self.document.clone()
+    }
+}

@@ -1,0 +1,85 @@
+//! A relay whose key the liars hold, at an address where nothing answers for it, is pressed on the
+//! honest authorities as a batch to admit, as a counterfeit certificate to hold, and in a vote.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use lanternway_format::{BatchHeader, Flags, testing};
+use lanternway_merge::{Newcomer, Opinion};
+use lanternway_protocol::{
+    Message,
+    message::{Acceptance, Certificate, Item},
+};
+use rand::Rng as _;
+
+use super::Behaviour;
+use crate::Lie;
+use crate::cabal::{Cabal, Letter};
+
+pub(super) struct InventedRelays;
+
+impl Behaviour for InventedRelays {
+    fn beat(&mut self, cabal: &mut Cabal) -> Vec<Letter> {
+        let Some((certificate, _)) = invent(cabal).filter(|_| cabal.rng.random_ratio(1, 8)) else {
+            return Vec::new();
+        };
+        cabal.to_victims([
+            Message::Admit(certificate.batch.clone()),
+            Message::Hold(certificate),
+        ])
+    }
+
+    fn send(&mut self, cabal: &mut Cabal, letter: Letter) -> Option<Letter> {
+        Some(
+            cabal.rewrite_vote(letter, (Lie::InventedRelays, 0), |cabal, vote| {
+                // A vote that names the counterfeit can't be merged, so every other one names only true certificates.
+                vote.uploads.extend(cabal.certificates.keys());
+                let Some((certificate, newcomer)) = invent(cabal) else {
+                    return;
+                };
+                vote.newcomers.push(newcomer);
+                if cabal.agreed("counterfeit").random() {
+                    let id = BatchHeader::selection(certificate.batch.header.digest(), 1);
+                    cabal
+                        .round(cabal.period)
+                        .forgeries
+                        .insert(Item::Certificate(id), Message::Certificate(certificate));
+                    vote.uploads.push(id);
+                }
+            }),
+        )
+    }
+}
+
+fn invent(cabal: &mut Cabal) -> Option<(Certificate, Newcomer)> {
+    let key = testing::key("invented", cabal.period.0);
+    let mut descriptor = testing::descriptor(0, cabal.schedule().cut(cabal.period));
+    descriptor.profile.identity = key.public();
+    descriptor.profile.ipv4 = Some(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 1));
+    let opinion = Opinion {
+        known: Flags::all(),
+        set: !Flags::BAD_EXIT,
+        weight: Some(1_000_000),
+    };
+    let newcomer = Newcomer {
+        identity: key.public(),
+        address: descriptor.profile.address(),
+        opinion,
+    };
+    let batch = cabal.batch(&[descriptor.sign(cabal.network(), &key)])?;
+    let statement = Acceptance::statement(
+        cabal.network(),
+        batch.header.period,
+        batch.header.digest(),
+        1,
+    );
+    let accept = |endorsement| Acceptance {
+        mask: 1,
+        endorsement,
+    };
+    let acceptances = cabal
+        .counterfeit(&statement)
+        .into_iter()
+        .map(accept)
+        .collect();
+    Some((Certificate { batch, acceptances }, newcomer))
+}

@@ -1,0 +1,12 @@
+//! Listens, keeps its links open, and says nothing.
+
+use super::Behaviour;
+use crate::cabal::{Cabal, Letter};
+
+pub(super) struct Silent;
+
+impl Behaviour for Silent {
+    fn send(&mut self, _: &mut Cabal, _: Letter) -> Option<Letter> {
+        None
+    }
+}

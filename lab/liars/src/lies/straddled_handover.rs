@@ -1,0 +1,44 @@
+//! Helps the new committee start as early as it can, while the node inside never hears of the hand-
+//! over. Told with signs-everything, the liar takes part in both committees at once.
+
+use lanternway_format::{PublicKey, Purpose};
+use lanternway_protocol::{Claim, Input, Message};
+
+use super::Behaviour;
+use crate::cabal::{Cabal, Letter};
+
+pub(super) struct StraddledHandover;
+
+impl Behaviour for StraddledHandover {
+    fn hear(&mut self, cabal: &mut Cabal, from: PublicKey, message: &Message) -> Vec<Letter> {
+        let Message::Handover { handover, .. } = message else {
+            return Vec::new();
+        };
+        let releases = cabal.sign_by_all(Claim {
+            purpose: Purpose::Release,
+            epoch: handover.epoch.saturating_sub(1),
+            period: handover.from,
+            slot: 0,
+            subject: handover.digest(),
+        });
+        let mut letter = Letter::new(
+            from,
+            Message::Handover {
+                handover: handover.clone(),
+                releases,
+            },
+        );
+        // Two authorities that each answer the other at once would never stop.
+        letter.delay = cabal.timing().grace;
+        vec![letter]
+    }
+
+    fn ignores(&self, input: &Input) -> bool {
+        match input {
+            Input::Message { bytes, .. } => {
+                matches!(Message::decode(bytes), Ok(Message::Handover { .. }))
+            }
+            input => matches!(input, Input::Handover(_)),
+        }
+    }
+}
