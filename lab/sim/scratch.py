@@ -1,0 +1,73 @@
+"""Builds the simulator from an edited copy of the repository, so the product needs no switches."""
+
+import os
+import re
+import shutil
+import subprocess
+import tomllib
+from dataclasses import dataclass
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+ROOT = HERE.parent.parent
+
+
+@dataclass(frozen=True)
+class Edit:
+    """Replaces the one place in a file that reads `old`, however it is spaced."""
+
+    file: str
+    old: str
+    new: str
+
+    def apply(self, text: str) -> str:
+        pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", self.old)))
+        edited, places = re.subn(pattern, lambda _: self.new, text)
+        if places != 1:
+            raise SystemExit(f"{self.file} has {places} places that read: {self.old}")
+        return edited
+
+
+@dataclass(frozen=True)
+class Patch:
+    name: str
+    edits: list[Edit]
+
+
+def read_patches(name: str) -> list[Patch]:
+    tables = tomllib.loads((HERE / name).read_text())
+    return [Patch(key, [Edit(**edit) for edit in edits]) for key, edits in tables.items()]
+
+
+class Scratch:
+    """A copy of the sources, with its own build folder."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+        self.edited: set[str] = set()
+        for name in ("crates", "lab"):
+            shutil.rmtree(folder / name, ignore_errors=True)
+            shutil.copytree(ROOT / name, folder / name, copy_function=shutil.copy)
+        for manifest in ROOT.glob("Cargo.*"):
+            shutil.copy2(manifest, folder)
+
+    def build(self, patches: list[Patch]) -> Path:
+        """Builds with exactly these patches, and returns the simulator's path."""
+        edits = [edit for patch in patches for edit in patch.edits]
+        self.edited |= {edit.file for edit in edits}
+        for file in self.edited:
+            text = (ROOT / file).read_text()
+            for edit in edits:
+                text = edit.apply(text) if edit.file == file else text
+            if text != (self.folder / file).read_text():
+                (self.folder / file).write_text(text)
+        settings = {
+            "CARGO_TARGET_DIR": str(self.folder / "target"),
+            "CARGO_PROFILE_RELEASE_LTO": "off",
+            "CARGO_PROFILE_RELEASE_INCREMENTAL": "true",
+            "CARGO_PROFILE_RELEASE_OVERFLOW_CHECKS": "true",
+            "RUSTFLAGS": "--allow warnings",
+        }
+        command = ["cargo", "build", "--quiet", "--release", "--package", "lanternway-sim"]
+        subprocess.run(command, cwd=self.folder, env=os.environ | settings, check=True)
+        return self.folder / "target/release/lanternway-sim"

@@ -1,0 +1,161 @@
+//! Progress: owed exactly when six honest members have been well and connected for long enough.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use lanternway_format::Period;
+use lanternway_protocol::UploadError;
+
+use super::{
+    Facts, Verdict,
+    documents::Documents,
+    ensure,
+    receipts::{Refusal, Request},
+};
+use crate::{Counts, Hosts, plan::cut, schedule};
+
+/// For how long before the cut the six must have been well and connected: three skews. An
+/// authority that starts later than this may have to sit out, and counts as down.
+const SETTLE: Duration = Duration::from_secs(6);
+/// How long six that connect in mid-round may take: the same as from a cut, and `SETTLE`.
+const RECOVERY: Duration = Duration::from_secs(21);
+
+#[derive(Default)]
+pub(crate) struct Deadline {
+    /// By host and new epoch: when it pledged to leave the epoch before, and from which period.
+    pledges: BTreeMap<(usize, u32), (Duration, Period)>,
+    published: BTreeMap<(usize, Period), Duration>,
+}
+
+impl Deadline {
+    pub fn pledged(&mut self, facts: &Facts, host: usize, epoch: u32, from: Period) {
+        self.pledges
+            .entry((host, epoch))
+            .or_insert((facts.now, from));
+    }
+
+    pub fn published(&mut self, facts: &Facts, host: usize, period: Period) {
+        self.published.entry((host, period)).or_insert(facts.now);
+    }
+
+    pub fn on_time(
+        &self,
+        facts: &Facts,
+        documents: &Documents,
+        period: Period,
+        counts: &mut Counts,
+    ) -> Verdict {
+        let during = cut(period) - SETTLE..facts.now;
+        let owing = facts.connected(self.members(facts, documents, period, &during), &during);
+        let late = owing.filter(|host| facts.hosts[host].serves() < period);
+        ensure!(
+            late.count() == 0,
+            OnTime,
+            "of {owing:?}, {late:?} don't serve period {period}"
+        );
+        if let Some(last) = owing
+            .iter()
+            .filter_map(|host| self.published.get(&(host, period)))
+            .max()
+        {
+            counts.add("periods owed by the deadline, and on time", 1);
+            counts.raise(
+                "longest from cut to publication when owed, ms",
+                last.saturating_sub(cut(period)).as_millis() as u64,
+            );
+        }
+        Ok(())
+    }
+
+    pub fn recovered(
+        &self,
+        facts: &Facts,
+        documents: &Documents,
+        period: Period,
+        counts: &mut Counts,
+    ) -> Verdict {
+        let members = self.members(facts, documents, period, &(cut(period) - SETTLE..facts.now));
+        let awake = members.filter(|host| facts.hosts[host].booted + SETTLE <= cut(period));
+        let owing = facts.connected(awake, &(facts.now - RECOVERY..facts.now));
+        let late = owing.filter(|host| facts.hosts[host].serves() < period);
+        ensure!(
+            late.count() == 0,
+            Recovers,
+            "of {owing:?}, {late:?} don't serve period {period}"
+        );
+        let deadline = crate::time_of(schedule().deadline(period));
+        let was_late = |host| {
+            self.published
+                .get(&(host, period))
+                .is_some_and(|at| *at > deadline)
+        };
+        counts.add(
+            "periods owed after a heal, and published late",
+            (owing.count() > 0 && owing.iter().all(was_late)).into(),
+        );
+        Ok(())
+    }
+
+    pub fn refused(&self, facts: &Facts, documents: &Documents, refusal: &Refusal) -> Verdict {
+        let Refusal {
+            request:
+                Request {
+                    origin,
+                    at,
+                    descriptor,
+                },
+            error,
+        } = refusal;
+        let is_relays_own_doing =
+            matches!(error, UploadError::Revision { .. } | UploadError::TooOften)
+                || !facts
+                    .relays
+                    .is_running(&descriptor.profile().identity, facts.now);
+        if is_relays_own_doing {
+            return Ok(());
+        }
+        let (during, round) = (
+            at.saturating_sub(SETTLE)..facts.now,
+            schedule().round_at(crate::plan::ORIGIN + *at),
+        );
+        let owing = facts.connected(
+            self.members(facts, documents, round.next(), &during),
+            &during,
+        );
+        ensure!(
+            !owing.contains(*origin),
+            UploadSucceeds,
+            "host {origin}, one of {owing:?}, refuses the upload of {at:?}: {error}"
+        );
+        Ok(())
+    }
+
+    /// The hosts that sit in every committee that may be the period's. Nothing is owed while a
+    /// hand-over that has reached its stated period is still spreading: members that learn of it on
+    /// either side of a cut leave neither committee a quorum for that one period.
+    fn members(
+        &self,
+        facts: &Facts,
+        documents: &Documents,
+        period: Period,
+        during: &Range<Duration>,
+    ) -> Hosts {
+        let first = documents.epoch_at(during.start);
+        let due = facts
+            .trust
+            .handovers()
+            .iter()
+            .filter(|handover| handover.from <= period)
+            .count();
+        let is_spreading = self.pledges.iter().any(|((_, epoch), (at, from))| {
+            (first + 1..=due).contains(&(*epoch as usize))
+                && (*at >= during.start || *from > period)
+        });
+        let all: Hosts = facts.committees[first].into_iter().collect();
+        all.filter(|host| {
+            !is_spreading
+                && facts.committees[first..=due.max(first)]
+                    .iter()
+                    .all(|seats| seats.contains(&host))
+        })
+    }
+}

@@ -1,0 +1,207 @@
+//! Judges each document against the true relays and the honest opinions.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use lanternway_format::{Body, Document, Entry, Flags, Network, Period, Trust, UnverifiedDocument};
+
+use super::{Facts, Verdict, ensure};
+use crate::{
+    Counts,
+    plan::{QUORUM, cut},
+    relays::HONEST_WEIGHTS,
+};
+
+/// How many documents list a relay after it stopped.
+pub(super) const IDLE_DOCUMENTS: u64 = 24;
+
+pub(crate) struct Documents {
+    /// A client that has only the first network file.
+    client: Trust,
+    /// With the time at which each first appeared.
+    by_period: BTreeMap<Period, (Document, Duration)>,
+    /// The periods in which honest authorities serve different signature lines.
+    split: BTreeSet<Period>,
+}
+
+impl Documents {
+    pub fn new(network: &Arc<Network>) -> Self {
+        Self {
+            client: Trust::new(network.clone()),
+            by_period: BTreeMap::new(),
+            split: BTreeSet::new(),
+        }
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Document> {
+        self.by_period.values().map(|(document, _)| document)
+    }
+
+    pub fn newest(&self) -> Option<&UnverifiedDocument> {
+        self.all().last().map(|document| &**document)
+    }
+
+    /// The newest document's epoch.
+    pub fn epoch(&self) -> usize {
+        self.epoch_at(Duration::MAX)
+    }
+
+    /// The latest epoch that had a document by then.
+    pub fn epoch_at(&self, time: Duration) -> usize {
+        let earlier = self
+            .by_period
+            .values()
+            .filter(|(_, appeared)| *appeared <= time);
+        earlier
+            .map(|(document, _)| document.body().handovers.len())
+            .max()
+            .unwrap_or(0)
+    }
+
+    /// Takes a document that anyone publishes, and says whether it is new.
+    pub fn published(
+        &mut self,
+        facts: &Facts,
+        host: usize,
+        document: &Document,
+        counts: &mut Counts,
+    ) -> Verdict<bool> {
+        let (period, served) = (document.period(), facts.hosts[host].serves());
+        let known = self.by_period.get(&period).map(|(known, _)| known);
+        if facts.is_honest(host) {
+            ensure!(
+                period >= served,
+                ClientAccepts,
+                "host {host} goes back from period {served} to {period}"
+            );
+        }
+        if known == Some(document) {
+            return Ok(false);
+        }
+        let seats: BTreeSet<_> = document
+            .signatures()
+            .iter()
+            .map(|signature| signature.seat)
+            .collect();
+        ensure!(
+            seats.len() >= QUORUM,
+            ClientAccepts,
+            "host {host} publishes with the signatures of {seats:?}"
+        );
+        let verified =
+            UnverifiedDocument::parse(document.text()).map(|parsed| self.client.verify(parsed));
+        ensure!(
+            matches!(verified, Ok(Ok(_))),
+            ClientAccepts,
+            "host {host} publishes what a client refuses: {verified:?}"
+        );
+        if known.is_some() {
+            counts.add(
+                "documents served with more than one set of signatures",
+                self.split.insert(period).into(),
+            );
+            return Ok(false);
+        }
+        let previous = self
+            .by_period
+            .range(..period)
+            .next_back()
+            .map(|(_, (previous, _))| previous.id());
+        counts.add("documents", 1);
+        counts.add(
+            "documents that pass over the one before",
+            (document.body().parent != previous).into(),
+        );
+        self.is_honest_list(facts, document.body(), counts)?;
+        self.by_period.insert(period, (document.clone(), facts.now));
+        Ok(true)
+    }
+
+    fn is_honest_list(&self, facts: &Facts, body: &Body, counts: &mut Counts) -> Verdict {
+        let (period, nothing) = (body.period, Body::default());
+        let parent = body.parent.and_then(|id| {
+            self.by_period
+                .get(&id.period)
+                .filter(|(parent, _)| parent.id() == id)
+        });
+        ensure!(
+            parent.is_some() == body.parent.is_some(),
+            HonestList,
+            "period {period} builds on a document that nobody published"
+        );
+        let parent = parent.map_or(&nothing, |(parent, _)| parent.body());
+        ensure!(
+            body.params.is_empty() && body.recommended_versions.is_empty(),
+            HonestList,
+            "period {period} has the liars' settings"
+        );
+        for was in parent
+            .entries
+            .iter()
+            .filter(|was| body.entry(&was.profile.identity).is_none())
+        {
+            let is_due = was
+                .idle_since
+                .is_some_and(|since| body.height - since >= IDLE_DOCUMENTS);
+            ensure!(
+                is_due && !facts.relays.is_running(&was.profile.identity, facts.now),
+                HonestList,
+                "period {period} drops {was:?}"
+            );
+            counts.add("stopped relays dropped", 1);
+        }
+        for entry in &body.entries {
+            let fault = fault_in(facts, period, entry, parent.entry(&entry.profile.identity));
+            ensure!(
+                fault.is_none(),
+                HonestList,
+                "period {period} {}: {entry:?}",
+                fault.unwrap_or_default()
+            );
+        }
+        Ok(())
+    }
+}
+
+fn fault_in(
+    facts: &Facts,
+    period: Period,
+    entry: &Entry,
+    was: Option<&Entry>,
+) -> Option<&'static str> {
+    let runs_at = |time| facts.relays.is_running(&entry.profile.identity, time);
+    let mut lost = was.map_or(Flags::empty(), |was| was.flags - entry.flags);
+    if !runs_at(facts.now) {
+        lost -= Flags::RUNNING;
+    }
+    // A new relay that most voters hadn't heard of starts at weight 0.
+    let least = was.map_or(0, |was| was.weight).min(*HONEST_WEIGHTS.start());
+    let faults = [
+        (
+            !facts.relays.has_sent(&entry.profile),
+            "lists what no relay uploaded",
+        ),
+        (
+            was.is_none() && !runs_at(cut(Period(period.0.saturating_sub(IDLE_DOCUMENTS)))),
+            "revives a relay",
+        ),
+        (
+            was.is_some_and(|was| was.profile.revision > entry.profile.revision),
+            "goes back a revision",
+        ),
+        (
+            !lost.is_empty() || !(Flags::RUNNING | Flags::VALID).contains(entry.flags),
+            "has the liars' flags",
+        ),
+        (
+            !(least..=*HONEST_WEIGHTS.end()).contains(&entry.weight),
+            "has a weight outside the honest range",
+        ),
+    ];
+    faults
+        .into_iter()
+        .find_map(|(is_so, fault)| is_so.then_some(fault))
+}

@@ -1,0 +1,249 @@
+//! Follows each upload from its request to the documents that must list it.
+//!
+//! A receipt rests on the honest authorities that stamped it, its *keepers*. One that loses its disk
+//! stays a keeper if, while it caught up, it could reach another. When the keepers and the liars are
+//! no longer a quorum, the design promises nothing, and the receipt is counted as excused.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use lanternway_format::{BatchHeader, Digest, Document, Period, Receipt, SignedDescriptor};
+use lanternway_protocol::{Certified, Message, UploadError};
+
+use super::{Facts, Verdict, documents::IDLE_DOCUMENTS, ensure};
+use crate::{Counts, Hosts, plan::HOSTS};
+
+/// An upload is answered, one way or the other, within this.
+const ANSWER_WITHIN: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub(crate) struct Receipts {
+    tickets: u64,
+    open: BTreeMap<u64, Request>,
+    promises: Vec<Promise>,
+    /// By the selection that was stamped.
+    keepers: BTreeMap<Digest, Keepers>,
+    /// By host, the latest period named in a receipt that it gave since it last voted.
+    acknowledged: [Period; HOSTS],
+}
+
+pub(crate) struct Request {
+    pub origin: usize,
+    pub at: Duration,
+    pub descriptor: SignedDescriptor,
+}
+
+/// An upload that an honest origin turned down.
+pub(crate) struct Refusal {
+    pub request: Request,
+    pub error: UploadError,
+}
+
+struct Promise {
+    descriptor: SignedDescriptor,
+    selection: Digest,
+    from: Period,
+    height: u64,
+}
+
+#[derive(Default)]
+struct Keepers {
+    sure: Hosts,
+    /// Those that lost their disks and have not caught up, with the sure ones when they last started.
+    recovering: BTreeMap<usize, Hosts>,
+    lost: Hosts,
+}
+
+impl Keepers {
+    fn are_too_few(&self, facts: &Facts) -> bool {
+        let left = self
+            .sure
+            .iter()
+            .chain(self.recovering.keys().copied())
+            .collect::<Hosts>();
+        self.lost.count() > 0
+            && !facts.is_quorum_with_liars(left.filter(|host| !self.lost.contains(host)))
+    }
+}
+
+impl Receipts {
+    /// Returns the upload's ticket.
+    pub fn uploaded(&mut self, facts: &Facts, origin: usize, descriptor: SignedDescriptor) -> u64 {
+        self.tickets += 1;
+        self.open.insert(
+            self.tickets,
+            Request {
+                origin,
+                at: facts.now,
+                descriptor,
+            },
+        );
+        self.tickets
+    }
+
+    pub fn sent(&mut self, facts: &Facts, host: usize, message: &Message) {
+        let selection = match message {
+            Message::Stamp { selection, .. } => Some(*selection),
+            // An origin's own stamp never travels.
+            Message::Hold(certificate) => Certified::check(certificate, &facts.trust)
+                .ok()
+                .map(|certified| certified.id),
+            _ => None,
+        };
+        if let Some(selection) = selection {
+            self.keepers
+                .entry(selection)
+                .or_default()
+                .sure
+                .set(host, true);
+        }
+    }
+
+    /// Takes an answer. Returns an honest origin's refusal, for the check on progress.
+    pub fn replied(
+        &mut self,
+        facts: &Facts,
+        host: usize,
+        ticket: u64,
+        result: Result<Receipt, UploadError>,
+        counts: &mut Counts,
+    ) -> Verdict<Option<Refusal>> {
+        let Some(request) = self.open.remove(&ticket) else {
+            return Err((
+                crate::Check::Robust,
+                format!("host {host} answers upload {ticket} twice"),
+            ));
+        };
+        let receipt = match result {
+            Ok(receipt) => receipt,
+            Err(error) => return Ok(facts.is_honest(host).then_some(Refusal { request, error })),
+        };
+        let from = match receipt.verify(&facts.trust, request.descriptor.digest()) {
+            Ok(from) => from,
+            Err(error) => {
+                ensure!(
+                    !facts.is_honest(host),
+                    TrueReceipt,
+                    "host {host} answers upload {ticket}: {error}"
+                );
+                counts.add("forged receipts refused", 1);
+                return Ok(None);
+            }
+        };
+        counts.add("receipts", 1);
+        self.acknowledged[host] = self.acknowledged[host].max(from);
+        let selection = BatchHeader::selection(receipt.batch.digest(), receipt.mask);
+        self.promises.push(Promise {
+            descriptor: request.descriptor,
+            selection,
+            from,
+            height: receipt.batch.height,
+        });
+        Ok(None)
+    }
+
+    /// Takes an honest authority's first vote in a period.
+    pub fn voted(&mut self, host: usize, period: Period) -> Verdict {
+        let promised = std::mem::take(&mut self.acknowledged[host]);
+        ensure!(
+            promised <= period,
+            TrueReceipt,
+            "host {host} gave a receipt for period {promised}, then voted in {period}"
+        );
+        Ok(())
+    }
+
+    pub fn honoured(&self, facts: &Facts, document: &Document) -> Verdict {
+        let body = document.body();
+        for promise in self
+            .promises
+            .iter()
+            .filter(|promise| promise.from <= body.period && !self.is_excused(facts, promise))
+        {
+            let profile = promise.descriptor.profile();
+            let listed = body
+                .entry(&profile.identity)
+                .map(|entry| entry.profile.revision);
+            let may_be_gone = !facts.relays.is_running(&profile.identity, facts.now)
+                && body.height > promise.height + IDLE_DOCUMENTS;
+            ensure!(
+                listed >= Some(profile.revision) || may_be_gone,
+                ReceiptHonoured,
+                "{} has a receipt for revision {} from period {}, kept by {:?}, and period {} lists {listed:?}",
+                profile.nickname,
+                profile.revision,
+                promise.from,
+                self.keepers
+                    .get(&promise.selection)
+                    .map(|keepers| keepers.sure),
+                body.period
+            );
+        }
+        Ok(())
+    }
+
+    pub fn all_answered(&self, facts: &Facts) -> Verdict {
+        for (ticket, Request { origin, at, .. }) in &self.open {
+            let is_owed =
+                facts.is_honest(*origin) && facts.hosts[*origin].is_well(&(*at..facts.now));
+            ensure!(
+                !is_owed || facts.now < *at + ANSWER_WITHIN,
+                Robust,
+                "host {origin} never answers upload {ticket}"
+            );
+        }
+        Ok(())
+    }
+
+    pub fn lost_disk(&mut self, host: usize) {
+        for keepers in self
+            .keepers
+            .values_mut()
+            .filter(|keepers| keepers.sure.contains(host))
+        {
+            keepers.sure.set(host, false);
+            keepers.recovering.insert(host, Hosts::default());
+        }
+    }
+
+    pub fn started(&mut self, host: usize) {
+        for keepers in self.keepers.values_mut() {
+            keepers
+                .recovering
+                .entry(host)
+                .and_modify(|sources| *sources = keepers.sure);
+        }
+    }
+
+    pub fn caught_up(&mut self, facts: &Facts, host: usize) {
+        let during = facts.hosts[host]
+            .process
+            .as_ref()
+            .map_or(facts.now, |process| process.started)..facts.now;
+        let was_reached = |source: usize| {
+            [host, source]
+                .iter()
+                .all(|end| facts.hosts[*end].is_well(&during))
+                && facts.plan.is_sound(host, source, &during)
+        };
+        for keepers in self.keepers.values_mut() {
+            match keepers.recovering.remove(&host) {
+                Some(sources) if sources.iter().any(was_reached) => keepers.sure.set(host, true),
+                Some(_) => keepers.lost.set(host, true),
+                None => {}
+            }
+        }
+    }
+
+    pub fn excused(&self, facts: &Facts) -> u64 {
+        self.promises
+            .iter()
+            .filter(|promise| self.is_excused(facts, promise))
+            .count() as u64
+    }
+
+    fn is_excused(&self, facts: &Facts, promise: &Promise) -> bool {
+        self.keepers
+            .get(&promise.selection)
+            .is_some_and(|keepers| keepers.are_too_few(facts))
+    }
+}

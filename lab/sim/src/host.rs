@@ -1,0 +1,184 @@
+//! One authority's machine: its process, clock and storage.
+
+use std::{ops::Range, time::Duration};
+
+use bytes::Bytes;
+use lanternway_format::{
+    Handover, Period, SecretKey, Signer, Timestamp, UnverifiedDocument, testing,
+};
+use lanternway_liars::Liar;
+use lanternway_protocol::{Authority, Input, Node, Now, Place, Stored};
+use rand::{Rng, seq::IndexedRandom as _};
+
+use crate::{Disk, Hosts, Restart, plan::ORIGIN};
+
+const BACKUPS: usize = 6;
+
+pub(crate) struct Host {
+    pub identity: SecretKey,
+    pub signer: Signer,
+    pub process: Option<Process>,
+    pub storage: Storage,
+    /// What its operator has installed.
+    pub handovers: Vec<Handover>,
+    pub clock_error_ms: i64,
+    /// When it was down, paused or on a wrong clock. An open span ends at `Duration::MAX`.
+    pub troubles: Vec<Range<Duration>>,
+    /// When it last started with no journal.
+    pub booted: Duration,
+    pub paused_until: Duration,
+    pub full_until: Duration,
+}
+
+pub(crate) struct Process {
+    pub role: Role,
+    pub started: Duration,
+    /// The tick that is scheduled. Any other that comes up is stale.
+    pub wakeup: Option<Duration>,
+    /// Ticks in a row after which it wanted another at once.
+    pub restless_ticks: u32,
+    /// With whom it keeps links.
+    pub peers: Hosts,
+    pub waiting: Vec<Input>,
+}
+
+pub(crate) enum Role {
+    Honest(Box<Authority>),
+    Liar(Box<Liar>),
+}
+
+impl Process {
+    pub fn node(&mut self) -> &mut dyn Node {
+        match &mut self.role {
+            Role::Honest(authority) => &mut **authority,
+            Role::Liar(liar) => &mut **liar,
+        }
+    }
+}
+
+impl Host {
+    pub fn new(number: usize, clock_error_ms: i64) -> Self {
+        let identity = testing::key("authority", number as u64);
+        Self {
+            signer: testing::signer(&identity, 1, 0),
+            identity,
+            process: None,
+            storage: Storage::default(),
+            handovers: Vec::new(),
+            clock_error_ms,
+            troubles: vec![Range {
+                start: Duration::ZERO,
+                end: Duration::MAX,
+            }],
+            booted: Duration::ZERO,
+            paused_until: Duration::ZERO,
+            full_until: Duration::ZERO,
+        }
+    }
+
+    /// Its clocks. The monotonic one starts anew with each process.
+    pub fn clocks(&self, now: Duration) -> Now {
+        Now {
+            wall: Timestamp((ORIGIN + now).0.saturating_add_signed(self.clock_error_ms)),
+            monotonic: now - self.process.as_ref().map_or(now, |process| process.started),
+        }
+    }
+
+    pub fn is_well(&self, during: &Range<Duration>) -> bool {
+        !self
+            .troubles
+            .iter()
+            .any(|trouble| trouble.start <= during.end && during.start < trouble.end)
+    }
+
+    /// The period of the newest document that it serves.
+    pub fn serves(&self) -> Period {
+        self.storage
+            .synced
+            .document
+            .as_ref()
+            .map_or(Period(0), UnverifiedDocument::period)
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Image {
+    pub records: Stored,
+    pub document: Option<UnverifiedDocument>,
+}
+
+/// Syncs as late as the driver's contract allows: only when something is about to leave the host.
+#[derive(Default)]
+pub(crate) struct Storage {
+    pub synced: Image,
+    unsynced: Vec<((Place, String), Option<Bytes>)>,
+    backups: Vec<Image>,
+}
+
+impl Storage {
+    pub fn write(&mut self, place: Place, key: String, value: Option<Bytes>) {
+        self.unsynced.push(((place, key), value));
+    }
+
+    pub fn sync(&mut self, rng: &mut impl Rng) {
+        if !self.unsynced.is_empty() && rng.random_ratio(1, 4) {
+            if self.backups.len() == BACKUPS {
+                self.backups.remove(rng.random_range(0..BACKUPS));
+            }
+            self.backups.push(self.synced.clone());
+        }
+        self.apply_unsynced();
+    }
+
+    /// Each place keeps some first part of its unsynced writes, whatever the others keep.
+    pub fn crash(&mut self, rng: &mut impl Rng) {
+        for place in [Place::Disk, Place::Journal, Place::Keys] {
+            let (kept, mut seen) = (rng.random_range(0..=self.unsynced.len()), 0);
+            self.unsynced.retain(|((other, _), _)| {
+                seen += 1;
+                *other != place || seen <= kept
+            });
+        }
+        self.apply_unsynced();
+    }
+
+    pub fn restore(&mut self, restart: Restart, rng: &mut impl Rng) {
+        if restart.reboots {
+            self.synced
+                .records
+                .retain(|(place, _), _| *place != Place::Journal);
+        }
+        let image = match restart.disk {
+            Disk::Kept => return,
+            Disk::Old => self.backups.choose(rng).cloned().unwrap_or_default(),
+            Disk::Empty => Image::default(),
+        };
+        self.synced
+            .records
+            .retain(|(place, _), _| *place != Place::Disk);
+        self.synced.records.extend(
+            image
+                .records
+                .into_iter()
+                .filter(|((place, _), _)| *place == Place::Disk),
+        );
+        self.synced.document = image.document;
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.synced
+            .records
+            .values()
+            .map(|value| value.len() as u64)
+            .sum()
+    }
+
+    fn apply_unsynced(&mut self) {
+        for (key, value) in self.unsynced.drain(..) {
+            match value {
+                Some(value) => self.synced.records.insert(key, value),
+                None => self.synced.records.remove(&key),
+            };
+        }
+    }
+}

@@ -1,0 +1,258 @@
+//! What is done to hosts: starts, kills, the plan's faults, new keys and hand-overs.
+
+use std::time::Duration;
+
+use lanternway_format::{Handover, Member, Period, Seat, testing};
+use lanternway_liars::{Liar, Plot};
+use lanternway_protocol::{Authority, Input, Start};
+use rand::Rng as _;
+
+use crate::{
+    Disk, Fault, Hosts, Restart, Trigger,
+    check::Verdict,
+    host::{Process, Role},
+    plan::{HOSTS, QUORUM},
+    relays::NoisyJudge,
+    world::{ArmedCrash, Happening, World},
+};
+
+impl World<'_> {
+    pub fn start(&mut self, host: usize, restart: Restart) -> Verdict {
+        self.log(host, || format!("starts: {restart:?}"));
+        let (now, plan) = (self.facts.now, self.facts.plan);
+        let machine = &mut self.facts.hosts[host];
+        machine.storage.restore(restart, &mut self.rng);
+        machine
+            .troubles
+            .iter_mut()
+            .filter(|span| span.end == Duration::MAX)
+            .for_each(|span| span.end = now);
+        if restart.reboots {
+            machine.booted = now;
+        }
+        let image = machine.storage.synced.clone();
+        let lacks_document = image.document.is_none();
+        let started = Authority::new(Start {
+            network: self.network.clone(),
+            signer: machine.signer.clone(),
+            judge: Box::new(NoisyJudge {
+                host,
+                relay_stops: plan.relay_stops,
+            }),
+            stored: image.records,
+            document: image.document,
+            seed: self.rng.random(),
+            now: machine.clocks(now),
+        });
+        let authority = Box::new(started.map_err(|error| {
+            (
+                crate::Check::Robust,
+                format!("host {host} can't start: {error}"),
+            )
+        })?);
+        let waiting = machine
+            .handovers
+            .iter()
+            .cloned()
+            .map(Input::Handover)
+            .collect();
+        let role = match plan.liars.contains(host) {
+            true => Role::Liar(Box::new(Liar::new(authority, self.plot(host)))),
+            false => Role::Honest(authority),
+        };
+        let process = Process {
+            role,
+            started: now,
+            wakeup: None,
+            restless_ticks: 0,
+            peers: Hosts::default(),
+            waiting,
+        };
+        self.facts.hosts[host].process = Some(process);
+        self.checks.started(host, restart);
+        if lacks_document {
+            let delay = Duration::from_millis(self.rng.random_range(1..1000));
+            if let Some(cached) = self.checks.documents.newest().filter(|_| plan.has_caches) {
+                self.give(host, delay, Input::Document(cached.clone()));
+            }
+            self.give(host, delay, Input::FallbacksChecked);
+        }
+        self.step(host)
+    }
+
+    fn plot(&self, host: usize) -> Plot {
+        let (plan, signer) = (self.facts.plan, |host: usize| {
+            self.facts.hosts[host].signer.clone()
+        });
+        let lies = plan.lies.clone();
+        Plot {
+            network: self.network.clone(),
+            signer: signer(host),
+            accomplices: plan
+                .liars
+                .filter(|liar| liar != host)
+                .iter()
+                .map(signer)
+                .collect(),
+            seed: plan.seed,
+            plan: Box::new(move |period| lies.get(period.0 as usize).cloned().unwrap_or_default()),
+        }
+    }
+
+    pub fn kill(&mut self, host: usize, downtime: Duration, restart: Restart) {
+        let (now, machine) = (self.facts.now, &mut self.facts.hosts[host]);
+        if machine.process.take().is_some() {
+            machine.storage.crash(&mut self.rng);
+            machine.troubles.push(now..Duration::MAX);
+            self.log(host, || "dies".into());
+            self.schedule(
+                now + downtime + Duration::from_millis(1),
+                Happening::Start(host, restart),
+            );
+        }
+    }
+
+    pub fn begin(&mut self, index: usize) -> Verdict {
+        let (span, fault) = &self.facts.plan.faults[index];
+        match *fault {
+            Fault::Crash {
+                host,
+                trigger: Trigger::AtOnce,
+                downtime,
+                restart,
+            } => self.kill(host, downtime, restart),
+            Fault::Crash {
+                host,
+                trigger,
+                downtime,
+                restart,
+            } => {
+                self.armed[host].push(ArmedCrash {
+                    until: span.end,
+                    trigger,
+                    downtime,
+                    restart,
+                });
+            }
+            Fault::Pause { host } => {
+                let machine = &mut self.facts.hosts[host];
+                machine.paused_until = machine.paused_until.max(span.end);
+                machine.troubles.push(span.clone());
+            }
+            Fault::FullDisk { host } => {
+                let machine = &mut self.facts.hosts[host];
+                machine.full_until = machine.full_until.max(span.end);
+            }
+            Fault::ClockStep { host, error_ms } => {
+                self.facts.hosts[host].clock_error_ms += error_ms;
+                self.facts.hosts[host].troubles.push(span.clone());
+            }
+            Fault::NewKey { host, revokes } => {
+                let machine = &mut self.facts.hosts[host];
+                let old = machine.signer.certificate;
+                let floor = if revokes {
+                    old.serial + 1
+                } else {
+                    old.revokes_below
+                };
+                machine.signer = testing::signer(&machine.identity, old.serial + 1, floor);
+                let input = Input::NewKey(machine.signer.clone());
+                self.give(host, Duration::ZERO, input);
+            }
+            Fault::Handover {
+                seat,
+                successor,
+                from,
+                installers,
+            } => self.hand_over(seat, successor, from, installers),
+        }
+        Ok(())
+    }
+
+    pub fn end(&mut self, index: usize) -> Verdict {
+        match self.facts.plan.faults[index].1 {
+            Fault::Pause { host } => return self.step(host),
+            Fault::ClockStep { host, error_ms } => {
+                self.facts.hosts[host].clock_error_ms -= error_ms
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn hand_over(&mut self, seat: usize, successor: usize, from: Period, mut installers: Hosts) {
+        let facts = &mut self.facts;
+        let mut committee = *facts
+            .committees
+            .last()
+            .expect("the founders are always there");
+        let member = testing::member(successor as u64, &facts.hosts[successor].identity);
+        let handover = Handover {
+            epoch: facts.committees.len() as u32,
+            from,
+            seat: Seat(seat as u8),
+            member: Member {
+                peer: "127.0.0.1:2".into(),
+                ..member
+            },
+            approvals: Vec::new(),
+        };
+        // Each operator's copy has the approvals that it happened to collect.
+        let mut copy = || {
+            let (mut copy, first) = (handover.clone(), self.rng.random_range(0..committee.len()));
+            for (seat, host) in (0..).zip(committee).cycle().skip(first).take(QUORUM) {
+                copy.approve(self.network.id(), Seat(seat), &facts.hosts[host].identity);
+            }
+            copy
+        };
+        installers.set(successor, true);
+        let copies: Vec<_> = installers.iter().map(|host| (host, copy())).collect();
+        let is_new = std::mem::replace(&mut committee[seat], successor) != successor;
+        if is_new {
+            facts.hosts[successor].handovers = facts.trust.handovers().to_vec();
+        }
+        facts.trust = facts
+            .trust
+            .extended(&[copies[0].1.clone()])
+            .expect("a quorum approved it");
+        facts.committees.push(committee);
+        for (host, copy) in copies {
+            self.facts.hosts[host].handovers.push(copy.clone());
+            self.give(host, Duration::ZERO, Input::Handover(copy));
+        }
+        if is_new {
+            self.schedule(
+                self.facts.now,
+                Happening::Start(
+                    successor,
+                    Restart {
+                        reboots: true,
+                        disk: Disk::Kept,
+                    },
+                ),
+            );
+        }
+    }
+
+    /// The driver offers an installed hand-over again until a document has it.
+    pub fn reinstall_handovers(&mut self) {
+        for host in 0..HOSTS {
+            let machine = &self.facts.hosts[host];
+            let epoch = machine
+                .storage
+                .synced
+                .document
+                .as_ref()
+                .map_or(0, |document| document.unverified_body().handovers.len());
+            let pending: Vec<_> = machine
+                .handovers
+                .iter()
+                .filter(|handover| handover.epoch as usize > epoch)
+                .cloned()
+                .collect();
+            pending
+                .into_iter()
+                .for_each(|handover| self.give(host, Duration::ZERO, Input::Handover(handover)));
+        }
+    }
+}

@@ -1,0 +1,281 @@
+//! One run, as data. Times are true times since the run began.
+
+use std::{ops::Range, time::Duration};
+
+use lanternway_format::{Period, Purpose, Schedule, Timestamp};
+use lanternway_liars::Lie;
+use lanternway_protocol::Message;
+
+/// The checks use their own copies of the sizes, so that a mistake in the product's shows.
+pub(crate) const SEATS: usize = 9;
+pub(crate) const QUORUM: usize = 6;
+/// The founders, then those who wait for a seat.
+pub(crate) const HOSTS: usize = 12;
+
+/// What a right clock shows when a run begins.
+pub(crate) const ORIGIN: Timestamp = Timestamp(1_800_000_000_000);
+
+/// Every run's schedule: periods of a minute, the first ten seconds after the start.
+pub fn schedule() -> Schedule {
+    Schedule {
+        genesis: ORIGIN + Duration::from_secs(10),
+        length: Duration::from_secs(60),
+    }
+}
+
+/// When in a run a right clock shows this.
+pub fn time_of(timestamp: Timestamp) -> Duration {
+    timestamp.since(ORIGIN)
+}
+
+pub(crate) fn cut(period: Period) -> Duration {
+    time_of(schedule().cut(period))
+}
+
+/// Everything that happens to a network.
+#[derive(Clone, Debug, Default)]
+pub struct Plan {
+    /// Decides what the plan leaves open: each message's fate, and the liars' choices.
+    pub seed: u64,
+    /// How many rounds are played.
+    pub periods: u64,
+    /// Who lies.
+    pub liars: Hosts,
+    /// Their lies in each period, from period 0.
+    pub lies: Vec<Vec<Lie>>,
+    /// Who never starts.
+    pub down: Hosts,
+    /// The longest that a sound link takes, one way.
+    pub latency: Duration,
+    /// Each host's clock error in milliseconds, within the tolerance.
+    pub skews: [i64; HOSTS],
+    /// Whether a cache has the newest document for an authority that has none.
+    pub has_caches: bool,
+    /// What goes wrong, and what operators do.
+    pub faults: Vec<(Range<Duration>, Fault)>,
+    /// What goes wrong on the network.
+    pub link_faults: Vec<(Range<Duration>, LinkFault)>,
+    /// What relays send.
+    pub uploads: Vec<Upload>,
+    /// When relay 0 stops for good.
+    pub relay_stops: Option<Duration>,
+}
+
+/// Something that happens to a host during a span of time.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Fault {
+    /// It dies at the trigger, if that comes within the span, and restarts after `downtime`.
+    Crash {
+        host: usize,
+        trigger: Trigger,
+        downtime: Duration,
+        restart: Restart,
+    },
+    /// It does nothing, and its inputs wait.
+    Pause { host: usize },
+    /// Each write to its data folder kills it.
+    FullDisk { host: usize },
+    /// Its clock is wrong by this much.
+    ClockStep { host: usize, error_ms: i64 },
+    /// It gets a new signing key at the start of the span.
+    NewKey { host: usize, revokes: bool },
+    /// At the start of the span these operators install a hand-over of `seat` to `successor`, who
+    /// starts then. A successor that already holds the seat only moves.
+    Handover {
+        seat: usize,
+        successor: usize,
+        from: Period,
+        installers: Hosts,
+    },
+}
+
+/// The instant of a crash.
+#[derive(Clone, Copy, Debug)]
+pub enum Trigger {
+    /// At the start of the span.
+    AtOnce,
+    /// After this many more actions of a class, in place of the next.
+    After(u32, Class),
+}
+
+/// What a host comes back with.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Restart {
+    /// Whether the machine went down too, and the journal with it.
+    pub reboots: bool,
+    /// Its data folder.
+    pub disk: Disk,
+}
+
+/// A data folder at a restart.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Disk {
+    /// All that was synced, and perhaps some of what wasn't.
+    Kept,
+    /// A backup.
+    Old,
+    /// Nothing.
+    Empty,
+}
+
+/// Loss, delay and repetition on some one-way links. A partition is a loss of 1.
+#[derive(Clone, Debug, Default)]
+pub struct LinkFault {
+    /// By sender, the receivers affected.
+    pub links: [Hosts; HOSTS],
+    /// The classes of message affected; if empty, all.
+    pub only: Vec<Class>,
+    /// The chance that a message is lost.
+    pub loss: f64,
+    /// The most that is added to a message's time, drawn for each, which reorders them.
+    pub delay: Duration,
+    /// The chance that a message arrives twice.
+    pub repeats: f64,
+}
+
+/// The kinds of action that a fault can single out.
+#[derive(Clone, Copy, Debug, PartialEq)]
+#[allow(missing_docs, reason = "named after the messages and actions")]
+pub enum Class {
+    Clock,
+    CatchUp,
+    Handover,
+    Admit,
+    Accept,
+    Hold,
+    Stamp,
+    Vote,
+    Propose,
+    Prepare,
+    Commit,
+    Decided,
+    ViewChange,
+    Sign,
+    Published,
+    Fetch,
+    Other,
+    Store,
+    Reply,
+    Publish,
+}
+
+impl Class {
+    pub(crate) fn of(message: &Message) -> Self {
+        match message {
+            Message::Ping { .. } | Message::Pong { .. } => Self::Clock,
+            Message::CatchUp { .. } | Message::Holdings { .. } => Self::CatchUp,
+            Message::Handover { .. } => Self::Handover,
+            Message::Admit(_) => Self::Admit,
+            Message::Accept { .. } => Self::Accept,
+            Message::Hold(_) => Self::Hold,
+            Message::Stamp { .. } => Self::Stamp,
+            Message::Decided(_) => Self::Decided,
+            Message::Published { .. } => Self::Published,
+            Message::Fetch { .. } | Message::Body { .. } | Message::Certificate(_) => Self::Fetch,
+            message => match message.round_claim().map(|claim| claim.purpose) {
+                Some(Purpose::Vote) => Self::Vote,
+                Some(Purpose::Proposal) => Self::Propose,
+                Some(Purpose::Prepare) => Self::Prepare,
+                Some(Purpose::Commit) => Self::Commit,
+                Some(Purpose::ViewChange) => Self::ViewChange,
+                Some(Purpose::Document) => Self::Sign,
+                _ => Self::Other,
+            },
+        }
+    }
+}
+
+/// A relay posts a descriptor to one authority, once.
+#[derive(Clone, Copy, Debug)]
+pub struct Upload {
+    /// When.
+    pub at: Duration,
+    /// Which relay.
+    pub relay: u32,
+    /// To whom.
+    pub origin: usize,
+    /// Whether it sends its last descriptor again, in place of a new revision.
+    pub repeats: bool,
+}
+
+/// A set of hosts.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Hosts(u16);
+
+impl Hosts {
+    /// Whether the host is in it.
+    pub fn contains(self, host: usize) -> bool {
+        self.0 >> host & 1 == 1
+    }
+
+    /// Puts a host in or out.
+    pub fn set(&mut self, host: usize, is_in: bool) {
+        self.0 = self.0 & !(1 << host) | u16::from(is_in) << host;
+    }
+
+    /// How many there are.
+    pub fn count(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    /// Its hosts, ascending.
+    pub fn iter(self) -> impl Iterator<Item = usize> + Clone {
+        (0..HOSTS).filter(move |host| self.contains(*host))
+    }
+
+    /// Its hosts that pass a test.
+    #[must_use]
+    pub fn filter(self, test: impl Fn(usize) -> bool) -> Self {
+        self.iter().filter(|host| test(*host)).collect()
+    }
+
+    /// Its subsets of one size, in a fixed order.
+    pub fn subsets(self, size: usize) -> impl Iterator<Item = Self> {
+        (0..=self.0)
+            .map(Self)
+            .filter(move |subset| subset.0 & !self.0 == 0 && subset.count() == size)
+    }
+}
+
+impl FromIterator<usize> for Hosts {
+    fn from_iter<T: IntoIterator<Item = usize>>(hosts: T) -> Self {
+        Self(hosts.into_iter().fold(0, |set, host| set | 1 << host))
+    }
+}
+
+impl std::fmt::Debug for Hosts {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_set().entries(self.iter()).finish()
+    }
+}
+
+impl std::fmt::Display for Plan {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self {
+            liars,
+            down,
+            latency,
+            skews,
+            has_caches,
+            ..
+        } = self;
+        writeln!(
+            f,
+            "liars {liars:?}, down {down:?}, latency {latency:?}, skews {skews:?}, caches {has_caches}"
+        )?;
+        for (period, lies) in self.lies.iter().enumerate().filter(|_| liars.count() > 0) {
+            writeln!(
+                f,
+                "lies in period {period}, cut {:?}: {lies:?}",
+                cut(Period(period as u64))
+            )?;
+        }
+        self.faults
+            .iter()
+            .try_for_each(|(span, fault)| writeln!(f, "fault {span:.3?}: {fault:?}"))?;
+        self.link_faults
+            .iter()
+            .try_for_each(|(span, fault)| writeln!(f, "fault {span:.3?}: {fault:?}"))
+    }
+}

@@ -1,0 +1,118 @@
+//! The relays, and what honest authorities think of them.
+
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
+
+use lanternway_format::{
+    Descriptor, Digest, Flags, Network, Profile, PublicKey, SecretKey, SignedDescriptor, Timestamp,
+    testing,
+};
+use lanternway_merge::{Opinion, Settings};
+use lanternway_protocol::{Judge, Now, Subject};
+
+use crate::plan::ORIGIN;
+
+/// Enough that each founder can be wrong about one of its own.
+pub(crate) const RELAYS: u32 = 9;
+/// Every honest opinion of a weight.
+pub(crate) const HONEST_WEIGHTS: RangeInclusive<u32> = 900..=999;
+
+/// Relays upload only when the plan says so, and never retry: a lost upload stays lost.
+pub(crate) struct Relays {
+    keys: Vec<SecretKey>,
+    /// By identity, the relay's number and its descriptors in order of revision.
+    sent: BTreeMap<PublicKey, (u32, Vec<SignedDescriptor>)>,
+    stops: Option<Duration>,
+}
+
+impl Relays {
+    pub fn new(stops: Option<Duration>) -> Self {
+        let keys = (0..RELAYS)
+            .map(|number| testing::key("relay", number.into()))
+            .collect();
+        Self {
+            keys,
+            sent: BTreeMap::new(),
+            stops,
+        }
+    }
+
+    pub fn descriptor(
+        &mut self,
+        relay: u32,
+        repeats: bool,
+        network: &Network,
+        now: Timestamp,
+    ) -> SignedDescriptor {
+        let key = &self.keys[relay as usize];
+        let (_, sent) = self.sent.entry(key.public()).or_insert((relay, Vec::new()));
+        if let Some(last) = sent.last().filter(|_| repeats) {
+            return last.clone();
+        }
+        let mut descriptor = testing::descriptor(relay, now);
+        descriptor.profile.revision = sent.len() as u32 + 1;
+        descriptor.profile.onion_key = PublicKey(Digest::of_value(&(relay, sent.len())).0);
+        let signed = descriptor.sign(network, key);
+        sent.push(signed.clone());
+        signed
+    }
+
+    pub fn is_running(&self, identity: &PublicKey, now: Duration) -> bool {
+        self.sent
+            .get(identity)
+            .is_some_and(|(number, _)| !has_stopped(*number, self.stops, now))
+    }
+
+    pub fn has_sent(&self, profile: &Profile) -> bool {
+        let sent = self.sent.get(&profile.identity);
+        sent.is_some_and(|(_, sent)| {
+            sent.iter()
+                .any(|descriptor| descriptor.profile() == profile)
+        })
+    }
+}
+
+fn has_stopped(relay: u32, stops: Option<Duration>, now: Duration) -> bool {
+    relay == 0 && stops.is_some_and(|stops| now >= stops)
+}
+
+/// An honest judge. It can't reach one relay of its own, and its weights differ each time that it
+/// is asked, so an authority that votes twice contradicts itself.
+pub(crate) struct NoisyJudge {
+    pub host: usize,
+    pub relay_stops: Option<Duration>,
+}
+
+impl Judge for NoisyJudge {
+    fn opinions(&mut self, subjects: &[Subject<'_>], now: Now) -> Vec<Opinion> {
+        let judge = |subject: &Subject<'_>| {
+            let relay = subject
+                .profile
+                .ipv4
+                .map_or(0, |address| address.ip().octets()[3])
+                .into();
+            let is_down = relay as usize == self.host
+                || has_stopped(relay, self.relay_stops, now.wall.since(ORIGIN));
+            let noise = now.wall.0 + u64::from(relay) * 31 + self.host as u64 * 17;
+            Opinion {
+                known: Flags::all(),
+                set: if is_down {
+                    Flags::VALID
+                } else {
+                    Flags::VALID | Flags::RUNNING
+                },
+                weight: Some(HONEST_WEIGHTS.start() + (noise % 100) as u32),
+            }
+        };
+        subjects.iter().map(judge).collect()
+    }
+
+    fn settings(&mut self) -> Settings {
+        Settings::default()
+    }
+
+    fn rejects(&mut self, _: &Profile) -> bool {
+        false
+    }
+
+    fn certified(&mut self, _: &Descriptor) {}
+}

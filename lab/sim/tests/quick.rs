@@ -1,0 +1,76 @@
+//! A fixed set of seeds. Each test also checks that its runs did what they are there for.
+
+use clap::ValueEnum as _;
+use lanternway_liars::Lie;
+use lanternway_sim::{Counts, Family};
+
+fn run(family: Family, seeds: impl IntoIterator<Item = u64>) -> Counts {
+    let mut counts = Counts::default();
+    for seed in seeds {
+        match family.plan(seed).run(false) {
+            Ok(report) => counts.absorb(&report.counts),
+            Err(failure) => panic!("lanternway-sim {family} --first {seed} --trace\n{failure}"),
+        }
+    }
+    counts
+}
+
+fn assert_every_period_on_time(counts: &Counts) {
+    assert_eq!(
+        counts.get("periods owed by the deadline, and on time"),
+        counts.get("periods")
+    );
+    assert!(counts.get("receipts") > 0);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let run = |seed| Family::Everything.plan(seed).run(false);
+    let first = run(0);
+    assert_eq!(first, run(0));
+    assert_ne!(first, run(1));
+}
+
+#[test]
+fn without_faults_every_authority_serves_the_same_file() {
+    let counts = run(Family::Calm, 0..2);
+    assert_every_period_on_time(&counts);
+    assert_eq!(
+        counts.get("documents served with more than one set of signatures"),
+        0
+    );
+}
+
+#[test]
+fn no_lie_delays_a_period_even_with_one_authority_down() {
+    let lies = Lie::ALL.len() as u64;
+    let counts = run(Family::OneLie, lies..2 * lies);
+    assert_every_period_on_time(&counts);
+    assert!(counts.get("forged receipts refused") > 0);
+}
+
+#[test]
+fn a_two_faced_vote_leaves_a_proof() {
+    let counts = run(Family::OneLie, [Lie::TwoFacedVote as u64]);
+    assert!(counts.get("proofs of equivocation") > 0);
+}
+
+#[test]
+fn three_authorities_down_delay_no_period() {
+    assert_every_period_on_time(&run(Family::ThreeDown, [0, 41, 83]));
+}
+
+#[test]
+fn every_family_keeps_the_promises() {
+    let mut counts = Counts::default();
+    for family in Family::value_variants() {
+        counts.absorb(&run(*family, [1]));
+    }
+    for name in [
+        "starts with an old or empty disk",
+        "hand-overs completed",
+        "stopped relays dropped",
+    ] {
+        assert!(counts.get(name) > 0, "no {name}");
+    }
+}
