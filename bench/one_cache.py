@@ -49,9 +49,11 @@ def free_address() -> str:
         return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
-def fetch(address: str, path: str, data: bytes | None = None) -> bytes:
+def fetch(address: str, path: str, data: bytes | None = None, span: str = "") -> bytes:
     """Retries for half a minute, while a server starts or catches up."""
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    if span:
+        opener.addheaders.append(("Range", f"bytes={span}"))
     deadline = time.monotonic() + 30
     while True:
         try:
@@ -153,7 +155,7 @@ def memory(stack: ExitStack, options: argparse.Namespace) -> None:
         if period % 100 == 0 or period == options.periods:
             # The worst case: every delta to the newest document is in memory.
             for base in range(max(1, period - HISTORY + 1), period):
-                fetch(rig.cache, f"/v1/update/{base}")
+                fetch(rig.cache, f"/v1/update/{base}", span="0-0")
             status = Path(f"/proc/{rig.pid}/status").read_text()
             peak, now = (int(kb) / 1024 for kb in re.findall(r"Vm(?:HWM|RSS):\s+(\d+)", status))
             disk = sum(file.stat().st_size for file in (rig.folder / "data").iterdir()) / 2**20

@@ -45,6 +45,7 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
     create_private_dir(&config.keys)?;
     let key = read_or_create_key(&config.keys.join(KEY_FILE))?;
     let archive = Archive::open(&config.data_dir, &network)?;
+    archive.build_ahead();
     let mut limits = Limits::default();
     limits.capacity_kb_s = config.capacity.unwrap_or(limits.capacity_kb_s);
     let listen = resolve(&config.listen).await?;

@@ -1,7 +1,7 @@
 //! Verified documents on disk, and the replies made from them in memory.
 //!
 //! Only the newest two documents, the one in use and the next, stay in memory. One thread builds
-//! each delta once: the common ones ahead of need, the others when first asked for. So whatever
+//! each delta once: when it is first asked for, or in a cache the common ones ahead. So whatever
 //! is requested, a period costs at most one build for each document held.
 
 mod disk;
@@ -53,6 +53,7 @@ struct Index {
     recent: BTreeMap<Period, Document>,
     hints: Option<Arc<Hints>>,
     replies: Replies,
+    builds_ahead: bool,
 }
 
 /// Why an archive can't be opened, read or written.
@@ -105,7 +106,6 @@ impl Archive {
             .name("deltas".into())
             .spawn(move || shared.build_until_dropped(&wakes))
             .map_err(|error| FileError::new(folder, error))?;
-        archive.order_common();
         Ok(archive)
     }
 
@@ -185,6 +185,12 @@ impl Archive {
     /// Follows the latest period held.
     pub fn subscribe(&self) -> watch::Receiver<Option<Period>> {
         self.shared.newest.subscribe()
+    }
+
+    /// From now on builds the common deltas unasked. An authority, which few clients ask, doesn't.
+    pub(crate) fn build_ahead(&self) {
+        self.shared.index().builds_ahead = true;
+        self.order_common();
     }
 
     pub(crate) fn schedule(&self) -> &Schedule {
@@ -342,9 +348,10 @@ impl Archive {
             parents,
             recent,
             replies,
+            builds_ahead,
             ..
         } = &mut *self.shared.index();
-        let Some((&target, _)) = recent.last_key_value() else {
+        let Some((&target, _)) = recent.last_key_value().filter(|_| *builds_ahead) else {
             return;
         };
         let bases = parents.range(..target).rev().take(COMMON_LAG);

@@ -17,7 +17,7 @@ use tokio::time::Instant;
 pub(super) const SMALL_BYTES: usize = 48 * 1024;
 /// Going to another cache costs two round trips, so a longer wait than this isn't worth it.
 const MAX_SMALL_WAIT: Duration = Duration::from_millis(100);
-/// Clients see the wait and choose for themselves; this only bounds the queue.
+/// Clients see the wait and choose for themselves; this only bounds it under lasting overload.
 const MAX_LARGE_WAIT: Duration = Duration::from_secs(15);
 /// Bursts pass: a wait is reckoned as if small replies kept their present rate for only this long.
 const EXPECTED_BURST_S: f64 = 1.5;
@@ -37,8 +37,9 @@ const BURST_S: f64 = 0.010;
 const OVERDRAFT_S: f64 = 0.005;
 /// Refusals and receipts are never held back, so what they owe needs a bound.
 const MAX_DEBT_S: f64 = 0.1;
-/// The time over which the rate of small replies is averaged.
-const AVERAGE_S: f64 = 0.25;
+/// The times over which the rate of small replies is averaged, for promises and for shedding.
+const RECENT_S: f64 = 0.25;
+const LASTING_S: f64 = 10.0;
 
 pub(super) struct Uplink {
     bytes_per_s: f64,
@@ -51,8 +52,9 @@ pub(super) struct Uplink {
 struct State {
     credit_bytes: f64,
     updated: Instant,
-    /// Everything but large replies, decaying over [`AVERAGE_S`].
+    /// Everything but large replies, decaying over [`RECENT_S`] and over [`LASTING_S`].
     recent_small_bytes: f64,
+    lasting_small_bytes: f64,
     /// What large replies are owed of [`LARGE_SHARE`].
     large_owed_bytes: f64,
     next_place: u64,
@@ -94,6 +96,7 @@ impl Uplink {
                 credit_bytes: bytes_per_s * BURST_S,
                 updated: Instant::now(),
                 recent_small_bytes: 0.0,
+                lasting_small_bytes: 0.0,
                 large_owed_bytes: 0.0,
                 next_place: 0,
                 small: Queue::default(),
@@ -120,20 +123,24 @@ impl Uplink {
     pub(super) fn admit(self: &Arc<Self>, bytes: usize) -> Option<Transfer> {
         let mut state = self.current();
         let small = bytes <= SMALL_BYTES;
-        let (wait_s, limit) = if small {
-            (state.small.bytes as f64 / self.bytes_per_s, MAX_SMALL_WAIT)
-        } else {
-            let spare = self.bytes_per_s - state.recent_small_bytes / AVERAGE_S;
-            let spare = spare.max(self.bytes_per_s * LARGE_SHARE);
-            let backlog = state.large.bytes as f64;
-            let during_burst = backlog.min(spare * EXPECTED_BURST_S);
+        let spare = |small_bytes_per_s: f64| {
+            (self.bytes_per_s - small_bytes_per_s).max(self.bytes_per_s * LARGE_SHARE)
+        };
+        let backlog = state.queue(small).bytes as f64;
+        let (wait_s, most_bytes) = if small {
             (
-                during_burst / spare + (backlog - during_burst) / self.bytes_per_s,
-                MAX_LARGE_WAIT,
+                backlog / self.bytes_per_s,
+                self.bytes_per_s * MAX_SMALL_WAIT.as_secs_f64(),
+            )
+        } else {
+            let spare_now = spare(state.recent_small_bytes / RECENT_S);
+            let during_burst = backlog.min(spare_now * EXPECTED_BURST_S);
+            (
+                during_burst / spare_now + (backlog - during_burst) / self.bytes_per_s,
+                spare(state.lasting_small_bytes / LASTING_S) * MAX_LARGE_WAIT.as_secs_f64(),
             )
         };
-        let expected_wait = Duration::from_secs_f64(wait_s);
-        if expected_wait > limit || state.queue(small).waiters.len() >= self.max_waiters {
+        if backlog > most_bytes || state.queue(small).waiters.len() >= self.max_waiters {
             return None;
         }
         state.next_place += 1;
@@ -142,7 +149,7 @@ impl Uplink {
             place: state.next_place,
             small,
             waiting: false,
-            expected_wait,
+            expected_wait: Duration::from_secs_f64(wait_s),
         })
     }
 
@@ -187,7 +194,8 @@ impl Uplink {
         state.updated = now;
         state.credit_bytes =
             (state.credit_bytes + elapsed_s * self.bytes_per_s).min(self.bytes_per_s * BURST_S);
-        state.recent_small_bytes *= (-elapsed_s / AVERAGE_S).exp();
+        state.recent_small_bytes *= (-elapsed_s / RECENT_S).exp();
+        state.lasting_small_bytes *= (-elapsed_s / LASTING_S).exp();
         state
     }
 }
@@ -196,6 +204,7 @@ impl State {
     fn spend_small(&mut self, bytes: f64) {
         self.credit_bytes -= bytes;
         self.recent_small_bytes += bytes;
+        self.lasting_small_bytes += bytes;
         if !self.large.waiters.is_empty() {
             self.large_owed_bytes += bytes * LARGE_SHARE;
         }
@@ -359,6 +368,20 @@ mod tests {
         let _large = fill(&uplink).await;
         let (_, took_s) = send(&uplink, DELTA_BYTES).await.unwrap().await.unwrap();
         assert!(took_s < 0.003, "{took_s}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lasting_flood_of_small_replies_shortens_the_queue_of_large_ones() {
+        let uplink = start();
+        for _ in 0..30_000 {
+            for _ in 0..3 {
+                send(&uplink, DELTA_BYTES).await;
+            }
+            tokio::time::advance(TICK).await;
+        }
+        let queued_s = (fill(&uplink).await.len() * SNAPSHOT_BYTES) as f64
+            / (uplink.bytes_per_s * LARGE_SHARE);
+        assert!((15.0..16.0).contains(&queued_s), "{queued_s}");
     }
 
     #[tokio::test(start_paused = true)]
