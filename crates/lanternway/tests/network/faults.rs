@@ -1,0 +1,162 @@
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use lanternway_format::{Document, Period};
+
+use crate::net::{Net, relay_command, sleep_until};
+use crate::support::{fail, succeed};
+
+fn signers(document: &Document) -> Vec<usize> {
+    document
+        .signatures()
+        .iter()
+        .map(|signature| signature.seat.index())
+        .collect()
+}
+
+#[test]
+fn any_three_may_be_killed_or_paused() {
+    let mut net = Net::start(0);
+    let all = net.authorities.clone();
+
+    net.cluster.kill(&all[..3]);
+    let (relay, _) = net.upload_once("first", "--authority authority1");
+    let document = net.await_document(&all[8], "a document without three", |_| true);
+    assert_eq!(signers(&document), [3, 4, 5, 6, 7, 8]);
+    assert!(document.body().entry(&relay).is_some());
+    net.cluster.start(&all[..3]).unwrap();
+    net.await_everyone(&all[0]);
+
+    let paused = [&all[3], &all[5], &all[7]];
+    paused
+        .iter()
+        .for_each(|node| net.cluster.process(node).unwrap().pause());
+    let (relay, _) = net.upload_once("second", "--authority authority4");
+    let document = net.await_document(&all[0], "a document with three paused", |_| true);
+    assert_eq!(signers(&document), [0, 1, 2, 4, 6, 8]);
+    assert!(document.body().entry(&relay).is_some());
+    paused
+        .iter()
+        .for_each(|node| net.cluster.process(node).unwrap().resume());
+    net.await_everyone(&all[3]);
+}
+
+#[test]
+fn five_publish_nothing_and_a_sixth_resumes_it() {
+    let mut net = Net::start(1);
+    let all = net.authorities.clone();
+    let (relay, _) = net.upload_once("before", "");
+    net.await_document(&all[8], "the relay", |document| {
+        document.body().entry(&relay).is_some()
+    });
+
+    net.cluster.kill(&all[..4]);
+    let first_missed = net.next_round();
+    fail(
+        net.dir(),
+        &format!("{} --once --timeout 3s", relay_command("during")),
+        1,
+        "gave up after 3s",
+    );
+    sleep_until(net.schedule().valid_until(Period(first_missed.0 + 3)));
+    for period in first_missed.0..=net.next_round().0 {
+        assert!(
+            net.testnet.nodes()[4..]
+                .iter()
+                .all(|node| net.document(node, Period(period)).is_none())
+        );
+    }
+    fail(
+        net.dir(),
+        "fetch --network network.toml --state client",
+        1,
+        "expired",
+    );
+
+    net.cluster.start(&all[..1]).unwrap();
+    let resumed = net.await_document(
+        &net.testnet.caches()[0],
+        "a document after the outage",
+        |_| true,
+    );
+    assert_eq!(signers(&resumed), [0, 4, 5, 6, 7, 8]);
+    assert!(resumed.body().entry(&relay).is_some());
+    sleep_until(resumed.body().valid_after);
+    succeed(net.dir(), "fetch --network network.toml --state client");
+}
+
+#[test]
+fn nodes_with_old_and_empty_disks_catch_up() {
+    let mut net = Net::start(1);
+    let all = net.testnet.nodes().to_vec();
+    let (old, empty, cache) = (&all[0], &all[1], &all[9]);
+    let backup = net.dir().join("backup");
+    net.cluster.kill(&all[..1]);
+    copy_dir(&old.data_dir(), &backup);
+    net.cluster.start(&all[..1]).unwrap();
+    let (relay, _) = net.upload_once("relay", "--authority authority1");
+    let before = net.await_everyone(old);
+
+    let lost = [old.clone(), empty.clone(), cache.clone()];
+    net.cluster.kill(&lost);
+    lost.iter()
+        .for_each(|node| fs::remove_dir_all(node.data_dir()).unwrap());
+    copy_dir(&backup, &old.data_dir());
+    empty.clear_runtime_dir();
+    net.cluster.start(&lost).unwrap();
+    // Only six are left, so both must vote again.
+    net.cluster.kill(&all[6..9]);
+
+    let after = net.await_document(cache, "a document that needs both", |_| true);
+    assert_eq!(signers(&after), [0, 1, 2, 3, 4, 5]);
+    assert!(after.body().entry(&relay).is_some() && after.body().height > before.body().height);
+    for period in (1..=after.period().0).map(Period) {
+        let mut digests: Vec<_> = all
+            .iter()
+            .filter_map(|node| Some(net.document(node, period)?.digest()))
+            .collect();
+        digests.dedup();
+        assert!(digests.len() <= 1, "period {period} has {digests:?}");
+    }
+}
+
+#[test]
+fn a_receipt_outlives_its_origin_and_a_crash_of_everyone() {
+    let mut net = Net::start(0);
+    let all = net.authorities.clone();
+    let (first, listed_from) = net.upload_once("first", "--authority authority1");
+    net.cluster.kill(&all[..1]);
+    let after = net.await_document(&all[1], "the receipt's period", |document| {
+        document.period() >= listed_from
+    });
+    for document in (listed_from.0..=after.period().0)
+        .filter_map(|period| net.document(&all[1], Period(period)))
+    {
+        assert!(document.body().entry(&first).is_some(), "{document:?}");
+    }
+
+    let (second, listed_from) = net.upload_once("second", "--authority authority2");
+    net.cluster.kill(&all);
+    all.iter().for_each(|node| node.clear_runtime_dir());
+    net.cluster.start(&all[3..]).unwrap();
+    let after = net.await_document(&all[3], "the receipt's period", |document| {
+        document.period() >= listed_from
+    });
+    assert!(
+        [first, second]
+            .iter()
+            .all(|relay| after.body().entry(relay).is_some())
+    );
+}
+
+fn copy_dir(from: &Path, to: &Path) {
+    assert!(
+        Command::new("cp")
+            .arg("-R")
+            .args([from, to])
+            .status()
+            .unwrap()
+            .success()
+    );
+}

@@ -1,0 +1,250 @@
+use std::fs;
+use std::path::Path;
+
+use lanternway_format::keyring::Keyring;
+use lanternway_format::{Document, KeyCertificate, Network, Period, Seat, Timestamp, founding};
+use lanternway_testnet::{AuthorityPlan, Node, Ports, Process};
+
+use crate::net::{Net, await_document, relay_command, sleep_until};
+use crate::support::{command, fail, succeed};
+
+const FETCH: &str = "fetch --network network.toml --state client";
+
+fn certify(net: &Net, verb: &str, node: &Node, options: &str) -> KeyCertificate {
+    let name = &node.name;
+    succeed(
+        net.dir(),
+        &format!("keys {verb} --identity {name}/identity.key --keys {name}/keys {options}"),
+    );
+    node.keyring().signer().unwrap().certificate
+}
+
+fn signed_with(document: &Document, certificate: &KeyCertificate) -> bool {
+    document
+        .signatures()
+        .iter()
+        .any(|signature| signature.certificate == *certificate)
+}
+
+#[test]
+fn operators_found_a_network_with_three_commands_each() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, mut ports) = (folder.path(), Ports::default());
+    let runtime = tempfile::tempdir_in("/dev/shm").unwrap();
+    let names = ["north", "east", "south", "west"];
+    for name in names {
+        let (public, peer) = (ports.free().unwrap(), ports.free().unwrap());
+        succeed(
+            dir,
+            &format!(
+                "keys init --name {name} --url http://{public} --peer {peer} --identity {name}.key --keys {name}/keys"
+            ),
+        );
+        let config = format!(
+            "network = '../network.toml'\nkeys = 'keys'\ndata_dir = 'data'\nruntime_dir = '{}/{name}'\n\
+             listen = '{public}'\npeer_listen = '{peer}'\n",
+            runtime.path().display()
+        );
+        fs::write(dir.join(name).join("authority.toml"), config).unwrap();
+        fs::remove_file(dir.join(format!("{name}.key"))).unwrap();
+    }
+    let files = names.map(|name| format!("{name}.toml")).join(" ");
+    succeed(
+        dir,
+        &format!(
+            "network assemble --name compass --genesis 2026-01-01T00:00:00Z --period 2s --test-network {files}"
+        ),
+    );
+    let _running = names.map(|name| {
+        Process::spawn(command(
+            dir,
+            &format!("authority --config {name}/authority.toml --log-level error"),
+        ))
+        .unwrap()
+    });
+
+    let id = succeed(dir, &format!("{} --once", relay_command("relay")))["id"]
+        .as_str()
+        .unwrap()
+        .parse()
+        .unwrap();
+    let network = Network::load(&dir.join("network.toml")).unwrap();
+    let document = await_document(
+        &network,
+        &network.founders().members()[0].url,
+        "a document",
+        |_| true,
+    );
+    assert!(document.body().entry(&id).is_some());
+    sleep_until(document.body().valid_after);
+    succeed(dir, FETCH);
+}
+
+#[test]
+fn a_key_is_renewed_before_and_after_it_expires() {
+    let mut net = Net::start(1);
+    let (all, cache) = (net.authorities.clone(), net.testnet.caches()[0].clone());
+    succeed(net.dir(), FETCH);
+    // With six left, a document shows that each of them accepted the key.
+    net.cluster.kill(&all[6..]);
+
+    let rotated = certify(&net, "rotate", &all[0], "");
+    net.await_document(&cache, "the rotated key", |document| {
+        signed_with(document, &rotated)
+    });
+
+    // It revokes the others, or the authority would go back to one of them when it expires.
+    let brief = certify(&net, "revoke", &all[0], "--lifetime 10s");
+    net.await_document(&cache, "the brief key", |document| {
+        signed_with(document, &brief)
+    });
+
+    let expired = net
+        .schedule()
+        .period_at(Timestamp::from_secs(brief.until))
+        .next();
+    sleep_until(net.schedule().valid_until(expired));
+    assert!(net.document(&all[1], expired).is_none());
+    // Its open links end too, so the new key has to introduce itself.
+    net.cluster.kill(&all[..1]);
+    net.cluster.start(&all[..1]).unwrap();
+
+    let renewed = certify(&net, "rotate", &all[0], "");
+    let document = net.await_document(&cache, "the renewed key", |document| {
+        signed_with(document, &renewed)
+    });
+    sleep_until(document.body().valid_after);
+    assert_eq!(succeed(net.dir(), FETCH)["via"], "delta");
+    net.upload_once("relay", "--authority authority1");
+}
+
+#[test]
+fn a_revoked_key_no_longer_counts() {
+    let mut net = Net::start(0);
+    let all = net.authorities.clone();
+    let stolen = all[0].keyring().signer().unwrap();
+    let revoking = certify(&net, "revoke", &all[0], "");
+    let has_floor = |document: &Document| {
+        document
+            .body()
+            .keys
+            .iter()
+            .any(|key| key.floor == revoking.serial)
+    };
+    net.await_document(&all[1], "the revocation", has_floor);
+
+    net.cluster.kill(&all[6..]);
+    let document = net.await_document(&all[1], "six signatures", |_| true);
+    let statement = net.testnet.network().statement(
+        lanternway_format::Purpose::Document,
+        document.period(),
+        document.digest(),
+    );
+    let mut signatures = document.signatures().to_vec();
+    signatures[0] = stolen.endorse(Seat(0), &statement);
+    fs::write(net.dir().join("genuine"), document.text()).unwrap();
+    fs::write(
+        net.dir().join("stolen"),
+        document.with_signatures(signatures).text(),
+    )
+    .unwrap();
+    let verify = format!(
+        "verify --network network.toml --at {}",
+        document.body().valid_after
+    );
+    succeed(net.dir(), &format!("{verify} genuine"));
+    let outcome = crate::support::run(net.dir(), &format!("{verify} stolen"));
+    assert!(
+        outcome.code == Some(1) && outcome.stderr.contains("revoked"),
+        "{outcome:?}"
+    );
+}
+
+#[test]
+fn a_client_with_the_first_network_file_follows_when_most_authorities_are_new() {
+    let mut net = Net::start(1);
+    let cache = net.testnet.caches()[0].clone();
+    succeed(net.dir(), FETCH);
+    for seat in 0..5 {
+        let ports = net.cluster.ports();
+        let plan = AuthorityPlan {
+            public: ports.free().unwrap().into(),
+            peer: ports.free().unwrap().into(),
+        };
+        let (newcomer, member) =
+            Node::found_authority(net.dir(), &format!("newcomer{seat}"), &plan).unwrap();
+        fs::write(
+            net.dir().join("newcomer.toml"),
+            founding::public_text(&member),
+        )
+        .unwrap();
+        hand_over(&net, seat, &newcomer);
+        net.cluster.start(std::slice::from_ref(&newcomer)).unwrap();
+        let has_signed = |document: &Document| {
+            document.body().handovers.len() == seat + 1
+                && signed_with(document, &newcomer.keyring().signer().unwrap().certificate)
+        };
+        net.await_document(&cache, "the newcomer's signature", has_signed);
+        let retired = std::mem::replace(&mut net.authorities[seat], newcomer);
+        net.cluster.kill(&[retired]);
+    }
+
+    let document = net.await_everyone(&cache);
+    sleep_until(document.body().valid_after);
+    assert_eq!(succeed(net.dir(), FETCH)["via"], "delta");
+    assert_eq!(
+        succeed(net.dir(), &FETCH.replace("client", "cold"))["via"],
+        "snapshot"
+    );
+    let (relay, _) = net.upload_once("relay", "--authority newcomer0");
+    net.await_document(&cache, "the relay", |document| {
+        document.body().entry(&relay).is_some()
+    });
+    fail(
+        net.dir(),
+        "handover approve --network network.toml --document current --identity authority1/identity.key --out late draft4",
+        1,
+        "is not one of the authorities",
+    );
+}
+
+/// Goes through the operators' commands, for the member in `newcomer.toml`.
+fn hand_over(net: &Net, seat: usize, newcomer: &Node) {
+    let dir: &Path = net.dir();
+    let current = net.await_document(&net.authorities[8], "a document", |_| true);
+    fs::write(dir.join("current"), current.text()).unwrap();
+    let step = |verb: &str, words: String| {
+        succeed(
+            dir,
+            &format!("handover {verb} --network network.toml --document current {words}"),
+        )
+    };
+
+    let (outgoing, from) = (&net.authorities[seat].name, Period(current.period().0 + 2));
+    step(
+        "draft",
+        format!("--replace {outgoing} --with newcomer.toml --from {from} --out draft{seat}"),
+    );
+    let approve = |Node { name, .. }: &Node| {
+        step(
+            "approve",
+            format!("--identity {name}/identity.key --out {name}/approves{seat} draft{seat}"),
+        );
+        format!("{name}/approves{seat}")
+    };
+    let approvals: Vec<_> = net.authorities[..6].iter().map(approve).collect();
+    step(
+        "combine",
+        format!("--out handover{seat} {}", approvals.join(" ")),
+    );
+    for Node { name, .. } in net.authorities.iter().chain([newcomer]) {
+        step("install", format!("--keys {name}/keys handover{seat}"));
+    }
+    assert_eq!(
+        Keyring::new(newcomer.keys_dir())
+            .handovers(net.testnet.network())
+            .unwrap()
+            .len(),
+        seat + 1
+    );
+}

@@ -1,0 +1,11 @@
+//! Whole networks of real processes, on loopback.
+//!
+//! These tests say what happens, not how soon: each wait has one generous limit.
+
+mod faults;
+mod keys;
+mod net;
+mod relays;
+#[path = "../support/mod.rs"]
+mod support;
+mod up;
