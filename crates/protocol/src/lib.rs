@@ -37,4 +37,5 @@ pub use claim::{Claim, Equivocation, EquivocationError, Quorum, Signed};
 pub use evidence::{Evidence, EvidenceError, Recomputed};
 pub use message::{MAX_MESSAGE_BYTES, Message};
 pub use records::StartError;
+pub use round::leader;
 pub use timing::Timing;

@@ -16,7 +16,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lanternway_format::{
-    Digest, Document, DocumentId, Period, PublicKey, Purpose, Seat, UnverifiedDocument,
+    Committee, Digest, Document, DocumentId, Period, PublicKey, Purpose, Seat, UnverifiedDocument,
 };
 use serde::{Deserialize, Serialize};
 
@@ -325,7 +325,12 @@ impl Round {
     }
 
     fn leader(&self, cx: &Context, view: u64) -> Seat {
-        let seats = cx.committee.members().len() as u64;
-        Seat(((self.period().0 % seats + view % seats) % seats) as u8)
+        leader(&cx.committee, self.period(), view)
     }
+}
+
+/// Who proposes in a view. The seat moves on by one with each period and with each view.
+pub fn leader(committee: &Committee, period: Period, view: u64) -> Seat {
+    let seats = committee.members().len() as u64;
+    Seat(((period.0 % seats + view % seats) % seats) as u8)
 }
