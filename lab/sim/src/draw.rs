@@ -534,7 +534,7 @@ impl Draw {
     }
 
     fn handovers(&mut self) {
-        let (mut period, mut from) = (2, 0);
+        let (mut period, mut from, mut at) = (2, 0, Duration::ZERO);
         let mut founders = (0..SEATS)
             .collect::<Hosts>()
             .filter(|host| !self.plan.liars.contains(host));
@@ -552,7 +552,8 @@ impl Draw {
                 newcomer
             };
             let count = self.rng.random_range(1..=3);
-            let (at, installers) = (self.moment(Period(period)), self.some(founders, count));
+            let installers = self.some(founders, count);
+            at = at.max(self.moment(Period(period)));
             self.plan.faults.push((
                 at..at,
                 Fault::Handover {

@@ -68,6 +68,9 @@ impl Origin {
 
     /// `next` is the next period that this authority votes in, if it is ready for uploads.
     pub fn tick(&mut self, cx: &mut Context, ledger: &mut Ledger, next: Option<Period>) {
+        for (ticket, bytes) in self.receipts.withdraw(cx.committee.epoch()) {
+            self.handle_upload(cx, ticket, bytes);
+        }
         let standing = next.and_then(|next| Some((cx.signer(next)?.1, next)));
         for uploads in chunks(mem::take(&mut self.unchecked)) {
             let descriptors: Vec<_> = uploads.iter().map(|upload| &upload.descriptor).collect();

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use bytes::Bytes;
 use lanternway_format::{BatchHeader, Digest, Period, PublicKey, Receipt, Seat, Stamp};
 
 use super::origin::refuse;
@@ -141,6 +142,21 @@ impl Receipts {
         Ok(())
     }
 
+    /// Takes back the unanswered uploads of a committee that has handed over, with their tickets.
+    pub fn withdraw(&mut self, epoch: u32) -> Vec<(u64, Bytes)> {
+        let mut uploads = Vec::new();
+        for Open { batch, tickets, .. } in self.batches.values_mut() {
+            if batch.header.epoch != epoch {
+                uploads.extend(
+                    tickets
+                        .drain(..)
+                        .map(|(bit, ticket)| (ticket, batch.descriptors[bit].clone())),
+                );
+            }
+        }
+        uploads
+    }
+
     pub fn tick(&mut self, cx: &mut Context, next: Option<Period>) {
         self.batches.retain(|digest, open| {
             let whole = open.accepted == open.whole();
@@ -161,7 +177,7 @@ impl Receipts {
                 self.selections.insert(selection, *digest);
             }
             open.acknowledge(cx, next);
-            if cx.is_due(open.give_up) || open.batch.header.epoch != cx.committee.epoch() {
+            if cx.is_due(open.give_up) {
                 open.tickets
                     .drain(..)
                     .for_each(|(_, ticket)| refuse(cx, ticket, UploadError::NoQuorum));
