@@ -29,7 +29,7 @@ impl Scanner {
             lot(&(&self.authority, relay.profile.identity, relay.weight)).sample(StandardNormal);
         (f64::from(relay.weight) * (1.0 + self.noise * error))
             .round()
-            .max(1.0) as u32
+            .max(relay.weight.min(1).into()) as u32
     }
 
     /// Its measurements, in Tor's bandwidth file format.
