@@ -1,0 +1,309 @@
+//! Runs the roles of one host, from their start to the end of the scenario.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use lanternway_format::{Flags, Timestamp, config};
+use lanternway_herd::link::Link;
+use lanternway_testnet::{Node, Ports};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+use toml::Table;
+
+use crate::bodies::Bodies;
+use crate::cast::Cast;
+use crate::layout::Role;
+use crate::record::{Event, Recorder};
+use crate::stage::{self, LAUNCH_FILE, Launch, Stage, sleep_until};
+use crate::warden::{Site, Usage, Warden};
+use crate::{files, plan, prebuilt};
+
+const HEARTBEAT: Duration = Duration::from_millis(100);
+/// After the last cut, for the taps to report the round that it ends.
+const LAST_REPORTS: Duration = Duration::from_millis(300);
+
+/// Run again after a power loss, it takes the run up where it then is.
+pub fn run(launch: Launch, index: usize) -> anyhow::Result<()> {
+    let stage = Arc::new(Stage::new(launch)?);
+    let hosts = stage.layout.hosts.len();
+    let roles = &stage
+        .layout
+        .hosts
+        .get(index)
+        .with_context(|| format!("the hosts are numbered from 0 to {}", hosts - 1))?
+        .roles;
+    ensure!(
+        Timestamp::now() < stage.end(),
+        "a run that starts at {} is over by now",
+        stage.launch.start
+    );
+    let plan = plan::episodes(&stage)?;
+    let heartbeat = heartbeat_file(&stage.launch.records, index);
+    let last_seen = claim_records(&stage.launch, &heartbeat)?;
+    let bodies = Arc::new(Bodies::new(&stage.launch.records)?);
+    if last_seen.is_none() {
+        furnish(&stage, roles, &bodies)?;
+    }
+
+    tokio::runtime::Runtime::new()?.block_on(async {
+        let client_link = stage
+            .is_shaped()
+            .then(|| Link::start(stage.layout.seed).map(Arc::new))
+            .transpose()?;
+        let site = Site {
+            stage: stage.clone(),
+            bodies,
+            client_link,
+        };
+        let mut ports = Ports::default();
+        let wardens = roles.iter().map(|role| {
+            Ok((
+                *role,
+                Warden::new(&site, *role, &plan, last_seen, &mut ports)?,
+            ))
+        });
+        let wardens = wardens.collect::<anyhow::Result<Vec<_>>>()?;
+        let recorder = Recorder::open(&stage.launch.records, &format!("host{index}"))?;
+        let authorities = roles
+            .iter()
+            .filter(|role| matches!(role, Role::Authority(_)))
+            .map(|role| stage.placed(*role));
+        let authorities: Vec<Node> = authorities.collect::<anyhow::Result<_>>()?;
+
+        let mut chores = JoinSet::new();
+        chores.spawn(beat(heartbeat));
+        chores.spawn(keep_time(
+            stage.clone(),
+            site.client_link.clone(),
+            recorder.clone(),
+        ));
+        let (mut terminate, mut interrupt) = (
+            signal(SignalKind::terminate())?,
+            signal(SignalKind::interrupt())?,
+        );
+        tokio::select! {
+            result = supervise(&stage, wardens) => result?,
+            Err(error) = scan(&stage, &authorities) => return Err(error),
+            Some(Ok(Err(error))) = chores.join_next() => return Err(error),
+            _ = terminate.recv() => bail!("stopped by a signal"),
+            _ = interrupt.recv() => bail!("stopped by a signal"),
+        }
+        chores.shutdown().await;
+        if let Some(link) = site.client_link.and_then(Arc::into_inner) {
+            let late = link.finish()?.lateness;
+            let what = format!(
+                "the clients' link delivered late by {:.3} s at p99, {:.3} s at most",
+                late.quantile(0.99),
+                late.quantile(1.0)
+            );
+            recorder.record(Event::Note { what });
+        }
+        Ok(())
+    })
+}
+
+pub fn heartbeat_file(records: &Path, host: usize) -> std::path::PathBuf {
+    records.join(format!("host{host}.alive"))
+}
+
+/// When the host last ran, if it has.
+pub fn last_seen(heartbeat: &Path) -> Option<Timestamp> {
+    std::fs::read_to_string(heartbeat)
+        .ok()?
+        .parse()
+        .ok()
+        .map(Timestamp)
+}
+
+fn claim_records(launch: &Launch, heartbeat: &Path) -> anyhow::Result<Option<Timestamp>> {
+    let file = launch.records.join(LAUNCH_FILE);
+    if file.exists() {
+        ensure!(
+            Launch::load(&file)? == *launch,
+            "{} holds the records of another run",
+            launch.records.display()
+        );
+        return Ok(last_seen(heartbeat));
+    }
+    std::fs::create_dir_all(&launch.records)
+        .with_context(|| launch.records.display().to_string())?;
+    config::write_atomically(&file, &serde_json::to_vec(launch)?)?;
+    Ok(None)
+}
+
+/// Puts this host's nodes in its data folder, with their keys and the history.
+fn furnish(stage: &Stage, roles: &[Role], bodies: &Bodies) -> anyhow::Result<()> {
+    let (prepared, dir) = (stage.prepared.dir(), stage.network_dir());
+    files::remove(&dir)?;
+    std::fs::create_dir_all(&dir).with_context(|| dir.display().to_string())?;
+    std::fs::copy(prepared.join("testnet.toml"), dir.join("testnet.toml"))?;
+    std::fs::write(dir.join("network.toml"), stage.network.file().to_toml())?;
+    let nodes: Vec<Role> = roles
+        .iter()
+        .copied()
+        .filter(|role| matches!(role, Role::Authority(_) | Role::Cache(_)))
+        .collect();
+    let history = dir.join("history");
+    if !nodes.is_empty() {
+        let recorder = nodes
+            .contains(&Role::Authority(0))
+            .then(|| Recorder::open(&stage.launch.records, "history"))
+            .transpose()?;
+        prebuilt::build(
+            stage,
+            &history,
+            recorder.as_ref().map(|recorder| (bodies, recorder)),
+        )?;
+    }
+    for role in nodes {
+        files::copy(&prepared.join(role.name()), &dir.join(role.name()))?;
+        let data_dir = stage.placed(role)?.data_dir();
+        if stage.scenario.run.history > 0 {
+            files::copy(
+                &history,
+                &if matches!(role, Role::Cache(_)) {
+                    data_dir
+                } else {
+                    data_dir.join("documents")
+                },
+            )?;
+        }
+    }
+    if !stage.layout.local {
+        // A power loss is to test the product's writes, not these.
+        rustix::fs::syncfs(std::fs::File::open(&dir)?)?;
+    }
+    Ok(())
+}
+
+async fn supervise(stage: &Stage, wardens: Vec<(Role, Warden)>) -> anyhow::Result<()> {
+    let (stop, mut generators, mut others) =
+        (CancellationToken::new(), JoinSet::new(), JoinSet::new());
+    for (role, warden) in wardens {
+        let set = if matches!(role, Role::Clients(_)) {
+            &mut generators
+        } else {
+            &mut others
+        };
+        set.spawn(warden.run(stop.clone()));
+    }
+    let until_the_end = async {
+        // A host can't see whether another's clients have finished, so it waits as long as they may take.
+        let all_here = generators.len() == stage.layout.generators();
+        tokio::time::timeout(stage.last_client().since(Timestamp::now()), async {
+            while let Some(ended) = generators.join_next().await {
+                ended??;
+            }
+            if !all_here {
+                std::future::pending().await
+            } else {
+                anyhow::Ok(())
+            }
+        })
+        .await
+        .unwrap_or(Ok(()))?;
+        sleep_until(stage.end() + LAST_REPORTS).await;
+        anyhow::Ok(())
+    };
+    tokio::select! {
+        result = until_the_end => result?,
+        Some(ended) = others.join_next() => ended??,
+    }
+    stop.cancel();
+    others
+        .join_all()
+        .await
+        .into_iter()
+        .chain(generators.join_all().await)
+        .collect()
+}
+
+/// Plays each authority's bandwidth scanner, and the operator who names bad exits.
+async fn scan(stage: &Stage, authorities: &[Node]) -> anyhow::Result<()> {
+    if authorities.is_empty() {
+        return Ok(());
+    }
+    let mut cast = Cast::new(stage, |_| Ok(()))?;
+    for round in 0..=stage.scenario.run.periods {
+        if round > 0 {
+            cast.advance(round)?;
+            sleep_until(stage.begin(round)).await;
+            if Timestamp::now() > stage.begin(round + 1) {
+                continue;
+            }
+        }
+        let (relays, scanners) = (cast.listed(), prebuilt::scanners(stage, round));
+        let bad_exits = relays
+            .iter()
+            .filter(|relay| relay.earned.contains(Flags::BAD_EXIT));
+        let bad_exits: Vec<String> = bad_exits
+            .map(|relay| relay.profile.identity.to_string())
+            .collect();
+        for node in authorities {
+            let mut settings: Table = config::read_toml(&node.config_file())?;
+            settings.insert("bad_exits".into(), bad_exits.clone().into());
+            settings.remove("bandwidth_file");
+            if let Some(scanner) = scanners
+                .iter()
+                .find(|scanner| scanner.authority == node.name)
+            {
+                config::write_atomically(
+                    &node.bandwidth_file(),
+                    scanner
+                        .file(relays.iter().copied(), Timestamp::now())
+                        .as_bytes(),
+                )?;
+                settings.insert(
+                    "bandwidth_file".into(),
+                    node.bandwidth_file().display().to_string().into(),
+                );
+            }
+            config::write_atomically(&node.config_file(), settings.to_string().as_bytes())?;
+        }
+    }
+    Ok(())
+}
+
+/// At each cut, shapes the clients' link for that period, and measures this process.
+async fn keep_time(
+    stage: Arc<Stage>,
+    link: Option<Arc<Link>>,
+    recorder: Recorder,
+) -> anyhow::Result<()> {
+    let caches = if link.is_some() {
+        stage::addresses(stage.prepared.caches())?
+    } else {
+        Vec::new()
+    };
+    for round in stage.open_round_at(Timestamp::now())..=stage.scenario.run.periods + 1 {
+        sleep_until(stage.schedule().cut(stage.period(round))).await;
+        let settings = stage.scenario.settings(round);
+        link.iter()
+            .for_each(|link| link.configure(&settings.clients, &settings.caches, &caches));
+        recorder.record(Usage::of(std::process::id(), false).event(0));
+        if stage.scenario.rounds().contains(&round) {
+            tracing::info!(
+                "period {round} of {} is at its cut",
+                stage.scenario.run.periods
+            );
+        }
+    }
+    std::future::pending().await
+}
+
+/// Tells a later start, or the report, when a host that lost power was last alive.
+async fn beat(file: std::path::PathBuf) -> anyhow::Result<()> {
+    use std::os::unix::fs::FileExt;
+    let file = std::fs::File::options()
+        .create(true)
+        .write(true)
+        .truncate(false)
+        .open(file)?;
+    loop {
+        file.write_all_at(Timestamp::now().0.to_string().as_bytes(), 0)?;
+        tokio::time::sleep(HEARTBEAT).await;
+    }
+}

@@ -1,0 +1,67 @@
+//! Tests and measurements of the Lanternway directory on real processes.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | [`scenario`] | Reads what is to happen |
+//! | [`layout`] | Prepares keys, and says which host runs which role |
+//! | [`stage`], [`plan`], [`cast`] | What every host works out alike: times, faults, relays |
+//! | [`host`], [`warden`] | Start one host's processes, cause their faults, keep their records |
+//! | [`roles`] | What runs in those processes |
+//! | [`report`] | Merges the records, and has them judged |
+
+mod bodies;
+mod cast;
+mod commands;
+mod files;
+mod host;
+mod layout;
+// The product's own, so that both programs print and log alike.
+#[path = "../../../crates/lanternway/src/logging.rs"]
+mod logging;
+#[path = "../../../crates/lanternway/src/output.rs"]
+#[allow(dead_code, reason = "the lab has no command that shows progress")]
+mod output;
+mod plan;
+mod prebuilt;
+mod record;
+mod report;
+mod roles;
+mod scenario;
+mod stage;
+mod warden;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Tests and measurements of the Lanternway directory
+#[derive(Parser)]
+#[command(
+    name = "lanternway-lab",
+    version,
+    after_help = "Example:\n  lanternway-lab run scenarios/quick.toml"
+)]
+struct Arguments {
+    #[command(subcommand)]
+    command: commands::Command,
+    /// Print one JSON object
+    #[arg(long, global = true)]
+    json: bool,
+    #[command(flatten)]
+    logging: logging::Options,
+}
+
+fn main() -> ExitCode {
+    lanternway_testnet::end_with_parent();
+    lanternway_testnet::raise_open_files_limit();
+    let arguments = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) => return output::wrong_usage(&error),
+    };
+    arguments.logging.install();
+    let output = output::Output::new(arguments.json);
+    match arguments.command.run(&output) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => output.refusal(&error),
+    }
+}

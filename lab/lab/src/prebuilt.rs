@@ -1,0 +1,127 @@
+//! The documents from before the run, so that clients can be behind from its first period on.
+
+use std::path::Path;
+
+use lanternway_cache::Archive;
+use lanternway_format::config::{self, FileError};
+use lanternway_format::testing::TestNetwork;
+use lanternway_format::{Document, Entry, Flags, Period, Role, SecretKey, Timestamp};
+use lanternway_merge::{position_weights, round_weight};
+use lanternway_swarm::{Relay, Scanner};
+use lanternway_testnet::Node;
+
+use crate::bodies::Bodies;
+use crate::cast::Cast;
+use crate::layout;
+use crate::record::Recorder;
+use crate::stage::Stage;
+
+/// The key that a cache is listed under. It is made beforehand, because the history lists it.
+pub fn cache_key(cache: &Node) -> Result<SecretKey, FileError> {
+    config::read_or_create_key(&cache.keys_dir().join("identity.key"))
+}
+
+/// One for each authority that has a bandwidth file in this round.
+pub fn scanners(stage: &Stage, round: u32) -> Vec<Scanner> {
+    let settings = &stage.scenario.settings(round).authorities;
+    let measuring = stage
+        .prepared
+        .authorities()
+        .iter()
+        .enumerate()
+        .filter(|(seat, _)| settings.has_bandwidth_file(*seat));
+    measuring
+        .map(|(_, node)| Scanner {
+            authority: node.name.clone(),
+            noise: settings.noise,
+        })
+        .collect()
+}
+
+/// Signs the history and stores it in `archive`. Every host gets the same bytes.
+pub fn build(
+    stage: &Stage,
+    archive: &Path,
+    record: Option<(&Bodies, &Recorder)>,
+) -> anyhow::Result<()> {
+    let signers = stage
+        .prepared
+        .authorities()
+        .iter()
+        .map(|node| node.keyring().signer());
+    let signing = TestNetwork {
+        network: stage.network.clone(),
+        identities: Vec::new(),
+        signers: signers.collect::<Result<_, _>>()?,
+    };
+    let (caches, scanners) = (cache_entries(stage)?, scanners(stage, 1));
+    let archive = Archive::open(archive, &stage.network)?;
+    let mut period = Period(stage.period(1).0 - u64::from(stage.scenario.run.history));
+    let mut parent: Option<Document> = None;
+    Cast::new(stage, |population| {
+        let relays = population.listed().map(|relay| Entry {
+            weight: voted_weight(relay, &scanners),
+            ..relay.entry()
+        });
+        let mut body = signing.body(
+            period,
+            parent.as_ref(),
+            relays.chain(caches.iter().cloned()).collect(),
+        );
+        body.height = population.height();
+        body.position_weights = position_weights(&body.entries);
+        let document = signing.sign(body);
+        if let Some((bodies, recorder)) = record {
+            recorder.record_at(
+                stage.schedule().cut(period).min(Timestamp::now()),
+                bodies.served(period, document.text())?,
+            );
+        }
+        archive.insert(document.clone())?;
+        (parent, period) = (Some(document), period.next());
+        Ok(())
+    })
+    .map(drop)
+}
+
+/// The median of the scanners, as the merge takes it.
+fn voted_weight(relay: &Relay, scanners: &[Scanner]) -> u32 {
+    let mut measured: Vec<u32> = scanners
+        .iter()
+        .map(|scanner| scanner.measure(relay))
+        .collect();
+    measured.sort_unstable();
+    round_weight(
+        measured
+            .get(measured.len() / 2)
+            .copied()
+            .unwrap_or(relay.weight),
+    )
+}
+
+fn cache_entries(stage: &Stage) -> anyhow::Result<Vec<Entry>> {
+    let caches = stage.prepared.caches();
+    let entry = |(index, cache): (usize, &Node)| {
+        let capacity =
+            stage
+                .scenario
+                .settings(1)
+                .caches
+                .advertised(index, caches.len(), stage.layout.seed);
+        let address = layout::resolve(&cache.url)?.into();
+        let descriptor = lanternway_relay::describe(
+            Role::Cache,
+            cache_key(cache)?.public(),
+            cache.name.parse()?,
+            &[address],
+            capacity,
+        );
+        Ok(Entry {
+            profile: descriptor.profile,
+            flags: Flags::RUNNING | Flags::VALID,
+            weight: round_weight(capacity),
+            idle_since: None,
+        })
+    };
+    caches.iter().enumerate().map(entry).collect()
+}

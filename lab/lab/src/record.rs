@@ -1,0 +1,254 @@
+//! The events of a history, and the files that a role writes them to. See `docs/history.md`.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Context;
+use lanternway_format::{Digest, Period, PublicKey, Timestamp};
+use lanternway_herd::{Via, WaveRecord};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Line {
+    pub time_ms: Timestamp,
+    pub node: String,
+    #[serde(flatten)]
+    pub event: Event,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "event", rename_all = "kebab-case")]
+pub enum Event {
+    Signature {
+        period: Period,
+        digest: Digest,
+        line: String,
+    },
+    Vote {
+        period: Period,
+    },
+    Published {
+        period: Period,
+        signatures: usize,
+    },
+    Decided {
+        period: Period,
+        view: u32,
+    },
+    Accused {
+        authority: String,
+    },
+    Served {
+        period: Period,
+        digest: Digest,
+        signatures: String,
+        file: Digest,
+    },
+    InUse {
+        period: Option<Period>,
+        file: Option<Digest>,
+    },
+    Receipt {
+        relay: PublicKey,
+        revision: u32,
+        origin: String,
+        sent_ms: Timestamp,
+        listed_from: Period,
+        first: bool,
+    },
+    Refusal {
+        relay: PublicKey,
+        revision: u32,
+        sent_ms: Timestamp,
+        cause: String,
+    },
+    BadUpload {
+        kind: BadUpload,
+        origin: String,
+        accepted: bool,
+    },
+    Refreshes {
+        source: Option<String>,
+        period: Period,
+        file: String,
+        via: Via,
+        count: u64,
+    },
+    /// Many `Refreshes` in one line, for a record's sake. A history has none.
+    RefreshesBySource {
+        period: Period,
+        file: String,
+        via: Via,
+        sources: Vec<(Option<String>, u64)>,
+    },
+    Use {
+        period: Period,
+        clock_ms: Timestamp,
+        held: Held,
+        used: bool,
+        cause: Option<String>,
+    },
+    Wave {
+        period: Period,
+        record: serde_json::Value,
+    },
+    Fault {
+        id: usize,
+        kind: String,
+        #[serde(flatten)]
+        details: serde_json::Map<String, serde_json::Value>,
+    },
+    Recovered {
+        id: usize,
+    },
+    Started {
+        journal: Journal,
+        disk: Disk,
+    },
+    Protocol {
+        what: String,
+    },
+    Traffic {
+        period: Period,
+        peer: String,
+        class: Traffic,
+        bytes: u64,
+    },
+    Usage {
+        cpu_ms: u64,
+        resident_bytes: u64,
+        peak_bytes: u64,
+        disk_bytes: u64,
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        thread_cpu_ms: BTreeMap<String, u64>,
+    },
+    Sizes {
+        period: Period,
+        relays: usize,
+        delta_bytes: Option<usize>,
+        snapshot_bytes: Option<usize>,
+    },
+    Note {
+        what: String,
+    },
+    Finished,
+}
+
+impl Event {
+    /// The record goes as a JSON value, because serde can't read a map with numbers for keys
+    /// back out of a tagged enum.
+    pub fn wave(period: Period, record: &WaveRecord) -> Self {
+        Self::Wave {
+            period,
+            record: serde_json::to_value(record).expect("a record is plain data"),
+        }
+    }
+
+    /// `details` is a JSON object.
+    pub fn fault(id: usize, kind: &str, details: serde_json::Value) -> Self {
+        Self::Fault {
+            id,
+            kind: kind.into(),
+            details: details.as_object().cloned().unwrap_or_default(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum BadUpload {
+    Invalid,
+    Replayed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Held {
+    Downloaded,
+    Rebuilt,
+    Disk,
+    Memory,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Journal {
+    Kept,
+    Lost,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Disk {
+    New,
+    Kept,
+    Old,
+    Empty,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Traffic {
+    Round,
+    Upload,
+    Other,
+    /// All three as they cross the link, with framing and TLS.
+    Wire,
+}
+
+/// Appends one role's events to its file. Several processes may share the file.
+#[derive(Clone)]
+pub struct Recorder {
+    node: String,
+    file: Arc<File>,
+}
+
+impl Recorder {
+    pub const EXTENSION: &str = "jsonl";
+
+    pub fn path(records: &Path, node: &str) -> PathBuf {
+        records.join(node).with_extension(Self::EXTENSION)
+    }
+
+    pub fn open(records: &Path, node: &str) -> anyhow::Result<Self> {
+        let path = Self::path(records, node);
+        let file = File::options()
+            .create(true)
+            .append(true)
+            .open(&path)
+            .with_context(|| path.display().to_string())?;
+        Ok(Self {
+            node: node.into(),
+            file: file.into(),
+        })
+    }
+
+    pub fn record(&self, event: Event) {
+        self.record_at(Timestamp::now(), event);
+    }
+
+    /// A run that can't be recorded can't be judged, so a failure ends the process.
+    pub fn record_at(&self, time_ms: Timestamp, event: Event) {
+        if let Err(error) = write_line(
+            &*self.file,
+            &Line {
+                time_ms,
+                node: self.node.clone(),
+                event,
+            },
+        ) {
+            tracing::error!("can't write the record of {}: {error}", self.node);
+            std::process::exit(1);
+        }
+    }
+}
+
+/// In one write, so that lines from several writers don't mix.
+pub fn write_line(mut to: impl Write, value: &impl Serialize) -> io::Result<()> {
+    let mut line = serde_json::to_vec(value)?;
+    line.push(b'\n');
+    to.write_all(&line)
+}

@@ -1,0 +1,199 @@
+//! What a run comes to: its figures, the checker's verdicts, and anything else that went wrong.
+
+mod figures;
+mod history;
+mod replay;
+mod rounds;
+mod text;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::Context;
+use lanternway_herd::WaveRecord;
+use serde::{Deserialize, Serialize};
+
+use self::figures::{Spread, Uploads, Usage, Waits};
+use self::history::History;
+use self::rounds::Round;
+use crate::record::{BadUpload, Event};
+
+#[derive(Serialize)]
+pub struct Report {
+    scenario: String,
+    seed: u64,
+    /// Whether no promise failed and there are no problems.
+    pub passed: bool,
+    promises: Vec<Promise>,
+    /// What went wrong besides the promises.
+    problems: Vec<String>,
+    cut_to_signed_s: Option<Spread>,
+    cut_to_served_s: Option<Spread>,
+    fan_out_s: Option<Spread>,
+    waits: BTreeMap<&'static str, Waits>,
+    #[serde(skip)]
+    wave: WaveRecord,
+    uploads: Uploads,
+    usage: BTreeMap<String, Usage>,
+    /// Authorities against which there is a proof of equivocation.
+    accused: BTreeSet<String>,
+    notes: Vec<String>,
+    replay: Vec<replay::Comparison>,
+    periods: Vec<Round>,
+}
+
+/// The checker's word on one promise.
+#[derive(Serialize, Deserialize)]
+struct Promise {
+    promise: serde_json::Value,
+    verdict: String,
+    #[serde(default)]
+    detail: String,
+}
+
+impl Report {
+    /// Writes the history to `out`, and has `checker` judge it.
+    pub fn new(
+        prepared: &Path,
+        records: &[PathBuf],
+        out: &Path,
+        checker: &Path,
+    ) -> anyhow::Result<Self> {
+        let history = History::merge(prepared, records, out)?;
+        let (periods, replay) = (rounds::rounds(&history)?, replay::compare(&history)?);
+        let mut wave = WaveRecord::default();
+        periods.iter().for_each(|round| wave.merge(&round.wave));
+
+        let (mut problems, mut accused, mut notes) =
+            (problems(&history, &periods), BTreeSet::new(), Vec::new());
+        for line in &history.lines {
+            match &line.event {
+                Event::Accused { authority } if !history.liars.contains(&line.node) => {
+                    drop(accused.insert(authority.clone()))
+                }
+                Event::Note { what } => notes.push(format!("{}: {what}", line.node)),
+                _ => {}
+            }
+        }
+        problems.extend(
+            accused
+                .difference(&history.liars)
+                .map(|honest| format!("{honest} is honest, and was accused")),
+        );
+        let inexact = replay.iter().filter(|comparison| !comparison.is_exact());
+        problems.extend(inexact.map(|comparison| {
+            format!(
+                "the list of period {} differs from its consensus",
+                comparison.round
+            )
+        }));
+        let promises = check(checker, out).unwrap_or_else(|error| {
+            problems.push(format!("no verdicts: {error:#}"));
+            Vec::new()
+        });
+        Ok(Self {
+            scenario: history.stage.layout.scenario.clone(),
+            seed: history.stage.layout.seed,
+            passed: problems.is_empty() && promises.iter().all(|promise| promise.verdict != "fail"),
+            promises,
+            problems,
+            cut_to_signed_s: Spread::of(periods.iter().filter_map(|round| round.signed_s)),
+            cut_to_served_s: Spread::of(periods.iter().filter_map(|round| round.last_served_s)),
+            fan_out_s: Spread::of(periods.iter().filter_map(|round| round.fan_out_s)),
+            waits: Waits::by_class(&wave),
+            wave,
+            uploads: Uploads::of(&history),
+            usage: Usage::by_role(&history),
+            accused,
+            notes,
+            replay,
+            periods,
+        })
+    }
+}
+
+fn problems(history: &History, periods: &[Round]) -> Vec<String> {
+    let mut counts = BTreeMap::<String, usize>::new();
+    let mut full_disks = BTreeSet::new();
+    for line in &history.lines {
+        let node = &line.node;
+        let problem = match &line.event {
+            Event::Fault { id, kind, .. } if kind == "full-disk" => {
+                full_disks.insert((node, *id));
+                continue;
+            }
+            Event::Recovered { id } => {
+                full_disks.remove(&(node, *id));
+                continue;
+            }
+            Event::Fault { kind, details, .. }
+                if kind == "crash" && full_disks.iter().all(|(full, _)| *full != node) =>
+            {
+                format!(
+                    "{node} ended by itself: {}",
+                    details
+                        .get("status")
+                        .and_then(|status| status.as_str())
+                        .unwrap_or_default()
+                )
+            }
+            Event::BadUpload {
+                kind: BadUpload::Invalid,
+                origin,
+                accepted: true,
+            } if !history.liars.contains(origin) => format!("{origin} accepted an invalid upload"),
+            _ => continue,
+        };
+        *counts.entry(problem).or_default() += 1;
+    }
+    let mut problems: Vec<String> = counts
+        .into_iter()
+        .map(|(problem, count)| format!("{problem} ({count} times)"))
+        .collect();
+    if !history.missing.is_empty() {
+        problems.push(format!(
+            "there is no record of {}",
+            history.missing.join(", ")
+        ));
+    }
+    for round in periods {
+        let due = history.stage.scenario.settings(round.round).clients.count;
+        let counted = round
+            .wave
+            .classes()
+            .map(|(_, class)| class.waits.count())
+            .sum::<u64>()
+            + round.wave.nuisances;
+        if counted != due {
+            problems.push(format!(
+                "period {} has a record of {counted} of its {due} clients",
+                round.round
+            ));
+        }
+    }
+    problems
+}
+
+fn check(checker: &Path, history: &Path) -> anyhow::Result<Vec<Promise>> {
+    #[derive(Deserialize)]
+    struct Verdicts {
+        promises: Vec<Promise>,
+    }
+    let output = Command::new("python3")
+        .arg(checker)
+        .arg(history)
+        .arg("--json")
+        .output()
+        .context("can't run python3")?;
+    let last_words = || {
+        String::from_utf8_lossy(&output.stderr)
+            .lines()
+            .last()
+            .unwrap_or("it gave none")
+            .to_owned()
+    };
+    Ok(serde_json::from_slice::<Verdicts>(&output.stdout)
+        .map_err(|_| anyhow::anyhow!("{}", last_words()))?
+        .promises)
+}

@@ -1,0 +1,193 @@
+//! A report, for people.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::Report;
+use super::rounds::Round;
+use crate::record::Traffic;
+
+/// Of a longer run only the first and last periods, and the worst, get a line.
+const MAX_ROWS: usize = 40;
+const MIB: f64 = (1 << 20) as f64;
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{}, seed {}\n", self.scenario, self.seed)?;
+        self.write_periods(f)?;
+        let uploads = &self.uploads;
+        for (what, spread) in [
+            ("cut to a quorum of signatures", self.cut_to_signed_s),
+            ("cut to served by authorities", self.cut_to_served_s),
+            ("signed to 99% of caches", self.fan_out_s),
+            ("receipt for a re-upload", uploads.reupload_s),
+            ("receipt for a first upload", uploads.first_upload_s),
+        ] {
+            spread
+                .iter()
+                .try_for_each(|spread| writeln!(f, "{what:<30} {spread}"))?;
+        }
+        writeln!(
+            f,
+            "at most {} receipts in a second; {} uploads failed at first; {} were bad on purpose\n",
+            uploads.peak_receipts_a_second, uploads.failed_once, uploads.bad_uploads
+        )?;
+        if !self.waits.is_empty() {
+            writeln!(f, "{}\n", self.wave)?;
+        }
+        self.write_usage(f)?;
+        for each in &self.replay {
+            let (round, relays, missing, extra) =
+                (each.round, each.relays, each.missing, each.extra);
+            writeln!(
+                f,
+                "consensus {round}: {relays} relays, {missing} missing, {extra} extra, {} with another profile, {} with another weight",
+                each.other_profile, each.other_weight
+            )?;
+        }
+        self.notes
+            .iter()
+            .try_for_each(|note| writeln!(f, "{note}"))?;
+        self.accused
+            .iter()
+            .try_for_each(|name| writeln!(f, "{name} was proved to have equivocated"))?;
+        self.promises.iter().try_for_each(|each| {
+            writeln!(
+                f,
+                "promise {}: {}. {}",
+                each.promise, each.verdict, each.detail
+            )
+        })?;
+        self.problems
+            .iter()
+            .try_for_each(|problem| writeln!(f, "problem: {problem}"))?;
+        f.write_str(if self.passed { "passed" } else { "FAILED" })
+    }
+}
+
+impl Report {
+    fn write_periods(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let has_clients = !self.waits.is_empty();
+        writeln!(
+            f,
+            "               seconds after the cut                        caches          reply bytes    kB to peers{}",
+            if has_clients { "   p99 wait s" } else { "" }
+        )?;
+        writeln!(
+            f,
+            "   # period signed  first   last margin by sigs files view  fan-out relays  delta snapshot  round upload{}  faults",
+            if has_clients { "   warm   cold" } else { "" }
+        )?;
+        let lateness = |round: &&Round| {
+            round
+                .margin_s
+                .map_or(i64::MAX, |margin| (-1000.0 * margin) as i64)
+        };
+        let worst = self
+            .periods
+            .iter()
+            .max_by_key(lateness)
+            .map(|round| round.round);
+        for (index, round) in self.periods.iter().enumerate() {
+            if (MAX_ROWS / 2..self.periods.len().saturating_sub(MAX_ROWS / 2)).contains(&index)
+                && Some(round.round) != worst
+            {
+                continue;
+            }
+            write!(f, "{:>4} {:>6}", round.round, round.period)?;
+            [
+                round.signed_s,
+                round.first_served_s,
+                round.last_served_s,
+                round.margin_s,
+            ]
+            .iter()
+            .try_for_each(|seconds| write!(f, " {:>6.2}", Cell(*seconds)))?;
+            write!(
+                f,
+                " {:>2} {:>4} {:>5} {:>4} {:>8.2}",
+                round.served_by,
+                Cell(round.signatures),
+                round.files,
+                Cell(round.view),
+                Cell(round.fan_out_s)
+            )?;
+            write!(
+                f,
+                " {:>6} {:>6} {:>8}",
+                Cell(round.relays),
+                Cell(round.delta_bytes),
+                Cell(round.snapshot_bytes)
+            )?;
+            [Traffic::Round, Traffic::Upload]
+                .iter()
+                .try_for_each(|class| {
+                    write!(
+                        f,
+                        " {:>6.0}",
+                        Cell(round.peer_bytes.get(class).map(|bytes| bytes.max / 1000.0))
+                    )
+                })?;
+            if has_clients {
+                ["warm", "cold"].iter().try_for_each(|class| {
+                    write!(
+                        f,
+                        " {:>6.2}",
+                        Cell(round.waits.get(class).map(|waits| waits.seconds.p99))
+                    )
+                })?;
+            }
+            let faults: Vec<String> = round
+                .faults
+                .iter()
+                .map(|(kind, nodes)| format!("{kind} {nodes}"))
+                .collect();
+            writeln!(f, "  {}", faults.join(", "))?;
+        }
+        writeln!(f)
+    }
+
+    fn write_usage(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(
+            f,
+            "                      CPU s a period         resident MiB        disk MiB"
+        )?;
+        writeln!(
+            f,
+            "role      processes     p50      max    peak  middle     end  middle     end"
+        )?;
+        for (role, usage) in &self.usage {
+            let cpu = usage.cpu_s_a_period;
+            write!(
+                f,
+                "{role:<9} {:>9} {:>7.2} {:>8.2}",
+                usage.processes,
+                Cell(cpu.map(|cpu| cpu.p50)),
+                Cell(cpu.map(|cpu| cpu.max))
+            )?;
+            [usage.peak_bytes]
+                .iter()
+                .chain(&usage.resident_bytes)
+                .chain(&usage.disk_bytes)
+                .try_for_each(|bytes| write!(f, " {:>7.1}", *bytes as f64 / MIB))?;
+            usage
+                .thread_cpu_s_a_period
+                .iter()
+                .filter(|(_, seconds)| **seconds > 0.0)
+                .try_for_each(|(thread, seconds)| write!(f, "  {thread} {seconds:.2}"))?;
+            writeln!(f)?;
+        }
+        writeln!(f)
+    }
+}
+
+/// A value, or a dash of the same width.
+struct Cell<T>(Option<T>);
+
+impl<T: Display> Display for Cell<T> {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match &self.0 {
+            Some(value) => value.fmt(f),
+            None => write!(f, "{:>1$}", "-", f.width().unwrap_or(0)),
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! What runs in the processes that a host starts.
+
+mod relays;
+pub mod tap;
+mod watchers;
+
+use std::path::Path;
+use std::sync::Arc;
+
+use lanternway_format::{Period, Timestamp};
+use lanternway_herd::{Generator, Setup, Shard};
+use tokio::runtime::Builder;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+
+use crate::layout::Role;
+use crate::record::{Event, Recorder};
+use crate::stage::{self, Launch, Stage, sleep_until};
+
+pub fn run(launch: &Path, role: Role) -> anyhow::Result<()> {
+    let stage = Arc::new(Stage::new(Launch::load(launch)?)?);
+    let cores = std::thread::available_parallelism()?.get();
+    let with_threads = |most: usize| {
+        Builder::new_multi_thread()
+            .worker_threads(cores.min(most))
+            .enable_all()
+            .build()
+    };
+    // An authority's and a cache's are those of the product's binary.
+    let runtime = match role {
+        Role::Authority(_) => with_threads(4),
+        Role::Relays(_) => with_threads(8),
+        Role::Cache(_) | Role::Watchers => Builder::new_current_thread().enable_all().build(),
+        Role::Clients(_) => Generator::runtime(),
+    };
+    runtime?.block_on(async {
+        // A full disk is a limit on the size of files. With this signal caught, writes just fail.
+        let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
+        // The host kills its processes, as the end of a run needs nothing saved.
+        let never = CancellationToken::new();
+        match role {
+            Role::Authority(seat) => {
+                let (config, wrap) = (stage.placed(role)?.config_file(), tap::wrap(&stage, seat)?);
+                drop(stage);
+                Ok(lanternway_authority::run(&config, wrap, never).await?)
+            }
+            Role::Cache(_) => {
+                let config = stage.placed(role)?.config_file();
+                drop(stage);
+                match lanternway_cache::run(lanternway_cache::Config::load(&config)?).await? {}
+            }
+            Role::Relays(shard) => relays::run(&stage, shard).await,
+            Role::Clients(shard) => clients(stage, shard).await,
+            Role::Watchers => watchers::run(stage).await,
+        }
+    })
+}
+
+/// Returns when the last wave is over.
+async fn clients(stage: Arc<Stage>, shard: usize) -> anyhow::Result<()> {
+    let recorder = Recorder::open(&stage.launch.records, &Role::Clients(shard).name())?;
+    let (caches, authorities) = (
+        stage::addresses(stage.prepared.caches())?,
+        stage::addresses(stage.prepared.authorities())?,
+    );
+    let nodes: Arc<Vec<_>> = authorities
+        .iter()
+        .chain(&caches)
+        .copied()
+        .zip(stage.prepared.nodes().iter().map(|node| node.name.clone()))
+        .collect::<Vec<_>>()
+        .into();
+    let generator = Generator::new(Setup {
+        network: stage.network.clone(),
+        caches,
+        authorities,
+        seed: stage.layout.seed,
+        shard: Shard {
+            index: shard.try_into()?,
+            count: stage.layout.generators().try_into()?,
+        },
+        shaped: stage.is_shaped(),
+    });
+    let mut waves = JoinSet::<anyhow::Result<()>>::new();
+    for round in stage.scenario.rounds() {
+        let period = stage.period(round);
+        // After a power loss, the waves that were due meanwhile are missing from the record.
+        if stage.scenario.settings(round).clients.count == 0
+            || Timestamp::now() > stage.schedule().valid_after(period)
+        {
+            continue;
+        }
+        sleep_until(stage.begin(round)).await;
+        let (stage, generator, recorder, nodes) = (
+            stage.clone(),
+            generator.clone(),
+            recorder.clone(),
+            nodes.clone(),
+        );
+        waves.spawn(async move {
+            let settings = stage.scenario.settings(round);
+            let mut record = generator
+                .wave(period, &settings.clients, &settings.caches)
+                .await?;
+            let mut groups = std::collections::BTreeMap::<_, Vec<_>>::new();
+            for each in record.refreshes.drain(..) {
+                let source = nodes
+                    .iter()
+                    .find(|(address, _)| Some(*address) == each.source)
+                    .map(|(_, name)| name.clone());
+                groups
+                    .entry((each.period, each.file, each.via))
+                    .or_default()
+                    .push((source, each.count));
+            }
+            for ((period, file, via), sources) in groups {
+                recorder.record(Event::RefreshesBySource {
+                    period: Period(period),
+                    file,
+                    via,
+                    sources,
+                });
+            }
+            recorder.record(Event::wave(period, &record));
+            Ok(())
+        });
+    }
+    waves.join_all().await.into_iter().collect()
+}

@@ -1,0 +1,235 @@
+//! One host's share of the simulated relays.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanternway_client::http::{self, StatusCode};
+use lanternway_client::{Tcp, wire};
+use lanternway_format::{
+    MAX_DESCRIPTOR_BYTES, Network, PublicKey, Receipt, SignedDescriptor, Timestamp, Trust,
+};
+use lanternway_swarm::{Relay, Responder, Uploader};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+use crate::cast::{Cast, Upload};
+use crate::layout::Role;
+use crate::record::{BadUpload, Event, Recorder};
+use crate::stage::{Stage, sleep_until};
+
+const MAX_OPEN_UPLOADS: usize = 4096;
+const KEPT_FOR_REPLAY: usize = 4096;
+const BAD_UPLOAD_TIMEOUT: Duration = Duration::from_secs(15);
+/// A burst's descriptors are signed this long beforehand, so that signing doesn't slow it.
+const SIGNED_AHEAD: Duration = Duration::from_secs(1);
+
+struct Relays {
+    network: Arc<Network>,
+    uploader: Uploader,
+    recorder: Recorder,
+    /// Each relay's highest revision sent. A real relay wouldn't send a lower one afterwards.
+    newest: Mutex<HashMap<PublicKey, u32>>,
+    acknowledged: Mutex<VecDeque<Bytes>>,
+}
+
+/// When and how one descriptor goes out.
+struct Errand {
+    upload: Upload,
+    at: Timestamp,
+    seat: usize,
+    fan_out: usize,
+    bad: Vec<BadUpload>,
+}
+
+pub async fn run(stage: &Stage, shard: usize) -> anyhow::Result<()> {
+    let addressing = stage.layout.addressing()?;
+    let responder = Responder::bind(&stage.network, &addressing)?;
+    let host = addressing.hosts.get(shard);
+    let is_here = |relay: &Relay| {
+        host.is_none_or(|host| {
+            relay
+                .profile
+                .ipv4
+                .is_some_and(|address| address.ip() == host)
+        })
+    };
+    let relays = Arc::new(Relays {
+        network: stage.network.clone(),
+        uploader: Uploader::new(Trust::new(stage.network.clone()), MAX_OPEN_UPLOADS),
+        recorder: Recorder::open(&stage.launch.records, &Role::Relays(shard).name())?,
+        newest: Mutex::default(),
+        acknowledged: Mutex::default(),
+    });
+    let mut rng = StdRng::seed_from_u64(stage.layout.seed.wrapping_add(shard as u64));
+    let mut cast = Cast::new(stage, |_| Ok(()))?;
+    for round in 0..=stage.scenario.run.periods {
+        let settings = stage.scenario.settings(round);
+        let uploads = match round {
+            0 if stage.scenario.run.history > 0 => Vec::new(),
+            0 => cast
+                .listed()
+                .into_iter()
+                .map(|relay| Upload {
+                    relay: relay.clone(),
+                    is_new: true,
+                    in_burst: false,
+                })
+                .collect(),
+            _ => cast.advance(round)?,
+        };
+        if round > 0 {
+            sleep_until(stage.begin(round)).await;
+        }
+        responder.update(
+            cast.listed().into_iter().filter(|relay| is_here(relay)),
+            settings.authorities.out_of_reach,
+        );
+        // This host was without power then.
+        if round > 0 && Timestamp::now() > stage.begin(round + 1) {
+            continue;
+        }
+        let settings = &settings.relays;
+        for upload in uploads.into_iter().filter(|upload| is_here(&upload.relay)) {
+            let (from, over) = match &settings.burst {
+                _ if round == 0 => (stage.launch.start, stage.scenario.run.warm_up / 2),
+                Some(burst) if upload.in_burst => {
+                    (stage.time(round, burst.at), stage.duration(burst.over))
+                }
+                _ => (
+                    stage.time(round, settings.at),
+                    stage.duration(settings.over),
+                ),
+            };
+            let bad = [
+                (BadUpload::Invalid, settings.invalid),
+                (BadUpload::Replayed, settings.replayed),
+            ];
+            let errand = Errand {
+                upload,
+                at: from + over.mul_f64(rng.random()),
+                seat: rng.random_range(0..stage.scenario.run.authorities),
+                fan_out: settings.fan_out,
+                bad: bad
+                    .into_iter()
+                    .filter(|(_, share)| rng.random_bool(*share))
+                    .map(|(kind, _)| kind)
+                    .collect(),
+            };
+            tokio::spawn(relays.clone().run(errand));
+        }
+    }
+    std::future::pending().await
+}
+
+impl Relays {
+    async fn run(self: Arc<Self>, errand: Errand) {
+        let Errand {
+            upload,
+            at,
+            seat,
+            fan_out,
+            bad,
+        } = errand;
+        sleep_until(at - SIGNED_AHEAD).await;
+        let descriptor = upload.relay.descriptor(&self.network, at);
+        sleep_until(at).await;
+        let profile = descriptor.profile();
+        let newest = *self
+            .newest
+            .lock()
+            .expect("no holder panics")
+            .entry(profile.identity)
+            .and_modify(|newest| *newest = profile.revision.max(*newest))
+            .or_insert(profile.revision);
+        if newest > profile.revision {
+            return;
+        }
+        let good = (seat..seat + fan_out).map(|seat| self.upload(&descriptor, seat, upload.is_new));
+        let bad = bad
+            .into_iter()
+            .map(|kind| self.bad_upload(kind, &descriptor, seat));
+        tokio::join!(
+            futures_util::future::join_all(good),
+            futures_util::future::join_all(bad)
+        );
+    }
+
+    async fn upload(&self, descriptor: &SignedDescriptor, seat: usize, first: bool) {
+        let (relay, revision, sent_ms) = (
+            descriptor.profile().identity,
+            descriptor.profile().revision,
+            Timestamp::now(),
+        );
+        let mut is_reported = false;
+        // Through an outage a relay fails again and again, and the first time says it all.
+        let failed = |failure: &lanternway_relay::NoReceipt| {
+            if !std::mem::replace(&mut is_reported, true) {
+                self.recorder.record(Event::Refusal {
+                    relay,
+                    revision,
+                    sent_ms,
+                    cause: failure.to_string(),
+                });
+            }
+        };
+        let Some(receipt) = self.uploader.deliver(descriptor, seat, failed).await else {
+            return;
+        };
+        let (origin, listed_from) = (receipt.authority.to_string(), receipt.listed_from);
+        self.recorder.record(Event::Receipt {
+            relay,
+            revision,
+            origin,
+            sent_ms,
+            listed_from,
+            first,
+        });
+        let mut acknowledged = self.acknowledged.lock().expect("no holder panics");
+        acknowledged.push_front(descriptor.bytes().clone());
+        acknowledged.truncate(KEPT_FOR_REPLAY);
+    }
+
+    async fn bad_upload(&self, kind: BadUpload, good: &SignedDescriptor, seat: usize) {
+        let bytes = match kind {
+            BadUpload::Invalid => spoil(good.bytes()),
+            BadUpload::Replayed => {
+                let old = self.acknowledged.lock().expect("no holder panics");
+                let Some(bytes) = old.get(rand::rng().random_range(0..old.len().max(1))) else {
+                    return;
+                };
+                bytes.clone()
+            }
+        };
+        let member = &self.network.founders().members()[seat];
+        let server = member.url.parse().expect("checked with the network file");
+        let reply = http::exchange(
+            &Tcp,
+            &server,
+            http::post(wire::UPLOAD_PATH, bytes),
+            Receipt::MAX_BYTES,
+            BAD_UPLOAD_TIMEOUT,
+        )
+        .await;
+        if let Ok(reply) = reply {
+            self.recorder.record(Event::BadUpload {
+                kind,
+                origin: member.name.to_string(),
+                accepted: reply.status() == StatusCode::OK,
+            });
+        }
+    }
+}
+
+/// A flipped bit, a cut, or too many bytes.
+fn spoil(good: &[u8]) -> Bytes {
+    let (mut bytes, mut rng) = (good.to_vec(), rand::rng());
+    let place = rng.random_range(0..bytes.len());
+    match rng.random_range(0..4) {
+        0 => bytes.truncate(place),
+        1 => bytes.resize(MAX_DESCRIPTOR_BYTES + 1 + place, 0),
+        _ => bytes[place] ^= 1 << rng.random_range(0..8),
+    }
+    bytes.into()
+}

@@ -1,0 +1,366 @@
+//! What an authority's process has in the lab and not in the product: a tap round its protocol.
+//!
+//! The tap reports to the warden over the process's standard output, which is a socket. So its
+//! reports outlive a kill and a full disk, and it can wait at a step for a fault to begin.
+
+use std::collections::{BTreeMap, HashSet};
+use std::io::{self, BufRead, BufReader};
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanternway_authority::Context;
+use lanternway_format::{
+    Body, DocumentId, Endorsement, Network, Period, PublicKey, Purpose, Seat, Timestamp,
+    UnverifiedDocument,
+};
+use lanternway_liars::{Liar, Plot};
+use lanternway_protocol::{
+    self as protocol, Action, Authority, Input, Lane, Message, Node, Now, Signed,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::layout::Role;
+use crate::plan::{self, Start};
+use crate::record::{self, Event, Traffic};
+use crate::scenario::{Kind, Step};
+use crate::stage::Stage;
+
+/// A liar can cause any number of refusals.
+const MAX_REFUSALS_A_ROUND: usize = 20;
+
+/// From the tap to the warden.
+#[derive(Serialize, Deserialize)]
+pub enum Report {
+    Event(Timestamp, Event),
+    /// The tap waits for [`Order::Go`].
+    Step(Period, Step),
+}
+
+/// From the warden to the tap.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Order {
+    /// Also given once at the start, after the clock.
+    Go,
+    Clock {
+        offset_ms: i64,
+    },
+}
+
+/// The `wrap` of this seat's authority: the tap, and inside it any lies.
+pub fn wrap(
+    stage: &Stage,
+    seat: usize,
+) -> anyhow::Result<impl FnOnce(Authority, &Context) -> Box<dyn Node> + Send + use<>> {
+    let (mut lies, mut armed, mut accomplices) = (Vec::new(), HashSet::new(), BTreeMap::new());
+    for episode in plan::episodes(stage)? {
+        let Role::Authority(other) = episode.role else {
+            continue;
+        };
+        match (&episode.kind, episode.start) {
+            (Kind::Lie { how }, _) if other == seat => {
+                lies.push((stage.period(episode.round), *how))
+            }
+            (Kind::Lie { .. }, _) => drop(accomplices.insert(
+                other,
+                stage.prepared.authorities()[other].keyring().signer()?,
+            )),
+            (_, Start::Step(period, step, _)) if other == seat => {
+                drop(armed.insert((period, step)))
+            }
+            _ => {}
+        }
+    }
+    let (warden, seed) = (Warden::connect()?, stage.layout.seed);
+    Ok(move |authority, context: &Context| -> Box<dyn Node> {
+        let mut node: Box<dyn Node> = Box::new(authority);
+        if !lies.is_empty() {
+            let plan = move |now| {
+                lies.iter()
+                    .filter(|(period, _)| *period == now)
+                    .map(|(_, how)| *how)
+                    .collect()
+            };
+            let (network, signer) = (context.network.clone(), context.signer.clone());
+            node = Box::new(Liar::new(
+                node,
+                Plot {
+                    network,
+                    signer,
+                    accomplices: accomplices.into_values().collect(),
+                    seed,
+                    plan: Box::new(plan),
+                },
+            ));
+        }
+        Box::new(Tap {
+            node,
+            warden,
+            network: context.network.clone(),
+            seat: Seat(seat as u8),
+            armed,
+            now: Now::default(),
+            last_sent: Bytes::new(),
+            round: Round::default(),
+        })
+    })
+}
+
+struct Warden {
+    socket: UnixStream,
+    go: mpsc::Receiver<()>,
+    clock_offset_ms: Arc<AtomicI64>,
+}
+
+impl Warden {
+    fn connect() -> anyhow::Result<Self> {
+        let socket = UnixStream::from(io::stdout().as_fd().try_clone_to_owned()?);
+        let (orders, clock_offset_ms) = (
+            BufReader::new(socket.try_clone()?),
+            Arc::new(AtomicI64::new(0)),
+        );
+        let ((release, go), clock) = (mpsc::channel(), clock_offset_ms.clone());
+        std::thread::spawn(move || {
+            for order in orders
+                .lines()
+                .map_while(|line| serde_json::from_str(&line.ok()?).ok())
+            {
+                match order {
+                    Order::Go => drop(release.send(())),
+                    Order::Clock { offset_ms } => clock.store(offset_ms, Ordering::Relaxed),
+                }
+            }
+        });
+        go.recv()?;
+        Ok(Self {
+            socket,
+            go,
+            clock_offset_ms,
+        })
+    }
+
+    fn report(&self, report: &Report) {
+        // With the warden gone, nothing that this authority does would be on the record.
+        if record::write_line(&self.socket, report).is_err() {
+            std::process::exit(1);
+        }
+    }
+
+    fn record(&self, event: Event) {
+        self.report(&Report::Event(Timestamp::now(), event));
+    }
+}
+
+struct Tap {
+    node: Box<dyn Node>,
+    warden: Warden,
+    network: Arc<Network>,
+    seat: Seat,
+    /// The steps at which a fault is due.
+    armed: HashSet<(Period, Step)>,
+    /// By the true clock.
+    now: Now,
+    /// A message to all is the same bytes each time, and is looked into once.
+    last_sent: Bytes,
+    round: Round,
+}
+
+/// What is counted, or recorded only once, between one cut and the next.
+#[derive(Default)]
+struct Round {
+    period: Period,
+    sent_bytes: BTreeMap<(PublicKey, Lane), u64>,
+    signatures: HashSet<(DocumentId, Endorsement)>,
+    votes: HashSet<Period>,
+    refusals: usize,
+}
+
+impl Node for Tap {
+    fn handle(&mut self, input: Input, now: Now) {
+        self.now = now;
+        let period = self.network.schedule().round_at(now.wall);
+        if period != self.round.period {
+            self.end_round(period);
+        }
+        let wall = Timestamp(
+            now.wall
+                .0
+                .saturating_add_signed(self.warden.clock_offset_ms.load(Ordering::Relaxed)),
+        );
+        self.node.handle(input, Now { wall, ..now });
+    }
+
+    fn poll_action(&mut self) -> Option<Action> {
+        let action = self.node.poll_action()?;
+        match &action {
+            Action::Send { to, lane, bytes } => {
+                *self.round.sent_bytes.entry((*to, *lane)).or_default() += bytes.len() as u64;
+                if *lane != Lane::Uploads && *bytes != self.last_sent {
+                    self.last_sent = bytes.clone();
+                    Message::decode(bytes)
+                        .iter()
+                        .for_each(|message| self.sending(message));
+                }
+            }
+            Action::Publish(document) => {
+                self.reach(document.period(), Step::Publish);
+                document
+                    .signatures()
+                    .iter()
+                    .for_each(|each| self.signature(document.id(), each));
+                self.warden.record(Event::Published {
+                    period: document.period(),
+                    signatures: document.signatures().len(),
+                });
+            }
+            Action::Event(event) => self.event(event),
+            _ => {}
+        }
+        Some(action)
+    }
+
+    fn wakeup(&self) -> Duration {
+        let next_cut = self.network.schedule().cut(self.round.period.next());
+        self.node
+            .wakeup()
+            .min(self.now.monotonic + next_cut.since(self.now.wall))
+    }
+}
+
+impl Tap {
+    fn end_round(&mut self, next: Period) {
+        let ended = std::mem::replace(
+            &mut self.round,
+            Round {
+                period: next,
+                ..Round::default()
+            },
+        );
+        for ((peer, lane), bytes) in ended.sent_bytes {
+            let class = match lane {
+                Lane::Round => Traffic::Round,
+                Lane::Uploads => Traffic::Upload,
+                Lane::Bulk => Traffic::Other,
+            };
+            let peer = self
+                .network
+                .founders()
+                .seat_of(&peer)
+                .map_or_else(|| peer.to_string(), name);
+            self.warden.record(Event::Traffic {
+                period: ended.period,
+                peer,
+                class,
+                bytes,
+            });
+        }
+    }
+
+    fn sending(&mut self, message: &Message) {
+        match message {
+            Message::Vote(vote) => self.claim(&vote.signed),
+            Message::Propose(proposal) => self.claim(&proposal.signed),
+            Message::Claim(signed) => self.claim(signed),
+            Message::Equivocation(proof) => [&proof.first, &proof.second]
+                .into_iter()
+                .for_each(|signed| self.claim(signed)),
+            Message::Published { id, signatures } => {
+                signatures.iter().for_each(|each| self.signature(*id, each))
+            }
+            _ => {}
+        }
+    }
+
+    fn claim(&mut self, signed: &Signed) {
+        let period = signed.claim.period;
+        let step = match signed.claim.purpose {
+            Purpose::Vote => Step::Vote,
+            Purpose::Proposal => Step::Propose,
+            Purpose::Prepare => Step::Prepare,
+            Purpose::Commit => Step::Commit,
+            Purpose::Document => Step::Sign,
+            _ => return,
+        };
+        let is_own = signed.seat() == self.seat;
+        if is_own {
+            self.reach(period, step);
+        }
+        match step {
+            Step::Vote if is_own && self.round.votes.insert(period) => {
+                self.warden.record(Event::Vote { period })
+            }
+            Step::Sign => self.signature(
+                DocumentId {
+                    period,
+                    digest: signed.claim.subject,
+                },
+                &signed.endorsement,
+            ),
+            _ => {}
+        }
+    }
+
+    fn reach(&mut self, period: Period, step: Step) {
+        if self.armed.remove(&(period, step)) {
+            self.warden.report(&Report::Step(period, step));
+            let _ = self.warden.go.recv();
+        }
+    }
+
+    fn signature(&mut self, id: DocumentId, endorsement: &Endorsement) {
+        if self.round.signatures.insert((id, *endorsement)) {
+            let rendered = UnverifiedDocument::new(Body::default(), vec![*endorsement]);
+            let line = String::from_utf8_lossy(rendered.text())
+                .lines()
+                .last()
+                .unwrap_or_default()
+                .to_owned();
+            self.warden.record(Event::Signature {
+                period: id.period,
+                digest: id.digest,
+                line,
+            });
+        }
+    }
+
+    fn event(&mut self, event: &protocol::Event) {
+        use protocol::Event::{Clock, Decided, Equivocation, Evidence, Refused, Signed, Step};
+        let what = match event {
+            Clock { .. } | Evidence(_) | Signed { .. } => return,
+            Step { seat, .. } if *seat != self.seat => return,
+            Equivocation(proof) => {
+                return self.warden.record(Event::Accused {
+                    authority: name(proof.first.seat()),
+                });
+            }
+            Decided { period, view, .. } => {
+                return self.warden.record(Event::Decided {
+                    period: *period,
+                    view: *view,
+                });
+            }
+            Refused { from, cause } => {
+                self.round.refusals += 1;
+                if self.round.refusals > MAX_REFUSALS_A_ROUND {
+                    return;
+                }
+                let from = from
+                    .and_then(|from| self.network.founders().seat_of(&from))
+                    .map(name);
+                format!(
+                    "Refused from {}: {cause}",
+                    from.as_deref().unwrap_or("itself")
+                )
+            }
+            other => format!("{other:?}"),
+        };
+        self.warden.record(Event::Protocol { what });
+    }
+}
+
+fn name(seat: Seat) -> String {
+    Role::Authority(seat.index()).name()
+}

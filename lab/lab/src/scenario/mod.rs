@@ -1,0 +1,423 @@
+//! The scenario language. `docs/lab.md` is its manual.
+
+mod fault;
+mod moment;
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use lanternway_format::{Committee, MAX_ENTRIES, config};
+use lanternway_herd::{Caches, Clients};
+use lanternway_swarm::{Churn, Scanner};
+use serde::Deserialize;
+use toml::{Table, Value};
+
+pub use self::fault::{Direction, Fault, Kind, Pick};
+pub use self::moment::{Anchor, Length, Moment, Rounds, Step};
+
+const MAX_ROUNDS: u32 = 100_000;
+const MAX_HISTORY: u32 = 1000;
+const MAX_CACHES: usize = 4000;
+
+/// A checked scenario. A *round* is one of its periods, counted from 1.
+#[derive(Debug)]
+pub struct Scenario {
+    pub run: Run,
+    pub faults: Vec<Fault>,
+    rounds: Vec<Settings>,
+}
+
+/// What stays the same throughout.
+#[derive(Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Run {
+    pub seed: u64,
+    #[serde(with = "humantime_serde")]
+    pub period: Duration,
+    pub periods: u32,
+    /// Documents built beforehand. With none, every relay uploads during the warm-up.
+    pub history: u32,
+    /// From the start of the nodes until the first period begins.
+    #[serde(with = "humantime_serde")]
+    pub warm_up: Duration,
+    pub authorities: usize,
+    pub relays: usize,
+    pub caches: usize,
+    pub fallbacks: usize,
+    /// One long-running real client for each, with its clock off by this much.
+    pub watchers: Vec<Length>,
+    /// Each period's relays come from a Tor consensus named on the command line.
+    pub replay: bool,
+}
+
+impl Default for Run {
+    fn default() -> Self {
+        Self {
+            seed: 1,
+            period: Duration::from_secs(60),
+            periods: 3,
+            history: 12,
+            warm_up: Duration::from_secs(3),
+            authorities: 9,
+            relays: 8000,
+            caches: 3,
+            fallbacks: 40,
+            watchers: vec![Length::ZERO],
+            replay: false,
+        }
+    }
+}
+
+/// What may change from one round to the next.
+#[derive(Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    pub authorities: Authorities,
+    pub relays: Relays,
+    pub clients: Clients,
+    pub caches: Caches,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Authorities {
+    /// Between each two sites. Authorities are dealt out to the sites in order, in equal groups.
+    pub round_trips_ms: Vec<Vec<u32>>,
+    /// The share of relays that each can't reach.
+    pub out_of_reach: f64,
+    pub noise: f64,
+    /// How many have a bandwidth file, from the first on. All, if not given.
+    pub bandwidth_files: Option<usize>,
+}
+
+impl Default for Authorities {
+    fn default() -> Self {
+        Self {
+            round_trips_ms: Vec::new(),
+            out_of_reach: 0.02,
+            noise: Scanner::NOISE,
+            bandwidth_files: None,
+        }
+    }
+}
+
+impl Authorities {
+    /// Between two seats of `count`.
+    pub fn round_trip(&self, from: usize, to: usize, count: usize) -> Duration {
+        let site = |seat| seat * self.round_trips_ms.len() / count;
+        let row = self.round_trips_ms.get(site(from));
+        Duration::from_millis(row.map_or(0, |row| row[site(to)]).into())
+    }
+
+    pub fn has_bandwidth_file(&self, seat: usize) -> bool {
+        self.bandwidth_files.is_none_or(|count| seat < count)
+    }
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Relays {
+    pub churn: Churn,
+    /// When the churn's uploads start, and how long they go on.
+    pub at: Moment,
+    pub over: Length,
+    pub burst: Option<Burst>,
+    /// Bad uploads for each good one.
+    pub invalid: f64,
+    pub replayed: f64,
+    /// How many authorities a relay sends each descriptor to.
+    pub fan_out: usize,
+}
+
+impl Default for Relays {
+    fn default() -> Self {
+        Self {
+            churn: Churn::default(),
+            at: Moment::BEGIN,
+            over: Length::Periods(1.0),
+            burst: None,
+            invalid: 0.0,
+            replayed: 0.0,
+            fan_out: 1,
+        }
+    }
+}
+
+/// A share of all relays upload once more.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Burst {
+    pub share: f64,
+    pub at: Moment,
+    pub over: Length,
+}
+
+/// The file as written. The sections are read here so that a mistake in one gets a line number.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct File {
+    run: Run,
+    #[serde(rename = "authorities")]
+    _authorities: Authorities,
+    #[serde(rename = "relays")]
+    _relays: Relays,
+    #[serde(rename = "clients")]
+    _clients: Clients,
+    #[serde(rename = "caches")]
+    _caches: Caches,
+    change: Vec<Change>,
+    fault: Vec<Fault>,
+}
+
+#[derive(Deserialize)]
+struct Change {
+    period: Rounds,
+    #[serde(flatten)]
+    settings: Table,
+}
+
+impl Scenario {
+    pub fn load(path: &Path) -> anyhow::Result<Self> {
+        let text = config::read_text(path, config::MAX_TOML_BYTES)?;
+        Self::parse(&text).with_context(|| path.display().to_string())
+    }
+
+    pub fn parse(text: &str) -> anyhow::Result<Self> {
+        let File {
+            run,
+            change: changes,
+            fault: faults,
+            ..
+        } = config::parse_toml(text).map_err(anyhow::Error::msg)?;
+        run.check()?;
+        let mut base: Table = text.parse()?;
+        base.retain(|section, _| !matches!(section, "run" | "change" | "fault"));
+        for (number, change) in (1..).zip(&changes) {
+            ensure!(
+                change.period.first() <= run.periods,
+                "change {number}: the run has only {} periods",
+                run.periods
+            );
+        }
+        let settings = |round| {
+            let mut table = base.clone();
+            for change in changes
+                .iter()
+                .filter(|change| change.period.contains(round))
+            {
+                overlay(&mut table, &change.settings);
+            }
+            let settings: Settings = table.try_into()?;
+            settings.check(&run).map(|()| settings)
+        };
+        let rounds = (1..=run.periods)
+            .map(|round| settings(round).with_context(|| format!("in period {round}")));
+        let rounds = rounds.collect::<anyhow::Result<_>>()?;
+        for (number, fault) in (1..).zip(&faults) {
+            fault
+                .check(&run)
+                .with_context(|| format!("fault {number}"))?;
+        }
+        Ok(Self {
+            run,
+            faults,
+            rounds,
+        })
+    }
+
+    pub fn rounds(&self) -> std::ops::RangeInclusive<u32> {
+        1..=self.run.periods
+    }
+
+    /// Before the first round they are the first's, and after the last the last's.
+    pub fn settings(&self, round: u32) -> &Settings {
+        &self.rounds[round.clamp(1, self.run.periods) as usize - 1]
+    }
+
+    /// Whether clients on one machine need shaped links.
+    pub fn is_shaped(&self) -> bool {
+        self.rounds.iter().any(|round| round.clients.is_shaped())
+    }
+
+    /// How many load generators the largest wave needs.
+    pub fn generators(&self) -> usize {
+        let waves = self.rounds.iter().filter(|round| round.clients.count > 0);
+        waves
+            .map(|round| round.clients.shards() as usize)
+            .max()
+            .unwrap_or(0)
+    }
+}
+
+impl Run {
+    fn check(&self) -> anyhow::Result<()> {
+        let limit = |key: &str, value: usize, least: usize, most: usize| {
+            ensure!(
+                (least..=most).contains(&value),
+                "run.{key} is {value}; it must be from {least} to {most}"
+            );
+            Ok(())
+        };
+        ensure!(
+            self.period.subsec_nanos() == 0,
+            "run.period must be whole seconds"
+        );
+        limit("period", self.period.as_secs() as usize, 1, 86_400)?;
+        limit("warm_up", self.warm_up.as_secs() as usize, 0, 86_400)?;
+        limit("periods", self.periods as usize, 1, MAX_ROUNDS as usize)?;
+        limit("history", self.history as usize, 0, MAX_HISTORY as usize)?;
+        limit("authorities", self.authorities, 1, Committee::MAX_MEMBERS)?;
+        limit("relays", self.relays, 1, MAX_ENTRIES / 2)?;
+        limit("caches", self.caches, 1, MAX_CACHES)?;
+        limit("fallbacks", self.fallbacks, 1, MAX_CACHES)?;
+        ensure!(
+            !self.replay || self.history == 0,
+            "run.replay needs run.history = 0"
+        );
+        Ok(())
+    }
+}
+
+impl Settings {
+    fn check(&self, run: &Run) -> anyhow::Result<()> {
+        let Self {
+            authorities,
+            relays,
+            clients,
+            caches,
+        } = self;
+        let churn = relays
+            .churn
+            .shares()
+            .map(|(key, share)| (format!("relays.churn.{key}"), share));
+        let others = [
+            ("authorities.out_of_reach", authorities.out_of_reach),
+            ("authorities.noise", authorities.noise),
+            ("relays.invalid", relays.invalid),
+            ("relays.replayed", relays.replayed),
+            (
+                "relays.burst.share",
+                relays.burst.as_ref().map_or(0.0, |burst| burst.share),
+            ),
+        ];
+        for (key, share) in churn
+            .into_iter()
+            .chain(others.map(|(key, share)| (key.into(), share)))
+        {
+            ensure!(
+                (0.0..=1.0).contains(&share),
+                "{key} is {share}; it must be from 0 to 1"
+            );
+        }
+        let sites = &authorities.round_trips_ms;
+        ensure!(
+            sites.iter().all(|row| row.len() == sites.len()),
+            "authorities.round_trips_ms needs a row and a column for each site"
+        );
+        ensure!(
+            (1..=run.authorities).contains(&relays.fan_out),
+            "relays.fan_out must be from 1 to {}",
+            run.authorities
+        );
+        let burst = relays.burst.as_ref().map(|burst| (burst.at, burst.over));
+        for (at, over) in burst.into_iter().chain([(relays.at, relays.over)]) {
+            ensure!(
+                at.step().is_none(),
+                "relays don't see the steps of a round: count `at` from begin, cut, deadline or top"
+            );
+            ensure!(
+                over.millis(run.period) >= 0,
+                "relays: `over` can't be negative"
+            );
+        }
+        clients.check()?;
+        caches.check()
+    }
+}
+
+/// Tables merge key by key, and any other value replaces the old one.
+fn overlay(table: &mut Table, changes: &Table) {
+    for (key, new) in changes {
+        match (table.get_mut(key), new) {
+            // A popularity is a table with one key, which names the distribution.
+            (Some(Value::Table(old)), Value::Table(new)) if key != "popularity" => {
+                overlay(old, new)
+            }
+            _ => drop(table.insert(key.clone(), new.clone())),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn refusal(text: &str) -> String {
+        format!("{:#}", Scenario::parse(text).unwrap_err())
+    }
+
+    #[test]
+    fn a_change_holds_only_in_its_periods_and_keeps_the_other_keys() {
+        let text = "[relays.churn]\njoin = 0.5\n[[change]]\nperiod = 2\nrelays.churn.leave = 0.25";
+        let scenario = Scenario::parse(text).unwrap();
+        let churn = |round| &scenario.settings(round).relays.churn;
+        assert_eq!((churn(2).join, churn(2).leave), (0.5, 0.25));
+        assert_eq!(
+            (churn(3).join, churn(3).leave),
+            (0.5, Churn::default().leave)
+        );
+    }
+
+    #[test]
+    fn a_mistake_is_refused_by_name() {
+        for (text, cause) in [
+            ("[relays]\nfanout = 2", "line 2"),
+            ("[run]\nperiods = 0", "run.periods is 0"),
+            (
+                "[[change]]\nperiod = 2\nrelays.churn.leave = 2.0",
+                "in period 2: relays.churn.leave is 2",
+            ),
+            (
+                "[[change]]\nperiod = 2\nrelay.invalid = 0.1",
+                "unknown field `relay`",
+            ),
+            ("[[change]]\nperiod = 9", "only 3 periods"),
+            (
+                "[[fault]]\nperiod = 1\nkind = 'kill'",
+                "either `authorities` or `caches`",
+            ),
+            (
+                "[[fault]]\nperiod = 1\nkind = 'kill'\nauthorities = [10]",
+                "numbered from 1 to 9",
+            ),
+            (
+                "[[fault]]\nperiod = 1\nkind = 'kill'\nauthorities = [1]\nby = '1s'",
+                "unknown field `by`",
+            ),
+            (
+                "[[fault]]\nperiod = 1\nkind = 'clock'\nby = '1s'\ncaches = [1]",
+                "only authorities",
+            ),
+        ] {
+            assert!(
+                refusal(text).contains(cause),
+                "{text:?} gave: {}",
+                refusal(text)
+            );
+        }
+    }
+
+    #[test]
+    fn sites_take_equal_groups_of_authorities() {
+        let round_trips_ms = vec![vec![40, 100, 180], vec![100, 40, 280], vec![180, 280, 40]];
+        let sites = Authorities {
+            round_trips_ms,
+            ..Default::default()
+        };
+        let from_the_fourth: Vec<_> = (0..9)
+            .map(|to| sites.round_trip(3, to, 9).as_millis())
+            .collect();
+        assert_eq!(from_the_fourth, [100, 100, 100, 40, 40, 40, 280, 280, 280]);
+    }
+}

@@ -1,0 +1,420 @@
+//! A warden runs one role's process on its host, causes its faults, and keeps its record.
+//!
+//! Wardens never talk to each other. Each follows the same [`plan`](crate::plan) by its own clock,
+//! so a run needs no coordinator, on one machine or on a thousand.
+
+mod child;
+mod flood;
+mod links;
+mod observer;
+mod station;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanternway_format::{Period, Timestamp};
+use lanternway_testnet::Ports;
+use serde_json::json;
+use tokio::sync::mpsc;
+use tokio::task::block_in_place;
+use tokio_util::sync::CancellationToken;
+
+pub use self::child::Usage;
+use self::child::{Child, Condition};
+pub use self::station::Site;
+use self::station::Station;
+use crate::files;
+use crate::layout::Role;
+use crate::plan::{Episode, Start};
+use crate::record::{Disk, Event, Journal, Recorder};
+use crate::roles::tap::Order;
+use crate::scenario::{Kind, Step};
+use crate::stage::{Stage, sleep_until};
+
+/// How often a warden looks whether its process still lives.
+const PULSE: Duration = Duration::from_millis(200);
+/// How long a process that crashed stays down.
+const CRASH_PAUSE: Duration = Duration::from_secs(1);
+/// Usage and backups are taken this long before a cut.
+const BEFORE_CUT: Duration = Duration::from_millis(100);
+
+pub struct Warden {
+    stage: Arc<Stage>,
+    role: Role,
+    recorder: Recorder,
+    child: Child,
+    station: Option<Station>,
+    steps: mpsc::UnboundedReceiver<(Period, Step)>,
+    pending: Vec<Episode>,
+    /// Each with the time at which it ends.
+    active: Vec<(Episode, Timestamp)>,
+    /// When the process may next start, and the id of the crash that then ends.
+    may_start: (Timestamp, Option<usize>),
+    /// What the process will find at its next start.
+    finds: (Journal, Disk),
+    /// The next period whose cut needs a measurement.
+    next_cut: Period,
+}
+
+impl Warden {
+    /// `last_seen` is when the host last ran, if it has lost power since.
+    pub fn new(
+        site: &Site,
+        role: Role,
+        plan: &[Episode],
+        last_seen: Option<Timestamp>,
+        ports: &mut Ports,
+    ) -> anyhow::Result<Self> {
+        let (stage, now) = (site.stage.clone(), Timestamp::now());
+        let recorder = Recorder::open(&stage.launch.records, &role.name())?;
+        let mut pending: Vec<Episode> = plan
+            .iter()
+            .filter(|episode| episode.role == role)
+            .cloned()
+            .collect();
+        let is_node = matches!(role, Role::Authority(_) | Role::Cache(_));
+        let station = is_node
+            .then(|| Station::open(site, role, &pending, recorder.clone(), ports))
+            .transpose()?;
+        if let Some(last_seen) = last_seen {
+            let id = unplanned_id(last_seen);
+            recorder.record_at(last_seen, Event::fault(id, "power", json!({})));
+            recorder.record(Event::Recovered { id });
+            pending.retain(|episode| !matches!(episode.start, Start::At(start) if episode.end.time(start) < now));
+        }
+        let (step_sender, steps) = mpsc::unbounded_channel();
+        let start = if matches!(role, Role::Authority(_)) {
+            stage.authorities_start()
+        } else {
+            now
+        };
+        let warden = Self {
+            child: Child::new(&stage, role, recorder.clone(), step_sender),
+            next_cut: stage.schedule().round_at(now + BEFORE_CUT).next(),
+            may_start: (start, None),
+            finds: (
+                Journal::Lost,
+                if last_seen.is_some() {
+                    Disk::Kept
+                } else {
+                    Disk::New
+                },
+            ),
+            active: Vec::new(),
+            stage,
+            role,
+            recorder,
+            station,
+            steps,
+            pending,
+        };
+        warden
+            .station
+            .iter()
+            .for_each(|station| station.node.clear_runtime_dir());
+        if last_seen.is_none() && warden.next_expiry().is_some() {
+            warden.renew_key(false)?;
+        }
+        Ok(warden)
+    }
+
+    /// Returns at `stop`, or once a load generator has run all its waves.
+    pub async fn run(mut self, stop: CancellationToken) -> anyhow::Result<()> {
+        while !stop.is_cancelled() && !self.is_done() {
+            block_in_place(|| self.advance())?;
+            tokio::select! {
+                () = sleep_until(self.next_change()) => {}
+                Some(step) = self.steps.recv() => block_in_place(|| self.reach(step))?,
+                () = stop.cancelled() => {}
+            }
+            if let Some(ended) = self
+                .station
+                .as_mut()
+                .and_then(|station| station.tasks.try_join_next())
+            {
+                ended??;
+            }
+        }
+        if self.station.is_none() {
+            self.recorder.record(self.child.measure().event(0));
+        }
+        self.recorder.record(Event::Finished);
+        Ok(())
+    }
+
+    fn is_done(&mut self) -> bool {
+        match self.child.ended() {
+            Some(status) if status.success() && matches!(self.role, Role::Clients(_)) => {
+                return true;
+            }
+            Some(status) => {
+                let (now, log) = (Timestamp::now(), self.stage.log_file(self.role));
+                tracing::warn!(
+                    "{} ended by itself ({status}); see {}",
+                    self.role.name(),
+                    log.display()
+                );
+                self.recorder.record(Event::fault(
+                    unplanned_id(now),
+                    "crash",
+                    json!({ "status": status.to_string() }),
+                ));
+                self.may_start = (now + CRASH_PAUSE, Some(unplanned_id(now)));
+            }
+            None => {}
+        }
+        false
+    }
+
+    fn next_change(&self) -> Timestamp {
+        let now = Timestamp::now();
+        let starts = self
+            .pending
+            .iter()
+            .filter_map(|episode| match episode.start {
+                Start::At(time) => Some(time),
+                Start::Step(..) => None,
+            });
+        let ends = self.active.iter().map(|(_, end)| *end);
+        let start = Some(self.may_start.0).filter(|start| *start > now);
+        let cut = self.stage.schedule().cut(self.next_cut) - BEFORE_CUT;
+        starts
+            .chain(ends)
+            .chain(start)
+            .fold(cut.min(now + PULSE), Timestamp::min)
+    }
+
+    /// The process waits at a step, so its faults begin before its message leaves.
+    fn reach(&mut self, reached: (Period, Step)) -> anyhow::Result<()> {
+        for episode in &mut self.pending {
+            if let Start::Step(period, step, after) = episode.start
+                && (period, step) == reached
+            {
+                episode.start = Start::At(Timestamp::now() + after);
+            }
+        }
+        self.advance()?;
+        self.child.order(Order::Go);
+        Ok(())
+    }
+
+    fn advance(&mut self) -> anyhow::Result<()> {
+        let now = Timestamp::now();
+        if now + BEFORE_CUT >= self.stage.schedule().cut(self.next_cut) {
+            self.before_cut()?;
+        }
+        // Both before acting, so that a fault that goes on in the next period has no gap.
+        let ended: Vec<_> = self.active.extract_if(.., |(_, end)| *end <= now).collect();
+        let begun: Vec<_> = self
+            .pending
+            .extract_if(
+                ..,
+                |episode| matches!(episode.start, Start::At(time) if time <= now),
+            )
+            .collect();
+        for episode in begun {
+            self.recorder
+                .record_at(now, describe(&self.stage, &episode));
+            if !episode.by_hand {
+                self.begin(&episode)?;
+            }
+            let Start::At(start) = episode.start else {
+                unreachable!("it has begun")
+            };
+            let end = episode.end.time(start);
+            self.active.push((episode, end));
+        }
+        for (episode, _) in ended {
+            let is_expired = |(other, _): &(Episode, _)| other.kind == Kind::ExpiredKey {};
+            if episode.kind == (Kind::ExpiredKey {}) && !self.active.iter().any(is_expired) {
+                self.renew_key(false)?;
+            }
+            self.recorder
+                .record_at(now, Event::Recovered { id: episode.id });
+        }
+        self.reconcile(now)
+    }
+
+    fn before_cut(&mut self) -> anyhow::Result<()> {
+        let period = self.next_cut;
+        self.next_cut = period.next();
+        let Some(station) = &self.station else {
+            self.recorder.record(self.child.measure().event(0));
+            return Ok(());
+        };
+        self.recorder.record(
+            self.child
+                .measure()
+                .event(files::size(&station.node.data_dir())),
+        );
+        station.record_traffic(period.previous());
+        for episode in &self.pending {
+            if matches!(episode.kind, Kind::OldDisk { age, .. } if self.stage.period(episode.round - age) == period)
+            {
+                // As a snapshot of the volume would be: all of it from one instant.
+                self.child.set(Condition {
+                    paused: true,
+                    ..self.condition()
+                });
+                std::thread::sleep(Duration::from_millis(5));
+                files::copy(&station.node.data_dir(), &station.backup_dir(episode))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// What happens once, as a fault begins.
+    fn begin(&mut self, episode: &Episode) -> anyhow::Result<()> {
+        let Some(station) = &self.station else {
+            return Ok(());
+        };
+        if episode.kind.kills() {
+            self.child.kill();
+        }
+        if episode.kind.loses_journal() {
+            station.node.clear_runtime_dir();
+            self.finds.0 = Journal::Lost;
+        }
+        match episode.kind {
+            Kind::EmptyDisk { .. } => {
+                files::remove(&station.node.data_dir())?;
+                self.finds.1 = Disk::Empty;
+            }
+            Kind::OldDisk { .. } => {
+                files::remove(&station.node.data_dir())?;
+                std::fs::rename(station.backup_dir(episode), station.node.data_dir()).map_err(
+                    |error| {
+                        anyhow::anyhow!(
+                            "{} has no backup from before this fault; raise its `age`: {error}",
+                            self.role.name()
+                        )
+                    },
+                )?;
+                self.finds.1 = Disk::Old;
+            }
+            Kind::RenewKey { revoke } => self.renew_key(revoke)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// The new key lasts until the next `expired-key` fault.
+    fn renew_key(&self, revoke: bool) -> anyhow::Result<()> {
+        self.station
+            .iter()
+            .try_for_each(|station| station.renew_key(revoke, self.next_expiry()))
+    }
+
+    fn next_expiry(&self) -> Option<Timestamp> {
+        let expiries = self
+            .pending
+            .iter()
+            .filter(|episode| episode.kind == Kind::ExpiredKey {});
+        expiries
+            .map(|episode| {
+                self.stage
+                    .schedule()
+                    .valid_after(self.stage.period(episode.round))
+            })
+            .min()
+    }
+
+    fn in_force(&self) -> impl Iterator<Item = &Episode> {
+        self.active
+            .iter()
+            .map(|(episode, _)| episode)
+            .filter(|episode| !episode.by_hand)
+    }
+
+    fn condition(&self) -> Condition {
+        let mut condition = Condition::default();
+        for episode in self.in_force() {
+            match episode.kind {
+                Kind::Pause {} => condition.paused = true,
+                Kind::Silence {} => {
+                    condition.paused |= self
+                        .station
+                        .as_ref()
+                        .is_some_and(Station::pauses_for_silence)
+                }
+                Kind::FullDisk {} => condition.disk_is_full = true,
+                Kind::Clock { by } => condition.clock_offset_ms += self.stage.millis(by),
+                _ => {}
+            }
+        }
+        condition
+    }
+
+    /// Makes the process and its surroundings what the faults in force say.
+    fn reconcile(&mut self, now: Timestamp) -> anyhow::Result<()> {
+        let in_force: Vec<Episode> = self.in_force().cloned().collect();
+        if let Some(station) = &mut self.station
+            && station.apply(&in_force, now)?
+        {
+            self.child.kill();
+        }
+        let condition = self.condition();
+        if self.child.is_running() {
+            self.child.set(condition);
+        } else if now >= self.may_start.0 && !in_force.iter().any(|episode| episode.kind.kills()) {
+            self.may_start
+                .1
+                .take()
+                .into_iter()
+                .for_each(|id| self.recorder.record(Event::Recovered { id }));
+            let (journal, disk) = std::mem::replace(&mut self.finds, (Journal::Kept, Disk::Kept));
+            self.recorder.record(Event::Started { journal, disk });
+            self.child.start(condition)?;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Warden {
+    fn drop(&mut self) {
+        self.child.kill();
+        self.station
+            .iter()
+            .for_each(|station| station.node.clear_runtime_dir());
+    }
+}
+
+/// No plan has this many faults, and no node two unplanned ones in a millisecond.
+pub fn unplanned_id(time: Timestamp) -> usize {
+    time.0 as usize
+}
+
+fn describe(stage: &Stage, episode: &Episode) -> Event {
+    let peers: Vec<String> = episode
+        .peers
+        .iter()
+        .map(|seat| Role::Authority(*seat).name())
+        .collect();
+    let (kind, details) = match &episode.kind {
+        Kind::Kill {} | Kind::Restart {} => ("kill", json!({})),
+        Kind::Reboot {} => ("reboot", json!({})),
+        Kind::OldDisk { .. } => ("old-disk", json!({})),
+        Kind::EmptyDisk { .. } => ("empty-disk", json!({})),
+        Kind::FullDisk {} => ("full-disk", json!({})),
+        Kind::Pause {} => ("pause", json!({})),
+        Kind::Silence {} => ("silence", json!({})),
+        Kind::Clock { by } => ("clock", json!({ "by_ms": stage.millis(*by) })),
+        Kind::Delay { by, direction, .. } => (
+            "delay",
+            json!({ "peers": peers, "direction": direction, "by_ms": stage.millis(*by) }),
+        ),
+        Kind::Throttle { bits_per_second } => {
+            ("throttle", json!({ "bits_per_second": bits_per_second }))
+        }
+        Kind::Partition { direction, .. } => (
+            "partition",
+            json!({ "peers": peers, "direction": direction }),
+        ),
+        Kind::Lie { how } => ("lie", json!({ "how": how })),
+        Kind::BadCache { how } => ("bad-cache", json!({ "how": how })),
+        Kind::Flood { .. } => ("flood", json!({})),
+        Kind::RenewKey { revoke } => ("renew-key", json!({ "revoke": revoke })),
+        Kind::ExpiredKey {} => ("expired-key", json!({})),
+    };
+    Event::fault(episode.id, kind, details)
+}

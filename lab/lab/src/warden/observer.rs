@@ -1,0 +1,163 @@
+//! Asks a node's public port what it serves, as anyone could.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanternway_client::http::{self, StatusCode};
+use lanternway_client::{Endpoint, Tcp, wire};
+use lanternway_format::{Digest, MAX_DOCUMENT_BYTES, Period, Timestamp};
+use tokio::task::block_in_place;
+use tokio::time::{sleep, timeout};
+
+use crate::bodies::{self, Bodies};
+use crate::record::{Event, Recorder};
+use crate::stage::{Stage, sleep_until};
+
+/// Between requests that fail at once. A node that is well is waited on, not polled.
+const RETRY: Duration = Duration::from_millis(20);
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+
+pub struct Observer {
+    pub stage: Arc<Stage>,
+    pub recorder: Recorder,
+    pub server: Endpoint,
+    /// An authority's bodies are kept, and it is asked what is in use.
+    pub bodies: Option<Arc<Bodies>>,
+    pub measures_sizes: bool,
+}
+
+impl Observer {
+    /// Where a node that binds this address is reached from its own host.
+    pub fn endpoint(mut listen: SocketAddr) -> SocketAddr {
+        if listen.ip().is_unspecified() {
+            listen.set_ip(std::net::Ipv4Addr::LOCALHOST.into());
+        }
+        listen
+    }
+
+    pub async fn run(self) -> anyhow::Result<()> {
+        let schedule = *self.stage.schedule();
+        for period in self.stage.live_periods() {
+            sleep_until(schedule.cut(period)).await;
+            let left = schedule.cut(period.next()).since(Timestamp::now());
+            let both = async { tokio::try_join!(self.watch(period), self.ask_in_use(period)) };
+            if !left.is_zero() {
+                timeout(left, both)
+                    .await
+                    .map_or(Ok(()), |result| result.map(drop))?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn watch(&self, period: Period) -> anyhow::Result<()> {
+        let (schedule, path) = (self.stage.schedule(), wire::document_path(period.0));
+        let (mut time, mut text) = loop {
+            if let Ok(Some(reply)) = self.get(&path).await {
+                break reply;
+            }
+            let next = http::send(
+                &Tcp,
+                &self.server,
+                http::get(&wire::next_path(period.0 - 1)),
+            );
+            let is_out = |reply: &http::Response<_>| {
+                wire::number(reply.headers(), &wire::PERIOD) == Some(period.0)
+            };
+            if !matches!(timeout(LONGEST_WAIT, next).await, Ok(Ok(reply)) if is_out(&reply)) {
+                sleep(RETRY).await;
+            }
+        };
+        self.record(time, period, &text)?;
+        // The last look is long after the top, to keep out of the clients' way.
+        for again in [
+            schedule.deadline(period),
+            schedule.cut(period.next()) - schedule.length / 12,
+        ] {
+            sleep_until(again).await;
+            if let Ok(Some(reply)) = self.get(&path).await
+                && reply.1 != text
+            {
+                (time, text) = reply;
+                self.record(time, period, &text)?;
+            }
+            if self.measures_sizes && again == schedule.deadline(period) {
+                let relays = text
+                    .split(|byte| *byte == b'\n')
+                    .filter(|line| line.starts_with(b"relay "))
+                    .count();
+                let (delta_bytes, snapshot_bytes) =
+                    (self.size_from(period.0 - 1).await, self.size_from(0).await);
+                self.recorder.record(Event::Sizes {
+                    period,
+                    relays,
+                    delta_bytes,
+                    snapshot_bytes,
+                });
+            }
+        }
+        Ok(())
+    }
+
+    fn record(&self, time: Timestamp, period: Period, text: &[u8]) -> anyhow::Result<()> {
+        let event = block_in_place(|| match &self.bodies {
+            Some(bodies) => bodies.served(period, text),
+            None => Ok(bodies::describe(period, text)),
+        });
+        self.recorder.record_at(time, event?);
+        Ok(())
+    }
+
+    async fn ask_in_use(&self, period: Period) -> anyhow::Result<()> {
+        let schedule = self.stage.schedule();
+        if self.bodies.is_none() {
+            return Ok(());
+        }
+        sleep_until(schedule.valid_after(period) + schedule.length / 4).await;
+        let asked = Timestamp::now();
+        if let Ok(reply) = self.get(wire::DOCUMENT_PATH).await {
+            let text = reply.map(|(_, text)| text);
+            let number = |line: &[u8]| {
+                str::from_utf8(line.strip_prefix(b"period ")?)
+                    .ok()?
+                    .parse()
+                    .ok()
+                    .map(Period)
+            };
+            let period = text
+                .as_ref()
+                .and_then(|text| text.split(|byte| *byte == b'\n').find_map(number));
+            self.recorder.record_at(
+                asked,
+                Event::InUse {
+                    period,
+                    file: text.map(|text| Digest::of(&text)),
+                },
+            );
+        }
+        Ok(())
+    }
+
+    /// When the reply began, and its text; `None` for a 404.
+    async fn get(&self, path: &str) -> anyhow::Result<Option<(Timestamp, Bytes)>> {
+        let reply = http::send(&Tcp, &self.server, http::get(path)).await?;
+        let time = Timestamp::now();
+        match reply.status() {
+            StatusCode::OK => Ok(Some((
+                time,
+                reply.into_body().collect(MAX_DOCUMENT_BYTES).await?,
+            ))),
+            StatusCode::NOT_FOUND => Ok(None),
+            status => anyhow::bail!("status {status}"),
+        }
+    }
+
+    async fn size_from(&self, held: u64) -> Option<usize> {
+        let reply = http::send(&Tcp, &self.server, http::get(&wire::next_path(held)))
+            .await
+            .ok()?;
+        (reply.status() == StatusCode::OK).then_some(reply.body().remaining_bytes()? as usize)
+    }
+}

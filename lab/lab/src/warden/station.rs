@@ -1,0 +1,313 @@
+//! An authority's or a cache's surroundings on its host: its files, and what stands between it and
+//! the others.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use lanternway_format::{KeyCertificate, SecretKey, Signer, Timestamp, config};
+use lanternway_herd::link::Link as ClientLink;
+use lanternway_herd::{BadCache, bad_cache};
+use lanternway_testnet::{Node, Ports};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use toml::{Table, toml};
+
+use super::flood::Flood;
+use super::links::{Conditions, Link, Links, Way};
+use super::observer::Observer;
+use crate::bodies::Bodies;
+use crate::layout::{self, Role};
+use crate::plan::Episode;
+use crate::record::{Event, Recorder, Traffic};
+use crate::scenario::{Direction, Kind};
+use crate::stage::Stage;
+
+const BACKLOG: u32 = 4096;
+/// How many caches are asked for the sizes of their replies, in case some are down.
+const MEASURED_CACHES: usize = 2;
+
+/// What the nodes of one host share.
+pub struct Site {
+    pub stage: Arc<Stage>,
+    pub bodies: Arc<Bodies>,
+    pub client_link: Option<Arc<ClientLink>>,
+}
+
+pub struct Station {
+    pub node: Node,
+    stage: Arc<Stage>,
+    recorder: Recorder,
+    /// Its own public port, behind any proxy.
+    public: SocketAddr,
+    front: Front,
+    flood: Option<Flood>,
+    pub tasks: JoinSet<anyhow::Result<()>>,
+}
+
+enum Front {
+    Authority {
+        seat: usize,
+        links: Arc<Links>,
+        conditions: watch::Sender<Conditions>,
+    },
+    Cache {
+        index: usize,
+        how: watch::Sender<Option<BadCache>>,
+        capacity: Option<u32>,
+        link: Option<Arc<ClientLink>>,
+    },
+}
+
+impl Station {
+    /// Starts the proxies and the observer, and points the node's configuration at them.
+    pub fn open(
+        site: &Site,
+        role: Role,
+        episodes: &[Episode],
+        recorder: Recorder,
+        ports: &mut Ports,
+    ) -> anyhow::Result<Self> {
+        let (stage, mut tasks) = (site.stage.clone(), JoinSet::new());
+        let node = stage.placed(role)?;
+        let mut public = Observer::endpoint(node.listens[0]);
+        let front = match role {
+            Role::Authority(seat) => {
+                let members = stage.network.founders().members();
+                let conditions = watch::Sender::new(Conditions {
+                    peers: vec![Default::default(); members.len()],
+                    bits_per_second: None,
+                });
+                let links = Links::new(seat as u8, conditions.subscribe());
+                let inner = ports.free()?;
+                tasks.spawn(forever(
+                    links.clone().answer(listen(node.listens[1])?, inner),
+                ));
+                let mut peer_addresses = Table::new();
+                for (peer, member) in members.iter().enumerate().filter(|(peer, _)| *peer != seat) {
+                    let listener = listen((Ipv4Addr::LOCALHOST, 0).into())?;
+                    peer_addresses.insert(
+                        member.name.to_string(),
+                        listener.local_addr()?.to_string().into(),
+                    );
+                    tasks.spawn(forever(links.clone().dial(
+                        listener,
+                        peer,
+                        layout::resolve(&member.peer)?.into(),
+                    )));
+                }
+                let inner = inner.to_string();
+                node.configure(toml! { peer_listen = inner  peer_addresses = peer_addresses })?;
+                Front::Authority {
+                    seat,
+                    links,
+                    conditions,
+                }
+            }
+            Role::Cache(index) => {
+                let how = watch::Sender::new(None);
+                if episodes
+                    .iter()
+                    .any(|episode| matches!(episode.kind, Kind::BadCache { .. }))
+                {
+                    public = ports.free()?;
+                    let proxy = bad_cache::serve(listen(node.listens[0])?, public, how.subscribe());
+                    tasks.spawn(async { match proxy.await? {} });
+                    let inner = public.to_string();
+                    node.configure(toml! { listen = inner })?;
+                }
+                Front::Cache {
+                    index,
+                    how,
+                    capacity: None,
+                    link: site.client_link.clone(),
+                }
+            }
+            _ => unreachable!("only nodes are placed"),
+        };
+        let observer = Observer {
+            stage: stage.clone(),
+            recorder: recorder.clone(),
+            server: public.into(),
+            bodies: matches!(role, Role::Authority(_)).then(|| site.bodies.clone()),
+            measures_sizes: matches!(role, Role::Cache(..MEASURED_CACHES)),
+        };
+        tasks.spawn(observer.run());
+        Ok(Self {
+            node,
+            stage,
+            recorder,
+            public,
+            front,
+            flood: None,
+            tasks,
+        })
+    }
+
+    /// Whether silence can be had only by freezing the process.
+    pub fn pauses_for_silence(&self) -> bool {
+        matches!(self.front, Front::Cache { link: None, .. })
+    }
+
+    /// Brings the surroundings into line with the faults in force. Says whether the node must
+    /// restart to read its configuration.
+    pub fn apply(&mut self, active: &[Episode], now: Timestamp) -> anyhow::Result<bool> {
+        let flood = active.iter().find_map(|episode| match episode.kind {
+            Kind::Flood { connections } => Some(connections),
+            _ => None,
+        });
+        if flood.is_some() != self.flood.is_some() {
+            self.flood = flood
+                .map(|connections| Flood::start(self.public, connections, self.recorder.clone()));
+        }
+        let stage = &self.stage;
+        match &mut self.front {
+            Front::Authority {
+                seat, conditions, ..
+            } => {
+                let new = link_conditions(stage, *seat, active, now);
+                conditions.send_if_modified(|old| std::mem::replace(old, new.clone()) != new);
+                Ok(false)
+            }
+            Front::Cache {
+                index,
+                how,
+                capacity,
+                link,
+            } => {
+                let bad = active.iter().find_map(|episode| match episode.kind {
+                    Kind::BadCache { how } => Some(how),
+                    _ => None,
+                });
+                how.send_replace(bad);
+                if let Some(link) = link {
+                    link.silence(
+                        self.node.listens[0],
+                        active
+                            .iter()
+                            .any(|episode| episode.kind == Kind::Silence {}),
+                    );
+                }
+                let caches = &stage.scenario.settings(stage.open_round_at(now)).caches;
+                let honest =
+                    caches.advertised(*index, stage.scenario.run.caches, stage.layout.seed);
+                let wanted = bad.map_or(honest, |bad| bad.advertised(honest));
+                let changed = capacity.replace(wanted) != Some(wanted);
+                if changed {
+                    self.node.configure(toml! { capacity = wanted })?;
+                }
+                Ok(changed)
+            }
+        }
+    }
+
+    /// Records the bytes that crossed the peer links since the last call.
+    pub fn record_traffic(&self, period: lanternway_format::Period) {
+        let Front::Authority { seat, links, .. } = &self.front else {
+            return;
+        };
+        for peer in (0..self.stage.scenario.run.authorities).filter(|peer| peer != seat) {
+            let (bytes, peer) = (links.take_sent_bytes(peer), Role::Authority(peer).name());
+            self.recorder.record(Event::Traffic {
+                period,
+                peer,
+                class: Traffic::Wire,
+                bytes,
+            });
+        }
+    }
+
+    pub fn backup_dir(&self, episode: &Episode) -> PathBuf {
+        self.node
+            .data_dir()
+            .with_file_name(format!("backup{}", episode.id))
+    }
+
+    /// Gives an authority a new signing key, as its operator would.
+    pub fn renew_key(&self, revoke: bool, until: Option<Timestamp>) -> anyhow::Result<()> {
+        let (identity, old) = (
+            config::read_key(&self.node.identity_file())?,
+            self.node.keyring().signer()?.certificate,
+        );
+        let (key, serial) = (SecretKey::generate(), old.serial + 1);
+        let span = Timestamp(0)..until.unwrap_or(Timestamp::from_secs(u32::MAX.into()));
+        let certificate = KeyCertificate::issue(
+            &identity,
+            key.public(),
+            serial,
+            if revoke { serial } else { old.revokes_below },
+            span,
+        );
+        self.node.keyring().add_signer(&Signer {
+            identity: identity.public(),
+            key,
+            certificate,
+        })?;
+        Ok(())
+    }
+}
+
+fn link_conditions(stage: &Stage, seat: usize, active: &[Episode], now: Timestamp) -> Conditions {
+    let (settings, count) = (
+        &stage.scenario.settings(stage.round_at(now)).authorities,
+        stage.scenario.run.authorities,
+    );
+    let plain = |peer| {
+        let half = settings.round_trip(seat, peer, count) / 2;
+        [
+            Link {
+                cut: false,
+                delay: half,
+                return_delay: half,
+            },
+            Link::default(),
+        ]
+    };
+    let mut conditions = Conditions {
+        peers: (0..count).map(plain).collect(),
+        bits_per_second: None,
+    };
+    for episode in active {
+        let (direction, cut, delay) = match episode.kind {
+            Kind::Silence {} => (Direction::Both, true, Duration::ZERO),
+            Kind::Partition { direction, .. } => (direction, true, Duration::ZERO),
+            Kind::Delay { direction, by, .. } => (direction, false, stage.duration(by)),
+            Kind::Throttle { bits_per_second } => {
+                conditions.bits_per_second = conditions
+                    .bits_per_second
+                    .into_iter()
+                    .chain([bits_per_second])
+                    .min();
+                continue;
+            }
+            _ => continue,
+        };
+        let ways = [(Way::Out, Direction::In), (Way::In, Direction::Out)]
+            .into_iter()
+            .filter(|(_, other)| direction != *other);
+        for (way, _) in ways {
+            for peer in &episode.peers {
+                let link = &mut conditions.peers[*peer][way as usize];
+                (link.cut, link.delay) = (link.cut || cut, link.delay + delay);
+            }
+        }
+    }
+    conditions
+}
+
+fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket
+        .bind(address)
+        .and_then(|()| socket.listen(BACKLOG))
+        .with_context(|| format!("can't listen on {address}"))
+}
+
+async fn forever(proxy: impl Future<Output = ()>) -> anyhow::Result<()> {
+    proxy.await;
+    Ok(())
+}
