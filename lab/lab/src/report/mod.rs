@@ -70,7 +70,7 @@ impl Report {
         for line in &history.lines {
             match &line.event {
                 Event::Accused { authority } if !history.liars.contains(&line.node) => {
-                    drop(accused.insert(authority.clone()))
+                    accused.insert(authority.clone());
                 }
                 Event::Note { what } => notes.push(format!("{}: {what}", line.node)),
                 _ => {}

@@ -69,7 +69,7 @@ pub fn wrap(
                 stage.prepared.authorities()[other].keyring().signer()?,
             )),
             (_, Start::Step(period, step, _)) if other == seat => {
-                drop(armed.insert((period, step)))
+                armed.insert((period, step));
             }
             _ => {}
         }

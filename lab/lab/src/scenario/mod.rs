@@ -409,6 +409,15 @@ mod tests {
     }
 
     #[test]
+    fn every_shipped_scenario_loads() {
+        let files = crate::files::list(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")).unwrap();
+        assert!(files.len() > 20);
+        for file in files {
+            Scenario::load(&file).unwrap();
+        }
+    }
+
+    #[test]
     fn sites_take_equal_groups_of_authorities() {
         let round_trips_ms = vec![vec![40, 100, 180], vec![100, 40, 280], vec![180, 280, 40]];
         let sites = Authorities {
