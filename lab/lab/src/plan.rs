@@ -130,7 +130,10 @@ pub fn ever(episodes: &[Episode], test: impl Fn(&Kind) -> bool) -> BTreeSet<Role
 /// `lot` is every index, in the order in which they are drawn.
 fn choose(stage: &Stage, pick: &Pick, round: u32, lot: &[usize]) -> Vec<usize> {
     let all = lot.len();
-    let leader = |view: usize| lanternway_protocol::leader(stage.network.founders(), stage.period(round), view as u64).index();
+    let leader = |view: usize| {
+        lanternway_protocol::leader(stage.network.founders(), stage.period(round), view as u64)
+            .index()
+    };
     match pick {
         Pick::All => (0..all).collect(),
         Pick::Numbers(numbers) => numbers.iter().map(|number| number - 1).collect(),

@@ -122,7 +122,12 @@ fn summarise(
         span.from < from + schedule.length && (span.from >= from || span.until > from + slack)
     };
     let mut faults = BTreeMap::<String, BTreeSet<&str>>::new();
-    for span in spans.iter().filter(in_round) { faults.entry(span.kind.clone()).or_default().insert(span.node); }
+    for span in spans.iter().filter(in_round) {
+        faults
+            .entry(span.kind.clone())
+            .or_default()
+            .insert(span.node);
+    }
     let hindered: BTreeSet<&str> = spans
         .iter()
         .filter(|span| span.from < schedule.deadline(period) && span.until > cut + slack)

@@ -410,7 +410,9 @@ mod tests {
 
     #[test]
     fn every_shipped_scenario_loads() {
-        let files = crate::files::list(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")).unwrap();
+        let files =
+            crate::files::list(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios"))
+                .unwrap();
         assert!(files.len() > 20);
         for file in files {
             Scenario::load(&file).unwrap();
