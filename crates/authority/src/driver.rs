@@ -53,26 +53,37 @@ impl Clock {
 impl Driver {
     /// Runs until the inbox is closed or the committer is gone.
     pub fn run(mut self) -> Result<(), Closed> {
+        let mut wait = Duration::ZERO;
         loop {
+            let mut ordered = Vec::new();
+            self.handle_inputs(wait, &mut ordered)?;
             self.node.handle(Input::Tick, self.clock.now());
-            self.take_actions()?;
-            let wait = self
+            self.take_actions(Source::Uploads, &mut ordered);
+            if !ordered.is_empty() {
+                self.ordered.send(ordered).map_err(|_| Closed)?;
+            }
+            wait = self
                 .node
                 .wakeup()
-                .saturating_sub(self.clock.now().monotonic);
-            self.handle_inputs(wait.min(MAX_WAIT))?;
+                .saturating_sub(self.clock.now().monotonic)
+                .min(MAX_WAIT);
         }
     }
 
-    fn handle_inputs(&mut self, mut patience: Duration) -> Result<(), Closed> {
+    fn handle_inputs(
+        &mut self,
+        mut patience: Duration,
+        ordered: &mut Vec<Action>,
+    ) -> Result<(), Closed> {
         let mut spent = Duration::ZERO;
         while spent < TURN
             && let Some(item) = self.state.inbox.pop(patience)?
         {
             let now = self.clock.now();
-            item.inputs
-                .into_iter()
-                .for_each(|input| self.node.handle(input, now));
+            for input in item.inputs {
+                self.node.handle(input, now);
+            }
+            self.take_actions(item.source, ordered);
             let took = self.clock.now().monotonic - now.monotonic;
             self.state.inbox.charge(item.source, took);
             spent += took;
@@ -81,14 +92,14 @@ impl Driver {
         Ok(())
     }
 
-    fn take_actions(&mut self) -> Result<(), Closed> {
-        let mut ordered = Vec::new();
+    /// Probes count against `cause`. Those that a tick asks for are for our own uploads.
+    fn take_actions(&mut self, cause: Source, ordered: &mut Vec<Action>) {
         while let Some(action) = self.node.poll_action() {
             match action {
                 Action::Probe { identity, address } => {
                     let (prober, inbox) = (self.prober.clone(), self.state.inbox.clone());
                     self.prober_runtime.spawn(async move {
-                        let reachable = prober.admit(identity, address).await;
+                        let reachable = prober.admit(cause, identity, address).await;
                         let probed = Input::Probed {
                             identity,
                             address,
@@ -107,10 +118,6 @@ impl Driver {
                 | Action::Publish(_) => ordered.push(action),
             }
         }
-        if !ordered.is_empty() {
-            self.ordered.send(ordered).map_err(|_| Closed)?;
-        }
-        Ok(())
     }
 
     fn set_members(&self, trust: Trust, epoch: u32) {

@@ -20,13 +20,15 @@ use tokio::{
     time::{Instant, MissedTickBehavior, interval, sleep, timeout},
 };
 
+use crate::inbox::Source;
+
 /// A sweep takes a period, but no longer than this.
 const MAX_SWEEP: Duration = Duration::from_secs(20 * 60);
 
 /// A sweep slows down rather than start more probes than this in a second.
 const MAX_PROBES_PER_SECOND: u32 = 2000;
 
-/// The most probes open at once for the sweep, and as many again for newcomers.
+/// The most probes open at once for the sweep, for second tries, and for each origin's newcomers.
 const MAX_OPEN_PROBES: usize = 384;
 
 const STEP: Duration = Duration::from_millis(100);
@@ -39,7 +41,9 @@ pub struct Prober {
     /// What the authority calls itself in a probe.
     pub name: watch::Sender<HeaderValue>,
     findings: Arc<Findings>,
-    newcomers: Semaphore,
+    second_tries: Semaphore,
+    /// Apart, so that an origin that names silent addresses holds up only its own uploads.
+    newcomers: Mutex<HashMap<Source, Arc<Semaphore>>>,
 }
 
 /// The latest outcome for each key at an address.
@@ -58,14 +62,23 @@ impl Prober {
             network,
             name: watch::Sender::new(HeaderValue::from_static("unseated")),
             findings,
-            newcomers: Semaphore::new(MAX_OPEN_PROBES),
+            second_tries: Semaphore::new(MAX_OPEN_PROBES),
+            newcomers: Mutex::default(),
         })
     }
 
     /// Whether a relay that asks to be listed answers. The protocol bounds how many wait here.
-    pub async fn admit(&self, identity: PublicKey, address: SocketAddr) -> bool {
+    pub async fn admit(&self, origin: Source, identity: PublicKey, address: SocketAddr) -> bool {
+        let fresh = || Arc::new(Semaphore::new(MAX_OPEN_PROBES));
+        let share = self
+            .newcomers
+            .lock()
+            .expect("no holder panics")
+            .entry(origin)
+            .or_insert_with(fresh)
+            .clone();
         let queued = async {
-            let _open = self.newcomers.acquire().await;
+            let _open = share.acquire().await;
             self.probe(identity, address).await
         };
         let answered =
@@ -119,7 +132,7 @@ impl Prober {
         let latest = self.findings.lock().get(&(identity, address)).copied();
         if outcome == Some(false) && latest.is_some_and(|finding| finding.answered) {
             sleep(self.timeout() / 4).await;
-            let _open = self.newcomers.acquire().await;
+            let _open = self.second_tries.acquire().await;
             outcome = self.probe(identity, address).await;
         }
         if let Some(answered) = outcome {
@@ -246,9 +259,17 @@ mod tests {
             lookup,
         ));
 
-        assert!(prober.admit(here.public(), address).await);
-        assert!(!prober.admit(elsewhere.public(), address).await);
-        assert!(!prober.admit(absent.public(), address).await);
+        assert!(prober.admit(Source::Uploads, here.public(), address).await);
+        assert!(
+            !prober
+                .admit(Source::Uploads, elsewhere.public(), address)
+                .await
+        );
+        assert!(
+            !prober
+                .admit(Source::Uploads, absent.public(), address)
+                .await
+        );
     }
 
     #[tokio::test]
@@ -257,9 +278,35 @@ mod tests {
         listener.set_nonblocking(true).unwrap();
         assert!(
             !prober(false)
-                .admit(PublicKey::default(), listener.local_addr().unwrap())
+                .admit(
+                    Source::Uploads,
+                    PublicKey::default(),
+                    listener.local_addr().unwrap()
+                )
                 .await
         );
         assert_eq!(listener.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
+    }
+
+    #[tokio::test]
+    async fn silent_addresses_from_one_origin_hold_up_no_other() {
+        let (prober, key) = (prober(true), testing::key("relay", 0));
+        let [silent, answering] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0"));
+        let (silent, answering) = (silent.await.unwrap(), answering.await.unwrap());
+        let (identity, address) = (key.public(), answering.local_addr().unwrap());
+        let lookup = move |_: &PublicKey, _: Option<&str>| Some((key.clone(), address));
+        tokio::spawn(lanternway_relay::probe::serve(
+            answering,
+            prober.network.clone(),
+            lookup,
+        ));
+
+        let liar = Source::Peer(PublicKey::default(), lanternway_protocol::Lane::Uploads);
+        for _ in 0..3 * MAX_OPEN_PROBES {
+            let (prober, silent) = (prober.clone(), silent.local_addr().unwrap());
+            tokio::spawn(async move { prober.admit(liar, identity, silent).await });
+        }
+        let _first = silent.accept().await.unwrap();
+        assert!(prober.admit(Source::Uploads, identity, address).await);
     }
 }

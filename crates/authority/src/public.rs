@@ -16,7 +16,7 @@ pub struct Routes {
 impl Routes {
     pub async fn reply(self: Arc<Self>, request: Request<Bytes>) -> Response<Bytes> {
         match (request.method(), request.uri().path()) {
-            (&Method::POST, wire::UPLOAD_PATH) => self.uploads.reply(request.body()).await,
+            (&Method::POST, wire::UPLOAD_PATH) => self.uploads.reply(&request).await,
             (_, wire::UPLOAD_PATH) => {
                 let mut reply = text_reply(StatusCode::METHOD_NOT_ALLOWED, "an upload is a POST");
                 reply

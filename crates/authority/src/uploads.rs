@@ -2,6 +2,7 @@
 
 use std::{
     collections::HashMap,
+    net::{IpAddr, SocketAddr},
     sync::{
         Arc, Mutex, MutexGuard,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -10,10 +11,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use http::{HeaderValue, Response, StatusCode, header};
+use http::{HeaderValue, Request, Response, StatusCode, header};
 use lanternway_cache::text_reply;
 use lanternway_client::wire;
-use lanternway_format::{MAX_BATCH_DESCRIPTORS, Receipt, SignedDescriptor};
+use lanternway_format::{MAX_BATCH_DESCRIPTORS, Receipt, SignedDescriptor, admission::Crowding};
 use lanternway_protocol::{Input, Timing, UploadError};
 use tokio::{
     sync::{Semaphore, mpsc, oneshot},
@@ -32,12 +33,17 @@ const MAX_QUEUED_BATCHES: usize = 4;
 /// isn't full starts no sooner than this after the last.
 const BATCH_INTERVAL: Duration = Duration::from_millis(50);
 
+/// The most uploads open from one IPv4 address or IPv6 /64, outside a test network. Otherwise one
+/// host could keep every probe waiting on silent addresses, and new relays out.
+const MAX_UPLOADS_PER_SENDER: usize = 64;
+
 type Outcome = Result<Receipt, UploadError>;
 
 pub struct Uploads {
     state: Arc<State>,
     queue: mpsc::Sender<Input>,
     next_ticket: AtomicU64,
+    senders: Senders,
     waiting: Mutex<HashMap<u64, oneshot::Sender<Outcome>>>,
 }
 
@@ -49,14 +55,25 @@ impl Uploads {
             state: state.clone(),
             queue,
             next_ticket: AtomicU64::new(0),
+            senders: Senders::default(),
             waiting: Mutex::default(),
         };
         (Arc::new(uploads), gather(queued, state))
     }
 
-    /// The reply to a request with this body.
-    pub async fn reply(&self, body: &[u8]) -> Response<Bytes> {
-        match self.submit(body).await {
+    /// The reply to an upload.
+    pub async fn reply(&self, request: &Request<Bytes>) -> Response<Bytes> {
+        let sender = request
+            .extensions()
+            .get::<SocketAddr>()
+            .filter(|_| !self.state.network.is_test());
+        let place = sender.map(|sender| self.senders.enter(sender.ip()));
+        if matches!(place, Some(None)) {
+            let cause =
+                format!("your address already has {MAX_UPLOADS_PER_SENDER} uploads open here");
+            return text_reply(StatusCode::SERVICE_UNAVAILABLE, cause);
+        }
+        match self.submit(request.body()).await {
             Ok(receipt) => {
                 let mut reply = Response::new(receipt.to_bytes().into());
                 let binary = HeaderValue::from_static("application/octet-stream");
@@ -106,6 +123,35 @@ impl Uploads {
     }
 }
 
+/// How many uploads each sender has open.
+#[derive(Default)]
+struct Senders(Mutex<HashMap<IpAddr, usize>>);
+
+/// One of a sender's places, until it is dropped.
+struct Place<'a>(&'a Senders, IpAddr);
+
+impl Senders {
+    fn enter(&self, sender: IpAddr) -> Option<Place<'_>> {
+        let sender = Crowding::place((sender.to_canonical(), 0).into());
+        let mut open = self.0.lock().expect("no holder panics");
+        let count = open.entry(sender).or_default();
+        (*count < MAX_UPLOADS_PER_SENDER).then(|| {
+            *count += 1;
+            Place(self, sender)
+        })
+    }
+}
+
+impl Drop for Place<'_> {
+    fn drop(&mut self) {
+        let mut open = self.0.0.lock().expect("no holder panics");
+        match open.remove(&self.1) {
+            Some(count @ 2..) => open.insert(self.1, count - 1),
+            _ => None,
+        };
+    }
+}
+
 async fn gather(mut queued: mpsc::Receiver<Input>, state: Arc<State>) {
     let room = Arc::new(Semaphore::new(MAX_QUEUED_BATCHES));
     let mut due = Instant::now();
@@ -120,5 +166,25 @@ async fn gather(mut queued: mpsc::Receiver<Input>, state: Arc<State>) {
         {}
         due = Instant::now() + BATCH_INTERVAL;
         state.inbox.push(Source::Uploads, batch, room);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sender_has_64_places_whichever_address_of_its_network_it_uses() {
+        let senders = Senders::default();
+        let enter = |address: &str| senders.enter(address.parse().unwrap());
+        let mut places: Vec<_> = (0..64)
+            .map(|host| enter(&format!("2001:db8::{host}")).unwrap())
+            .collect();
+        assert!(enter("2001:db8::ffff").is_none());
+        assert!(enter("2001:db8:0:1::1").is_some());
+        places.pop();
+        assert!(enter("2001:db8::ffff").is_some());
+        places.clear();
+        assert!(senders.0.lock().unwrap().is_empty());
     }
 }

@@ -138,7 +138,8 @@ impl Crowding {
         }
     }
 
-    fn place(address: SocketAddr) -> IpAddr {
+    /// What an address counts as: itself, or its IPv6 /64.
+    pub fn place(address: SocketAddr) -> IpAddr {
         match address.ip() {
             IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
             ip => ip,
