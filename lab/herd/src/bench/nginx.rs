@@ -24,7 +24,7 @@ pub(super) fn start(
         .concat();
     // Without a master, the one process is the worker, so killing it leaves nothing behind.
     let config = format!(
-        "daemon off; master_process off; pid nginx.pid; error_log stderr crit;
+        "daemon off; master_process off; user root; pid nginx.pid; error_log stderr crit;
          events {{ worker_connections 19000; multi_accept on; }}
          http {{
              {temporary} access_log off; server_tokens off; sendfile on; tcp_nopush on;

@@ -62,18 +62,20 @@ pub(super) async fn start(plan: &Plan, history: &History) -> anyhow::Result<Vec<
     };
     let processes = plan.addresses.iter().enumerate().map(start_one);
     let processes = processes.collect::<anyhow::Result<_>>()?;
-    if plan.servers != Servers::TorSizes {
-        let ready = join_all(plan.addresses.iter().map(|address| await_history(*address)));
-        let top = history.network.schedule().valid_after(plan.period);
-        let ready = tokio::time::timeout_at(instant(top), ready).await;
-        ready.context("the servers didn't have the history by the top of the period")?;
-    }
+    let path = match plan.servers {
+        Servers::TorSizes => format!("/{}", tor_sizes::SIZES_BYTES[0]),
+        _ => wire::document_path(1),
+    };
+    let ready = join_all(plan.addresses.iter().map(|address| await_file(*address, &path)));
+    let top = history.network.schedule().valid_after(plan.period);
+    let ready = tokio::time::timeout_at(instant(top), ready).await;
+    ready.context("the servers weren't ready by the top of the period")?;
     Ok(processes)
 }
 
-async fn await_history(server: SocketAddr) {
-    let (server, path) = (server.into(), wire::document_path(1));
-    let ask = || http::send(&Tcp, &server, http::get(&path));
+async fn await_file(server: SocketAddr, path: &str) {
+    let server = server.into();
+    let ask = || http::send(&Tcp, &server, http::get(path));
     while !ask().await.is_ok_and(|reply| reply.status().is_success()) {
         tokio::time::sleep(Duration::from_millis(100)).await;
     }

@@ -16,7 +16,7 @@ use crate::wave::instant;
 use crate::{Clients, Draw, Setup, WaveRecord};
 
 /// Tor's diff with its new microdescriptors, one period behind and several, and its cold start.
-const SIZES_BYTES: [usize; 3] = [20_000, 40_000, 2_600_000];
+pub(super) const SIZES_BYTES: [usize; 3] = [20_000, 40_000, 2_600_000];
 
 /// Writes the three files into `root`.
 pub(super) fn write_files(root: &Path) -> anyhow::Result<()> {
