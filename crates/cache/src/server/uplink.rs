@@ -35,8 +35,9 @@ const TICK: Duration = Duration::from_millis(1);
 const BURST_S: f64 = 0.010;
 /// How far ahead of the link a small reply may run, to skip the queue.
 const OVERDRAFT_S: f64 = 0.005;
-/// Refusals and receipts are never held back, so what they owe needs a bound.
-const MAX_DEBT_S: f64 = 0.1;
+/// Heads, refusals and receipts are never held back. They count for at most this part of the link,
+/// or a flood of them would leave nothing for the replies that were admitted.
+const UNPACED_SHARE: f64 = 0.5;
 /// The times over which the rate of small replies is averaged, for promises and for shedding.
 const RECENT_S: f64 = 0.25;
 const LASTING_S: f64 = 10.0;
@@ -51,6 +52,8 @@ pub(super) struct Uplink {
 
 struct State {
     credit_bytes: f64,
+    /// What is left of [`UNPACED_SHARE`].
+    unpaced_credit_bytes: f64,
     updated: Instant,
     /// Everything but large replies, decaying over [`RECENT_S`] and over [`LASTING_S`].
     recent_small_bytes: f64,
@@ -94,6 +97,7 @@ impl Uplink {
             max_waiters,
             state: Mutex::new(State {
                 credit_bytes: bytes_per_s * BURST_S,
+                unpaced_credit_bytes: 0.0,
                 updated: Instant::now(),
                 recent_small_bytes: 0.0,
                 lasting_small_bytes: 0.0,
@@ -114,9 +118,9 @@ impl Uplink {
     /// Accounts for an exchange and for `bytes` of it that go out at once.
     pub(super) fn charge(&self, bytes: usize) {
         let mut state = self.current();
-        state.spend_small(bytes as f64 + EXCHANGE_BYTES);
-        let floor = -(self.bytes_per_s * MAX_DEBT_S).max(SMALL_BYTES as f64);
-        state.credit_bytes = state.credit_bytes.max(floor);
+        let counted = (bytes as f64 + EXCHANGE_BYTES).min(state.unpaced_credit_bytes);
+        state.unpaced_credit_bytes -= counted;
+        state.spend_small(counted);
     }
 
     /// A place for a reply of this length, unless it would wait too long.
@@ -192,8 +196,10 @@ impl Uplink {
         let now = Instant::now();
         let elapsed_s = (now - state.updated).as_secs_f64();
         state.updated = now;
-        state.credit_bytes =
-            (state.credit_bytes + elapsed_s * self.bytes_per_s).min(self.bytes_per_s * BURST_S);
+        let refill = |credit: f64, rate: f64| (credit + elapsed_s * rate).min(rate * BURST_S);
+        state.credit_bytes = refill(state.credit_bytes, self.bytes_per_s);
+        state.unpaced_credit_bytes =
+            refill(state.unpaced_credit_bytes, self.bytes_per_s * UNPACED_SHARE);
         state.recent_small_bytes *= (-elapsed_s / RECENT_S).exp();
         state.lasting_small_bytes *= (-elapsed_s / LASTING_S).exp();
         state
@@ -382,6 +388,17 @@ mod tests {
         let queued_s = (fill(&uplink).await.len() * SNAPSHOT_BYTES) as f64
             / (uplink.bytes_per_s * LARGE_SHARE);
         assert!((15.0..16.0).contains(&queued_s), "{queued_s}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_of_refusals_does_not_starve_an_admitted_reply() {
+        let uplink = start();
+        let snapshot = send(&uplink, SNAPSHOT_BYTES).await.unwrap();
+        for _ in 0..300 {
+            (0..100).for_each(|_| uplink.charge(100));
+            tokio::time::advance(TICK).await;
+        }
+        assert!(snapshot.is_finished());
     }
 
     #[tokio::test(start_paused = true)]
