@@ -119,7 +119,7 @@ impl Folder {
         let uploading = FIRST_UPLOAD * (size.relays / cores) as u32;
         let plan = Plan {
             genesis: Plan::soonest_genesis(size.period, uploading),
-            bandwidth_files: true,
+            bandwidth_files: size.relays > 0,
             ..Plan::loopback(size.period, size.caches, ports)?
         };
         Ok(Testnet::found(&self.path, &plan)?)
