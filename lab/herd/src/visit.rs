@@ -106,10 +106,17 @@ pub(crate) fn draw(
     let numbers = (shard.index as u64..clients.count).step_by(shard.count);
     let mut visits: Vec<Visit> = numbers.map(visit).collect();
 
-    // Counted out and not drawn, so that no run has fewer real clients than it says.
-    let honest = visits.iter_mut().filter(|visit| visit.kind == Kind::Light);
-    for visit in honest.step_by((1.0 / clients.real) as usize) {
-        visit.kind = Kind::Real;
+    // Counted out in each class, so that neither has fewer real clients than the scenario says.
+    for cold in [false, true] {
+        let in_class =
+            |visit: &&mut Visit| visit.kind == Kind::Light && visit.behind.is_none() == cold;
+        for visit in visits
+            .iter_mut()
+            .filter(in_class)
+            .step_by((1.0 / clients.real) as usize)
+        {
+            visit.kind = Kind::Real;
+        }
     }
     Ok(visits)
 }
@@ -218,7 +225,8 @@ mod tests {
             assert!((got / expected - 1.0).abs() < 0.1, "{got} for {expected}");
         }
         assert_eq!(share(&|visit| visit.after_top.as_secs() < 5), 1.0);
-        assert_eq!(share(&|visit| visit.kind == Kind::Real), 0.002);
+        assert!((0.002..0.0021).contains(&share(&|visit| visit.kind == Kind::Real)));
+        assert!(share(&|visit| visit.kind == Kind::Real && visit.behind.is_none()) > 0.0);
     }
 
     #[test]

@@ -170,10 +170,12 @@ async fn two_shards_bring_every_client_the_signed_file() {
         record.warm.waits.count()
     );
     assert!((10..30).contains(&record.cold.waits.count()), "{record}");
-    assert_eq!(
-        record.warm.real_waits.count() + record.cold.real_waits.count(),
-        10
-    );
+    for (_, class) in record.classes() {
+        assert!(
+            class.real_waits.count() * 10 >= class.waits.count(),
+            "{record}"
+        );
+    }
     assert_eq!(record.lateness.count(), 100);
 }
 

@@ -66,7 +66,11 @@ pub(super) async fn start(plan: &Plan, history: &History) -> anyhow::Result<Vec<
         Servers::TorSizes => format!("/{}", tor_sizes::SIZES_BYTES[0]),
         _ => wire::document_path(1),
     };
-    let ready = join_all(plan.addresses.iter().map(|address| await_file(*address, &path)));
+    let ready = join_all(
+        plan.addresses
+            .iter()
+            .map(|address| await_file(*address, &path)),
+    );
     let top = history.network.schedule().valid_after(plan.period);
     let ready = tokio::time::timeout_at(instant(top), ready).await;
     ready.context("the servers weren't ready by the top of the period")?;
