@@ -10,6 +10,7 @@ use serde_json::json;
 
 use crate::layout::{Layout, Order, Place};
 use crate::output::Output;
+use crate::record::Recorder;
 use crate::report::Report;
 use crate::scenario::Scenario;
 use crate::stage::{Launch, Stage};
@@ -174,6 +175,7 @@ impl Command {
                 data,
                 records,
             } => {
+                let own_records = records.clone();
                 let [prepared, data, records] =
                     [dir, data.join(format!("run{start}-host{index}")), records]
                         .map(std::path::absolute);
@@ -186,6 +188,7 @@ impl Command {
                     },
                     index,
                 )?;
+                Recorder::pack(&own_records)?;
                 output.report(&json!({ "finished": true }), "finished")
             }
             Self::Times { dir, start } => {

@@ -230,7 +230,7 @@ async fn scan(stage: &Stage, authorities: &[Node]) -> anyhow::Result<()> {
     for round in 0..=stage.scenario.run.periods {
         if round > 0 {
             cast.advance(round)?;
-            sleep_until(stage.begin(round)).await;
+            sleep_until(stage.relays_change(round)).await;
             if Timestamp::now() > stage.begin(round + 1) {
                 continue;
             }

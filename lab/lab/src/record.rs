@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, Write};
-use std::path::{Path, PathBuf};
+use std::io::{self, BufRead, BufReader, Write};
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
-use lanternway_format::{Digest, Period, PublicKey, Timestamp};
+use lanternway_format::{Digest, Period, PublicKey, Timestamp, config};
 use lanternway_herd::{Via, WaveRecord};
 use serde::{Deserialize, Serialize};
 
@@ -207,14 +207,39 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    pub const EXTENSION: &str = "jsonl";
+    const SUFFIX: &str = ".jsonl";
+    const PACKED_SUFFIX: &str = ".jsonl.zstd";
+    const PACKING_LEVEL: i32 = 9;
 
-    pub fn path(records: &Path, node: &str) -> PathBuf {
-        records.join(node).with_extension(Self::EXTENSION)
+    /// Whose record this file is, if it is one, and whether it is packed.
+    pub fn owner(file: &Path) -> Option<(&str, bool)> {
+        let name = file.file_name()?.to_str()?;
+        let packed = name.strip_suffix(Self::PACKED_SUFFIX).map(|node| (node, true));
+        packed.or_else(|| Some((name.strip_suffix(Self::SUFFIX)?, false)))
     }
 
+    pub fn read(file: &Path) -> io::Result<Box<dyn BufRead>> {
+        Ok(match (Self::owner(file), File::open(file)?) {
+            (Some((_, true)), file) => Box::new(BufReader::new(zstd::Decoder::new(file)?)),
+            (_, file) => Box::new(BufReader::new(file)),
+        })
+    }
+
+    /// Compresses a finished host's records, which may have to be fetched from a thousand hosts.
+    pub fn pack(records: &Path) -> anyhow::Result<()> {
+        for file in crate::files::list(records)? {
+            if let Some((node, false)) = Self::owner(&file) {
+                let packed = zstd::encode_all(File::open(&file)?, Self::PACKING_LEVEL)?;
+                config::write_atomically(&file.with_file_name(format!("{node}{}", Self::PACKED_SUFFIX)), &packed)?;
+                std::fs::remove_file(&file)?;
+            }
+        }
+        Ok(())
+    }
+
+
     pub fn open(records: &Path, node: &str) -> anyhow::Result<Self> {
-        let path = Self::path(records, node);
+        let path = records.join(format!("{node}{}", Self::SUFFIX));
         let file = File::options()
             .create(true)
             .append(true)

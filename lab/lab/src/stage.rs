@@ -137,6 +137,18 @@ impl Stage {
         self.time(round, Moment::BEGIN)
     }
 
+    /// When the relays start, stop and get their weights for a round.
+    ///
+    /// Authorities take a whole period to probe every relay. So in a replay, where each list is to
+    /// equal its consensus, that is as soon as the votes of the round before are cast.
+    pub fn relays_change(&self, round: u32) -> Timestamp {
+        if self.scenario.run.replay {
+            self.schedule().cut(self.period(round).previous()) + self.schedule().skew()
+        } else {
+            self.begin(round)
+        }
+    }
+
     /// The round whose settings hold at this time; 0 in the warm-up.
     pub fn round_at(&self, time: Timestamp) -> u32 {
         self.schedule()

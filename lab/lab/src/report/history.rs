@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::io::{BufRead, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -27,7 +27,7 @@ pub struct History {
 
 impl History {
     /// `records` are folders with hosts' records somewhere under them. Of two copies of a record,
-    /// the longer counts.
+    /// a packed one counts, or else the longer.
     pub fn merge(prepared: &Path, records: &[PathBuf], dir: &Path) -> anyhow::Result<Self> {
         let all: Vec<PathBuf> = records
             .iter()
@@ -60,15 +60,10 @@ impl History {
         );
 
         let mut longest = BTreeMap::new();
-        for file in all.iter().filter(|file| {
-            file.extension()
-                .is_some_and(|extension| extension == Recorder::EXTENSION)
-        }) {
-            let copy = (file.metadata()?.len(), file);
-            longest
-                .entry(file.file_name())
-                .and_modify(|other| *other = copy.max(*other))
-                .or_insert(copy);
+        for file in &all {
+            let Some((node, is_packed)) = Recorder::owner(file) else { continue };
+            let copy = ((is_packed, file.metadata()?.len()), file);
+            longest.entry(node).and_modify(|other| *other = copy.max(*other)).or_insert(copy);
         }
         let mut history = Self {
             stage,
@@ -91,7 +86,7 @@ impl History {
     }
 
     fn read(&mut self, file: &Path) -> anyhow::Result<()> {
-        for (number, text) in (1..).zip(BufReader::new(File::open(file)?).lines()) {
+        for (number, text) in (1..).zip(Recorder::read(file)?.lines()) {
             match serde_json::from_str(&text?) {
                 Ok(Line {
                     time_ms,

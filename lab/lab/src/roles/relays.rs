@@ -80,7 +80,7 @@ pub async fn run(stage: &Stage, shard: usize) -> anyhow::Result<()> {
             _ => cast.advance(round)?,
         };
         if round > 0 {
-            sleep_until(stage.begin(round)).await;
+            sleep_until(stage.relays_change(round)).await;
         }
         responder.update(
             cast.listed().into_iter().filter(|relay| is_here(relay)),

@@ -183,7 +183,8 @@ impl Node for Tap {
         self.now = now;
         let period = self.network.schedule().round_at(now.wall);
         if period != self.round.period {
-            self.end_round(period);
+            self.report_traffic();
+self.round = Round { period, ..Round::default() };
         }
         let wall = Timestamp(
             now.wall
@@ -206,6 +207,7 @@ impl Node for Tap {
                 }
             }
             Action::Publish(document) => {
+                self.report_traffic();
                 self.reach(document.period(), Step::Publish);
                 document
                     .signatures()
@@ -231,15 +233,9 @@ impl Node for Tap {
 }
 
 impl Tap {
-    fn end_round(&mut self, next: Period) {
-        let ended = std::mem::replace(
-            &mut self.round,
-            Round {
-                period: next,
-                ..Round::default()
-            },
-        );
-        for ((peer, lane), bytes) in ended.sent_bytes {
+    /// At each cut, and at publication too, because a kill would lose the counts.
+    fn report_traffic(&mut self) {
+        for ((peer, lane), bytes) in std::mem::take(&mut self.round.sent_bytes) {
             let class = match lane {
                 Lane::Round => Traffic::Round,
                 Lane::Uploads => Traffic::Upload,
@@ -251,7 +247,7 @@ impl Tap {
                 .seat_of(&peer)
                 .map_or_else(|| peer.to_string(), name);
             self.warden.record(Event::Traffic {
-                period: ended.period,
+                period: self.round.period,
                 peer,
                 class,
                 bytes,

@@ -39,10 +39,11 @@ impl Observer {
 
     pub async fn run(self) -> anyhow::Result<()> {
         let schedule = *self.stage.schedule();
+        let mut newest = schedule.round_at(self.stage.authorities_start());
         for period in self.stage.live_periods() {
             sleep_until(schedule.cut(period)).await;
             let left = schedule.cut(period.next()).since(Timestamp::now());
-            let both = async { tokio::try_join!(self.watch(period), self.ask_in_use(period)) };
+            let both = async { tokio::try_join!(self.watch(period, &mut newest), self.ask_in_use(period)) };
             if !left.is_zero() {
                 timeout(left, both)
                     .await
@@ -52,7 +53,8 @@ impl Observer {
         Ok(())
     }
 
-    async fn watch(&self, period: Period) -> anyhow::Result<()> {
+    /// `newest` is the last period for which this node was seen to have a document.
+    async fn watch(&self, period: Period, newest: &mut Period) -> anyhow::Result<()> {
         let (schedule, path) = (self.stage.schedule(), wire::document_path(period.0));
         let (mut time, mut text) = loop {
             if let Ok(Some(reply)) = self.get(&path).await {
@@ -61,7 +63,7 @@ impl Observer {
             let next = http::send(
                 &Tcp,
                 &self.server,
-                http::get(&wire::next_path(period.0 - 1)),
+                http::get(&wire::next_path(newest.0)),
             );
             let is_out = |reply: &http::Response<_>| {
                 wire::number(reply.headers(), &wire::PERIOD) == Some(period.0)
@@ -70,6 +72,7 @@ impl Observer {
                 sleep(RETRY).await;
             }
         };
+        let before = std::mem::replace(newest, period);
         self.record(time, period, &text)?;
         // The last look is long after the top, to keep out of the clients' way.
         for again in [
@@ -89,7 +92,7 @@ impl Observer {
                     .filter(|line| line.starts_with(b"relay "))
                     .count();
                 let (delta_bytes, snapshot_bytes) =
-                    (self.size_from(period.0 - 1).await, self.size_from(0).await);
+                    (self.size_from(before.0).await, self.size_from(0).await);
                 self.recorder.record(Event::Sizes {
                     period,
                     relays,

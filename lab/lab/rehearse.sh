@@ -1,0 +1,45 @@
+#!/bin/bash
+# Runs a scenario on separate hosts that are network namespaces on this machine, and kills all
+# that runs on one of them part of the way through. Needs unshare and ip, and no root.
+#
+#   lab/lab/rehearse.sh target/release/lanternway-lab scenarios/quick.toml /tmp/rehearsal 3 14
+set -euo pipefail
+usage="usage: $0 LAB SCENARIO NEW-FOLDER CACHES SECONDS-UNTIL-THE-KILL"
+lab=${1:?$usage} scenario=${2:?$usage} dir=${3:?$usage} caches=${4:?$usage} kill_after=${5:?$usage}
+
+if [ -z "${REHEARSING:-}" ]; then
+    REHEARSING=1 exec unshare --map-root-user --net --mount --pid --fork --kill-child --mount-proc "$0" "$@"
+fi
+mount -t tmpfs none /run
+ip link add hosts type bridge
+ip link set hosts up
+
+mkdir "$dir"
+roles=(authority{,,,,,,,,} relays relays "clients*2")
+for _ in $(seq "$caches"); do roles+=(cache); done
+for index in "${!roles[@]}"; do
+    address=192.0.2.$((index + 1))
+    echo "$address ${roles[index]}" >>"$dir/hosts.txt"
+    ip netns add "host$index"
+    ip link add "host$index" type veth peer name eth0 netns "host$index"
+    ip link set "host$index" master hosts up
+    ip -n "host$index" address add "$address/24" dev eth0
+    ip -n "host$index" link set eth0 up
+    ip -n "host$index" link set lo up
+done
+
+"$lab" prepare "$scenario" --hosts "$dir/hosts.txt" --dir "$dir/prepared"
+start=$(($(date +%s) + 3))
+start_host() {
+    ip netns exec "host$1" "$lab" host --dir "$dir/prepared" --index "$1" --start "$start" \
+        --data "$dir/data" --records "$dir/records/$1" >>"$dir/host$1.log" 2>&1 &
+    pids[$1]=$!
+}
+for index in "${!roles[@]}"; do start_host "$index"; done
+
+sleep $((3 + kill_after))
+kill -KILL "${pids[0]}"
+sleep 2
+start_host 0
+wait
+"$lab" report --dir "$dir/prepared" --out "$dir/history" "$dir/records"
