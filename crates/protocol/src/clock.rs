@@ -32,6 +32,12 @@ struct Offset {
     most: i128,
 }
 
+impl Offset {
+    fn is_near(self, offset: i128, skew: i128) -> bool {
+        (self.least - skew..=self.most + skew).contains(&offset)
+    }
+}
+
 impl Clocks {
     pub fn new(started: Duration) -> Self {
         Self {
@@ -104,34 +110,51 @@ impl Clocks {
         ))
     }
 
-    /// The first round that no earlier run can have voted in.
+    /// The first round that no earlier run can have voted in, going by the later of our clock and
+    /// the median of our peers': either may be wrong, so long as the other isn't.
+    ///
+    /// `None` while the two disagree on it and that still matters. The answer is final, and one
+    /// drawn from a slow reply or a clock that is far ahead would cost rounds for nothing.
     pub fn first_unused_round(&self, cx: &Context) -> Option<Period> {
         let schedule = cx.network().schedule();
-        let margin = 2 * millis(schedule.skew());
-        let most = self.sorted(cx, |offset| offset.most)?;
-        let median = most.get(most.len() / 2).copied().unwrap_or(own(cx));
-        // A median far ahead may be wrong itself, and would make us sit out until its time comes.
-        if median > own(cx) + millis(schedule.length) / 2 {
-            return None;
-        }
-        let start = own(cx).clamp(median, median + margin) + millis(self.started);
-        Some(schedule.round_at(timestamp(start + margin)).next())
+        let (skew, own, median) = (millis(schedule.skew()), own(cx), self.median(cx)?);
+        let after = |offset: i128| {
+            schedule
+                .round_at(timestamp(offset + millis(self.started) + 2 * skew))
+                .next()
+        };
+        let unused = after(own.max(median.most));
+        let is_undisputed = after(own.min(median.most)) == unused;
+        let is_within_tolerance = median.most - median.least <= skew / 2
+            && median.is_near(own, skew)
+            && cx.now.monotonic >= self.started + cx.timing.grace;
+        let is_moot = schedule
+            .round_at(timestamp(own.min(median.least) + millis(cx.now.monotonic)))
+            >= unused;
+        (is_undisputed || is_within_tolerance || is_moot).then_some(unused)
+    }
+
+    /// Bounds on the median of the peers' clocks. An authority that needs no peers is its own.
+    fn median(&self, cx: &Context) -> Option<Offset> {
+        let median = |bound: fn(&Offset) -> i128| {
+            let all = self.sorted(cx, bound)?;
+            Some(all.get(all.len() / 2).copied().unwrap_or(own(cx)))
+        };
+        Some(Offset {
+            least: median(|offset| offset.least)?,
+            most: median(|offset| offset.most)?,
+        })
     }
 
     fn report(&mut self, cx: &mut Context) {
-        let median = |bound: fn(&Offset) -> i128| {
-            self.sorted(cx, bound)
-                .and_then(|all| all.get(all.len() / 2).copied())
-        };
-        let Some((least, most)) = median(|offset| offset.least).zip(median(|offset| offset.most))
-        else {
+        let Some(median) = self.median(cx) else {
             return;
         };
         let skew = millis(cx.network().schedule().skew());
-        let wrong = !(least - skew..=most + skew).contains(&own(cx));
+        let wrong = !median.is_near(own(cx), skew);
         if wrong && !self.wrong {
             cx.emit(Event::WrongClock {
-                offset_ms: saturate(own(cx) - (least + most) / 2),
+                offset_ms: saturate(own(cx) - (median.least + median.most) / 2),
             });
         }
         self.wrong = wrong;
