@@ -163,14 +163,11 @@ impl Authority {
     }
 
     fn open_round(&mut self, period: Period) {
-        // An authority that has voted stays in that committee for the round, so that no honest one
-        // is ever in two.
-        let stays = period == self.round.period()
-            && self.round.has_voted()
-            && !self.round.is_published(&self.cx);
+        // A quorum's releases end the old committee's round, even one that we voted in. Releases
+        // are forgotten in a restart, so it is the round that keeps us from going back.
         let committee = self.seating.committee(&self.cx, period);
-        let epoch = if stays {
-            self.round.epoch()
+        let epoch = if period == self.round.period() {
+            committee.epoch().max(self.round.epoch())
         } else {
             committee.epoch()
         };

@@ -181,7 +181,8 @@ impl Model for Handover {
 
 impl Handover {
     fn may_act(&self, state: &State, node: &Node, epoch: Epoch, period: Period) -> bool {
-        (node.closed + 1..=state.now).contains(&period)
+        // One that voted in the old committee may still join the new one in that same round.
+        (node.closed..=state.now).contains(&period)
             && node.pledged[epoch].is_none_or(|from| period < from)
             && self.has_begun(state, epoch, period)
     }

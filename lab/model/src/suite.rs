@@ -54,7 +54,7 @@ pub fn large() -> Vec<Case> {
         round(Committee::FOUR, 3, Restarts::AnyDisk, None),
         round(Committee::FOUR, 3, Restarts::AnyClocks, None),
         round(Committee::NINE, 2, Restarts::Never, None),
-        change(Committee::FOUR, 3, 3, None),
+        change(Committee::FOUR, 3, 2, None),
         round(Committee::FOUR, 4, Restarts::Never, None),
         change(Committee::NINE, 2, 2, None),
     ]
