@@ -1,6 +1,8 @@
 //! Leaving a leader for the next: ask on a timeout, join when more ask than can lie, and enter
 //! only on a quorum's requests.
 
+use std::time::Duration;
+
 use lanternway_format::{Digest, PublicKey, Purpose};
 
 use super::Round;
@@ -11,8 +13,12 @@ use crate::{
     offence::{Offence, require},
 };
 
-/// Views that fit before the deadline. Later ones get longer, in case the network is just slow.
-const TIMELY_VIEWS: u64 = 5;
+/// Three bad leaders and a good one.
+const SHORT_VIEWS: u64 = 4;
+
+/// How far a view's time doubles: enough for a starved machine, and little enough for three bad
+/// leaders after a heal.
+const LONG_VIEW: Duration = Duration::from_secs(5);
 
 impl Round {
     /// Whether we have asked for a later view. Our request reports what we have prepared, so from
@@ -41,7 +47,7 @@ impl Round {
                 leader: self.leader(cx, view),
             });
         }
-        let timeout = cx.timing.view * (1 + view / TIMELY_VIEWS).min(4) as u32;
+        let timeout = timeout(cx.timing.view, view);
         if self
             .view_since
             .is_some_and(|since| cx.is_due(since + timeout))
@@ -191,6 +197,13 @@ impl NewView {
             .as_ref()
             .map(|prepared| prepared.claim.subject)
     }
+}
+
+/// Later views get longer, in case the machines or the network are just slow.
+fn timeout(first: Duration, view: u64) -> Duration {
+    let doubled = first * (1 << (view.saturating_add(1).saturating_sub(SHORT_VIEWS)).min(8));
+    let grown = first * (1 + view / (SHORT_VIEWS + 1)).min(4) as u32;
+    doubled.min(LONG_VIEW).max(grown)
 }
 
 fn summary(prepared: &Quorum) -> (u64, Digest) {
