@@ -22,12 +22,17 @@ const PERIODS: u64 = 10;
 /// The last periods have no new faults, so every run must end in recovery.
 const CALM_PERIODS: u64 = 2;
 
+const WIPE: Restart = Restart {
+    reboots: true,
+    disk: Disk::Empty,
+};
+
 /// A kind of run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Family {
     /// No faults.
     Calm,
-    /// Two liars tell one lie throughout, with one authority down on odd passes. 48 seeds cover all.
+    /// Two liars tell one lie throughout, with one authority down on odd passes. 50 seeds cover all.
     OneLie,
     /// Two liars and one down. 252 seeds cover every placement.
     TwoLiarsOneDown,
@@ -45,6 +50,8 @@ pub enum Family {
     Split,
     /// Liars, lost disks and the network work together to lose an acknowledged upload.
     Receipts,
+    /// A document reaches few or none, and the next may pass over it.
+    Forks,
     /// New and revoked keys.
     Keys,
     /// Up to three hand-overs.
@@ -146,7 +153,7 @@ impl Draw {
                     ),
                 )
             }
-            Family::Split | Family::Receipts | Family::Expiry => {
+            Family::Split | Family::Receipts | Family::Forks | Family::Expiry => {
                 (self.some(all, 2), Hosts::default())
             }
             _ => {
@@ -183,11 +190,22 @@ impl Draw {
                 &[HoardedUploads, CensoringProposal, FalseOpinions],
                 &[FalseStamps, FalseCatchUp, HiddenDocument],
             ),
-            Family::Expiry => (&[InventedRelays], &[Replay, CensoringProposal]),
+            Family::Expiry if self.plan.seed.is_multiple_of(2) => {
+                (&[InventedRelays], &[Replay, CensoringProposal])
+            }
+            Family::Expiry => (&[StaleCertificates], &[CensoringProposal]),
             Family::Clocks => (&[FalseClock], &[SignsEverything, SplitProposal, Silent]),
-            Family::Handovers if self.plan.seed.is_multiple_of(2) => (
+            Family::Handovers if self.plan.seed.is_multiple_of(3) => (
                 &[StraddledHandover, SignsEverything],
-                &[HoardedUploads, CensoringProposal],
+                &[SplitProposal, Replay],
+            ),
+            Family::Handovers if self.plan.seed % 3 == 1 => (
+                &[HoardedUploads, CensoringProposal, FalseOpinions],
+                &[FalseCatchUp],
+            ),
+            Family::Forks => (
+                &[HiddenDocument],
+                &[Silent, CensoringProposal, FalseOpinions, Selective],
             ),
             _ => (&[], &Lie::ALL),
         };
@@ -219,7 +237,19 @@ impl Draw {
                 Self::outage,
                 Self::lose_steps,
             ],
+            Family::Forks => &[
+                Self::hide_document,
+                Self::hide_document,
+                Self::uploads_at_the_cut,
+                Self::crash,
+            ],
+            Family::Clocks if self.plan.seed % 4 == 3 => &[Self::reboot_when_all_clocks_go_back],
+            Family::Restarts if self.plan.seed % 8 == 7 => {
+                &[Self::crash, Self::outage, Self::lose_every_disk]
+            }
             Family::Clocks => &[
+                Self::reboot_among_wrong_clocks,
+                Self::reboot_just_before_the_cut,
                 Self::clock_step,
                 Self::reboot_into_the_past,
                 Self::crash,
@@ -246,6 +276,7 @@ impl Draw {
                 Self::uploads_at_the_cut,
             ],
             Family::Handovers if self.rng.random() => &[
+                Self::new_key,
                 Self::partition,
                 Self::crash,
                 Self::lose_steps,
@@ -267,6 +298,7 @@ impl Draw {
                 Self::uploads_at_the_cut,
                 Self::lose_a_holder,
                 Self::new_key,
+                Self::hide_document,
             ],
             _ => return,
         };
@@ -376,6 +408,38 @@ impl Draw {
         self.plan.link_faults.push((span.start..end, fault));
     }
 
+    /// Only a few get the signatures, and they are then cut off for the start of the next round.
+    fn hide_document(&mut self, period: Period) {
+        let (all, count) = ((0..HOSTS).collect::<Hosts>(), self.rng.random_range(0..3));
+        let few: Hosts = self
+            .some(all, count)
+            .iter()
+            .chain(self.plan.liars.iter())
+            .collect();
+        let rest = all.filter(|host| !few.contains(host));
+        let span = cut(period) - schedule().skew()..cut(period.next()) + self.up_to(6000);
+        let only = vec![Class::Sign, Class::Published];
+        self.plan.link_faults.push((
+            span.clone(),
+            LinkFault {
+                links: [rest; HOSTS],
+                only,
+                loss: 1.0,
+                ..LinkFault::default()
+            },
+        ));
+        let links = std::array::from_fn(|from| rest.filter(|_| few.contains(from)));
+        self.plan.link_faults.push((
+            span,
+            LinkFault {
+                links,
+                only: vec![Class::Fetch],
+                loss: 1.0,
+                ..LinkFault::default()
+            },
+        ));
+    }
+
     fn pause(&mut self, period: Period) {
         let fault = (
             self.span(period),
@@ -442,6 +506,13 @@ impl Draw {
         }
     }
 
+    fn lose_every_disk(&mut self, period: Period) {
+        let start = self.moment(period);
+        for host in 0..SEATS {
+            self.restart(host, start..start, Trigger::AtOnce, WIPE);
+        }
+    }
+
     fn lose_a_holder(&mut self, period: Period) {
         let start = cut(period).saturating_sub(self.up_to(10_000));
         for before in [1500, 2500] {
@@ -455,6 +526,19 @@ impl Draw {
             },
         );
         self.restart(host, start..start, Trigger::AtOnce, restart);
+        if self.rng.random() {
+            // It dies again while it catches up.
+            let trigger = Trigger::After(self.rng.random_range(0..3), Class::Fetch);
+            self.restart(
+                host,
+                start..cut(period),
+                trigger,
+                Restart {
+                    reboots: false,
+                    disk: Disk::Kept,
+                },
+            );
+        }
     }
 
     fn restart(&mut self, host: usize, span: Range<Duration>, trigger: Trigger, restart: Restart) {
@@ -492,18 +576,97 @@ impl Draw {
             -self.rng.random_range(3000..20_000),
             start + self.up_to(20_000),
         );
-        self.restart(
-            host,
-            start..start,
-            Trigger::AtOnce,
-            Restart {
-                reboots: true,
-                disk: Disk::Empty,
-            },
-        );
+        self.restart(host, start..start, Trigger::AtOnce, WIPE);
         self.plan
             .faults
             .push((start..end, Fault::ClockStep { host, error_ms }));
+    }
+
+    /// An authority votes, comes back with nothing, and hears first from the clocks that are behind.
+    fn reboot_among_wrong_clocks(&mut self, period: Period) {
+        let (start, host) = (cut(period) + self.up_to(2000), self.honest());
+        let (span, mut prompt) = (start..start + self.up_to(20_000), self.plan.liars);
+        for host in (0..3)
+            .filter_map(|_| self.wrong_clock())
+            .collect::<Hosts>()
+            .iter()
+        {
+            self.plan.faults.push((
+                span.clone(),
+                Fault::ClockStep {
+                    host,
+                    error_ms: -20_000,
+                },
+            ));
+            prompt.set(host, true);
+        }
+        let late = self.some(
+            (0..SEATS)
+                .filter(|peer| *peer != host && !prompt.contains(*peer))
+                .collect(),
+            3,
+        );
+        let links =
+            std::array::from_fn(|from| Hosts::from_iter([host]).filter(|_| late.contains(from)));
+        self.plan.link_faults.push((
+            span,
+            LinkFault {
+                links,
+                only: vec![Class::Clock],
+                loss: 1.0,
+                ..LinkFault::default()
+            },
+        ));
+        self.restart(host, start..start, Trigger::AtOnce, WIPE);
+    }
+
+    /// The fastest clock votes, and is back with nothing before the others reach the cut.
+    fn reboot_just_before_the_cut(&mut self, period: Period) {
+        let honest = (0..SEATS).filter(|host| !self.plan.liars.contains(*host));
+        let Some(host) = honest.max_by_key(|host| self.plan.skews[*host]) else {
+            return;
+        };
+        let (start, trigger) = (
+            cut(period) - schedule().skew(),
+            Trigger::After(7, Class::Vote),
+        );
+        self.restart(host, start..cut(period), trigger, WIPE);
+        if self.wrong_clock() == Some(host) {
+            // Its clock is set right as it boots.
+            let end = cut(period) - self.up_to(1500);
+            self.plan.faults.push((
+                start..end,
+                Fault::ClockStep {
+                    host,
+                    error_ms: 1500,
+                },
+            ));
+        }
+    }
+
+    /// No clock can be believed, so only the disk knows of the round.
+    fn reboot_when_all_clocks_go_back(&mut self, period: Period) {
+        let start = cut(period) + self.up_to(1000);
+        for host in 0..SEATS {
+            self.plan.faults.push((
+                start..start + schedule().length / 2,
+                Fault::ClockStep {
+                    host,
+                    error_ms: -10_000,
+                },
+            ));
+            if self.rng.random() {
+                self.restart(
+                    host,
+                    start..start,
+                    Trigger::AtOnce,
+                    Restart {
+                        reboots: true,
+                        disk: Disk::Kept,
+                    },
+                );
+            }
+        }
     }
 
     /// One of the hosts whose clocks go wrong in this run. With the liars they are three at most:
@@ -553,6 +716,9 @@ impl Draw {
             };
             let count = self.rng.random_range(1..=3);
             let installers = self.some(founders, count);
+            for before in [9000, 3000, 1500, 800] {
+                self.upload(cut(Period(from)) - Duration::from_millis(before));
+            }
             at = at.max(self.moment(Period(period)));
             self.plan.faults.push((
                 at..at,

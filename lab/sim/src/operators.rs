@@ -69,7 +69,7 @@ impl World<'_> {
             waiting,
         };
         self.facts.hosts[host].process = Some(process);
-        self.checks.started(host, restart);
+        self.checks.started(&self.facts, host, restart);
         if lacks_document {
             let delay = Duration::from_millis(self.rng.random_range(1..1000));
             if let Some(cached) = self.checks.documents.newest().filter(|_| plan.has_caches) {

@@ -62,6 +62,12 @@ impl Relays {
             .is_some_and(|(number, _)| !has_stopped(*number, self.stops, now))
     }
 
+    pub fn has_superseded(&self, profile: &Profile) -> bool {
+        self.sent
+            .get(&profile.identity)
+            .is_some_and(|(_, sent)| sent.len() > profile.revision as usize)
+    }
+
     pub fn has_sent(&self, profile: &Profile) -> bool {
         let sent = self.sent.get(&profile.identity);
         sent.is_some_and(|(_, sent)| {

@@ -453,8 +453,8 @@ impl<'a> World<'a> {
             }
             Err(_) => return Ok(Class::Other),
         };
+        self.checks.sent(&self.facts, host, &message)?;
         if is_honest {
-            self.checks.sent(&self.facts, host, &message)?;
             for liar in self.facts.plan.liars.iter() {
                 if let Some(Role::Liar(liar)) = self.facts.hosts[liar]
                     .process

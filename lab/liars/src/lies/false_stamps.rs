@@ -15,7 +15,8 @@ impl Behaviour for FalseStamps {
         let Message::Admit(batch) = message else {
             return Vec::new();
         };
-        let (header, mask) = (&batch.header, u64::MAX);
+        let header = &batch.header;
+        let mask = (0..batch.descriptors.len().min(64)).fold(0, |mask, bit| mask | 1 << bit);
         let statement =
             Acceptance::statement(cabal.network(), header.period, header.digest(), mask);
         let accept = |seat| Acceptance {

@@ -20,6 +20,7 @@ mod signs_everything;
 mod silent;
 mod split_proposal;
 mod split_signatures;
+mod stale_certificates;
 mod straddled_handover;
 mod two_faced_vote;
 mod view_rush;
@@ -68,6 +69,8 @@ pub enum Lie {
     /// Gets real receipts from as few honest holders as it can, and keeps the uploads from the
     /// rest.
     HoardedUploads,
+    /// Keeps certified uploads to itself, and asks for stamps only as they expire.
+    StaleCertificates,
     /// Accepts every upload, and stamps it for a period long past or far ahead.
     FalseStamps,
     /// Tells a restarted peer that there is nothing, or names things that don't exist.
@@ -90,7 +93,7 @@ pub enum Lie {
 
 impl Lie {
     /// Every lie.
-    pub const ALL: [Self; 24] = [
+    pub const ALL: [Self; 25] = [
         Self::FalseOpinions,
         Self::InventedRelays,
         Self::TwoFacedVote,
@@ -106,6 +109,7 @@ impl Lie {
         Self::Framing,
         Self::ForgedReceipts,
         Self::HoardedUploads,
+        Self::StaleCertificates,
         Self::FalseStamps,
         Self::FalseCatchUp,
         Self::FalseClock,
@@ -134,6 +138,7 @@ impl Lie {
             Self::Framing => Box::new(framing::Framing),
             Self::ForgedReceipts => Box::new(forged_receipts::ForgedReceipts),
             Self::HoardedUploads => Box::new(hoarded_uploads::HoardedUploads::default()),
+            Self::StaleCertificates => Box::new(stale_certificates::StaleCertificates),
             Self::FalseStamps => Box::new(false_stamps::FalseStamps),
             Self::FalseCatchUp => Box::new(false_catch_up::FalseCatchUp),
             Self::FalseClock => Box::new(false_clock::FalseClock),

@@ -107,6 +107,7 @@ impl Deadline {
         } = refusal;
         let is_relays_own_doing =
             matches!(error, UploadError::Revision { .. } | UploadError::TooOften)
+                || facts.relays.has_superseded(descriptor.profile())
                 || !facts
                     .relays
                     .is_running(&descriptor.profile().identity, facts.now);

@@ -28,12 +28,15 @@ pub enum Check {
     OneDocument,
     /// The same for commit certificates, over all views and epochs.
     OneDecision,
-    /// No honest authority signs two answers to one question, or acts in a committee that it released.
+    /// No honest authority signs two answers to one question, stamps for a period that it has voted
+    /// in, or acts in a committee that it released.
     NoContradiction,
     /// An honest authority signs only a decided document, and not after voting in a later period.
     SignsInTurn,
     /// An honest authority doesn't vote well before the true cut.
     VotesInTime,
+    /// An honest authority doesn't begin a new history while a cache has the old one.
+    CatchesUp,
     /// Every proof of equivocation verifies, and accuses a liar.
     NoFalseAccusation,
     /// What an honest authority publishes is newer than what it had, and a new client accepts it.
@@ -111,6 +114,8 @@ pub(crate) struct Checks {
     pub receipts: receipts::Receipts,
     signatures: signatures::Signatures,
     deadline: deadline::Deadline,
+    /// Those for whom a cache had a document when they last started.
+    had_cache: Hosts,
 }
 
 impl Checks {
@@ -122,10 +127,15 @@ impl Checks {
             receipts: receipts::Receipts::default(),
             signatures: signatures::Signatures::default(),
             deadline: deadline::Deadline::default(),
+            had_cache: Hosts::default(),
         }
     }
 
-    pub fn started(&mut self, host: usize, restart: Restart) {
+    pub fn started(&mut self, facts: &Facts, host: usize, restart: Restart) {
+        self.had_cache.set(
+            host,
+            facts.plan.has_caches && self.documents.newest().is_some(),
+        );
         self.counts.add("starts", 1);
         if restart.disk != Disk::Kept {
             self.counts.add("starts with an old or empty disk", 1);
@@ -134,11 +144,36 @@ impl Checks {
         self.receipts.started(host);
     }
 
-    /// Takes a message that an honest authority sent.
     pub fn sent(&mut self, facts: &Facts, host: usize, message: &Message) -> Verdict {
+        if let Message::Hold(certificate) = message {
+            self.receipts.offered(facts, host, certificate);
+        }
+        if !facts.is_honest(host) {
+            return Ok(());
+        }
         let voted = self.signatures.voted(host);
         self.signatures.sent(facts, host, message)?;
-        self.receipts.sent(facts, host, message);
+        if let Message::Stamp { selection, stamp } = message {
+            ensure!(
+                stamp.from > voted,
+                NoContradiction,
+                "host {host} stamps for period {} after voting in {voted}",
+                stamp.from
+            );
+            if self.receipts.stamped(facts, host, *selection, stamp.from) {
+                self.receipts_are_honoured(facts)?;
+            }
+        }
+        if let Message::Vote(vote) = message
+            && self.signatures.voted(host) > voted
+        {
+            let starts_anew = vote.parent.is_none() && self.had_cache.contains(host);
+            ensure!(
+                !starts_anew,
+                CatchesUp,
+                "host {host} votes on no parent, though a cache had a document"
+            );
+        }
         match self.signatures.voted(host) {
             period if period > voted => self.receipts.voted(host, period),
             _ => Ok(()),
@@ -158,6 +193,10 @@ impl Checks {
         {
             return self.deadline.refused(facts, &self.documents, &refusal);
         }
+        self.receipts_are_honoured(facts)
+    }
+
+    fn receipts_are_honoured(&self, facts: &Facts) -> Verdict {
         self.documents
             .all()
             .try_for_each(|document| self.receipts.honoured(facts, document))

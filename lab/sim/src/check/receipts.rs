@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use lanternway_format::{BatchHeader, Digest, Document, Period, Receipt, SignedDescriptor};
-use lanternway_protocol::{Certified, Message, UploadError};
+use lanternway_protocol::{Certified, UploadError, message::Certificate};
 
 use super::{Facts, Verdict, documents::IDLE_DOCUMENTS, ensure};
 use crate::{Counts, Hosts, plan::HOSTS};
@@ -19,7 +19,10 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(20);
 pub(crate) struct Receipts {
     tickets: u64,
     open: BTreeMap<u64, Request>,
-    promises: Vec<Promise>,
+    /// By selection, the batch and the honest stamps. With the liars' these make receipts that no
+    /// origin need ever have handed out.
+    stamps: BTreeMap<Digest, (Certified, BTreeMap<usize, Period>)>,
+    promises: BTreeMap<(Digest, Digest), Promise>,
     /// By the selection that was stamped.
     keepers: BTreeMap<Digest, Keepers>,
     /// By host, the latest period named in a receipt that it gave since it last voted.
@@ -43,6 +46,16 @@ struct Promise {
     selection: Digest,
     from: Period,
     height: u64,
+}
+
+impl Promise {
+    fn enter(self, promises: &mut BTreeMap<(Digest, Digest), Self>) {
+        let from = self.from;
+        let known = promises
+            .entry((self.selection, self.descriptor.digest()))
+            .or_insert(self);
+        known.from = known.from.min(from);
+    }
 }
 
 #[derive(Default)]
@@ -80,22 +93,60 @@ impl Receipts {
         self.tickets
     }
 
-    pub fn sent(&mut self, facts: &Facts, host: usize, message: &Message) {
-        let selection = match message {
-            Message::Stamp { selection, .. } => Some(*selection),
-            // An origin's own stamp never travels.
-            Message::Hold(certificate) => Certified::check(certificate, &facts.trust)
-                .ok()
-                .map(|certified| certified.id),
-            _ => None,
+    /// Takes a certificate that anyone asks others to hold.
+    pub fn offered(&mut self, facts: &Facts, host: usize, certificate: &Certificate) {
+        let Ok(certified) = Certified::check(certificate, &facts.trust) else {
+            return;
         };
-        if let Some(selection) = selection {
+        // An origin's own stamp never travels.
+        if facts.is_honest(host) {
             self.keepers
-                .entry(selection)
+                .entry(certified.id)
                 .or_default()
                 .sure
                 .set(host, true);
         }
+        self.stamps
+            .entry(certified.id)
+            .or_insert((certified, BTreeMap::new()));
+    }
+
+    /// Takes an honest stamp, and says whether the liars can now make a receipt.
+    pub fn stamped(&mut self, facts: &Facts, host: usize, selection: Digest, from: Period) -> bool {
+        self.keepers
+            .entry(selection)
+            .or_default()
+            .sure
+            .set(host, true);
+        let Some((certified, stamps)) = self.stamps.get_mut(&selection) else {
+            return false;
+        };
+        stamps.entry(host).or_insert(from);
+        let by = |period: Period| {
+            stamps
+                .iter()
+                .filter(|(_, from)| **from <= period)
+                .map(|(host, _)| *host)
+                .collect()
+        };
+        let Some(from) = stamps
+            .values()
+            .copied()
+            .filter(|from| facts.is_quorum_with_liars(by(*from)))
+            .min()
+        else {
+            return false;
+        };
+        for descriptor in certified.descriptors.iter().cloned() {
+            Promise {
+                descriptor,
+                selection,
+                from,
+                height: certified.height,
+            }
+            .enter(&mut self.promises);
+        }
+        true
     }
 
     /// Takes an answer. Returns an honest origin's refusal, for the check on progress.
@@ -132,12 +183,13 @@ impl Receipts {
         counts.add("receipts", 1);
         self.acknowledged[host] = self.acknowledged[host].max(from);
         let selection = BatchHeader::selection(receipt.batch.digest(), receipt.mask);
-        self.promises.push(Promise {
+        Promise {
             descriptor: request.descriptor,
             selection,
             from,
             height: receipt.batch.height,
-        });
+        }
+        .enter(&mut self.promises);
         Ok(None)
     }
 
@@ -156,7 +208,7 @@ impl Receipts {
         let body = document.body();
         for promise in self
             .promises
-            .iter()
+            .values()
             .filter(|promise| promise.from <= body.period && !self.is_excused(facts, promise))
         {
             let profile = promise.descriptor.profile();
@@ -236,7 +288,7 @@ impl Receipts {
 
     pub fn excused(&self, facts: &Facts) -> u64 {
         self.promises
-            .iter()
+            .values()
             .filter(|promise| self.is_excused(facts, promise))
             .count() as u64
     }
