@@ -25,6 +25,7 @@ const MAX_HEIGHT: u64 = 10_000_000;
 pub struct Swarm {
     network: Arc<Network>,
     state_file: PathBuf,
+    bandwidth_files: Vec<PathBuf>,
     state: State,
     population: Population,
     responder: Responder,
@@ -76,8 +77,14 @@ pub enum SwarmError {
 
 impl Swarm {
     /// Starts to answer probes for the relays kept in `dir`, or for `relays` new ones.
+    /// Writes `bandwidth_files`, one for each authority by seat, now and in each period.
     /// Must be called within a Tokio runtime.
-    pub fn open(dir: &Path, network: Arc<Network>, relays: usize) -> Result<Self, SwarmError> {
+    pub fn open(
+        dir: &Path,
+        network: Arc<Network>,
+        relays: usize,
+        bandwidth_files: Vec<PathBuf>,
+    ) -> Result<Self, SwarmError> {
         std::fs::create_dir_all(dir).map_err(|error| FileError::new(dir, error))?;
         let seed = config::read_or_create_key(&dir.join("seed.key"))?.expose_seed();
         let state_file = dir.join("swarm.toml");
@@ -112,13 +119,13 @@ impl Swarm {
         while population.height() < state.height {
             population.step(&Churn::default());
         }
-        responder.update(population.relays(), 0.0);
         let total = population
             .relays()
             .iter()
             .filter(|relay| relay.is_up())
             .count();
-        Ok(Self {
+        let mut swarm = Self {
+            bandwidth_files,
             uploader: Arc::new(Uploader::new(Trust::new(network.clone()), MAX_OPEN_UPLOADS)),
             progress: Progress {
                 acknowledged: Arc::default(),
@@ -130,7 +137,9 @@ impl Swarm {
             population,
             responder,
             _ports: claims,
-        })
+        };
+        swarm.publish()?;
+        Ok(swarm)
     }
 
     /// A handle that follows [`run`](Self::run).
@@ -139,12 +148,9 @@ impl Swarm {
     }
 
     /// Uploads every relay, then lives an hour of Tor's churn in each period.
-    ///
-    /// Keeps `bandwidth_files`, one for each authority by seat, up to date.
-    pub async fn run(mut self, bandwidth_files: Vec<PathBuf>) -> Result<Infallible, SwarmError> {
+    pub async fn run(mut self) -> Result<Infallible, SwarmError> {
         let schedule = *self.network.schedule();
         let mut uploads = JoinSet::new();
-        self.publish(&bandwidth_files)?;
         for index in 0..self.population.relays().len() {
             if self.population.relays()[index].is_up() {
                 uploads.spawn(self.upload(index, Duration::ZERO, Some(self.progress())));
@@ -156,7 +162,7 @@ impl Swarm {
             tokio::time::sleep(next_top.since(now) + Duration::from_millis(1)).await;
             while uploads.try_join_next().is_some() {}
             let changed = self.population.step(&Churn::default());
-            self.publish(&bandwidth_files)?;
+            self.publish()?;
             for index in changed {
                 let wait = schedule.length.mul_f64(rand::rng().random());
                 uploads.spawn(self.upload(index, wait, None));
@@ -165,7 +171,7 @@ impl Swarm {
     }
 
     /// Makes the population as it now is known to the disk, the probers and the scanners.
-    fn publish(&mut self, bandwidth_files: &[PathBuf]) -> Result<(), FileError> {
+    fn publish(&mut self) -> Result<(), FileError> {
         self.state.height = self.population.height();
         let state = toml::to_string(&self.state).expect("plain numbers");
         config::write_atomically(&self.state_file, state.as_bytes())?;
@@ -175,7 +181,7 @@ impl Swarm {
             .founders()
             .members()
             .iter()
-            .zip(bandwidth_files)
+            .zip(&self.bandwidth_files)
         {
             let scanner = Scanner {
                 authority: member.name.to_string(),

@@ -59,11 +59,10 @@ async fn only_running_relays_answer_and_each_authority_misses_its_own() {
     assert_ne!(missed[0], missed[1]);
 }
 
-/// Runs a swarm until it has written a bandwidth file, and returns that file's relay lines.
-async fn measured(dir: &Path) -> Vec<String> {
+/// The relay lines of the bandwidth file of the swarm in `dir`.
+fn measured(dir: &Path) -> Vec<String> {
     let file = dir.join("bandwidth.txt");
-    let swarm = Swarm::open(dir, network().network, 20).unwrap();
-    let _ = tokio::time::timeout(Duration::ZERO, swarm.run(vec![file.clone()])).await;
+    Swarm::open(dir, network().network, 20, vec![file.clone()]).unwrap();
     std::fs::read_to_string(file)
         .unwrap()
         .lines()
@@ -75,15 +74,15 @@ async fn measured(dir: &Path) -> Vec<String> {
 #[tokio::test]
 async fn a_folder_resumes_its_own_relays() {
     let (first, second) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    let before = measured(first.path()).await;
+    let before = measured(first.path());
     assert_eq!(before.len(), 20);
-    assert_eq!(measured(first.path()).await, before);
-    assert_ne!(measured(second.path()).await, before);
+    assert_eq!(measured(first.path()), before);
+    assert_ne!(measured(second.path()), before);
 }
 
 #[tokio::test]
 async fn a_folder_of_format_1_opens() {
     let dir = tempfile::tempdir().unwrap();
     std::fs::write(dir.path().join("swarm.toml"), include_str!("swarm-v1.toml")).unwrap();
-    assert_eq!(measured(dir.path()).await.len(), 7);
+    assert_eq!(measured(dir.path()).len(), 7);
 }

@@ -263,7 +263,8 @@ fn one_host(scenario: &Scenario) -> Host {
 
 /// Each line is an address and its roles: `10.0.0.7 cache clients*3`.
 fn parse_hosts(text: &str, scenario: &Scenario) -> anyhow::Result<Vec<Host>> {
-    const KINDS: [(&str, fn(usize) -> Role); 4] = [
+    type Numbered = fn(usize) -> Role;
+    const KINDS: [(&str, Numbered); 4] = [
         ("authority", Role::Authority),
         ("cache", Role::Cache),
         ("relays", Role::Relays),

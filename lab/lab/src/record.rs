@@ -214,7 +214,9 @@ impl Recorder {
     /// Whose record this file is, if it is one, and whether it is packed.
     pub fn owner(file: &Path) -> Option<(&str, bool)> {
         let name = file.file_name()?.to_str()?;
-        let packed = name.strip_suffix(Self::PACKED_SUFFIX).map(|node| (node, true));
+        let packed = name
+            .strip_suffix(Self::PACKED_SUFFIX)
+            .map(|node| (node, true));
         packed.or_else(|| Some((name.strip_suffix(Self::SUFFIX)?, false)))
     }
 
@@ -230,13 +232,15 @@ impl Recorder {
         for file in crate::files::list(records)? {
             if let Some((node, false)) = Self::owner(&file) {
                 let packed = zstd::encode_all(File::open(&file)?, Self::PACKING_LEVEL)?;
-                config::write_atomically(&file.with_file_name(format!("{node}{}", Self::PACKED_SUFFIX)), &packed)?;
+                config::write_atomically(
+                    &file.with_file_name(format!("{node}{}", Self::PACKED_SUFFIX)),
+                    &packed,
+                )?;
                 std::fs::remove_file(&file)?;
             }
         }
         Ok(())
     }
-
 
     pub fn open(records: &Path, node: &str) -> anyhow::Result<Self> {
         let path = records.join(format!("{node}{}", Self::SUFFIX));

@@ -74,6 +74,11 @@ async fn run_network(options: &Options, output: &Output) -> anyhow::Result<Infal
         &testnet.dir().join("relays"),
         testnet.network().clone(),
         size.relays,
+        testnet
+            .authorities()
+            .iter()
+            .map(Node::bandwidth_file)
+            .collect(),
     )?;
     cluster.start(testnet.nodes())?;
     cluster.write_nodes_file()?;
@@ -86,13 +91,8 @@ async fn run_network(options: &Options, output: &Output) -> anyhow::Result<Infal
     });
     let clients = clients.collect::<Result<Vec<_>, _>>()?;
     let _progress = tokio::spawn(show_progress(swarm.progress(), testnet.clone()));
-    let bandwidth_files = testnet
-        .authorities()
-        .iter()
-        .map(Node::bandwidth_file)
-        .collect();
     // On a task of its own, so that its work never delays a line of the report.
-    let relays = tokio::spawn(swarm.run(bandwidth_files));
+    let relays = tokio::spawn(swarm.run());
     tokio::select! {
         failure = relays => Ok(failure??),
         failure = watch::report_periods(&testnet, &clients, output) => failure,

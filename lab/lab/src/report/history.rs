@@ -61,9 +61,14 @@ impl History {
 
         let mut longest = BTreeMap::new();
         for file in &all {
-            let Some((node, is_packed)) = Recorder::owner(file) else { continue };
+            let Some((node, is_packed)) = Recorder::owner(file) else {
+                continue;
+            };
             let copy = ((is_packed, file.metadata()?.len()), file);
-            longest.entry(node).and_modify(|other| *other = copy.max(*other)).or_insert(copy);
+            longest
+                .entry(node)
+                .and_modify(|other| *other = copy.max(*other))
+                .or_insert(copy);
         }
         let mut history = Self {
             stage,

@@ -17,16 +17,17 @@ use serde::{Deserialize, Serialize};
 use self::figures::{Spread, Uploads, Usage, Waits};
 use self::history::History;
 use self::rounds::Round;
-use crate::record::{BadUpload, Event};
+use crate::record::Event;
 
 #[derive(Serialize)]
 pub struct Report {
     scenario: String,
     seed: u64,
-    /// Whether no promise failed and there are no problems.
+    /// Whether no verdict is a failure and there are no problems.
     pub passed: bool,
-    promises: Vec<Promise>,
-    /// What went wrong besides the promises.
+    #[serde(flatten)]
+    verdicts: Verdicts,
+    /// What is missing from the record, or differs in a replay.
     problems: Vec<String>,
     cut_to_signed_s: Option<Spread>,
     cut_to_served_s: Option<Spread>,
@@ -43,13 +44,30 @@ pub struct Report {
     periods: Vec<Round>,
 }
 
-/// The checker's word on one promise.
+#[derive(Default, Serialize, Deserialize)]
+struct Verdicts {
+    promises: Vec<Verdict>,
+    /// On crashes, accusations and bad uploads.
+    #[serde(default)]
+    others: Vec<Verdict>,
+}
+
+/// The checker's word on a promise, which has a number, or on something that has a name.
 #[derive(Serialize, Deserialize)]
-struct Promise {
-    promise: serde_json::Value,
+struct Verdict {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    promise: Option<u8>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    name: Option<String>,
     verdict: String,
     #[serde(default)]
     detail: String,
+}
+
+impl Verdicts {
+    fn all(&self) -> impl Iterator<Item = &Verdict> {
+        self.promises.iter().chain(&self.others)
+    }
 }
 
 impl Report {
@@ -76,11 +94,6 @@ impl Report {
                 _ => {}
             }
         }
-        problems.extend(
-            accused
-                .difference(&history.liars)
-                .map(|honest| format!("{honest} is honest, and was accused")),
-        );
         let inexact = replay.iter().filter(|comparison| !comparison.is_exact());
         problems.extend(inexact.map(|comparison| {
             format!(
@@ -88,15 +101,15 @@ impl Report {
                 comparison.round
             )
         }));
-        let promises = check(checker, out).unwrap_or_else(|error| {
+        let verdicts = check(checker, out).unwrap_or_else(|error| {
             problems.push(format!("no verdicts: {error:#}"));
-            Vec::new()
+            Verdicts::default()
         });
         Ok(Self {
             scenario: history.stage.layout.scenario.clone(),
             seed: history.stage.layout.seed,
-            passed: problems.is_empty() && promises.iter().all(|promise| promise.verdict != "fail"),
-            promises,
+            passed: problems.is_empty() && verdicts.all().all(|each| each.verdict != "fail"),
+            verdicts,
             problems,
             cut_to_signed_s: Spread::of(periods.iter().filter_map(|round| round.signed_s)),
             cut_to_served_s: Spread::of(periods.iter().filter_map(|round| round.last_served_s)),
@@ -114,43 +127,7 @@ impl Report {
 }
 
 fn problems(history: &History, periods: &[Round]) -> Vec<String> {
-    let mut counts = BTreeMap::<String, usize>::new();
-    let mut full_disks = BTreeSet::new();
-    for line in &history.lines {
-        let node = &line.node;
-        let problem = match &line.event {
-            Event::Fault { id, kind, .. } if kind == "full-disk" => {
-                full_disks.insert((node, *id));
-                continue;
-            }
-            Event::Recovered { id } => {
-                full_disks.remove(&(node, *id));
-                continue;
-            }
-            Event::Fault { kind, details, .. }
-                if kind == "crash" && full_disks.iter().all(|(full, _)| *full != node) =>
-            {
-                format!(
-                    "{node} ended by itself: {}",
-                    details
-                        .get("status")
-                        .and_then(|status| status.as_str())
-                        .unwrap_or_default()
-                )
-            }
-            Event::BadUpload {
-                kind: BadUpload::Invalid,
-                origin,
-                accepted: true,
-            } if !history.liars.contains(origin) => format!("{origin} accepted an invalid upload"),
-            _ => continue,
-        };
-        *counts.entry(problem).or_default() += 1;
-    }
-    let mut problems: Vec<String> = counts
-        .into_iter()
-        .map(|(problem, count)| format!("{problem} ({count} times)"))
-        .collect();
+    let mut problems = Vec::new();
     if !history.missing.is_empty() {
         problems.push(format!(
             "there is no record of {}",
@@ -175,11 +152,7 @@ fn problems(history: &History, periods: &[Round]) -> Vec<String> {
     problems
 }
 
-fn check(checker: &Path, history: &Path) -> anyhow::Result<Vec<Promise>> {
-    #[derive(Deserialize)]
-    struct Verdicts {
-        promises: Vec<Promise>,
-    }
+fn check(checker: &Path, history: &Path) -> anyhow::Result<Verdicts> {
     let output = Command::new("python3")
         .arg(checker)
         .arg(history)
@@ -193,7 +166,5 @@ fn check(checker: &Path, history: &Path) -> anyhow::Result<Vec<Promise>> {
             .unwrap_or("it gave none")
             .to_owned()
     };
-    Ok(serde_json::from_slice::<Verdicts>(&output.stdout)
-        .map_err(|_| anyhow::anyhow!("{}", last_words()))?
-        .promises)
+    serde_json::from_slice(&output.stdout).map_err(|_| anyhow::anyhow!("{}", last_words()))
 }

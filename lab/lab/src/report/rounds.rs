@@ -23,7 +23,7 @@ pub struct Round {
     pub published_s: Option<Spread>,
     /// Until the first honest authority served the document.
     pub first_served_s: Option<f64>,
-    /// Until the last did, of those that did before the next cut and had no fault that could stop them.
+    /// Until the last did, of those that did before the next cut and had no fault, if any had none.
     pub last_served_s: Option<f64>,
     /// From then until the deadline.
     pub margin_s: Option<f64>,
@@ -131,7 +131,7 @@ fn summarise(
     let hindered: BTreeSet<&str> = spans
         .iter()
         .filter(|span| span.from < schedule.deadline(period) && span.until > cut + slack)
-        .filter(|span| !matches!(&*span.kind, "flood" | "throttle" | "delay" | "renew-key"))
+        .filter(|span| !matches!(&*span.kind, "flood" | "renew-key"))
         .map(|span| span.node)
         .collect();
 

@@ -50,13 +50,19 @@ impl Display for Report {
         self.accused
             .iter()
             .try_for_each(|name| writeln!(f, "{name} was proved to have equivocated"))?;
-        self.promises.iter().try_for_each(|each| {
+        for each in self.verdicts.all() {
+            let name = each
+                .promise
+                .map(|number| format!("promise {number}"))
+                .or(each.name.clone());
             writeln!(
                 f,
-                "promise {}: {}. {}",
-                each.promise, each.verdict, each.detail
-            )
-        })?;
+                "{}: {}. {}",
+                name.unwrap_or_default(),
+                each.verdict,
+                each.detail
+            )?;
+        }
         self.problems
             .iter()
             .try_for_each(|problem| writeln!(f, "problem: {problem}"))?;

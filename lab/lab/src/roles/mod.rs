@@ -77,8 +77,8 @@ async fn clients(stage: Arc<Stage>, shard: usize) -> anyhow::Result<()> {
         authorities,
         seed: stage.layout.seed,
         shard: Shard {
-            index: shard.try_into()?,
-            count: stage.layout.generators().try_into()?,
+            index: shard,
+            count: stage.layout.generators(),
         },
         shaped: stage.is_shaped(),
     });

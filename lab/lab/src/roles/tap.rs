@@ -184,7 +184,10 @@ impl Node for Tap {
         let period = self.network.schedule().round_at(now.wall);
         if period != self.round.period {
             self.report_traffic();
-self.round = Round { period, ..Round::default() };
+            self.round = Round {
+                period,
+                ..Round::default()
+            };
         }
         let wall = Timestamp(
             now.wall

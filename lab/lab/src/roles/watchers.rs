@@ -161,8 +161,11 @@ async fn watch(stage: Arc<Stage>, index: usize) -> anyhow::Result<()> {
 struct Answers<'a, C> {
     recorder: &'a Recorder,
     clock: C,
-    last: HashMap<Held, ((Period, bool), Option<(Timestamp, Event)>)>,
+    /// The period and outcome of the present run, and its latest answer after the first.
+    last: HashMap<Held, ((Period, bool), Option<Dated>)>,
 }
+
+type Dated = (Timestamp, Event);
 
 impl<C: Fn() -> Timestamp> Answers<'_, C> {
     /// The clock moves during a question, so a use is dated before it and a refusal after.

@@ -243,10 +243,7 @@ impl Scenario {
     /// How many load generators the largest wave needs.
     pub fn generators(&self) -> usize {
         let waves = self.rounds.iter().filter(|round| round.clients.count > 0);
-        waves
-            .map(|round| round.clients.shards() as usize)
-            .max()
-            .unwrap_or(0)
+        waves.map(|round| round.clients.shards()).max().unwrap_or(0)
     }
 }
 

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures_util::FutureExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -202,7 +203,7 @@ impl Links {
             }
             Ok(())
         };
-        tokio::try_join!(async { Ok(read.await) }, write).map(drop)
+        tokio::try_join!(read.map(Ok), write).map(drop)
     }
 
     /// Bytes were lost, so the connection is beyond repair. Neither end learns that before the heal.

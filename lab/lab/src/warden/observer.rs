@@ -43,7 +43,9 @@ impl Observer {
         for period in self.stage.live_periods() {
             sleep_until(schedule.cut(period)).await;
             let left = schedule.cut(period.next()).since(Timestamp::now());
-            let both = async { tokio::try_join!(self.watch(period, &mut newest), self.ask_in_use(period)) };
+            let both = async {
+                tokio::try_join!(self.watch(period, &mut newest), self.ask_in_use(period))
+            };
             if !left.is_zero() {
                 timeout(left, both)
                     .await
@@ -60,11 +62,7 @@ impl Observer {
             if let Ok(Some(reply)) = self.get(&path).await {
                 break reply;
             }
-            let next = http::send(
-                &Tcp,
-                &self.server,
-                http::get(&wire::next_path(newest.0)),
-            );
+            let next = http::send(&Tcp, &self.server, http::get(&wire::next_path(newest.0)));
             let is_out = |reply: &http::Response<_>| {
                 wire::number(reply.headers(), &wire::PERIOD) == Some(period.0)
             };
