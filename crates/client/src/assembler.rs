@@ -44,14 +44,14 @@ impl<F: FnMut(Document)> Assembler<F> {
     }
 
     fn rebuild(&self, update: &[u8]) -> Result<(Document, Via), Rejection> {
-        let (base, via) = match lanternway_codec::peek(update)?.base {
-            Some(_) => (self.base.as_ref().map(|base| &**base.body()), Via::Delta),
-            None => (None, Via::Snapshot),
+        let via = lanternway_codec::peek(update)?
+            .base
+            .map_or(Via::Snapshot, |_| Via::Delta);
+        let document = match &self.base {
+            Some(base) => lanternway_codec::apply(base, update)?,
+            None => lanternway_codec::decode(None, update)?,
         };
-        Ok((
-            self.trust.verify(lanternway_codec::decode(base, update)?)?,
-            via,
-        ))
+        Ok((self.trust.verify(document)?, via))
     }
 
     fn pin_liars(&mut self, good: &Part, update: &[u8]) {

@@ -22,6 +22,8 @@ pub(super) struct Attempt<'a, P> {
     pub cache: Endpoint,
     events: BoxStream<'a, Event>,
     pub started: Instant,
+    /// When the last bytes of its body came.
+    pub heard: Instant,
     /// How long this cache may be silent.
     pub patience: Duration,
     /// When, without more progress, another cache should be asked.
@@ -80,6 +82,7 @@ impl<'a, P> Attempt<'a, P> {
             cache,
             events: events.boxed(),
             started: start,
+            heard: start,
             patience,
             due: start + patience,
             lost: start + policy.silence_limit,
@@ -112,6 +115,7 @@ impl<'a, P> Attempt<'a, P> {
 
     /// Each byte buys time, up to a ceiling, so a trickle runs out of it as surely as silence.
     pub fn handle_bytes(&mut self, length: usize, now: Instant, policy: &Policy) {
+        self.heard = now;
         let earned = time_for(length, policy.min_bytes_per_second);
         self.due = (self.due + earned).min(now + self.patience);
         let earned = time_for(length, MIN_LIVE_BYTES_PER_SECOND);

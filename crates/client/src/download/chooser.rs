@@ -157,7 +157,7 @@ impl<'a> Chooser<'a> {
             _ => self.demote(cache, Standing::Failed),
         }
         if matches!(offence, Offence::Wrong(_) | Offence::WrongRange) {
-            self.drop_hints_of(cache);
+            self.distrust(cache);
         }
     }
 
@@ -196,7 +196,11 @@ impl<'a> Chooser<'a> {
         }
     }
 
-    fn drop_hints_of(&mut self, cache: &Endpoint) {
+    /// A liar's own hints are void. Its guide loses what the delivery earned, and as much again.
+    fn distrust(&mut self, cache: &Endpoint) {
+        if let Some(guide) = self.find(cache).and_then(|asked| asked.guide) {
+            self.guides[guide].credit -= 2;
+        }
         for guide in self.guides.iter_mut().filter(|guide| guide.cache == *cache) {
             guide.hints.clear();
         }

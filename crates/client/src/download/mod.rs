@@ -10,6 +10,7 @@
 mod attempt;
 mod caches;
 mod chooser;
+mod inflow;
 mod piece;
 mod policy;
 mod report;

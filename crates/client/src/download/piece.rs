@@ -1,17 +1,21 @@
 //! One stretch of an update, and the requests that race for it.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use tokio::time::Instant;
 
 use super::attempt::Attempt;
+
 use crate::Endpoint;
 use crate::wire::FIRST_RANGE_BYTES;
 
-/// TCP's slow start delivers this much in three round trips.
-const RANGE_BYTES: u64 = 96 * 1024;
+/// TCP's slow start delivers this much in four round trips.
+const RANGE_BYTES: u64 = 192 * 1024;
 /// Ranges double in size after this many, so that a long list doesn't take many more requests.
-const RANGES_OF_A_SIZE: u32 = 8;
+const RANGES_OF_A_SIZE: u32 = 4;
+/// A request that has been silent for this long leads no race, however much it has brought.
+const MAX_LEADER_SILENCE: Duration = Duration::from_secs(2);
 
 pub(super) struct Piece<'a, P> {
     /// What is asked for, or `None` for the whole update. It may reach past the update's end.
@@ -22,7 +26,7 @@ pub(super) struct Piece<'a, P> {
     pub refusals: u32,
     /// How many times a request was added because the others were overdue.
     pub hedges: u32,
-    /// Whether a second cache was asked, to compare two queues.
+    /// Whether a second cache was asked although the first was not overdue.
     pub compared: bool,
     /// Whether no further cache could be found for it.
     pub out_of_caches: bool,
@@ -41,17 +45,28 @@ impl<P> Piece<'_, P> {
         }
     }
 
-    /// When every request will be overdue. A slow body is excused until `link_busy_until`.
-    pub fn hedge_time(&self, link_busy_until: Instant) -> Option<Instant> {
-        let due = |attempt: &Attempt<'_, P>| match attempt.received_bytes() {
-            0 => attempt.due,
-            _ => attempt.due.max(link_busy_until),
-        };
+    /// When every request will be overdue, if another cache might be found.
+    pub fn due(&self) -> Option<Instant> {
         self.attempts
             .iter()
-            .map(due)
+            .map(|attempt| attempt.due)
             .max()
             .filter(|_| !self.out_of_caches)
+    }
+
+    /// Drops the overdue hedges that an earlier request is ahead of. They only take from its link.
+    pub fn drop_laggards(&mut self, now: Instant, mut dropped: impl FnMut(&Endpoint)) {
+        let mut lead_bytes = 0;
+        self.attempts.retain(|attempt| {
+            if attempt.due <= now && (1..lead_bytes).contains(&attempt.received_bytes()) {
+                dropped(&attempt.cache);
+                return false;
+            }
+            if now < attempt.heard + MAX_LEADER_SILENCE {
+                lead_bytes = lead_bytes.max(attempt.received_bytes());
+            }
+            true
+        });
     }
 }
 

@@ -33,7 +33,7 @@ impl Policy {
         min_bytes_per_second: 24 * 1024,
         max_promise: Duration::from_secs(6),
         silence_limit: Duration::from_secs(10),
-        time_limit: Duration::from_secs(300),
+        time_limit: Duration::from_secs(600),
         max_requests: 16,
         max_stale_answers: 6,
         parallel_ranges: 8,

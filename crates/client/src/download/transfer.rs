@@ -15,7 +15,8 @@ use http::{HeaderValue, StatusCode};
 use lanternway_format::Period;
 use tokio::time::Instant;
 
-use super::attempt::{Attempt, Event, Reply, time_for};
+use super::attempt::{Attempt, Event, Reply};
+use super::inflow::Inflow;
 use super::piece::{Piece, later_ranges};
 use super::{Download, Offence, Receiver, ReplyHead};
 use crate::http::{HttpError, get};
@@ -25,6 +26,8 @@ const MAX_OPEN_REQUESTS_PER_PIECE: usize = 3;
 const EXTRA_REQUESTS_PER_RANGE: u32 = 3;
 /// A split is abandoned when this many caches, and most of those asked, serve something else.
 const MIN_DISSENTERS: usize = 3;
+/// Far more than a delta across a few periods usually takes.
+const USUAL_DELTA_BYTES: u64 = 2 * 1024 * 1024;
 const TOO_LARGE: Offence = Offence::Http(HttpError::TooLarge {
     limit_bytes: wire::MAX_UPDATE_BYTES,
 });
@@ -37,8 +40,7 @@ pub(super) struct Transfer<'d, 'a, R: Receiver> {
     agreeing: usize,
     /// Caches that serve other bytes. They may well be honest, as signature blocks can differ.
     dissenters: Vec<Endpoint>,
-    /// Until then, bytes are arriving fast enough that the client's own link may be the limit.
-    link_busy_until: Instant,
+    inflow: Inflow,
 }
 
 pub(super) enum Ending<P> {
@@ -72,7 +74,7 @@ impl<'d, 'a, R: Receiver> Transfer<'d, 'a, R> {
             label: None,
             agreeing: 0,
             dissenters: Vec::new(),
-            link_busy_until: Instant::now(),
+            inflow: Inflow::new(Instant::now()),
         }
     }
 
@@ -120,44 +122,63 @@ impl<'d, 'a, R: Receiver> Transfer<'d, 'a, R> {
                 return None;
             }
             let piece = &self.pieces[index];
-            let times = piece.attempts.iter().map(|attempt| attempt.lost);
-            wakeup = times
-                .chain(piece.hedge_time(self.link_busy_until))
+            let lost = piece
+                .attempts
+                .iter()
+                .map(|attempt| attempt.lost.max(self.inflow.flowing_until()));
+            wakeup = lost
+                .chain(self.hedge_time(index))
                 .fold(wakeup, Instant::min);
         }
         Some(wakeup)
     }
 
     fn handle_timer(&mut self, now: Instant) {
+        let quiet = self.inflow.flowing_until() <= now;
         for index in 0..self.pieces.len() {
-            while let Some(lost) = self.pieces[index]
-                .attempts
-                .iter()
-                .position(|a| a.lost <= now)
+            while quiet
+                && let Some(lost) = self.pieces[index]
+                    .attempts
+                    .iter()
+                    .position(|a| a.lost <= now)
             {
                 self.abandon((index, lost), now);
             }
-            if self.pieces[index]
-                .hedge_time(self.link_busy_until)
-                .is_some_and(|time| time <= now)
-            {
+        }
+        // All the overdue are noted before any is replaced, so that false hints lose their credit at once.
+        let is_due =
+            |transfer: &Self, index| transfer.hedge_time(index).is_some_and(|time| time <= now);
+        let overdue: Vec<_> = (0..self.pieces.len())
+            .filter(|&index| is_due(self, index))
+            .collect();
+        for &index in &overdue {
+            for attempt in &mut self.pieces[index].attempts {
+                attempt.late = true;
+                self.download.chooser.note_late(&attempt.cache);
+            }
+        }
+        for index in overdue {
+            if is_due(self, index) {
                 self.hedge(index, now);
             }
         }
     }
 
+    fn hedge_time(&self, index: usize) -> Option<Instant> {
+        Some(self.pieces[index].due()?.max(self.inflow.hedges_from()))
+    }
+
     fn hedge(&mut self, index: usize, now: Instant) {
         let piece = &mut self.pieces[index];
         piece.hedges += 1;
-        for attempt in &mut piece.attempts {
-            attempt.late = true;
-            self.download.chooser.note_late(&attempt.cache);
-        }
         let worst = (0..piece.attempts.len()).min_by_key(|&a| piece.attempts[a].received_bytes());
         let full = piece.attempts.len() >= MAX_OPEN_REQUESTS_PER_PIECE;
         if !self.ask_any(index, now) {
             self.pieces[index].out_of_caches = true;
-        } else if let Some(worst) = worst.filter(|_| full) {
+            return;
+        }
+        self.inflow.handle_hedge(now, self.download.job.policy);
+        if let Some(worst) = worst.filter(|_| full) {
             self.abandon((index, worst), now);
         }
     }
@@ -296,7 +317,13 @@ impl<'d, 'a, R: Receiver> Transfer<'d, 'a, R> {
             whole,
         });
         attempt.expect_bytes_at(promised, policy);
-        self.compare_queues((p, a), now);
+        if held.is_some() && whole && length.is_none_or(|length| length > USUAL_DELTA_BYTES) {
+            // It may be honest, or endless. A race tells sooner than reading it to the limit.
+            attempt.late = true;
+            self.ask_second(p, now);
+        } else {
+            self.compare_queues((p, a), now);
+        }
         Ok(None)
     }
 
@@ -367,8 +394,13 @@ impl<'d, 'a, R: Receiver> Transfer<'d, 'a, R> {
         let mut others = piece.attempts.iter().enumerate().filter(|(b, _)| *b != a);
         if let Some((b, rival)) = others.find_map(|(b, other)| Some((b, queued(other)?))) {
             piece.attempts.remove(if rival <= promised { a } else { b });
-        } else if promised > now + piece.attempts[a].patience
-            && !std::mem::replace(&mut piece.compared, true)
+        } else if promised > now + piece.attempts[a].patience {
+            self.ask_second(p, now);
+        }
+    }
+
+    fn ask_second(&mut self, p: usize, now: Instant) {
+        if !std::mem::replace(&mut self.pieces[p].compared, true)
             && self.download.requests_left > 0
             && let Some(cache) = self.download.chooser.fresh()
         {
@@ -392,14 +424,14 @@ impl<'d, 'a, R: Receiver> Transfer<'d, 'a, R> {
             _ => self.download.receiver.append(&mut reply.part, bytes),
         }
         attempt.handle_bytes(length, now, policy);
-        let earned = time_for(length, policy.min_bytes_per_second);
-        self.link_busy_until = (self.link_busy_until.max(now) + earned).min(now + policy.patience);
+        self.inflow.handle_bytes(length, now, policy);
         if !attempt.late {
             // This cache has kept its word so far, so a second place in a queue isn't needed.
             self.pieces[p]
                 .attempts
                 .retain(|other| other.late || other.received_bytes() >= received_bytes);
         }
+        self.pieces[p].drop_laggards(now, |cache| self.download.chooser.note_late(cache));
         Ok(())
     }
 
@@ -415,10 +447,14 @@ impl<'d, 'a, R: Receiver> Transfer<'d, 'a, R> {
                 .is_none_or(|n| n == reply.received_bytes)
         };
         let reply = attempt.reply.take_if(complete).ok_or(Offence::WrongRange)?;
-        let cache = self.pieces[p].attempts.remove(a).cache;
+        let Attempt { cache, due, .. } = self.pieces[p].attempts.remove(a);
+        let overtook = self.pieces[p].attempts.iter().any(|other| other.late);
+        if due > now && (overtook || reply.received_bytes > wire::FIRST_RANGE_BYTES) {
+            self.inflow.handle_prompt_delivery(now);
+        }
         self.download.chooser.note_delivery(&cache);
         for loser in std::mem::take(&mut self.pieces[p].attempts) {
-            if loser.late {
+            if loser.late || loser.due <= now {
                 self.download
                     .blame(&loser.cache, Offence::Slow(now - loser.started));
             }

@@ -84,7 +84,7 @@ async fn tries_are_bounded_when_every_cache_is_bad() {
             let (report, took) = Net::of(&[conduct; 100]).download(held, 0).await;
             assert_eq!(report.outcome, Outcome::Exhausted, "{conduct:?}");
             assert!(
-                report.requests <= 37,
+                report.requests <= 28,
                 "{conduct:?}: {} requests",
                 report.requests
             );
@@ -159,7 +159,7 @@ async fn caches_are_chosen_by_capacity() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_cold_start_takes_a_little_from_a_fallback_and_the_rest_from_seven_caches() {
+async fn a_cold_start_takes_a_little_from_a_fallback_and_the_rest_from_four_caches() {
     for fallback in [Honest, Busy] {
         let mut conducts = [Honest; 17];
         conducts[0] = fallback;
@@ -197,15 +197,15 @@ async fn a_failed_range_alone_is_fetched_again() {
         Endless,
         Busy,
     ] {
-        let mut conducts = [Honest; 8];
+        let mut conducts = [Honest; 5];
         conducts[3] = conduct;
         let (report, took) = Net::of(&conducts).cold(0).await;
         assert_eq!(
             (report.outcome, report.requests),
-            (Outcome::Current, 9),
+            (Outcome::Current, 6),
             "{conduct:?}"
         );
-        assert!(report.wire_bytes < SNAPSHOT_BYTES + 50_000, "{conduct:?}");
+        assert!(report.wire_bytes < SNAPSHOT_BYTES + 100_000, "{conduct:?}");
         assert!(took < Duration::from_secs(2), "{conduct:?} took {took:?}");
     }
 }
@@ -235,7 +235,7 @@ async fn a_long_queue_everywhere_brings_one_more_request_a_range() {
     let (report, took) = Net::of(&conducts).cold(0).await;
     assert_eq!(
         (report.outcome, report.requests, report.wire_bytes),
-        (Outcome::Current, 15, SNAPSHOT_BYTES)
+        (Outcome::Current, 9, SNAPSHOT_BYTES)
     );
     assert_eq!(took, 4 * ROUND_TRIP + Duration::from_secs(4));
 }
@@ -243,15 +243,15 @@ async fn a_long_queue_everywhere_brings_one_more_request_a_range() {
 #[tokio::test(start_paused = true)]
 async fn a_false_range_is_escaped_from_and_no_honest_cache_is_blamed() {
     for seed in 0..30 {
-        let mut conducts = [Honest; 8];
-        conducts[seed as usize % 8] = Corrupt;
+        let mut conducts = [Honest; 5];
+        conducts[seed as usize % 5] = Corrupt;
         let (report, _) = Net::of(&conducts).cold(seed).await;
         assert_eq!(report.outcome, Outcome::Current);
         assert!(
             report
                 .faults
                 .iter()
-                .all(|fault| fault.cache == address(seed as u16 % 8).into())
+                .all(|fault| fault.cache == address(seed as u16 % 5).into())
         );
     }
 }
@@ -330,8 +330,34 @@ async fn a_request_says_only_what_is_held_and_a_fixed_range() {
         .collect();
     let tail = format!("host: {}\r\nconnection: close\r\n\r\n", address(1));
     assert_eq!(heads[0], format!("GET /v1/update/99 HTTP/1.1\r\n{tail}"));
-    let last_range = format!("GET /v1/update/0 HTTP/1.1\r\nrange: bytes=602112-700415\r\n{tail}");
+    let last_range = format!("GET /v1/update/0 HTTP/1.1\r\nrange: bytes=602112-798719\r\n{tail}");
     assert!(heads.contains(&last_range), "{heads:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_link_of_the_clients_own_is_not_choked_with_hedges() {
+    for bytes_per_second in [4_000, 12_500, 31_250, 125_000] {
+        let mut net = Net::of(&[Honest; 17]);
+        net.links.downlink = Some((bytes_per_second, Arc::new(Instant::now().into())));
+        let (report, took) = net.cold(0).await;
+        let least = Duration::from_secs(SNAPSHOT_BYTES) / bytes_per_second + 4 * ROUND_TRIP;
+        assert_eq!(report.outcome, Outcome::Current, "{bytes_per_second}");
+        assert!(
+            took < least.mul_f64(1.4),
+            "{bytes_per_second}: {took:?} against {least:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_endless_delta_is_raced_at_once() {
+    let mut net = Net::of(&[Endless, Honest]);
+    net.links.downlink = Some((1_250_000, Arc::new(Instant::now().into())));
+    let (report, _) = net.warm(0).await;
+    assert!(
+        report.outcome == Outcome::Current && report.wire_bytes < 1_000_000,
+        "{report:?}"
+    );
 }
 
 /// Caches numbered from 0. Cache 0 is the one fallback and the first choice, and all hint at the rest.

@@ -172,6 +172,8 @@ fn between<'a>(text: &'a str, before: &str, after: &str) -> Option<&'a str> {
 pub struct Links {
     pub caches: Arc<Mutex<HashMap<Endpoint, Cache>>>,
     pub dialled: Arc<Mutex<Vec<Endpoint>>>,
+    /// The client's own link, if it is slow: its bytes a second, and when its queue is empty.
+    pub downlink: Option<(u32, Arc<Mutex<Instant>>)>,
 }
 
 impl Links {
@@ -201,7 +203,35 @@ impl Transport for Links {
             }
             let (near, far) = tokio::io::duplex(16 * 1024);
             tokio::spawn(cache.serve(far, ROUND_TRIP));
-            Ok(Box::new(near) as Box<dyn Stream>)
+            let Some((rate, free)) = self.downlink.clone() else {
+                return Ok(Box::new(near) as Box<dyn Stream>);
+            };
+            let (nearer, near_end) = tokio::io::duplex(16 * 1024);
+            tokio::spawn(throttle(near, near_end, rate, free));
+            Ok(Box::new(nearer) as Box<dyn Stream>)
         })
     }
+}
+
+/// Passes on a request, and then its reply a window at a time through a queue that all share.
+async fn throttle(
+    mut cache: impl Stream,
+    mut client: impl Stream,
+    rate: u32,
+    free: Arc<Mutex<Instant>>,
+) -> io::Result<()> {
+    let mut window = vec![0; 14_480];
+    let length = client.read(&mut window).await?;
+    cache.write_all(&window[..length]).await?;
+    while let length @ 1.. = cache.read(&mut window).await? {
+        let (start, time_for) = (Instant::now().max(*free.lock().unwrap()), |bytes: usize| {
+            Duration::from_secs(bytes as u64) / rate
+        });
+        *free.lock().unwrap() = start + time_for(length);
+        for (number, packet) in (1..).zip(window[..length].chunks(1448)) {
+            tokio::time::sleep_until(start + time_for(length.min(number * 1448))).await;
+            client.write_all(packet).await?;
+        }
+    }
+    Ok(())
 }

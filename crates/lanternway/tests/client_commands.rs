@@ -1,0 +1,266 @@
+//! `fetch`, `follow` and `show` as processes, against the real cache server.
+
+mod support;
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+use std::time::Duration;
+
+use lanternway_cache::{Archive, Limits, Server, text_reply};
+use lanternway_client::http::StatusCode;
+use lanternway_format::testing::{TestNetwork, entry};
+use lanternway_format::{Document, Entry, Period, Role, Timestamp};
+use serde_json::json;
+use support::{command, fail, succeed};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+const HOUR: Duration = Duration::from_secs(3600);
+const FETCH: &str = "fetch --network network.toml --state state --out list.txt";
+
+/// A network in period 10, with three caches that share an archive. The first is the fallback.
+struct Site {
+    test: TestNetwork,
+    archive: Archive,
+    caches: Vec<Entry>,
+    folder: TempDir,
+    servers: Option<Runtime>,
+}
+
+impl Site {
+    fn new(period: Duration) -> Self {
+        let (folder, servers) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
+        let test = TestNetwork::new(Timestamp::now() - period * 9, period);
+        let archive = Archive::open(&folder.path().join("archive"), &test.network).unwrap();
+        let start = |number: u32| {
+            let _runtime = servers.enter();
+            let server = Server::bind(
+                ([127, 0, 0, 1], 0).into(),
+                archive.clone(),
+                Limits::default(),
+            )
+            .unwrap();
+            let mut cache = entry(1_000_000 + number);
+            cache.profile.role = Role::Cache;
+            cache.profile.ipv4 = Some(server.local_addr().to_string().parse().unwrap());
+            server.gate().open();
+            servers.spawn(
+                server.serve(|_| async { text_reply(StatusCode::NOT_FOUND, "no such path") }),
+            );
+            cache
+        };
+        let caches: Vec<_> = (0..3).map(start).collect();
+        let mut file = test.network.file().clone();
+        file.fallbacks = vec![format!("http://{}", caches[0].profile.ipv4.unwrap())];
+        fs::write(folder.path().join("network.toml"), file.to_toml()).unwrap();
+        Self {
+            test,
+            archive,
+            caches,
+            folder,
+            servers: Some(servers),
+        }
+    }
+
+    fn publish(&self, period: u32, relays: u32) -> Document {
+        let entries = (period..period + relays)
+            .map(entry)
+            .chain(self.caches.clone())
+            .collect();
+        let document = self
+            .test
+            .sign(self.test.body(Period(period.into()), None, entries));
+        self.archive.insert(document.clone()).unwrap();
+        document
+    }
+
+    fn list(&self) -> Vec<u8> {
+        fs::read(self.folder.path().join("list.txt")).unwrap()
+    }
+}
+
+#[test]
+fn fetch_takes_a_snapshot_in_ranges_then_a_delta_then_nothing() {
+    let site = Site::new(HOUR);
+    let fetch = || succeed(site.folder.path(), FETCH);
+    let stale = site.publish(9, 4000);
+    let first = fetch();
+    assert_eq!(
+        (&first["via"], &first["stale"]),
+        (&json!("snapshot"), &json!(true))
+    );
+    assert!(site.list() == stale.text()[..]);
+
+    let current = site.publish(10, 4000);
+    let second = fetch();
+    assert_eq!(
+        (&second["via"], &second["period"], &second["signatures"]),
+        (&json!("delta"), &json!(10), &json!(9))
+    );
+    assert_eq!(
+        (&second["digest"], &second["stale"]),
+        (&json!(current.digest()), &json!(false))
+    );
+    assert!(
+        (1..2000).contains(&second["wire_bytes"].as_u64().unwrap()),
+        "{second}"
+    );
+
+    site.publish(11, 4000);
+    assert_eq!(fetch()["via"], "unchanged");
+    assert!(site.list() == current.text()[..]);
+}
+
+#[test]
+fn fetch_keeps_its_list_when_every_server_is_gone_and_says_why_it_has_none() {
+    let mut site = Site::new(HOUR);
+    site.publish(10, 5);
+    succeed(site.folder.path(), FETCH);
+    drop(site.servers.take());
+    let offline = succeed(site.folder.path(), FETCH);
+    assert_eq!(
+        (&offline["period"], &offline["via"]),
+        (&json!(10), &json!("unchanged"))
+    );
+    fail(
+        site.folder.path(),
+        "fetch --network network.toml --state new",
+        1,
+        "network file is outdated",
+    );
+}
+
+#[test]
+fn fetch_writes_no_expired_list_and_names_bad_options() {
+    let site = Site::new(HOUR);
+    site.publish(6, 5);
+    let dir = site.folder.path();
+    fail(dir, FETCH, 1, "period 6 has expired");
+    assert!(!dir.join("list.txt").exists());
+    fail(
+        dir,
+        &format!("{FETCH} --from https://cache.invalid"),
+        2,
+        "plain http",
+    );
+    fail(
+        dir,
+        "fetch --network network.toml --state network.toml",
+        1,
+        "state folder",
+    );
+    fail(
+        dir,
+        "fetch --network missing.toml --state state",
+        1,
+        "missing.toml",
+    );
+}
+
+#[test]
+fn a_kill_at_any_moment_leaves_a_whole_list_and_a_usable_state() {
+    let site = Site::new(HOUR);
+    let (dir, old) = (site.folder.path(), site.publish(9, 4000));
+    let new = site.publish(10, 4000);
+    for delay_ms in (0..80).step_by(3) {
+        let _ = fs::remove_dir_all(dir.join("state"));
+        fs::create_dir(dir.join("state")).unwrap();
+        for file in ["state/document-9", "list.txt"] {
+            fs::write(dir.join(file), old.text()).unwrap();
+        }
+        let mut child = command(dir, FETCH).stdout(Stdio::null()).spawn().unwrap();
+        std::thread::sleep(Duration::from_millis(delay_ms));
+        child.kill().unwrap();
+        child.wait().unwrap();
+        assert!([old.text(), new.text()].contains(&&site.list().into()));
+        let next = succeed(dir, FETCH);
+        assert!(next["via"] != "snapshot" && next["period"] == 10, "{next}");
+    }
+}
+
+#[test]
+fn follow_prints_and_writes_each_list_as_it_comes_into_use() {
+    let site = Site::new(Duration::from_secs(1));
+    let documents: Vec<_> = (1..60).map(|period| site.publish(period, 5)).collect();
+    let follow = FETCH.replace("fetch", "follow");
+    let mut child = command(site.folder.path(), &follow)
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut periods = Vec::new();
+    let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
+    for line in lines.by_ref().take(3) {
+        let period = line
+            .unwrap()
+            .split([' ', ':'])
+            .nth(1)
+            .unwrap()
+            .parse()
+            .unwrap();
+        periods.push((Period(period), Timestamp::now()));
+    }
+    child.kill().unwrap();
+    child.wait().unwrap();
+    assert!(
+        periods.len() == 3 && periods.is_sorted_by(|a, b| a.0 < b.0),
+        "{periods:?}"
+    );
+    let schedule = site.test.network.schedule();
+    assert!(
+        periods
+            .iter()
+            .all(|(period, seen)| schedule.valid_after(*period) <= *seen)
+    );
+    let written = documents
+        .iter()
+        .find(|document| site.list() == document.text()[..]);
+    assert!(written.unwrap().period() >= periods[2].0);
+}
+
+#[test]
+fn show_lists_a_document_and_compares_two() {
+    let site = Site::new(HOUR);
+    let dir = site.folder.path();
+    let heavier = Entry {
+        weight: 2000,
+        ..entry(2)
+    };
+    for (file, period, entries) in [
+        ("old", 1, vec![entry(1), entry(2), entry(3)]),
+        ("new", 2, vec![heavier, entry(3), entry(4)]),
+    ] {
+        let document = site.test.sign_by(
+            site.test.body(Period(period), None, entries),
+            0..4 + period as u8,
+        );
+        fs::write(dir.join(file), document.text()).unwrap();
+    }
+    let listing = succeed(dir, "show --network network.toml new");
+    assert_eq!(
+        (&listing["verified"], &listing["relays"]),
+        (&json!(true), &json!(3))
+    );
+    assert_eq!(listing["entries"].as_array().unwrap().len(), 3);
+    fail(dir, "show --network network.toml old", 1, "5 signatures");
+    fail(dir, "show network.toml", 1, "not a document");
+
+    let difference = succeed(dir, "show old new");
+    assert_eq!(difference["header"]["period"], json!({"old": 1, "new": 2}));
+    assert_eq!(
+        (
+            &difference["added"][0]["nickname"],
+            &difference["removed"][0]["nickname"]
+        ),
+        (&json!("relay4"), &json!("relay1"))
+    );
+    assert_eq!(
+        difference["changed"][0]["fields"],
+        json!({"weight": {"old": 1000, "new": 2000}})
+    );
+    let text = support::run(dir, "show old new").stdout;
+    assert!(
+        text.contains("1 added, 1 removed, 1 changed") && text.contains("weight 1000 -> 2000"),
+        "{text}"
+    );
+}
