@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Measures one cache on one core. Needs nginx, wrk and taskset.
 
-  rate     replies a second beside stock nginx serving the same bytes, in alternating runs
-  memory   resident memory and disk over many periods, with full history and under load
+rate     replies a second beside stock nginx serving the same bytes, in alternating runs
+memory   resident memory and disk over many periods, with full history and under load
 """
 
 import argparse
@@ -30,12 +30,13 @@ http {{
     server {{ listen {address} backlog=4096; root .; }}
 }}
 """
-# The herd's mix, with every base in the history asked for now and then.
+# The herd's mix.
 HERD_SCRIPT = """
+delay = function() return math.random(30, 250) end
 request = function()
   local lot, lag = math.random(), 1
   if lot > 0.98 then return wrk.format(nil, "/v1/update/0") end
-  if lot > 0.97 then lag = math.random(13, 167) elseif lot > 0.9 then lag = math.random(2, 12) end
+  if lot > 0.9 then lag = math.random(2, 12) end
   return wrk.format(nil, "/v1/update/" .. math.max(0, (newest or 0) - lag))
 end
 response = function(status, headers)
@@ -67,7 +68,9 @@ def fetch(address: str, path: str, data: bytes | None = None, span: str = "") ->
 
 @contextmanager
 def running(cpus: str, *command: str | Path) -> Iterator[int]:
-    process = subprocess.Popen(["taskset", "-c", cpus, *command], stdout=subprocess.DEVNULL)
+    process = subprocess.Popen(
+        ["taskset", "-c", cpus, *command], stdout=subprocess.DEVNULL
+    )
     try:
         yield process.pid
     finally:
@@ -78,9 +81,14 @@ def running(cpus: str, *command: str | Path) -> Iterator[int]:
 class Rig:
     """An origin, and a cache that follows it on a core of its own."""
 
-    def __init__(self, stack: ExitStack, first_cpu: int, periods: int, capacity: int) -> None:
+    def __init__(
+        self, stack: ExitStack, first_cpu: int, periods: int, capacity: int
+    ) -> None:
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        self.server_cpu, self.load_cpus = str(first_cpu), f"{first_cpu + 2}-{first_cpu + 5}"
+        self.server_cpu, self.load_cpus = (
+            str(first_cpu),
+            f"{first_cpu + 2}-{first_cpu + 5}",
+        )
         self.origin, self.cache = free_address(), free_address()
         programs = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "release"
         origin = (programs / "examples/origin", self.folder, self.origin, str(periods))
@@ -91,7 +99,13 @@ class Rig:
             'network = "network.toml"\nkeys = "keys"\ndata_dir = "data"\n'
             f'listen = "{self.cache}"\ncapacity = {capacity}\n'
         )
-        cache = (programs / "lanternway", "cache", "--config", config, "--log-level=error")
+        cache = (
+            programs / "lanternway",
+            "cache",
+            "--config",
+            config,
+            "--log-level=error",
+        )
         self.pid = stack.enter_context(running(self.server_cpu, *cache))
 
     def publish(self) -> None:
@@ -108,11 +122,15 @@ def load(rig: Rig, pid: int, url: str, mode: str, seconds: int) -> tuple[float, 
     """Replies a second, and microseconds of the server's CPU for each."""
     before = cpu_seconds(pid)
     command = ["wrk", "-t4", "-c32", f"-d{seconds}s", f"-HConnection: {mode}", url]
-    output = subprocess.check_output(["taskset", "-c", rig.load_cpus, *command], text=True)
+    output = subprocess.check_output(
+        ["taskset", "-c", rig.load_cpus, *command], text=True
+    )
     replies = re.search(r"(\d+) requests in", output)
     if replies is None or "Non-2xx" in output:
         raise SystemExit(f"not every request was served:\n{output}")
-    return int(replies[1]) / seconds, (cpu_seconds(pid) - before) / int(replies[1]) * 1e6
+    return int(replies[1]) / seconds, (cpu_seconds(pid) - before) / int(
+        replies[1]
+    ) * 1e6
 
 
 def rate(stack: ExitStack, options: argparse.Namespace) -> None:
@@ -138,28 +156,43 @@ def rate(stack: ExitStack, options: argparse.Namespace) -> None:
                     runs[name].append(load(rig, pid, url, mode, options.seconds))
             line = f"{size:>7} bytes, {mode:<10}"
             for name, results in runs.items():
-                per_second, cpu = (statistics.median(part) for part in zip(*results, strict=True))
+                per_second, cpu = (
+                    statistics.median(part) for part in zip(*results, strict=True)
+                )
                 line += f"   {name} {per_second:>7.0f}/s {cpu:>5.1f} us"
             print(line, flush=True)
 
 
 def memory(stack: ExitStack, options: argparse.Namespace) -> None:
-    rig = Rig(stack, options.first_cpu, options.periods, 12_500)
+    # Periods pass hundreds of times too fast here. On a slow link each queued reply would keep a
+    # different period's snapshot in memory, where in real time they all share one.
+    rig = Rig(stack, options.first_cpu, options.periods, 125_000)
     script = rig.folder / "herd.lua"
     script.write_text(HERD_SCRIPT)
     fetch(rig.cache, "/v1/update/0")
-    wrk = ("wrk", "-t2", "-c500", "-d1h", "-HConnection: close", "-s", script)
+    wrk = ("wrk", "-t2", "-c700", "-d1h", "-HConnection: close", "-s", script)
     stack.enter_context(running(rig.load_cpus, *wrk, f"http://{rig.cache}"))
     for period in range(2, options.periods + 1):
         rig.publish()
         if period % 100 == 0 or period == options.periods:
-            # The worst case: every delta to the newest document is in memory.
-            for base in range(max(1, period - HISTORY + 1), period):
+            for base in (
+                range(max(1, period - HISTORY + 1), period)
+                if options.every_delta
+                else ()
+            ):
                 fetch(rig.cache, f"/v1/update/{base}", span="0-0")
             status = Path(f"/proc/{rig.pid}/status").read_text()
-            peak, now = (int(kb) / 1024 for kb in re.findall(r"Vm(?:HWM|RSS):\s+(\d+)", status))
-            disk = sum(file.stat().st_size for file in (rig.folder / "data").iterdir()) / 2**20
-            print(f"period {period}: {now:.1f} MiB, peak {peak:.1f}, disk {disk:.0f}", flush=True)
+            peak, now = (
+                int(kb) / 1024 for kb in re.findall(r"Vm(?:HWM|RSS):\s+(\d+)", status)
+            )
+            disk = (
+                sum(file.stat().st_size for file in (rig.folder / "data").iterdir())
+                / 2**20
+            )
+            print(
+                f"period {period}: {now:.1f} MiB, peak {peak:.1f}, disk {disk:.0f}",
+                flush=True,
+            )
 
 
 def main() -> None:
@@ -167,13 +200,27 @@ def main() -> None:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     parser.add_argument("what", choices=["rate", "memory"])
-    parser.add_argument("--first-cpu", type=int, default=0, help="first of the six CPUs to use")
-    parser.add_argument("--seconds", type=int, default=3, help="length of a run of `rate`")
-    parser.add_argument("--repeats", type=int, default=3, help="runs for each figure of `rate`")
+    parser.add_argument(
+        "--first-cpu", type=int, default=0, help="first of the six CPUs to use"
+    )
+    parser.add_argument(
+        "--seconds", type=int, default=3, help="length of a run of `rate`"
+    )
+    parser.add_argument(
+        "--repeats", type=int, default=3, help="runs for each figure of `rate`"
+    )
     parser.add_argument("--periods", type=int, default=1000, help="length of `memory`")
+    parser.add_argument(
+        "--every-delta", action="store_true", help="ask from every base in `memory`"
+    )
     options = parser.parse_args()
-    for target in (["-p", "lanternway"], ["-p", "lanternway-cache", "--example", "origin"]):
-        subprocess.run(["cargo", "build", "--quiet", "--release", *target], cwd=ROOT, check=True)
+    for target in (
+        ["-p", "lanternway"],
+        ["-p", "lanternway-cache", "--example", "origin"],
+    ):
+        subprocess.run(
+            ["cargo", "build", "--quiet", "--release", *target], cwd=ROOT, check=True
+        )
     with ExitStack() as stack:
         {"rate": rate, "memory": memory}[options.what](stack, options)
 

@@ -18,4 +18,4 @@ pub use config::Config;
 pub use daemon::{CacheError, run};
 pub use follow::sources::{FOLLOWERS_PER_AUTHORITY, Kind, Sources, search_step};
 pub use metrics::Metrics;
-pub use server::{Gate, Limits, MAX_HEAD_BYTES, Server, text_reply};
+pub use server::{BEFORE_PREFIX, Gate, Limits, MAX_HEAD_BYTES, NOW_QUERY, Server, text_reply};

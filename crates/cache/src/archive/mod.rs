@@ -15,7 +15,9 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use lanternway_format::config::FileError;
-use lanternway_format::{Document, Network, Period, Schedule, Trust, UnverifiedDocument};
+use lanternway_format::{
+    Document, Network, Period, Schedule, Timestamp, Trust, UnverifiedDocument,
+};
 use tokio::sync::watch;
 
 use disk::Disk;
@@ -326,17 +328,8 @@ impl Archive {
         let dropped: Vec<_> = (0..excess)
             .filter_map(|_| index.parents.pop_first())
             .collect();
-        let Index {
-            parents,
-            recent,
-            replies,
-            ..
-        } = &mut *index;
-        replies.retain(|Item { target, form }| match form {
-            Form::DeltaFrom(child) if target < child => parents.contains_key(&target),
-            _ => recent.contains_key(&target),
-        });
         drop(index);
+        self.shared.drop_unwanted_replies();
         for (period, _) in dropped {
             self.shared.disk.remove(period);
         }
@@ -374,9 +367,27 @@ impl Shared {
         let next = || self.index().replies.next_to_build();
         while wakes.recv().is_ok() {
             while let Some(item) = next() {
+                self.drop_unwanted_replies();
                 self.build(item);
             }
         }
+    }
+
+    /// Keeps replies for the document in use and later ones, and each document's way to its parent.
+    fn drop_unwanted_replies(&self) {
+        let mut index = self.index();
+        let in_use = index.in_use(self.trust.network().schedule().period_at(Timestamp::now()));
+        let Index {
+            parents,
+            recent,
+            replies,
+            ..
+        } = &mut *index;
+        replies.retain(|Item { target, form }| match form {
+            Form::DeltaFrom(child) if target < child => parents.contains_key(&target),
+            Form::Text => recent.contains_key(&target),
+            _ => Some(target) == in_use || Some(target) > in_use && recent.contains_key(&target),
+        });
     }
 
     fn build(&self, item: Item) {

@@ -23,9 +23,9 @@ use crate::archive::{Finished, Form, Item};
 use crate::{Archive, Metrics};
 
 /// Followed by a period: that document's parent, as a delta from it.
-pub(crate) const BEFORE_PREFIX: &str = "/v1/before/";
+pub const BEFORE_PREFIX: &str = "/v1/before/";
 /// The query that turns a long poll into a plain question.
-pub(crate) const NOW_QUERY: &str = "now";
+pub const NOW_QUERY: &str = "now";
 
 /// Each is megabytes, and stays in memory for as long as its reader takes.
 const MAX_OLD_TEXTS: usize = 4;

@@ -31,7 +31,7 @@ use tokio::net::TcpStream;
 use crate::{Archive, Metrics};
 use body::Paced;
 use connections::{Connections, Progress};
-pub(crate) use downloads::{BEFORE_PREFIX, NOW_QUERY};
+pub use downloads::{BEFORE_PREFIX, NOW_QUERY};
 use downloads::{Download, Downloads};
 use socket::Socket;
 use uplink::{SMALL_BYTES, Uplink};
