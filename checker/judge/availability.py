@@ -1,0 +1,73 @@
+"""Which honest authorities could reach each other, going by the faults that were caused."""
+
+from itertools import combinations
+
+from .events import Fault, Started, Vote
+from .history import DEAD, History, HistoryError
+
+DOWN = DEAD | {"pause", "full-disk", "silence", "expired-key"}
+HARMLESS = frozenset({"flood", "renew-key", "lie", "bad-cache"})
+# These count according to their size, or only for some links.
+GRADED = frozenset({"throttle", "clock", "delay", "partition"})
+# A link still counts with this share of a period added to it: 250 ms of 60 s.
+TOLERATED_DELAY = 1 / 240
+# A throttled authority still counts if it can send this much for each entry between cut and deadline.
+ROUND_BYTES_PER_ENTRY = 256
+# Two by the protocol's rule, and one for the process to start and for its peers' clocks.
+SIT_OUT_SKEWS = 3
+
+
+class Availability:
+    def __init__(self, history: History, entries: int) -> None:
+        self._history = history
+        self._network = history.network
+        self._needed_bits_per_second = 8000 * ROUND_BYTES_PER_ENTRY * max(entries, 1) / self._network.round_ms
+        self._last_vote_ms = {(vote.node, vote.period): vote.time_ms for vote in history.all(Vote)}
+        self._forgetful_starts = [
+            start for start in history.all(Started) if start.journal == "lost" or start.disk in ("old", "empty")
+        ]
+        if unknown := {f.kind for f in history.all(Fault)} - DOWN - HARMLESS - GRADED:
+            raise HistoryError(f"can't tell what these faults excuse: {sorted(unknown)}")
+
+    def connected(self, period: int, start_ms: int, end_ms: int) -> set[str]:
+        """Those in some quorum of honest authorities that were up and fully linked all this time."""
+        faults = {
+            name: self._history.faults(name, start_ms, end_ms) for name in self._history.honest_authorities
+        }
+        up = [
+            name
+            for name, own in faults.items()
+            if not any(map(self._is_down, own)) and not self._sits_out(name, period, end_ms)
+        ]
+        links = {(a, b) for a, b in combinations(up, 2) if self._is_linked(a, faults[a], b, faults[b])}
+        return {
+            name
+            for group in combinations(up, self._network.quorum)
+            if links.issuperset(combinations(group, 2))
+            for name in group
+        }
+
+    def _is_down(self, fault: Fault) -> bool:
+        if fault.kind == "throttle":
+            return fault.bits_per_second < self._needed_bits_per_second
+        if fault.kind == "clock":
+            return abs(fault.by_ms) > self._network.skew_ms
+        return fault.kind in DOWN
+
+    def _sits_out(self, name: str, period: int, end_ms: int) -> bool:
+        earliest_ms = self._network.cut_ms(period) - SIT_OUT_SKEWS * self._network.skew_ms
+        voted_ms = self._last_vote_ms.get((name, period), 0)
+        return any(
+            start.node == name and earliest_ms <= start.time_ms <= end_ms and voted_ms < start.time_ms
+            for start in self._forgetful_starts
+        )
+
+    def _is_linked(self, a: str, of_a: list[Fault], b: str, of_b: list[Fault]) -> bool:
+        on_link = [fault for fault in of_a if b in fault.peers] + [fault for fault in of_b if a in fault.peers]
+        delay_ms = sum(fault.by_ms for fault in on_link if fault.kind == "delay")
+        offsets = [0] + [fault.by_ms for fault in of_a + of_b if fault.kind == "clock"]
+        return (
+            all(fault.kind != "partition" for fault in on_link)
+            and delay_ms <= TOLERATED_DELAY * self._network.period_ms
+            and max(offsets) - min(offsets) <= self._network.skew_ms
+        )

@@ -1,0 +1,101 @@
+"""Promise 3: an acknowledged upload is listed when promised, and stays listed."""
+
+from bisect import bisect_right
+from collections import defaultdict
+
+from .catalogue import Catalogue
+from .document import read_entries
+from .events import Receipt, Started, Vote
+from .findings import Finding
+from .history import DEAD, History
+
+IDLE_DOCUMENTS = 24
+
+
+def check(history: History, catalogue: Catalogue) -> Finding:
+    finding = Finding("uploads", needs="receipts judged")
+    waiting = sorted(due_periods(finding, history), key=lambda due: due[0], reverse=True)
+    # For each relay, its receipt of the highest revision that has fallen due.
+    owed: dict[str, Receipt] = {}
+    idle_since: dict[str, int] = {}
+    wipes = wipe_times(history)
+    for header in catalogue.documents:
+        fresh = []
+        while waiting and waiting[-1][0] <= header.period:
+            fresh.append(waiting.pop()[1])
+        if not fresh and not owed:
+            continue
+        entries = read_entries(history.body(header.digest))
+        for relay, since in idle_since.items():
+            if relay not in entries and header.height - since >= IDLE_DOCUMENTS:
+                del owed[relay]
+        cut_ms = history.network.cut_ms(header.period)
+        for receipt in fresh:
+            if any(
+                receipt.time_ms <= wipe_ms <= history.network.cut_ms(header.period + 1) for wipe_ms in wipes
+            ):
+                finding.count("not judged, as every holder lost its disk")
+                continue
+            finding.count("receipts judged")
+            faults = history.faults(receipt.origin, receipt.time_ms, max(cut_ms, receipt.time_ms))
+            finding.count("origin died before the vote", any(fault.kind in DEAD for fault in faults))
+            finding.count("origin is a liar", receipt.origin in history.liars)
+            if receipt.relay not in owed or owed[receipt.relay].revision < receipt.revision:
+                owed[receipt.relay] = receipt
+
+        idle_since = {}
+        for relay, receipt in list(owed.items()):
+            revision, idle = entries.get(relay, (None, None))
+            if revision is None or revision < receipt.revision:
+                shown = "lacks it" if revision is None else f"has revision {revision}"
+                finding.violate(f"{describe(receipt)}, but the document of period {header.period} {shown}")
+                del owed[relay]
+            elif idle is not None:
+                idle_since[relay] = idle
+    finding.count("due after the last document", len(waiting))
+    return finding
+
+
+def due_periods(finding: Finding, history: History) -> list[tuple[int, Receipt]]:
+    """Each receipt with the period that it names, or that its origin next votes in if that is earlier."""
+    # A vote that is sent again after a restart is not a new vote.
+    first_votes: dict[str, dict[int, int]] = defaultdict(dict)
+    for vote in history.all(Vote):
+        first_votes[vote.node].setdefault(vote.period, vote.time_ms)
+    votes = {
+        name: [(time_ms, period) for period, time_ms in first_votes[name].items()]
+        for name in history.honest_authorities
+    }
+    due = []
+    for receipt in history.all(Receipt):
+        of_origin = votes.get(receipt.origin, [])
+        index = bisect_right(of_origin, receipt.time_ms, key=lambda vote: vote[0])
+        period = receipt.listed_from
+        if index < len(of_origin):
+            period = min(period, of_origin[index][1])
+            finding.count("named later than the origin's next vote", period < receipt.listed_from)
+        due.append((period, receipt))
+    return due
+
+
+def wipe_times(history: History) -> list[int]:
+    """When a quorum, liars included, lost their disks at once. Then no copy of an upload need be left."""
+    network = history.network
+    losses = [s for s in history.all(Started) if s.node in network.names and s.disk in ("old", "empty")]
+
+    def without_disk(time_ms: int) -> set[str]:
+        return {
+            loss.node
+            for loss in losses
+            if time_ms - network.skew_ms <= loss.time_ms <= time_ms
+            or any(f.kind in ("old-disk", "empty-disk") for f in history.faults(loss.node, time_ms, time_ms))
+        }
+
+    return [s.time_ms for s in losses if len(without_disk(s.time_ms) | history.liars) >= network.quorum]
+
+
+def describe(receipt: Receipt) -> str:
+    return (
+        f"{receipt.origin} acknowledged revision {receipt.revision} of {receipt.relay}"
+        f" at {receipt.time_ms}, from period {receipt.listed_from}"
+    )

@@ -1,0 +1,195 @@
+"""Each check catches a doctored history, and lets the nearest honest one pass."""
+
+import pytest
+from sample import NAMES, Sample, sha256
+
+RIVAL = sha256("another list")
+
+
+def test_a_good_history_passes_every_promise(run: Sample) -> None:
+    assert [finding.verdict for finding in run.judge().values()][:5] == ["pass"] * 5
+    assert run.failures() == set()
+
+
+def test_an_empty_history_passes_nothing(run: Sample) -> None:
+    run.events.clear()
+    assert "pass" not in {finding.verdict for finding in run.judge().values()}
+
+
+@pytest.mark.parametrize(("honest", "words"), [(4, "two documents with a quorum"), (1, "different bodies")])
+def test_liars_are_added_to_a_candidate_that_they_never_signed(run: Sample, honest: int, words: str) -> None:
+    run.liars = NAMES[7:]
+    run.sign(3, RIVAL, range(honest))
+    assert words in run.judge()["one-list"].examples[0]
+
+
+def test_liars_may_sign_anything_and_forged_signatures_count_for_nothing(run: Sample) -> None:
+    run.liars = NAMES[7:]
+    run.sign(3, RIVAL, range(7, 9))
+    for seat in range(6):
+        line = run.line(seat, 3, run.digests[3])
+        run.add(run.cut(3), NAMES[8], "signature", period=3, digest=RIVAL, line=line)
+    assert run.failures() == set()
+
+
+@pytest.mark.parametrize(("seats", "failures"), [(5, {"one-list", "on-time", "caches"}), (6, set())])
+def test_a_document_needs_six_signatures(run: Sample, seats: int, failures: set[str]) -> None:
+    run.publish(4, run.body(4), range(seats))
+    assert run.failures() == failures
+
+
+def test_a_client_may_not_accept_five_signatures_from_a_liar(run: Sample) -> None:
+    run.liars = NAMES[8:]
+    file = run.serve(NAMES[8], 4, run.body(4), range(5))
+    assert run.failures() == set()
+    run.refresh(4, file, source=NAMES[8])
+    assert run.failures() == {"one-list", "exact-bytes"}
+
+
+@pytest.mark.parametrize(("late_ms", "failures"), [(0, set()), (1, {"on-time"})])
+def test_every_connected_authority_serves_by_the_deadline(
+    run: Sample, late_ms: int, failures: set[str]
+) -> None:
+    run.find(event="served", node=NAMES[4], period=4)[0]["time_ms"] = run.network.deadline_ms(4) + late_ms
+    assert run.failures() == failures
+
+
+@pytest.mark.parametrize(
+    ("count", "kind", "fields", "due"),
+    [
+        (3, "kill", {}, True),
+        (4, "kill", {}, False),
+        (9, "flood", {}, True),
+        (3, "partition", {"peers": NAMES[3:]}, True),
+        (4, "partition", {"peers": NAMES[4:]}, False),
+        (4, "partition", {"peers": NAMES[8:]}, True),
+        (4, "delay", {"peers": NAMES[4:], "by_ms": 250}, True),
+        (4, "delay", {"peers": NAMES[4:], "by_ms": 251}, False),
+        (4, "clock", {"by_ms": -2000}, True),
+        (4, "clock", {"by_ms": -2001}, False),
+        (4, "throttle", {"bits_per_second": 1_000_000}, True),
+        (4, "throttle", {"bits_per_second": 0}, False),
+    ],
+)
+def test_only_the_lack_of_six_connected_authorities_excuses_a_period(
+    run: Sample, count: int, kind: str, fields: dict[str, object], due: bool
+) -> None:
+    run.unpublish(4)
+    run.in_use(4, 3)
+    run.fault(NAMES[:count], kind, run.cut(4), run.cut(5), **fields)
+    assert ("on-time" in run.failures()) == due
+
+
+@pytest.mark.parametrize(
+    ("before_ms", "journal", "due"), [(6000, "lost", False), (6001, "lost", True), (1, "kept", True)]
+)
+def test_an_authority_that_must_sit_out_is_down(run: Sample, before_ms: int, journal: str, due: bool) -> None:
+    run.unpublish(4)
+    run.remove(event="vote", period=4)
+    for name in NAMES[:4]:
+        run.add(run.cut(4) - before_ms, name, "started", journal=journal, disk="kept")
+    assert ("on-time" in run.failures()) == due
+
+
+def test_a_round_that_heals_in_time_must_finish(run: Sample) -> None:
+    run.unpublish(4)
+    run.fault(NAMES[:5], "silence", run.cut(4), run.cut(4) + 17_000)
+    assert run.failures() == {"recovery"}
+
+
+@pytest.mark.parametrize(("during", "period"), [(4, 3), (5, None), (3, 4)])
+def test_the_list_in_use_is_the_newest_valid_one(run: Sample, during: int, period: int | None) -> None:
+    run.in_use(during, period)
+    assert run.failures() == {"on-time"}
+
+
+@pytest.mark.parametrize("revision", [None, 1])
+@pytest.mark.parametrize("period", [3, 4])
+def test_an_upload_is_in_every_document_from_the_named_one(
+    run: Sample, period: int, revision: int | None
+) -> None:
+    run.publish(period, run.body(period, revision))
+    assert f"the document of period {period}" in run.judge()["uploads"].examples[0]
+
+
+@pytest.mark.parametrize(("after_vote_ms", "failures"), [(-1, {"uploads"}), (1, set())])
+def test_an_upload_is_in_the_next_document_that_its_origin_votes_on(
+    run: Sample, after_vote_ms: int, failures: set[str]
+) -> None:
+    run.receipt(run.cut(4) + after_vote_ms, revision=3, listed_from=5)
+    assert run.failures() == failures
+
+
+def test_an_upload_for_a_missed_period_is_owed_in_the_next(run: Sample) -> None:
+    run.publish(4, run.body(4, revision=1))
+    run.unpublish(3)
+    assert "period 4 has revision 1" in run.judge()["uploads"].examples[0]
+
+
+@pytest.mark.parametrize(("idle_since", "failures"), [("81", {"uploads"}), ("80", set())])
+def test_a_relay_leaves_only_after_24_idle_documents(run: Sample, idle_since: str, failures: set[str]) -> None:
+    run.publish(3, run.body(3, idle=idle_since))
+    run.publish(4, run.body(4, revision=None))
+    assert run.failures() == failures
+
+
+@pytest.mark.parametrize(("disks", "gap_ms", "owed"), [(5, 0, True), (6, 0, False), (9, 2500, True)])
+def test_only_six_disks_lost_at_once_excuse_an_upload(run: Sample, disks: int, gap_ms: int, owed: bool) -> None:
+    run.receipt(run.cut(4) - 40_000, revision=3, listed_from=4)
+    for index, name in enumerate(NAMES[:disks]):
+        run.add(run.cut(4) - 30_000 + index * gap_ms, name, "started", journal="lost", disk="empty")
+    assert ("uploads" in run.failures()) == owed
+
+
+def test_a_client_has_its_own_sources_signatures(run: Sample) -> None:
+    file = run.serve(NAMES[0], 4, run.body(4), range(8))
+    run.refresh(4, file, source=NAMES[0])
+    assert run.failures() == set()
+    run.refresh(4, file, source="cache1")
+    assert run.failures() == {"exact-bytes"}
+
+
+def test_a_client_has_bytes_that_were_served(run: Sample) -> None:
+    run.refresh(4, RIVAL, source=None)
+    assert run.failures() == {"exact-bytes"}
+
+
+def test_snapshots_alone_do_not_test_deltas(run: Sample) -> None:
+    run.find(event="refreshes")[0]["via"] = "snapshot"
+    assert run.judge()["exact-bytes"].verdict == "untested"
+
+
+@pytest.mark.parametrize("held", ["downloaded", "rebuilt", "disk", "memory"])
+@pytest.mark.parametrize(("past_ms", "used"), [(1, True), (0, False)])
+def test_the_limit_is_exact(run: Sample, held: str, past_ms: int, used: bool) -> None:
+    run.use(run.network.limit_ms(2) + past_ms, used, held)
+    assert run.failures() == {"expiry"}
+
+
+def test_a_document_is_not_used_before_it_is_valid(run: Sample) -> None:
+    run.use(run.network.valid_after_ms(2) - 1, used=True)
+    assert run.failures() == {"expiry"}
+
+
+def test_only_liars_are_accused(run: Sample) -> None:
+    run.add(run.cut(3), NAMES[0], "accused", authority=NAMES[1])
+    assert run.failures() == {"accusations"}
+    run.liars = [NAMES[1]]
+    assert run.judge()["accusations"].verdict == "pass"
+
+
+def test_a_crash_fails_unless_the_disk_is_full(run: Sample) -> None:
+    run.fault(NAMES[:1], "crash", run.cut(3), run.cut(3) + 1, status="signal 6")
+    assert run.failures() == {"crashes"}
+    run.fault(NAMES[:1], "full-disk", run.cut(2), run.cut(4))
+    assert run.failures() == set()
+
+
+def test_an_invalid_upload_is_refused(run: Sample) -> None:
+    run.add(run.cut(3), "relays1", "bad-upload", kind="invalid", origin=NAMES[0], accepted=True)
+    assert run.failures() == {"invalid-uploads"}
+
+
+def test_a_document_follows_its_parent(run: Sample) -> None:
+    run.publish(4, run.body(4, height=7))
+    assert run.failures() == {"chain"}
