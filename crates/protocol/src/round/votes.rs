@@ -61,10 +61,7 @@ impl Round {
         for (certified, descriptor) in held.unlisted(body) {
             let profile = descriptor.profile();
             uploads.insert(certified.id);
-            // A newer upload may soon displace it from the holdings, and peers will ask for it.
-            self.votes
-                .certificates
-                .insert(certified.id, certified.clone());
+
             match body.and_then(|body| body.index_of(&profile.identity)) {
                 Some(index) if continues(&entries[index].profile, profile) => {
                     subjects[index].profile = profile
@@ -255,8 +252,16 @@ impl Votes {
                 };
             }
             if let State::Open { missing, .. } = &held.state {
+                // Our own vote lacks something only if the journal has outlived the disk.
+                let sources = if source == cx.identity && !missing.is_empty() {
+                    cx.peers()
+                } else {
+                    vec![source]
+                };
                 for id in missing.iter().take(2 * MAX_FETCH_ITEMS) {
-                    fetcher.want(cx, Item::Certificate(*id), source);
+                    for source in &sources {
+                        fetcher.want(cx, Item::Certificate(*id), *source);
+                    }
                 }
             }
         }

@@ -2,9 +2,10 @@
 //!
 //! An upload is kept until its certificate expires, even once listed: a document that few have seen
 //! may be passed over, and the next vote must then carry the upload again. It goes sooner only when
-//! a certificate at least as young holds the same descriptor or a higher revision.
+//! a certificate at least as young holds the same descriptor or a higher revision, and even then
+//! not before the next document: our vote may name it, and must outlast a crash.
 
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, mem, sync::Arc};
 
 use lanternway_format::{Body, Digest, PublicKey, SignedDescriptor, binary::BinaryError};
 use lanternway_merge::is_expired;
@@ -23,6 +24,8 @@ const RECENT_DOCUMENTS: u64 = 3;
 pub(crate) struct Holdings {
     /// Each with the number of slots that point to it.
     certificates: BTreeMap<Digest, (Arc<Certified>, usize)>,
+    /// Those that others have come to cover since the newest document.
+    covered: BTreeMap<Digest, Arc<Certified>>,
     /// For each relay, the uploads that no other covers. Nearly always one.
     relays: BTreeMap<PublicKey, Vec<Slot>>,
 }
@@ -61,35 +64,28 @@ impl Holdings {
                 });
             };
             let certified = Arc::new(certified);
-            let (kept, covered) = holdings.index(cx, &certified);
-            covered
-                .iter()
-                .chain((!kept).then_some(&certified.id))
-                .for_each(|id| forget(cx, id));
+            if !holdings.index(cx, &certified) {
+                holdings.covered.insert(certified.id, certified);
+            }
         }
         Ok(holdings)
     }
 
     /// Makes sure that the disk has these uploads, or ones that cover them.
     pub fn hold(&mut self, cx: &mut Context, certified: &Arc<Certified>) {
-        if self.certificates.contains_key(&certified.id) {
-            return;
-        }
-        let (kept, covered) = self.index(cx, certified);
-        if kept {
+        if self.get(&certified.id).is_none() && self.index(cx, certified) {
             cx.store_bytes(
                 CERTIFICATE.0,
                 key(&certified.id),
                 Some(certified.sealed.clone()),
             );
         }
-        covered.iter().for_each(|id| forget(cx, id));
     }
 
-    /// Returns whether the certificate adds anything, and those that no longer do.
-    fn index(&mut self, cx: &mut Context, certified: &Arc<Certified>) -> (bool, Vec<Digest>) {
+    /// Returns whether the certificate adds anything.
+    fn index(&mut self, cx: &mut Context, certified: &Arc<Certified>) -> bool {
         if !is_alive(cx, certified) {
-            return (false, Vec::new());
+            return false;
         }
         let (mut added, mut released) = (0, Vec::new());
         for (index, descriptor) in certified.descriptors.iter().enumerate() {
@@ -116,16 +112,28 @@ impl Holdings {
             self.certificates
                 .insert(certified.id, (certified.clone(), added));
         }
-        released.retain(|id| {
-            let (_, slots) = self.certificates.get_mut(id).expect("a slot pointed to it");
+        for id in released {
+            let (_, slots) = self
+                .certificates
+                .get_mut(&id)
+                .expect("a slot pointed to it");
             *slots -= 1;
-            *slots == 0 && self.certificates.remove(id).is_some()
-        });
-        (added > 0, released)
+            if *slots == 0 {
+                self.covered.extend(
+                    self.certificates
+                        .remove(&id)
+                        .map(|(certified, _)| (id, certified)),
+                );
+            }
+        }
+        added > 0
     }
 
-    /// Drops what a new document has made expire.
+    /// Drops what is covered, and what a new document has made expire.
     pub fn prune(&mut self, cx: &mut Context) {
+        mem::take(&mut self.covered)
+            .keys()
+            .for_each(|id| forget(cx, id));
         let dead: Vec<_> = self
             .certificates
             .extract_if(.., |_, (certified, _)| !is_alive(cx, certified))
@@ -148,7 +156,8 @@ impl Holdings {
     }
 
     pub fn get(&self, id: &Digest) -> Option<&Arc<Certified>> {
-        self.certificates.get(id).map(|(certified, _)| certified)
+        let needed = self.certificates.get(id).map(|(certified, _)| certified);
+        needed.or_else(|| self.covered.get(id))
     }
 
     /// Each relay's newest upload that the document doesn't show or supersede, in order of identity.
