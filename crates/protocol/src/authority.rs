@@ -215,6 +215,8 @@ impl Authority {
                     self.entered = self.round.period();
                     self.round.cast_vote(&mut self.cx, &self.held);
                 }
+                // That it lacks its peers' clocks has been reported already.
+                Err(_) if self.clocks.agreed(&self.cx).is_none() => {}
                 Err(reason) => self.report(self.round.period(), reason),
             }
         }
@@ -238,7 +240,9 @@ impl Authority {
     /// Whether it may act in the open round at all, if only to sign.
     fn is_in_round(&self) -> bool {
         let (epoch, period) = (self.round.epoch(), self.round.period());
-        self.entered <= period
+        // Without a journal it may have voted in any round below its floor.
+        self.floor.is_some_and(|floor| floor <= period.next())
+            && self.entered <= period
             && epoch == self.cx.committee.epoch()
             && self.seating.allows(epoch, period)
     }
