@@ -18,6 +18,9 @@ use crate::{
     records::{self, PLEDGE, StartError},
 };
 
+/// How long before a cut a pledge for that round is made, so that it reaches every member in time.
+const NOTICE_SKEWS: u32 = 3;
+
 pub(crate) struct Seating {
     /// What documents alone have shown.
     learned: Trust,
@@ -63,6 +66,9 @@ impl Seating {
             self.releases.clear();
         }
         self.refresh(cx);
+        // Peers refuse a release whose key is now revoked. Its signer makes another.
+        self.releases
+            .retain(|_, release| release.check(&cx.trust).is_ok());
     }
 
     pub fn install(&mut self, cx: &mut Context, handover: Handover) -> Result<(), HandoverError> {
@@ -118,19 +124,26 @@ impl Seating {
             return;
         };
         let seat = self.learned.committee().seat_of(&cx.identity);
-        let from = *self.pledges.entry(handover.epoch).or_insert_with(|| {
+        let pledged = self.pledges.get(&handover.epoch).copied();
+        let from = self.period_to_pledge(cx, handover.from.max(unused), pledged);
+        if pledged != Some(from) {
+            self.pledges.insert(handover.epoch, from);
             let pledge = Pledge {
-                from: handover.from.max(unused),
+                from,
                 handover: handover.clone(),
             };
             cx.store(PLEDGE.0, format!("{}{}", PLEDGE.1, handover.epoch), &pledge);
             cx.emit(Event::Handover {
                 handover: pledge.handover,
-                from: pledge.from,
+                from,
             });
-            pledge.from
-        });
-        if let Some(seat) = seat.filter(|seat| !self.releases.contains_key(seat))
+        }
+        let is_unsaid = |seat: &Seat| {
+            self.releases
+                .get(seat)
+                .is_none_or(|said| said.claim.period > from)
+        };
+        if let Some(seat) = seat.filter(is_unsaid)
             && let Some((signer, _)) = cx.signer(from)
         {
             self.releases.insert(
@@ -140,6 +153,20 @@ impl Seating {
             );
             self.spread(cx, None);
         }
+    }
+
+    /// Members that pledge different periods may leave neither committee a quorum in between. So
+    /// none pledges a round that is about to open, and each follows any earlier pledge that it can.
+    fn period_to_pledge(&self, cx: &Context, earliest: Period, pledged: Option<Period>) -> Period {
+        let schedule = cx.network().schedule();
+        let with_notice = schedule
+            .round_at(cx.now.wall + NOTICE_SKEWS * schedule.skew())
+            .next();
+        let own = pledged.unwrap_or(with_notice.clamp(earliest, earliest.next()));
+        let others = self.releases.values().map(|release| release.claim.period);
+        others
+            .filter(|period| *period >= earliest)
+            .fold(own, Period::min)
     }
 
     /// Tells one peer, or all, of the pending hand-over.

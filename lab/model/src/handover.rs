@@ -77,7 +77,8 @@ pub enum Step {
     Tick,
     /// A member enters a round, and says all that its committee needs for a document.
     Act(usize, Epoch, Period),
-    /// A member pledges to leave an epoch from a period on, and sends its release.
+    /// A member pledges to leave an epoch from a period on, or sooner than it had pledged, and sends
+    /// its release.
     Pledge(usize, Epoch, Period),
     /// A member loses its journal and its disk, and sits out the open rounds.
     Reboot(usize),
@@ -189,7 +190,7 @@ impl Handover {
 
     fn may_pledge(&self, state: &State, node: &Node, epoch: Epoch, period: Period) -> bool {
         epoch + 1 < self.epochs
-            && node.pledged[epoch].is_none()
+            && node.pledged[epoch].is_none_or(|from| period < from)
             && period > node.closed_for_pledges
             && (self.has_begun(state, epoch, period)
                 || self.breaks(Broken::ReleaseBeforeEpochBegins))
