@@ -228,6 +228,9 @@ impl Draw {
                 Self::lose_steps,
                 Self::pause,
             ],
+            Family::Restarts if self.plan.seed % 8 == 7 => {
+                &[Self::crash, Self::outage, Self::lose_every_disk]
+            }
             Family::Restarts => &[
                 Self::crash,
                 Self::crash,
@@ -244,9 +247,7 @@ impl Draw {
                 Self::crash,
             ],
             Family::Clocks if self.plan.seed % 4 == 3 => &[Self::reboot_when_all_clocks_go_back],
-            Family::Restarts if self.plan.seed % 8 == 7 => {
-                &[Self::crash, Self::outage, Self::lose_every_disk]
-            }
+
             Family::Clocks => &[
                 Self::reboot_among_wrong_clocks,
                 Self::reboot_just_before_the_cut,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use lanternway_format::{Handover, Member, Period, Seat, testing};
 use lanternway_liars::{Liar, Plot};
-use lanternway_protocol::{Authority, Input, Start};
+use lanternway_protocol::{Authority, Input, Place, Start};
 use rand::Rng as _;
 
 use crate::{
@@ -27,7 +27,13 @@ impl World<'_> {
             .iter_mut()
             .filter(|span| span.end == Duration::MAX)
             .for_each(|span| span.end = now);
-        if restart.reboots {
+        if !machine
+            .storage
+            .synced
+            .records
+            .keys()
+            .any(|(place, _)| *place == Place::Journal)
+        {
             machine.booted = now;
         }
         let image = machine.storage.synced.clone();

@@ -28,9 +28,7 @@ pub(crate) struct Deadline {
 
 impl Deadline {
     pub fn pledged(&mut self, facts: &Facts, host: usize, epoch: u32, from: Period) {
-        self.pledges
-            .entry((host, epoch))
-            .or_insert((facts.now, from));
+        self.pledges.insert((host, epoch), (facts.now, from));
     }
 
     pub fn published(&mut self, facts: &Facts, host: usize, period: Period) {
@@ -118,10 +116,9 @@ impl Deadline {
             at.saturating_sub(SETTLE)..facts.now,
             schedule().round_at(crate::plan::ORIGIN + *at),
         );
-        let owing = facts.connected(
-            self.members(facts, documents, round.next(), &during),
-            &during,
-        );
+        let [now, next] =
+            [round, round.next()].map(|period| self.members(facts, documents, period, &during));
+        let owing = facts.connected(now.filter(|host| next.contains(host)), &during);
         ensure!(
             !owing.contains(*origin),
             UploadSucceeds,
@@ -131,8 +128,8 @@ impl Deadline {
     }
 
     /// The hosts that sit in every committee that may be the period's. Nothing is owed while a
-    /// hand-over that has reached its stated period is still spreading: members that learn of it on
-    /// either side of a cut leave neither committee a quorum for that one period.
+    /// hand-over that has reached its stated period is still spreading, if a liar or a fault could
+    /// show it to members on either side of a cut: neither committee then has a quorum for one period.
     fn members(
         &self,
         facts: &Facts,
@@ -152,8 +149,9 @@ impl Deadline {
                 && (*at >= during.start || *from > period)
         });
         let all: Hosts = facts.committees[first].into_iter().collect();
+        let is_excused = is_spreading && facts.connected(all, during) != all;
         all.filter(|host| {
-            !is_spreading
+            !is_excused
                 && facts.committees[first..=due.max(first)]
                     .iter()
                     .all(|seats| seats.contains(&host))
