@@ -1,9 +1,13 @@
 //! Shell completions and manual pages, made from the command line's own definition.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use clap::{CommandFactory, Subcommand};
+use clap_mangen::Man;
+use clap_mangen::roff::{Roff, roman};
 use serde_json::json;
 
 use crate::Cli;
@@ -35,7 +39,7 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         }
         Command::Manuals { dir } => {
             std::fs::create_dir_all(&dir)
-                .and_then(|()| clap_mangen::generate_to(Cli::command(), &dir))
+                .and_then(|()| write_pages(built(), &dir))
                 .with_context(|| format!("cannot write manual pages to {}", dir.display()))?;
             output.report(
                 &json!({ "dir": dir }),
@@ -43,4 +47,32 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             )
         }
     }
+}
+
+/// The command line, with the names and global options of its sub-commands filled in.
+fn built() -> clap::Command {
+    let mut command = Cli::command().disable_help_subcommand(true);
+    command.build();
+    command
+}
+
+fn write_pages(command: clap::Command, dir: &Path) -> io::Result<()> {
+    command
+        .get_subcommands()
+        .try_for_each(|below| write_pages(below.clone(), dir))?;
+    // Left to the generator, the example's lines would be run together as prose.
+    let help = command
+        .get_after_help()
+        .map(ToString::to_string)
+        .unwrap_or_default();
+    let mut example = Roff::new();
+    example.control("SH", ["EXAMPLE"]).control("nf", []);
+    for line in help.lines().skip(1) {
+        example.text([roman(line)]);
+    }
+    let page = Man::new(command.after_help(None))
+        .source(concat!("lanternway ", env!("CARGO_PKG_VERSION")));
+    let mut file = File::create(dir.join(page.get_filename()))?;
+    page.render(&mut file)?;
+    example.control("fi", []).to_writer(&mut file)
 }
