@@ -1,5 +1,6 @@
 //! The commands that need no running network.
 
+mod fixtures;
 mod founding;
 mod handover;
 #[path = "../support/mod.rs"]

@@ -208,6 +208,33 @@ fn a_client_with_the_first_network_file_follows_when_most_authorities_are_new() 
     );
 }
 
+#[test]
+fn an_authority_moves_to_another_address() {
+    let mut net = Net::start(0);
+    let (before, ports) = (net.authorities[0].clone(), net.cluster.ports());
+    let plan = AuthorityPlan {
+        public: ports.free().unwrap().into(),
+        peer: ports.free().unwrap().into(),
+    };
+    // This keeps its keys and data, and gives it a new configuration.
+    let (moved, member) = Node::found_authority(net.dir(), &before.name, &plan).unwrap();
+    fs::write(
+        net.dir().join("newcomer.toml"),
+        founding::public_text(&member),
+    )
+    .unwrap();
+    hand_over(&net, 0, &moved);
+    net.await_document(&net.authorities[1], "the hand-over", |document| {
+        document.body().handovers.len() == 1
+    });
+
+    net.cluster.kill(std::slice::from_ref(&before));
+    before.clear_runtime_dir();
+    net.cluster.start(std::slice::from_ref(&moved)).unwrap();
+    net.await_everyone(&moved);
+    net.upload_once("relay", "--authority authority1");
+}
+
 /// Goes through the operators' commands, for the member in `newcomer.toml`.
 fn hand_over(net: &Net, seat: usize, newcomer: &Node) {
     let dir: &Path = net.dir();

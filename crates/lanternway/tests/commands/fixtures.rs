@@ -1,0 +1,53 @@
+//! Files written by the first release, which every later one must open. Their keys guard nothing.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use lanternway_format::keyring::Keyring;
+use lanternway_format::{Network, Trust, config, founding};
+
+use crate::support::{fail, succeed};
+
+fn fixture(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("tests/fixtures")
+        .join(name)
+}
+
+#[test]
+fn an_operators_files_of_format_1_open() {
+    let dir = fixture("operator-v1");
+    let network = Network::load(&dir.join("network.toml")).unwrap();
+    let member = founding::read_public(&dir.join("a.toml")).unwrap();
+    assert_eq!(network.founders().members(), std::slice::from_ref(&member));
+    assert_eq!(
+        config::read_key(&dir.join("identity.key"))
+            .unwrap()
+            .public(),
+        member.identity
+    );
+
+    let keyring = Keyring::new(dir.join("keys"));
+    assert_eq!(keyring.signer().unwrap().identity, member.identity);
+    let handovers = keyring.handovers(&network).unwrap();
+    let trust = Trust::new(network).extended(&handovers).unwrap();
+    assert_eq!(trust.committee().members()[0].peer, "127.0.0.1:9041");
+    assert_eq!(
+        succeed(&dir, "network fingerprint network.toml")["fingerprint"],
+        "895dc0923748619d3f4648bcd042ce832f40d3fcef603cde9f247ecd27e54ef0"
+    );
+}
+
+#[test]
+fn a_folder_of_up_of_format_1_opens() {
+    let copy = tempfile::tempdir().unwrap();
+    for name in ["network.toml", "testnet.toml", "up.toml"] {
+        fs::copy(fixture("up-v1").join(name), copy.path().join(name)).unwrap();
+    }
+    fail(
+        copy.path(),
+        "up --dir . --caches 2",
+        1,
+        "founded with --period 2s --relays 0 --caches 1",
+    );
+}
