@@ -7,55 +7,33 @@
 mod disk;
 mod hints;
 mod replies;
+mod shared;
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{self, Receiver, SyncSender};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, Mutex};
 
 use lanternway_format::config::FileError;
-use lanternway_format::{
-    Document, Network, Period, Schedule, Timestamp, Trust, UnverifiedDocument,
-};
-use tokio::sync::watch;
+use lanternway_format::{Document, Network, Period, Schedule, Trust};
+use tokio::sync::{oneshot, watch};
 
 use disk::Disk;
 pub(crate) use hints::Hints;
-use replies::Replies;
 pub(crate) use replies::{Finished, Form, Item};
+use shared::{DOCUMENTS_IN_MEMORY, Index, Job, Shared};
 
 /// How many documents are kept: a week, at hourly periods.
 pub const HISTORY_DOCUMENTS: usize = 168;
 /// Nearly every client that isn't cold is at most this many documents behind.
 pub(crate) const COMMON_LAG: usize = 12;
-const DOCUMENTS_IN_MEMORY: usize = 2;
 
 /// A history of documents in one folder. Cloning is cheap, and clones share everything.
 #[derive(Clone)]
 pub struct Archive {
     shared: Arc<Shared>,
-    /// The builder ends when the last of these is dropped.
-    wake_builder: SyncSender<()>,
-}
-
-struct Shared {
-    disk: Disk,
-    trust: Trust,
-    index: Mutex<Index>,
-    /// The periods whose write failed. It is held throughout an insertion.
-    unwritten: Mutex<BTreeSet<Period>>,
-    newest: watch::Sender<Option<Period>>,
-}
-
-#[derive(Default)]
-struct Index {
-    /// Every period held, with its parent or zero.
-    parents: BTreeMap<Period, Period>,
-    recent: BTreeMap<Period, Document>,
-    hints: Option<Arc<Hints>>,
-    replies: Replies,
-    builds_ahead: bool,
+    /// `None` only wakes the worker, which ends when the last of these is dropped.
+    jobs: Sender<Option<Job>>,
 }
 
 /// Why an archive can't be opened, read or written.
@@ -86,10 +64,10 @@ impl Archive {
             unwritten: Mutex::default(),
             newest: watch::Sender::new(None),
         });
-        let (wake_builder, wakes) = mpsc::sync_channel(1);
+        let (jobs, queue) = mpsc::channel();
         let archive = Self {
             shared: shared.clone(),
-            wake_builder,
+            jobs,
         };
         for period in archive.periods().into_iter().rev() {
             match archive.load(period) {
@@ -105,8 +83,8 @@ impl Archive {
             .newest
             .send_replace(archive.newest().map(|newest| newest.period()));
         std::thread::Builder::new()
-            .name("deltas".into())
-            .spawn(move || shared.build_until_dropped(&wakes))
+            .name("archive".into())
+            .spawn(move || shared.work_until_dropped(&queue))
             .map_err(|error| FileError::new(folder, error))?;
         Ok(archive)
     }
@@ -284,8 +262,28 @@ impl Archive {
             }
             replies.request(item)
         };
-        let _already_awake = self.wake_builder.try_send(());
+        self.send(None);
         built.wait_for(Option::is_some).await.ok()?.clone()
+    }
+
+    /// Runs blocking work on the archive's thread, unless the caller has gone by then.
+    ///
+    /// Every thread that handles a whole document keeps megabytes of heap afterwards, so one does all.
+    pub(crate) async fn work<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let (archive, (sender, result)) = (self.clone(), oneshot::channel());
+        self.send(Some(Box::new(move || {
+            if !sender.is_closed() {
+                let _gone_meanwhile = sender.send(work(&archive));
+            }
+        })));
+        result.await.expect("the worker doesn't panic")
+    }
+
+    fn send(&self, job: Option<Job>) {
+        self.jobs.send(job).expect("the worker doesn't panic");
     }
 
     /// Starts serving a document from memory, and returns its snapshot.
@@ -354,117 +352,6 @@ impl Archive {
         {
             replies.expect(Item { target, form });
         }
-        let _already_awake = self.wake_builder.try_send(());
-    }
-}
-
-impl Shared {
-    fn index(&self) -> MutexGuard<'_, Index> {
-        self.index.lock().expect("no panic under the lock")
-    }
-
-    fn build_until_dropped(&self, wakes: &Receiver<()>) {
-        let next = || self.index().replies.next_to_build();
-        while wakes.recv().is_ok() {
-            while let Some(item) = next() {
-                self.drop_unwanted_replies();
-                self.build(item);
-            }
-        }
-    }
-
-    /// Keeps replies for the document in use and later ones, and each document's way to its parent.
-    fn drop_unwanted_replies(&self) {
-        let mut index = self.index();
-        let in_use = index.in_use(self.trust.network().schedule().period_at(Timestamp::now()));
-        let Index {
-            parents,
-            recent,
-            replies,
-            ..
-        } = &mut *index;
-        replies.retain(|Item { target, form }| match form {
-            Form::DeltaFrom(child) if target < child => parents.contains_key(&target),
-            Form::Text => recent.contains_key(&target),
-            _ => Some(target) == in_use || Some(target) > in_use && recent.contains_key(&target),
-        });
-    }
-
-    fn build(&self, item: Item) {
-        let read = |period| self.read(period).ok().flatten();
-        let bytes = || {
-            let target = read(item.target)?;
-            Some(match item.form {
-                Form::Text => target.text().clone(),
-                Form::Snapshot => lanternway_codec::encode(None, &target).into(),
-                Form::DeltaFrom(base) => {
-                    lanternway_codec::encode(Some(read(base)?.unverified_body()), &target).into()
-                }
-            })
-        };
-        let finished = bytes().map(|bytes| Finished::new(item.target, bytes));
-        self.index().replies.finish(item, finished);
-    }
-
-    fn read(&self, period: Period) -> Result<Option<UnverifiedDocument>, ArchiveError> {
-        let index = self.index();
-        if let Some(document) = index.recent.get(&period) {
-            return Ok(Some(UnverifiedDocument::clone(document)));
-        }
-        if !index.parents.contains_key(&period) {
-            return Ok(None);
-        }
-        drop(index);
-        let decode = |snapshot: bytes::Bytes| match lanternway_codec::decode(None, &snapshot) {
-            Ok(document) if document.period() == period => Ok(document),
-            Ok(other) => Err(self
-                .disk
-                .damaged(period, format!("it holds period {}", other.period()))),
-            Err(error) => Err(self.disk.damaged(period, error)),
-        };
-        self.disk
-            .read(period)
-            .and_then(decode)
-            .map(Some)
-            .map_err(|error| self.forget(period, error))
-    }
-
-    /// Stops offering a document that can't be read, so that it can be fetched again.
-    fn forget(&self, period: Period, error: ArchiveError) -> ArchiveError {
-        tracing::warn!("{error}");
-        self.index().parents.remove(&period);
-        error
-    }
-}
-
-impl Index {
-    fn remember(&mut self, document: Document) {
-        if self
-            .recent
-            .last_key_value()
-            .is_none_or(|(newest, _)| *newest < document.period())
-        {
-            self.hints = Hints::new(document.body()).map(Arc::new);
-        }
-        self.recent.insert(document.period(), document);
-        if self.recent.len() > DOCUMENTS_IN_MEMORY {
-            self.recent.pop_first();
-        }
-    }
-
-    fn in_use(&self, current: Period) -> Option<Period> {
-        self.parents
-            .range(..=current)
-            .next_back()
-            .map(|(period, _)| *period)
-    }
-
-    fn item(&self, held: Period, target: Period) -> Item {
-        let form = if self.parents.contains_key(&held) {
-            Form::DeltaFrom(held)
-        } else {
-            Form::Snapshot
-        };
-        Item { target, form }
+        self.send(None);
     }
 }

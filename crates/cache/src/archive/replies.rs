@@ -100,6 +100,10 @@ impl Replies {
         self.slots.entry(item).or_default();
     }
 
+    pub(super) fn has_work(&self) -> bool {
+        !self.to_build.is_empty()
+    }
+
     pub(super) fn next_to_build(&mut self) -> Option<Item> {
         self.to_build.pop_first().map(|(_, _, item)| item)
     }

@@ -16,8 +16,7 @@ use lanternway_client::http::{HttpError, get, send};
 use lanternway_client::{Endpoint, Tcp, wire};
 use lanternway_codec::DecodeError;
 use lanternway_format::{Document, Network, Period, Timestamp, Trust, VerifyError};
-use tokio::sync::{Semaphore, watch};
-use tokio::task::spawn_blocking;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::archive::COMMON_LAG;
@@ -31,6 +30,7 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
 /// A search for a whole snapshot gives each source longer, or it would fetch many at once.
 const SNAPSHOT_STEPS: u32 = 8;
+const SPARE_BYTES: usize = 1 << 20;
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 const LAST_RETRY: Duration = Duration::from_secs(30);
 
@@ -41,8 +41,6 @@ pub(crate) struct Follower {
     trust: Mutex<Trust>,
     /// Set once a whole search has found nothing newer, and at least one source has said so.
     confirmed: watch::Sender<bool>,
-    /// Copies of a document arrive together, and checking one is enough.
-    checking: Semaphore,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -72,7 +70,6 @@ impl Follower {
             own_address: own_address.into(),
             trust: Mutex::new(Trust::new(network)),
             confirmed: watch::Sender::new(false),
-            checking: Semaphore::new(1),
         }
     }
 
@@ -222,8 +219,8 @@ impl Follower {
         let order = self.sources().search(&mut rand::rng());
         let mut order = order.iter().peekable();
         while let Some(child) = self.archive.orphan(depth) {
-            let archive = self.archive.clone();
-            let Ok(Ok(Some(child))) = spawn_blocking(move || archive.load(child)).await else {
+            let Ok(Some(child)) = self.archive.work(move |archive| archive.load(child)).await
+            else {
                 return false;
             };
             let parent = loop {
@@ -274,24 +271,24 @@ impl Follower {
         is_wanted: impl Fn(&Document) -> bool,
     ) -> Result<Option<Document>, SourceError> {
         let answer = async {
-            let Some(bytes) = download(source, path, patience).await? else {
+            let Some(bytes) =
+                download(source, path, patience, self.limit_bytes(source, base)).await?
+            else {
                 return Ok(None);
             };
-            let _turn = self.checking.acquire().await;
+
             let (base, trust) = (
                 base.cloned(),
                 self.trust.lock().expect("no panic under the lock").clone(),
             );
-            let check = move || {
+            let check = move |_: &Archive| {
                 let document = match &base {
                     Some(base) => lanternway_codec::apply(base, &bytes)?,
                     None => lanternway_codec::decode(None, &bytes)?,
                 };
                 Ok::<_, SourceError>(trust.verify(document)?)
             };
-            let document = spawn_blocking(check)
-                .await
-                .expect("checking doesn't panic")?;
+            let document = self.archive.work(check).await?;
             if is_wanted(&document) {
                 Ok(Some(document))
             } else {
@@ -305,10 +302,7 @@ impl Follower {
     }
 
     async fn store(&self, document: Document) -> bool {
-        let archive = self.archive.clone();
-        let stored = spawn_blocking(move || archive.insert(document))
-            .await
-            .expect("storing doesn't panic");
+        let stored = self.archive.work(|archive| archive.insert(document)).await;
         stored
             .inspect_err(|error| tracing::error!("can't store a document: {error}"))
             .unwrap_or(false)
@@ -334,12 +328,26 @@ impl Follower {
         caches.sort();
         caches.dedup();
         caches.retain(|cache| *cache != self.own_address);
-        let members = trust.committee().members().iter();
+        drop(trust);
         Sources {
-            authorities: members
-                .filter_map(|member| member.url.parse().ok())
-                .collect(),
+            authorities: self.authorities(),
             caches,
+        }
+    }
+
+    fn authorities(&self) -> Vec<Endpoint> {
+        let trust = self.trust.lock().expect("no panic under the lock");
+        let members = trust.committee().members().iter();
+        members
+            .filter_map(|member| member.url.parse().ok())
+            .collect()
+    }
+
+    /// Anyone can run a cache, so it may send only as much as a list of thrice the size needs.
+    fn limit_bytes(&self, source: &Endpoint, base: Option<&Document>) -> usize {
+        match base {
+            Some(base) if !self.authorities().contains(source) => base.text().len() + SPARE_BYTES,
+            _ => wire::MAX_UPDATE_BYTES,
         }
     }
 
@@ -366,17 +374,14 @@ async fn download(
     source: &Endpoint,
     path: &str,
     patience: Duration,
+    limit_bytes: usize,
 ) -> Result<Option<Bytes>, SourceError> {
     let reply = timeout(patience, send(&Tcp, source, get(path)))
         .await
         .map_err(|_| HttpError::Timeout(patience))??;
     match reply.status() {
         StatusCode::OK => {
-            let body = timeout(
-                TRANSFER_TIMEOUT,
-                reply.into_body().collect(wire::MAX_UPDATE_BYTES),
-            )
-            .await;
+            let body = timeout(TRANSFER_TIMEOUT, reply.into_body().collect(limit_bytes)).await;
             Ok(Some(
                 body.map_err(|_| HttpError::Timeout(TRANSFER_TIMEOUT))??,
             ))

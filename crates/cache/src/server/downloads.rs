@@ -165,8 +165,7 @@ impl Downloads {
         else {
             return self.shed("busy", false);
         };
-        let archive = self.archive.clone();
-        let load = move || {
+        let load = move |archive: &Archive| {
             let text = archive.load(period).ok()??.text().clone();
             Some(Finished::new(
                 period,
@@ -176,9 +175,9 @@ impl Downloads {
                 }),
             ))
         };
-        match tokio::task::spawn_blocking(load).await {
-            Ok(Some(finished)) => self.send_finished(item, &finished, lifetime, request).await,
-            _ => missing(),
+        match self.archive.work(load).await {
+            Some(finished) => self.send_finished(item, &finished, lifetime, request).await,
+            None => missing(),
         }
     }
 

@@ -1,0 +1,157 @@
+//! The state behind an archive's handles, and the thread that works on it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::mpsc::Receiver;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use lanternway_format::{Document, Period, Timestamp, Trust, UnverifiedDocument};
+use tokio::sync::watch;
+
+use super::disk::Disk;
+use super::replies::{Finished, Form, Item, Replies};
+use super::{ArchiveError, Hints};
+
+/// The one in use and the next.
+pub(super) const DOCUMENTS_IN_MEMORY: usize = 2;
+
+pub(super) type Job = Box<dyn FnOnce() + Send>;
+
+pub(super) struct Shared {
+    pub(super) disk: Disk,
+    pub(super) trust: Trust,
+    pub(super) index: Mutex<Index>,
+    /// The periods whose write failed. It is held throughout an insertion.
+    pub(super) unwritten: Mutex<BTreeSet<Period>>,
+    pub(super) newest: watch::Sender<Option<Period>>,
+}
+
+#[derive(Default)]
+pub(super) struct Index {
+    /// Every period held, with its parent or zero.
+    pub(super) parents: BTreeMap<Period, Period>,
+    pub(super) recent: BTreeMap<Period, Document>,
+    pub(super) hints: Option<Arc<Hints>>,
+    pub(super) replies: Replies,
+    pub(super) builds_ahead: bool,
+}
+
+impl Shared {
+    pub(super) fn index(&self) -> MutexGuard<'_, Index> {
+        self.index.lock().expect("no panic under the lock")
+    }
+
+    /// Takes jobs and builds in turn, so that neither can starve the other.
+    pub(super) fn work_until_dropped(&self, queue: &Receiver<Option<Job>>) {
+        while let Ok(mut job) = queue.recv() {
+            loop {
+                if let Some(job) = job {
+                    job();
+                }
+                let item = self.index().replies.next_to_build();
+                if let Some(item) = item {
+                    self.drop_unwanted_replies();
+                    self.build(item);
+                }
+                job = queue.try_iter().flatten().next();
+                if job.is_none() && !self.index().replies.has_work() {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Keeps replies for the document in use and later ones, and each document's way to its parent.
+    pub(super) fn drop_unwanted_replies(&self) {
+        let mut index = self.index();
+        let in_use = index.in_use(self.trust.network().schedule().period_at(Timestamp::now()));
+        let Index {
+            parents,
+            recent,
+            replies,
+            ..
+        } = &mut *index;
+        replies.retain(|Item { target, form }| match form {
+            Form::DeltaFrom(child) if target < child => parents.contains_key(&target),
+            Form::Text => recent.contains_key(&target),
+            _ => Some(target) == in_use || Some(target) > in_use && recent.contains_key(&target),
+        });
+    }
+
+    pub(super) fn build(&self, item: Item) {
+        let read = |period| self.read(period).ok().flatten();
+        let bytes = || {
+            let target = read(item.target)?;
+            Some(match item.form {
+                Form::Text => target.text().clone(),
+                Form::Snapshot => lanternway_codec::encode(None, &target).into(),
+                Form::DeltaFrom(base) => {
+                    lanternway_codec::encode(Some(read(base)?.unverified_body()), &target).into()
+                }
+            })
+        };
+        let finished = bytes().map(|bytes| Finished::new(item.target, bytes));
+        self.index().replies.finish(item, finished);
+    }
+
+    pub(super) fn read(&self, period: Period) -> Result<Option<UnverifiedDocument>, ArchiveError> {
+        let index = self.index();
+        if let Some(document) = index.recent.get(&period) {
+            return Ok(Some(UnverifiedDocument::clone(document)));
+        }
+        if !index.parents.contains_key(&period) {
+            return Ok(None);
+        }
+        drop(index);
+        let decode = |snapshot: bytes::Bytes| match lanternway_codec::decode(None, &snapshot) {
+            Ok(document) if document.period() == period => Ok(document),
+            Ok(other) => Err(self
+                .disk
+                .damaged(period, format!("it holds period {}", other.period()))),
+            Err(error) => Err(self.disk.damaged(period, error)),
+        };
+        self.disk
+            .read(period)
+            .and_then(decode)
+            .map(Some)
+            .map_err(|error| self.forget(period, error))
+    }
+
+    /// Stops offering a document that can't be read, so that it can be fetched again.
+    pub(super) fn forget(&self, period: Period, error: ArchiveError) -> ArchiveError {
+        tracing::warn!("{error}");
+        self.index().parents.remove(&period);
+        error
+    }
+}
+
+impl Index {
+    pub(super) fn remember(&mut self, document: Document) {
+        if self
+            .recent
+            .last_key_value()
+            .is_none_or(|(newest, _)| *newest < document.period())
+        {
+            self.hints = Hints::new(document.body()).map(Arc::new);
+        }
+        self.recent.insert(document.period(), document);
+        if self.recent.len() > DOCUMENTS_IN_MEMORY {
+            self.recent.pop_first();
+        }
+    }
+
+    pub(super) fn in_use(&self, current: Period) -> Option<Period> {
+        self.parents
+            .range(..=current)
+            .next_back()
+            .map(|(period, _)| *period)
+    }
+
+    pub(super) fn item(&self, held: Period, target: Period) -> Item {
+        let form = if self.parents.contains_key(&held) {
+            Form::DeltaFrom(held)
+        } else {
+            Form::Snapshot
+        };
+        Item { target, form }
+    }
+}
