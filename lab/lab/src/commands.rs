@@ -1,6 +1,7 @@
 //! The command line.
 
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
@@ -8,13 +9,14 @@ use lanternway_format::Timestamp;
 use lanternway_testnet::Ports;
 use serde_json::json;
 
+use crate::host::Host;
 use crate::layout::{Layout, Order, Place};
 use crate::output::Output;
 use crate::record::Recorder;
 use crate::report::Report;
 use crate::scenario::Scenario;
 use crate::stage::{Launch, Stage};
-use crate::{host, plan, roles};
+use crate::{files, plan, roles};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -179,7 +181,7 @@ impl Command {
                 let [prepared, data, records] =
                     [dir, data.join(format!("run{start}-host{index}")), records]
                         .map(std::path::absolute);
-                host::run(
+                Host::set_up(
                     Launch {
                         prepared: prepared?,
                         start: Timestamp::from_secs(start),
@@ -187,7 +189,8 @@ impl Command {
                         records: records?,
                     },
                     index,
-                )?;
+                )?
+                .run()?;
                 Recorder::pack(&own_records)?;
                 output.report(&json!({ "finished": true }), "finished")
             }
@@ -238,16 +241,30 @@ fn run(what: &What, out: Option<PathBuf>, checker: &Path, output: &Output) -> an
         ["prepared", "data", "records", "history"].map(|name| dir.join(name));
     let mut ports = Ports::default();
     Layout::prepare(&prepared, &what.order(), Place::Loopback(&mut ports))?;
-    let start = Timestamp::from_secs(Timestamp::now().as_secs() + 1);
-    host::run(
-        Launch {
-            prepared: prepared.clone(),
-            start,
-            data,
-            records: records.clone(),
-        },
-        0,
-    )?;
+    let set_up = |lead: Duration| {
+        let start = Timestamp::from_secs((Timestamp::now() + lead).as_secs() + 1);
+        Host::set_up(
+            Launch {
+                prepared: prepared.clone(),
+                start,
+                data: data.clone(),
+                records: records.clone(),
+            },
+            0,
+        )
+    };
+    let began = Instant::now();
+    let mut host = set_up(Duration::ZERO)?;
+    if host.is_late() {
+        // The history is signed for its start, so a later start needs a new one.
+        tracing::info!(
+            "setting up took {:.1?}, so it is done again for a later start",
+            began.elapsed()
+        );
+        files::remove(&records)?;
+        host = set_up(began.elapsed().mul_f64(1.5))?;
+    }
+    host.run()?;
     let report = Report::new(&prepared, &[records], &history, checker)?;
     scratch.disable_cleanup(out.is_none() && !report.passed);
     conclude(&report, output).with_context(|| format!("see {}", dir.display()))

@@ -1,8 +1,9 @@
 //! Runs the roles of one host, from their start to the end of the scenario.
 
-use std::path::Path;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use lanternway_format::{Flags, Timestamp, config};
@@ -16,39 +17,89 @@ use toml::Table;
 use crate::bodies::Bodies;
 use crate::cast::Cast;
 use crate::layout::Role;
+use crate::plan::Episode;
 use crate::record::{Event, Recorder};
 use crate::stage::{self, LAUNCH_FILE, Launch, Stage, sleep_until};
 use crate::warden::{Site, Usage, Warden};
 use crate::{files, plan, prebuilt};
 
 const HEARTBEAT: Duration = Duration::from_millis(100);
+const NOTED_STALL: Duration = Duration::from_millis(200);
 /// After the last cut, for the taps to report the round that it ends.
 const LAST_REPORTS: Duration = Duration::from_millis(300);
 
-/// Run again after a power loss, it takes the run up where it then is.
-pub fn run(launch: Launch, index: usize) -> anyhow::Result<()> {
-    let stage = Arc::new(Stage::new(launch)?);
-    let hosts = stage.layout.hosts.len();
-    let roles = &stage
-        .layout
-        .hosts
-        .get(index)
-        .with_context(|| format!("the hosts are numbered from 0 to {}", hosts - 1))?
-        .roles;
-    ensure!(
-        Timestamp::now() < stage.end(),
-        "a run that starts at {} is over by now",
-        stage.launch.start
-    );
-    let plan = plan::episodes(&stage)?;
-    let heartbeat = heartbeat_file(&stage.launch.records, index);
-    let last_seen = claim_records(&stage.launch, &heartbeat)?;
-    let bodies = Arc::new(Bodies::new(&stage.launch.records)?);
-    if last_seen.is_none() {
-        furnish(&stage, roles, &bodies)?;
+/// A host whose files are in place.
+pub struct Host {
+    stage: Arc<Stage>,
+    index: usize,
+    plan: Vec<Episode>,
+    bodies: Arc<Bodies>,
+    /// When it last ran, if it has lost power since.
+    last_seen: Option<Timestamp>,
+}
+
+impl Host {
+    /// Done again after a power loss, it keeps the nodes' data, and the run goes on from where it then is.
+    pub fn set_up(launch: Launch, index: usize) -> anyhow::Result<Self> {
+        let stage = Arc::new(Stage::new(launch)?);
+        let hosts = &stage.layout.hosts;
+        ensure!(
+            index < hosts.len(),
+            "the hosts are numbered from 0 to {}",
+            hosts.len() - 1
+        );
+        ensure!(
+            Timestamp::now() < stage.end(),
+            "a run that starts at {} is over by now",
+            stage.launch.start
+        );
+        let plan = plan::episodes(&stage)?;
+        let last_seen =
+            claim_records(&stage.launch, &heartbeat_file(&stage.launch.records, index))?;
+        let bodies = Arc::new(Bodies::new(&stage.launch.records)?);
+        if last_seen.is_none() {
+            furnish(&stage, &hosts[index].roles, &bodies)?;
+        }
+        Ok(Self {
+            stage,
+            index,
+            plan,
+            bodies,
+            last_seen,
+        })
     }
 
-    tokio::runtime::Runtime::new()?.block_on(async {
+    /// Whether setting up has used more than half of the warm-up, and a second.
+    pub fn is_late(&self) -> bool {
+        let allowed = self.stage.scenario.run.warm_up / 2 + Duration::from_secs(1);
+        self.last_seen.is_none() && Timestamp::now() > self.stage.launch.start + allowed
+    }
+
+    pub fn run(self) -> anyhow::Result<()> {
+        tokio::runtime::Runtime::new()?.block_on(self.work())
+    }
+
+    async fn work(self) -> anyhow::Result<()> {
+        let recorder = Recorder::open(&self.stage.launch.records, &format!("host{}", self.index))?;
+        if self.is_late() {
+            let late = Timestamp::now()
+                .since(self.stage.launch.start)
+                .as_secs_f64();
+            recorder.record(Event::Note {
+                what: format!("its nodes started {late:.1} s after the start of the run"),
+            });
+        }
+        let Self {
+            stage,
+            index,
+            plan,
+            bodies,
+            last_seen,
+        } = self;
+        let (roles, heartbeat) = (
+            &stage.layout.hosts[index].roles,
+            heartbeat_file(&stage.launch.records, index),
+        );
         let client_link = stage
             .is_shaped()
             .then(|| Link::start(stage.layout.seed).map(Arc::new))
@@ -66,7 +117,6 @@ pub fn run(launch: Launch, index: usize) -> anyhow::Result<()> {
             ))
         });
         let wardens = wardens.collect::<anyhow::Result<Vec<_>>>()?;
-        let recorder = Recorder::open(&stage.launch.records, &format!("host{index}"))?;
         let authorities = roles
             .iter()
             .filter(|role| matches!(role, Role::Authority(_)))
@@ -74,7 +124,7 @@ pub fn run(launch: Launch, index: usize) -> anyhow::Result<()> {
         let authorities: Vec<Node> = authorities.collect::<anyhow::Result<_>>()?;
 
         let mut chores = JoinSet::new();
-        chores.spawn(beat(heartbeat));
+        chores.spawn(beat(heartbeat, recorder.clone()));
         chores.spawn(keep_time(
             stage.clone(),
             site.client_link.clone(),
@@ -102,10 +152,10 @@ pub fn run(launch: Launch, index: usize) -> anyhow::Result<()> {
             recorder.record(Event::Note { what });
         }
         Ok(())
-    })
+    }
 }
 
-pub fn heartbeat_file(records: &Path, host: usize) -> std::path::PathBuf {
+pub fn heartbeat_file(records: &Path, host: usize) -> PathBuf {
     records.join(format!("host{host}.alive"))
 }
 
@@ -294,16 +344,27 @@ async fn keep_time(
     std::future::pending().await
 }
 
-/// Tells a later start, or the report, when a host that lost power was last alive.
-async fn beat(file: std::path::PathBuf) -> anyhow::Result<()> {
-    use std::os::unix::fs::FileExt;
+/// Tells a later start, or the report, when a host that lost power was last alive. Notes when the
+/// machine is too busy to keep time.
+async fn beat(file: PathBuf, recorder: Recorder) -> anyhow::Result<()> {
     let file = std::fs::File::options()
         .create(true)
         .write(true)
         .truncate(false)
         .open(file)?;
+    let mut longest = NOTED_STALL;
     loop {
+        let before = Instant::now();
         file.write_all_at(Timestamp::now().0.to_string().as_bytes(), 0)?;
         tokio::time::sleep(HEARTBEAT).await;
+        let stall = before.elapsed().saturating_sub(HEARTBEAT);
+        if stall > longest {
+            longest = stall * 2;
+            let what = format!(
+                "it stood still for {:.2} s, so times may measure the machine",
+                stall.as_secs_f64()
+            );
+            recorder.record(Event::Note { what });
+        }
     }
 }

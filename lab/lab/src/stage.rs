@@ -85,12 +85,6 @@ impl Stage {
         Period(self.periods_before + u64::from(round))
     }
 
-    /// Every period that the authorities may vote in: the rounds, and any in the warm-up.
-    pub fn live_periods(&self) -> impl Iterator<Item = Period> + use<> {
-        let first = self.schedule().round_at(self.authorities_start()).next();
-        (first.0..=self.period(self.scenario.run.periods).0).map(Period)
-    }
-
     /// Not before the history's last cut, so that no authority votes in a period that has a document.
     pub fn authorities_start(&self) -> Timestamp {
         match self.scenario.run.history {

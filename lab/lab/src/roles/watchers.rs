@@ -21,10 +21,12 @@ pub async fn run(stage: Arc<Stage>) -> anyhow::Result<()> {
     for index in 0..stage.scenario.run.watchers.len() {
         watchers.spawn(watch(stage.clone(), index));
     }
-    match watchers.join_next().await {
-        Some(ended) => ended?,
-        None => std::future::pending().await,
+    tokio::select! {
+        Some(ended) = watchers.join_next() => return ended?,
+        // Other hosts stop watching what is served at about this time.
+        () = sleep_until(stage.end()) => drop(watchers),
     }
+    std::future::pending().await
 }
 
 async fn watch(stage: Arc<Stage>, index: usize) -> anyhow::Result<()> {

@@ -40,7 +40,8 @@ impl Observer {
     pub async fn run(self) -> anyhow::Result<()> {
         let schedule = *self.stage.schedule();
         let mut newest = schedule.round_at(self.stage.authorities_start());
-        for period in self.stage.live_periods() {
+        // Also in the warm-up, and after the last round while clients may still be asking.
+        for period in (newest.0 + 1..).map(Period) {
             sleep_until(schedule.cut(period)).await;
             let left = schedule.cut(period.next()).since(Timestamp::now());
             let both = async {
