@@ -46,6 +46,9 @@ class Catalogue:
             except NotADocument as error:
                 self.bad[file] = str(error)
 
+    def has(self, file: str) -> bool:
+        return file in self.good or file in self.bad
+
     def flaw(self, file: str, period: int) -> str | None:
         """Why this file is not a document of this period."""
         if file not in self.good:

@@ -10,6 +10,9 @@ def check_bytes(history: History, catalogue: Catalogue) -> Finding:
     finding = Finding("exact-bytes", needs="refreshes by delta")
     for refreshes in history.all(Refreshes):
         source, period = refreshes.source, refreshes.period
+        if period > max(history.periods) and not catalogue.has(refreshes.file):
+            finding.count("not judged, as the lab had stopped asking", refreshes.count)
+            continue
         finding.count(f"refreshes by {refreshes.via}", refreshes.count)
         # A dishonest source may show the lab one file and a client another.
         of_source = catalogue.files(source, period) if source and history.is_honest(source) else set()
