@@ -141,3 +141,11 @@ fn a_later_format_is_refused() {
         Err(ArchiveError::Format { format: 2, .. })
     ));
 }
+
+#[test]
+fn a_folder_of_format_1_opens() {
+    let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/archive-1");
+    let archive = Archive::open(fixture.as_ref(), &network().network).unwrap();
+    assert_eq!(archive.periods(), [1, 2].map(Period));
+    assert_eq!(archive.newest(), chain(&network(), 1..=2, relays(3)).pop());
+}
