@@ -45,19 +45,26 @@ impl Cluster {
         &mut self.ports
     }
 
+    /// Claims these nodes' ports, so that nothing else in a test network picks one as free.
+    pub fn claim_ports(&mut self, nodes: &[Node]) -> Result<(), Error> {
+        for node in nodes {
+            for &address in &node.listens {
+                let taken = |cause| Error::PortTaken {
+                    name: node.name.clone(),
+                    address,
+                    cause,
+                };
+                self.ports.claim(address).map_err(taken)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Starts these nodes, and waits until they listen.
     pub fn start(&mut self, nodes: &[Node]) -> Result<(), Error> {
+        self.claim_ports(nodes)?;
         for node in nodes {
             let name = || node.name.clone();
-            for &address in &node.listens {
-                self.ports
-                    .claim(address)
-                    .map_err(|cause| Error::PortTaken {
-                        name: name(),
-                        address,
-                        cause,
-                    })?;
-            }
             let process = Process::start(&node.command(&self.program), &node.log_file()).map_err(
                 |cause| Error::Start {
                     name: name(),

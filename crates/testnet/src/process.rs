@@ -123,6 +123,7 @@ pub fn end_with_parent() {
         .expect("SIGKILL is a valid signal");
     if parent != std::os::unix::process::parent_id().to_string() {
         // The parent ended before the line above took effect.
+        eprintln!("error: process {parent}, named in {PARENT_VARIABLE}, is not the parent");
         std::process::exit(1);
     }
 }

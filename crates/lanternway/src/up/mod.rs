@@ -11,10 +11,11 @@ use anyhow::{Context, ensure};
 use clap::Args;
 use clap::builder::RangedU64ValueParser;
 use lanternway_client::Client;
-use lanternway_format::{Period, Timestamp};
+use lanternway_format::{Schedule, Timestamp};
 use lanternway_swarm::{Progress, Swarm};
-use lanternway_testnet::{Cluster, Node, Ports, Testnet, raise_open_files_limit};
+use lanternway_testnet::{Cluster, Node, Ports, raise_open_files_limit};
 use serde_json::json;
+use tokio_util::task::AbortOnDropHandle;
 
 use self::folder::{Folder, Size};
 use crate::output::Output;
@@ -70,6 +71,8 @@ async fn run_network(options: &Options, output: &Output) -> anyhow::Result<Infal
     );
     let program = std::env::current_exe().context("cannot find this program's own file")?;
     let mut cluster = Cluster::new(testnet.clone(), &program, ports);
+    // On a resume they are not claimed yet, and the relays could pick one.
+    cluster.claim_ports(testnet.nodes())?;
     let swarm = Swarm::open(
         &testnet.dir().join("relays"),
         testnet.network().clone(),
@@ -90,9 +93,12 @@ async fn run_network(options: &Options, output: &Output) -> anyhow::Result<Infal
             .build()
     });
     let clients = clients.collect::<Result<Vec<_>, _>>()?;
-    let _progress = tokio::spawn(show_progress(swarm.progress(), testnet.clone()));
+    tokio::spawn(show_progress(
+        swarm.progress(),
+        *testnet.network().schedule(),
+    ));
     // On a task of its own, so that its work never delays a line of the report.
-    let relays = tokio::spawn(swarm.run());
+    let relays = AbortOnDropHandle::new(tokio::spawn(swarm.run()));
     tokio::select! {
         failure = relays => Ok(failure??),
         failure = watch::report_periods(&testnet, &clients, output) => failure,
@@ -132,8 +138,9 @@ fn announce(cluster: &Cluster, output: &Output) -> anyhow::Result<()> {
     )
 }
 
-async fn show_progress(progress: Progress, testnet: Testnet) {
-    let schedule = testnet.network().schedule();
+async fn show_progress(progress: Progress, schedule: Schedule) {
+    // Relays start to leave with the second period, and one that left never gets its receipt.
+    let last = schedule.valid_until(schedule.round_at(Timestamp::now()).next());
     loop {
         let is_done = || progress.acknowledged() >= progress.total();
         let done = async {
@@ -143,14 +150,14 @@ async fn show_progress(progress: Progress, testnet: Testnet) {
         };
         let is_done = tokio::time::timeout(PROGRESS_INTERVAL, done).await.is_ok();
         let now = Timestamp::now();
-        let next: Period = schedule.round_at(now).next();
+        let next = schedule.round_at(now).next();
         tracing::info!(
             "{} of {} relays have a receipt; the authorities vote on period {next} in {:.0} s",
             progress.acknowledged(),
             progress.total(),
             schedule.cut(next).since(now).as_secs_f64().ceil(),
         );
-        if is_done {
+        if is_done || now > last {
             return;
         }
     }
