@@ -37,8 +37,13 @@ fallback found three ways round that:
 - A corrupt cache earned a credit by delivering, and lost only one when its bytes were refused.
 - A trickling hedge that was dropped was not marked, and was asked again for the next range.
 
+The lab then showed cold starts of 10 s behind three fallbacks with dead hints. Patience doubles with each silent cache, in case
+the client's own path is slow, and it never shrank. Any answer now resets it. That was not enough, so a giver none of
+whose hints has answered now has credit for one failure only.
+
 ## Too long a reply
 
 A cache can answer a warm client with an endless body. A limit derived from the document held would refuse an honest list that
-has grown a lot. So a delta with no length, or over 2 MiB, is raced against a second cache at once, and the hard limit stays
-the codec's.
+has grown a lot. Racing such a reply against a second cache was not enough: on a fast link the endless body was always
+ready, and was polled first, so its rival never ran. Now a reply with no length, or a delta over 2 MiB, is left unread while up to three
+other caches are asked. The hard limit stays the codec's.

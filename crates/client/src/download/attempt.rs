@@ -32,6 +32,8 @@ pub(super) struct Attempt<'a, P> {
     pub lost: Instant,
     /// Whether it has ever been overdue. From then on it can only win by finishing.
     pub late: bool,
+    /// Whether its body is suspiciously long. It is then read only as a last resort.
+    pub outsized: bool,
     pub reply: Option<Reply<P>>,
 }
 
@@ -87,6 +89,7 @@ impl<'a, P> Attempt<'a, P> {
             due: start + patience,
             lost: start + policy.silence_limit,
             late: false,
+            outsized: false,
             reply: None,
         }
     }

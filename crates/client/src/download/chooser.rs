@@ -55,6 +55,8 @@ struct Guide {
     cache: Endpoint,
     hints: Vec<SocketAddr>,
     credit: i32,
+    /// Whether any cache that it named has answered. Until then, one failure voids its hints.
+    answered: bool,
 }
 
 impl<'a> Chooser<'a> {
@@ -131,21 +133,22 @@ impl<'a> Chooser<'a> {
 
     /// Hints from a hinted cache go to the account of its own guide, or a ring of liars would have
     /// fresh credit at every step.
-    pub fn take_hints(&mut self, from: &Endpoint, hints: impl Iterator<Item = SocketAddr>) {
+    pub fn note_answer(&mut self, from: &Endpoint, hints: impl Iterator<Item = SocketAddr>) {
         let Some(asked) = self.find(from).filter(|asked| !asked.listed) else {
             return;
         };
-        let known = asked
-            .guide
-            .or_else(|| self.guides.iter().position(|guide| guide.cache == *from));
+        let named_by = asked.guide;
+        let known = named_by.or_else(|| self.guides.iter().position(|guide| guide.cache == *from));
         let index = known.unwrap_or_else(|| {
             self.guides.push(Guide {
                 cache: from.clone(),
                 hints: Vec::new(),
                 credit: HINT_CREDIT,
+                answered: false,
             });
             self.guides.len() - 1
         });
+        self.guides[index].answered |= named_by.is_some();
         let kept = &mut self.guides[index].hints;
         let room = MAX_KEPT_HINTS - kept.len();
         kept.extend(hints.filter(|hint| self.caches.may_dial(*hint)).take(room));
@@ -208,7 +211,8 @@ impl<'a> Chooser<'a> {
 
     fn take_hint(&mut self) -> Option<(Endpoint, usize)> {
         for (index, guide) in self.guides.iter_mut().enumerate().rev() {
-            while guide.credit > 0 && !guide.hints.is_empty() {
+            let least_credit = if guide.answered { 1 } else { HINT_CREDIT };
+            while guide.credit >= least_credit && !guide.hints.is_empty() {
                 // Drawn at random, so that one hint list served to many clients still spreads them.
                 let hint = guide
                     .hints

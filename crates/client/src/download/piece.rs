@@ -1,11 +1,12 @@
 //! One stretch of an update, and the requests that race for it.
 
 use std::ops::Range;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::attempt::Attempt;
+use super::attempt::{Attempt, Event};
 
 use crate::Endpoint;
 use crate::wire::FIRST_RANGE_BYTES;
@@ -24,9 +25,9 @@ pub(super) struct Piece<'a, P> {
     pub done: Option<(P, Endpoint)>,
     /// How many caches were too busy for it.
     pub refusals: u32,
-    /// How many times a request was added because the others were overdue.
+    /// How many times a request was added because the others were overdue, since any cache last answered.
     pub hedges: u32,
-    /// Whether a second cache was asked although the first was not overdue.
+    /// Whether a second cache was asked, to compare two queues.
     pub compared: bool,
     /// Whether no further cache could be found for it.
     pub out_of_caches: bool,
@@ -43,6 +44,26 @@ impl<P> Piece<'_, P> {
             compared: false,
             out_of_caches: false,
         }
+    }
+
+    /// The next event of any request, with the request's index. Of the outsized bodies only the first
+    /// is read, and only once no other request is doing well.
+    pub fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<(usize, Event)> {
+        let hopeless = self.attempts.iter().all(|attempt| attempt.late);
+        let last_resort = self
+            .attempts
+            .iter()
+            .position(|attempt| attempt.outsized)
+            .filter(|_| hopeless);
+        // Newest first, so that a body that never pauses can't starve its rivals.
+        for (index, attempt) in self.attempts.iter_mut().enumerate().rev() {
+            if (!attempt.outsized || Some(index) == last_resort)
+                && let Poll::Ready(event) = attempt.poll_event(cx)
+            {
+                return Poll::Ready((index, event));
+            }
+        }
+        Poll::Pending
     }
 
     /// When every request will be overdue, if another cache might be found.

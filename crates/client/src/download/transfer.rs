@@ -87,10 +87,8 @@ impl<'d, 'a, R: Receiver> Transfer<'d, 'a, R> {
             timer.as_mut().reset(wakeup);
             let next = poll_fn(|cx| {
                 for (p, piece) in self.pieces.iter_mut().enumerate() {
-                    for (a, attempt) in piece.attempts.iter_mut().enumerate() {
-                        if let Poll::Ready(event) = attempt.poll_event(cx) {
-                            return Poll::Ready(Some(((p, a), event)));
-                        }
+                    if let Poll::Ready((a, event)) = piece.poll_event(cx) {
+                        return Poll::Ready(Some(((p, a), event)));
                     }
                 }
                 timer.as_mut().poll(cx).map(|()| None)
@@ -213,9 +211,9 @@ impl<'d, 'a, R: Receiver> Transfer<'d, 'a, R> {
         download.requests_left -= 1;
         download.report.requests += 1;
         download.report.hedges += u32::from(!piece.attempts.is_empty());
-        // Two silent caches in a row are bad luck. More suggest that the client's own path is slow.
+        // Three silent caches in a row are bad luck. More suggest that the client's own path is slow.
         let policy = download.job.policy;
-        let patience = policy.patience * (1 << piece.hedges.saturating_sub(1).min(3));
+        let patience = policy.patience * (1 << piece.hedges.saturating_sub(2).min(3));
         piece.out_of_caches = false;
         piece.attempts.push(Attempt::new(
             download.transport,
@@ -258,6 +256,7 @@ impl<'d, 'a, R: Receiver> Transfer<'d, 'a, R> {
         length: Option<u64>,
         now: Instant,
     ) -> Result<Option<Ending<R::Part>>, Offence> {
+        self.pieces[p].hedges = 0;
         let cache = self.pieces[p].attempts[a].cache.clone();
         let period = wire::number(&head.headers, &wire::PERIOD)
             .filter(|&n| n > 0)
@@ -317,10 +316,12 @@ impl<'d, 'a, R: Receiver> Transfer<'d, 'a, R> {
             whole,
         });
         attempt.expect_bytes_at(promised, policy);
-        if held.is_some() && whole && length.is_none_or(|length| length > USUAL_DELTA_BYTES) {
-            // It may be honest, or endless. A race tells sooner than reading it to the limit.
-            attempt.late = true;
-            self.ask_second(p, now);
+        if whole && length.is_none_or(|length| held.is_some() && length > USUAL_DELTA_BYTES) {
+            // It may be honest, or endless. Other caches tell that sooner than reading it would.
+            (attempt.late, attempt.outsized) = (true, true);
+            if self.pieces[p].attempts.len() <= MAX_OPEN_REQUESTS_PER_PIECE {
+                self.ask_fresh(p, now);
+            }
         } else {
             self.compare_queues((p, a), now);
         }
@@ -341,7 +342,7 @@ impl<'d, 'a, R: Receiver> Transfer<'d, 'a, R> {
         }
         download
             .chooser
-            .take_hints(cache, wire::hints(&head.headers));
+            .note_answer(cache, wire::hints(&head.headers));
         let (held, wanted) = (download.report.held, download.job.wanted);
         let satisfied = held >= Some(wanted);
         let nothing_newer = match head.status {
@@ -394,14 +395,15 @@ impl<'d, 'a, R: Receiver> Transfer<'d, 'a, R> {
         let mut others = piece.attempts.iter().enumerate().filter(|(b, _)| *b != a);
         if let Some((b, rival)) = others.find_map(|(b, other)| Some((b, queued(other)?))) {
             piece.attempts.remove(if rival <= promised { a } else { b });
-        } else if promised > now + piece.attempts[a].patience {
-            self.ask_second(p, now);
+        } else if promised > now + piece.attempts[a].patience
+            && !std::mem::replace(&mut piece.compared, true)
+        {
+            self.ask_fresh(p, now);
         }
     }
 
-    fn ask_second(&mut self, p: usize, now: Instant) {
-        if !std::mem::replace(&mut self.pieces[p].compared, true)
-            && self.download.requests_left > 0
+    fn ask_fresh(&mut self, p: usize, now: Instant) {
+        if self.download.requests_left > 0
             && let Some(cache) = self.download.chooser.fresh()
         {
             self.ask(p, cache, now);

@@ -18,6 +18,8 @@ use crate::world::{PERIOD, World};
 
 const WANTED: Period = Period(100);
 const WARM: Option<Period> = Some(Period(99));
+/// The delta from this period is outsized.
+const HUGE_BASE: Period = Period(77);
 const SNAPSHOT_BYTES: u64 = 640_000;
 const DELTA_BYTES: u64 = 8_000;
 
@@ -350,14 +352,47 @@ async fn a_slow_link_of_the_clients_own_is_not_choked_with_hedges() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_endless_delta_is_raced_at_once() {
-    let mut net = Net::of(&[Endless, Honest]);
-    net.links.downlink = Some((1_250_000, Arc::new(Instant::now().into())));
-    let (report, _) = net.warm(0).await;
-    assert!(
-        report.outcome == Outcome::Current && report.wire_bytes < 1_000_000,
-        "{report:?}"
+async fn an_endless_delta_is_not_read_while_another_cache_may_do_better() {
+    for seed in 0..10 {
+        let (report, _) = Net::of(&[Endless, Endless, Endless, Honest])
+            .warm(seed)
+            .await;
+        assert_eq!(
+            (report.outcome, report.wire_bytes),
+            (Outcome::Current, DELTA_BYTES)
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_huge_delta_that_every_cache_offers_is_read_once() {
+    let net = Net::of(&[Honest; 10]);
+    let huge = update(HUGE_BASE.0, WANTED.0).len() as u64;
+    let (report, _) = net.download(Some(HUGE_BASE), 0).await;
+    assert_eq!(
+        (report.outcome, report.requests, report.wire_bytes),
+        (Outcome::Current, 4, huge)
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_fallbacks_with_dead_hints_cost_about_two_seconds_each() {
+    for seed in 0..20 {
+        let mut net = Net::of(&[Unreachable; 60]);
+        net.world = World::new([0, 1, 2, 3].map(address));
+        for liar in 0..3 {
+            net.links.put(
+                liar,
+                Cache::new(&content(100), Busy).hinting((10..26).map(|n| address(n + 16 * liar))),
+            );
+        }
+        net.links.put(3, Cache::new(&content(100), Honest));
+        let (report, took) = net.cold(seed).await;
+        assert!(
+            report.outcome == Outcome::Current && took < Duration::from_secs(7),
+            "{took:?} {report:?}"
+        );
+    }
 }
 
 /// Caches numbered from 0. Cache 0 is the one fallback and the first choice, and all hint at the rest.
@@ -409,10 +444,10 @@ impl Net {
 }
 
 fn update(held: u64, period: u64) -> Bytes {
-    let length = if held == 0 {
-        SNAPSHOT_BYTES
-    } else {
-        DELTA_BYTES
+    let length = match Period(held) {
+        Period(0) => SNAPSHOT_BYTES,
+        HUGE_BASE => 3_000_000,
+        _ => DELTA_BYTES,
     };
     (0..length)
         .map(|index| (index % 251 + period) as u8)

@@ -1,11 +1,12 @@
 //! The real client on real sockets: verification, and the state folder.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
 use lanternway_client::download::Offence;
-use lanternway_client::{NoList, RefreshError, Unusable, Via};
+use lanternway_client::{Client, NoList, RefreshError, Unusable, Via};
 use lanternway_format::testing::{TestNetwork, entry};
 use lanternway_format::{AgeError, Body, Period, Role, VerifyError};
 
@@ -13,11 +14,20 @@ use crate::mock::Conduct::{self, *};
 use crate::mock::{Cache, Content, Links, address};
 use crate::world::{PERIOD, World};
 
-async fn serve(content: Content, conduct: Conduct) -> std::net::SocketAddr {
+async fn serve(content: Content, conduct: Conduct) -> SocketAddr {
     Cache::new(&content, conduct).listen("127.0.0.1:0").await
 }
 
-pub fn no_list(error: RefreshError) -> NoList {
+fn stored(world: &World, state: &Path, cache: SocketAddr) -> Client {
+    world
+        .client()
+        .state_dir(state)
+        .only(cache.into())
+        .build()
+        .unwrap()
+}
+
+fn no_list(error: RefreshError) -> NoList {
     match error {
         RefreshError::NoList(no_list) => *no_list,
         other => panic!("{other}"),
@@ -40,12 +50,7 @@ async fn a_snapshot_then_a_delta_give_the_exact_signed_bytes_across_restarts() {
         (100, Via::Unchanged),
     ] {
         let cache = serve(world.up_to(newest), Honest).await;
-        let client = world
-            .client()
-            .state_dir(state.path())
-            .only(cache.into())
-            .build()
-            .unwrap();
+        let client = stored(&world, state.path(), cache);
         let refresh = client.refresh().await.unwrap();
         assert_eq!(
             refresh.directory.document().unwrap().text(),
@@ -153,14 +158,7 @@ async fn an_older_document_never_replaces_a_newer_one() {
 #[tokio::test]
 async fn an_expired_document_is_refused_but_kept_as_a_base() {
     let (world, state) = (World::new([]), tempfile::tempdir().unwrap());
-    let client = |cache: std::net::SocketAddr| {
-        world
-            .client()
-            .state_dir(state.path())
-            .only(cache.into())
-            .build()
-            .unwrap()
-    };
+    let client = |cache| stored(&world, state.path(), cache);
     let refusal = no_list(
         client(serve(world.up_to(90), Honest).await)
             .refresh()
@@ -196,12 +194,7 @@ async fn what_a_kill_or_a_bad_disk_leaves_is_passed_over_and_cleared() {
     fs::write(state.path().join("document-100"), &text(100)[..500]).unwrap();
 
     let cache = serve(world.up_to(100), Honest).await;
-    let client = world
-        .client()
-        .state_dir(state.path())
-        .only(cache.into())
-        .build()
-        .unwrap();
+    let client = stored(&world, state.path(), cache);
     assert_eq!(client.directory().unwrap().period(), Period(97));
     assert_eq!(client.refresh().await.unwrap().via, Via::Delta);
     assert_eq!(files(state.path()), ["document-100"]);
@@ -214,14 +207,7 @@ async fn what_a_kill_or_a_bad_disk_leaves_is_passed_over_and_cleared() {
 #[tokio::test]
 async fn a_second_client_in_the_folder_cannot_set_it_back() {
     let (world, state) = (World::new([]), tempfile::tempdir().unwrap());
-    let client = |cache: std::net::SocketAddr| {
-        world
-            .client()
-            .state_dir(state.path())
-            .only(cache.into())
-            .build()
-            .unwrap()
-    };
+    let client = |cache| stored(&world, state.path(), cache);
     let lagging = serve(world.up_to(98), Honest).await;
     let (ahead, behind) = (
         client(serve(world.up_to(100), Honest).await),
