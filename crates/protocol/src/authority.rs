@@ -33,7 +33,7 @@ pub struct Authority {
     /// The first round that it may vote in: it knows all that it has said from then on. `None`
     /// after a start without a journal, until the peers' clocks tell.
     floor: Option<Period>,
-    /// The highest period that it is known to have voted in.
+    /// The highest period that it is known to have voted in, or that an earlier run sat out.
     entered: Period,
     signed: Option<DocumentId>,
     round: Round,
@@ -134,6 +134,8 @@ impl Authority {
             && let Some(unused) = self.clocks.first_unused_round(&self.cx)
         {
             let floor = unused.max(self.entered.next());
+            // Receipts will count on these rounds being sat out, also after another reboot.
+            self.cx.store(ENTERED.0, ENTERED.1, &floor.previous());
             self.cx.store(FLOOR.0, FLOOR.1, &floor);
             self.floor = Some(floor);
         }

@@ -8,7 +8,7 @@ use crate::{Place, Stored};
 /// A record's place, and its key or the start of its keys.
 pub(crate) type Name = (Place, &'static str);
 
-/// The highest period voted in.
+/// The highest period voted in or sat out.
 pub(crate) const ENTERED: Name = (Place::Disk, "entered");
 /// The newest document signed.
 pub(crate) const SIGNED: Name = (Place::Disk, "signed");
