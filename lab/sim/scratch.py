@@ -32,11 +32,21 @@ class Edit:
 class Patch:
     name: str
     edits: list[Edit]
+    rule: str = ""
+    families: tuple[str, ...] = ()
 
 
 def read_patches(name: str) -> list[Patch]:
     tables = tomllib.loads((HERE / name).read_text())
-    return [Patch(key, [Edit(**edit) for edit in edits]) for key, edits in tables.items()]
+    return [
+        Patch(
+            key,
+            [Edit(**edit) for edit in table["edits"]],
+            table.get("rule", ""),
+            tuple(table.get("families", ())),
+        )
+        for key, table in tables.items()
+    ]
 
 
 class Scratch:
@@ -44,7 +54,8 @@ class Scratch:
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder
-        self.edited: set[str] = set()
+        self.originals: dict[str, str] = {}
+        folder.mkdir(parents=True, exist_ok=True)
         for name in ("crates", "lab"):
             shutil.rmtree(folder / name, ignore_errors=True)
             shutil.copytree(ROOT / name, folder / name, copy_function=shutil.copy)
@@ -54,9 +65,9 @@ class Scratch:
     def build(self, patches: list[Patch]) -> Path:
         """Builds with exactly these patches, and returns the simulator's path."""
         edits = [edit for patch in patches for edit in patch.edits]
-        self.edited |= {edit.file for edit in edits}
-        for file in self.edited:
-            text = (ROOT / file).read_text()
+        for edit in edits:
+            self.originals.setdefault(edit.file, (self.folder / edit.file).read_text())
+        for file, text in self.originals.items():
             for edit in edits:
                 text = edit.apply(text) if edit.file == file else text
             if text != (self.folder / file).read_text():
@@ -68,6 +79,13 @@ class Scratch:
             "CARGO_PROFILE_RELEASE_OVERFLOW_CHECKS": "true",
             "RUSTFLAGS": "--allow warnings",
         }
-        command = ["cargo", "build", "--quiet", "--release", "--package", "lanternway-sim"]
+        command = [
+            "cargo",
+            "build",
+            "--quiet",
+            "--release",
+            "--package",
+            "lanternway-sim",
+        ]
         subprocess.run(command, cwd=self.folder, env=os.environ | settings, check=True)
         return self.folder / "target/release/lanternway-sim"

@@ -150,6 +150,7 @@ impl Storage {
         }
         let image = match restart.disk {
             Disk::Kept => return,
+            Disk::Old if rng.random() => self.backups.last().cloned().unwrap_or_default(),
             Disk::Old => self.backups.choose(rng).cloned().unwrap_or_default(),
             Disk::Empty => Image::default(),
         };

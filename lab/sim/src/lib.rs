@@ -6,6 +6,7 @@
 
 mod check;
 mod draw;
+mod driver;
 mod host;
 mod links;
 mod operators;

@@ -77,9 +77,19 @@ impl World<'_> {
         self.facts.hosts[host].process = Some(process);
         self.checks.started(&self.facts, host, restart);
         if lacks_document {
-            let delay = Duration::from_millis(self.rng.random_range(1..1000));
-            if let Some(cached) = self.checks.documents.newest().filter(|_| plan.has_caches) {
-                self.give(host, delay, Input::Document(cached.clone()));
+            let mut delay = Duration::from_millis(self.rng.random_range(1..1000));
+            if let Some(cached) = self
+                .checks
+                .documents
+                .newest()
+                .filter(|_| plan.has_caches)
+                .cloned()
+            {
+                if plan.has_slow_caches {
+                    delay *= 100;
+                    self.facts.hosts[host].troubles.push(now..now + delay);
+                }
+                self.give(host, delay, Input::Document(cached));
             }
             self.give(host, delay, Input::FallbacksChecked);
         }

@@ -51,6 +51,8 @@ pub struct Plan {
     pub skews: [i64; HOSTS],
     /// Whether a cache has the newest document for an authority that has none.
     pub has_caches: bool,
+    /// Whether that takes up to 100 s, during which the authority counts as down.
+    pub has_slow_caches: bool,
     /// What goes wrong, and what operators do.
     pub faults: Vec<(Range<Duration>, Fault)>,
     /// What goes wrong on the network.
@@ -204,6 +206,9 @@ pub struct Upload {
 pub struct Hosts(u16);
 
 impl Hosts {
+    /// Every host.
+    pub const ALL: Self = Self((1 << HOSTS) - 1);
+
     /// Whether the host is in it.
     pub fn contains(self, host: usize) -> bool {
         self.0 >> host & 1 == 1

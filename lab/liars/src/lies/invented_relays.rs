@@ -1,9 +1,12 @@
 //! A relay whose key the liars hold, at an address where nothing answers for it, is pressed on the
 //! honest authorities as a batch to admit, as a counterfeit certificate to hold, and in a vote.
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::{
+    collections::BTreeMap,
+    net::{Ipv4Addr, SocketAddrV4},
+};
 
-use lanternway_format::{BatchHeader, Flags, testing};
+use lanternway_format::{BatchHeader, Digest, Flags, PublicKey, Seat, testing};
 use lanternway_merge::{Newcomer, Opinion};
 use lanternway_protocol::{
     Message,
@@ -15,9 +18,34 @@ use super::Behaviour;
 use crate::Lie;
 use crate::cabal::{Cabal, Letter};
 
-pub(super) struct InventedRelays;
+#[derive(Default)]
+pub(super) struct InventedRelays {
+    /// Any that honest authorities were careless enough to give, by batch and seat.
+    acceptances: BTreeMap<Digest, BTreeMap<Seat, Acceptance>>,
+}
 
 impl Behaviour for InventedRelays {
+    fn hear(&mut self, cabal: &mut Cabal, _: PublicKey, message: &Message) -> Vec<Letter> {
+        let Message::Accept {
+            batch: digest,
+            acceptance,
+        } = message
+        else {
+            return Vec::new();
+        };
+        let Some((Certificate { batch, .. }, _)) =
+            invent(cabal).filter(|(invented, _)| invented.batch.header.digest() == *digest)
+        else {
+            return Vec::new();
+        };
+        let given = self.acceptances.entry(*digest).or_default();
+        given.insert(acceptance.endorsement.seat, *acceptance);
+        cabal.to_victims([Message::Hold(Certificate {
+            batch,
+            acceptances: given.values().copied().collect(),
+        })])
+    }
+
     fn beat(&mut self, cabal: &mut Cabal) -> Vec<Letter> {
         let Some((certificate, _)) = invent(cabal).filter(|_| cabal.rng.random_ratio(1, 8)) else {
             return Vec::new();
@@ -32,7 +60,13 @@ impl Behaviour for InventedRelays {
         Some(
             cabal.rewrite_vote(letter, (Lie::InventedRelays, 0), |cabal, vote| {
                 // A vote that names the counterfeit can't be merged, so every other one names only true certificates.
-                vote.uploads.extend(cabal.certificates.keys());
+                for (id, old) in cabal.certificates.clone() {
+                    vote.uploads.push(id);
+                    cabal
+                        .round(cabal.period)
+                        .forgeries
+                        .insert(Item::Certificate(id), Message::Certificate(old));
+                }
                 let Some((certificate, newcomer)) = invent(cabal) else {
                     return;
                 };

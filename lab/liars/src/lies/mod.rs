@@ -124,7 +124,7 @@ impl Lie {
     pub(crate) fn behaviour(self) -> Box<dyn Behaviour> {
         match self {
             Self::FalseOpinions => Box::new(false_opinions::FalseOpinions),
-            Self::InventedRelays => Box::new(invented_relays::InventedRelays),
+            Self::InventedRelays => Box::new(invented_relays::InventedRelays::default()),
             Self::TwoFacedVote => Box::new(two_faced_vote::TwoFacedVote),
             Self::WithheldData => Box::new(withheld_data::WithheldData),
             Self::OversizedVote => Box::new(oversized_vote::OversizedVote),

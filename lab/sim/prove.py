@@ -1,0 +1,135 @@
+#!/usr/bin/env python3
+"""Repeats the evidence in docs/simulator.md. With no step named, runs them all.
+
+Example: lab/sim/prove.py mutants --only no-lock
+"""
+
+import argparse
+import re
+import subprocess
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+from scratch import ROOT, Scratch, read_patches
+
+STEPS = ("model", "placements", "soak", "mutants")
+
+# A family, and the seeds that cover each of its placements or lies once.
+PLACEMENTS = {
+    "one-lie": 50,
+    "three-down": 84,
+    "two-liars-one-down": 252,
+    "two-liars-three-down": 1260,
+}
+
+# One seed of every family is 180 periods.
+SOAK_SEEDS = 5600
+MUTANT_SEEDS = 1500
+
+
+def cargo_run(package: str, *arguments: str) -> bool:
+    command = [
+        "cargo",
+        "run",
+        "--quiet",
+        "--release",
+        "--package",
+        package,
+        "--",
+        *arguments,
+    ]
+    return subprocess.run(command, cwd=ROOT, check=False).returncode == 0
+
+
+def model() -> bool:
+    return cargo_run("lanternway-model", "--large", "--threads", "4")
+
+
+def placements() -> bool:
+    """Every placement, on the unedited sources and so with real signatures."""
+    runs = [
+        cargo_run("lanternway-sim", family, f"--seeds={seeds}")
+        for family, seeds in PLACEMENTS.items()
+    ]
+    return all(runs)
+
+
+def soak(folder: Path, seeds: int) -> bool:
+    simulator = Scratch(folder).build(read_patches("fast-signatures.toml"))
+    return subprocess.run([simulator, f"--seeds={seeds}"], check=False).returncode == 0
+
+
+def mutants(folder: Path, only: list[str]) -> bool:
+    patches = read_patches("mutants.toml")
+    if unknown := set(only) - {patch.name for patch in patches}:
+        raise SystemExit(f"mutants.toml has no {', '.join(sorted(unknown))}")
+    scratch, all_caught = Scratch(folder), True
+    for patch in patches:
+        if only and patch.name not in only:
+            continue
+        simulator = scratch.build([*read_patches("fast-signatures.toml"), patch])
+        command = [
+            str(simulator),
+            *patch.families,
+            f"--seeds={MUTANT_SEEDS}",
+            "--max-failures=1",
+        ]
+        output = subprocess.run(
+            command, check=False, capture_output=True, text=True
+        ).stdout
+        failures = re.findall(
+            r"^FAILED (\S+) --first (\d+): (\w+)", output, re.MULTILINE
+        )
+        if failures:
+            family, seed, check = min(
+                failures, key=lambda failure: (int(failure[1]), failure[0])
+            )
+            print(
+                f"| {patch.rule} | `{patch.name}` | {check} | {family} {seed} |",
+                flush=True,
+            )
+        else:
+            print(f"| {patch.rule} | `{patch.name}` | SURVIVED | |", flush=True)
+            all_caught = False
+    return all_caught
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument(
+        "steps", nargs="*", metavar="STEP", help=f"any of: {', '.join(STEPS)}"
+    )
+    parser.add_argument(
+        "--only", nargs="+", default=[], metavar="MUTANT", help="mutants to try"
+    )
+    parser.add_argument(
+        "--seeds", type=int, default=SOAK_SEEDS, help="seeds for the soak"
+    )
+    parser.add_argument(
+        "--scratch",
+        type=Path,
+        default=ROOT / "target/scratch",
+        help="where edited copies are built",
+    )
+    arguments = parser.parse_args()
+    if unknown := set(arguments.steps) - set(STEPS):
+        parser.error(f"no such step: {', '.join(sorted(unknown))}")
+    folder = arguments.scratch.resolve() / "lanternway"
+    steps: dict[str, Callable[[], bool]] = {
+        "model": model,
+        "placements": placements,
+        "soak": lambda: soak(folder, arguments.seeds),
+        "mutants": lambda: mutants(folder, arguments.only),
+    }
+    failed = []
+    for name in arguments.steps or STEPS:
+        print(f"== {name}", flush=True)
+        if not steps[name]():
+            failed.append(name)
+    print(f"failed: {', '.join(failed)}" if failed else "all passed")
+    return 1 if failed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

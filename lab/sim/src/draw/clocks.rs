@@ -1,0 +1,138 @@
+//! Wrong clocks, and the reboots that they make dangerous.
+
+use lanternway_format::Period;
+use rand::{Rng as _, seq::IteratorRandom as _};
+
+use super::{Draw, EVERY_LINK, WIPE};
+use crate::{
+    Class, Disk, Fault, Hosts, Restart, Trigger,
+    plan::{SEATS, cut},
+    schedule,
+};
+
+impl Draw {
+    pub(super) fn clock_step(&mut self, period: Period) {
+        let size = self.pick(&[3000, 10_000, 70_000, 86_400_000]);
+        let error_ms = self.rng.random_range(-size..=size);
+        if let Some(host) = self.wrong_clock() {
+            let span = self.span(period);
+            self.plan
+                .faults
+                .push((span, Fault::ClockStep { host, error_ms }));
+        }
+    }
+
+    /// An authority votes, and comes back with nothing, on a clock that says the cut is yet to come.
+    pub(super) fn reboot_into_the_past(&mut self, period: Period) {
+        let Some(host) = self.wrong_clock() else {
+            return;
+        };
+        let start = cut(period) + self.up_to(2000);
+        let (error_ms, end) = (
+            -self.rng.random_range(3000..20_000),
+            start + self.up_to(20_000),
+        );
+        self.restart(host, start..start, Trigger::AtOnce, WIPE);
+        self.plan
+            .faults
+            .push((start..end, Fault::ClockStep { host, error_ms }));
+    }
+
+    /// An authority votes, comes back with nothing, and hears first from the clocks that are behind.
+    pub(super) fn reboot_among_wrong_clocks(&mut self, period: Period) {
+        let (start, host) = (cut(period) + self.up_to(2000), self.honest());
+        let (span, mut prompt) = (start..start + self.up_to(20_000), self.plan.liars);
+        for host in (0..3)
+            .filter_map(|_| self.wrong_clock())
+            .collect::<Hosts>()
+            .iter()
+        {
+            self.plan.faults.push((
+                span.clone(),
+                Fault::ClockStep {
+                    host,
+                    error_ms: -20_000,
+                },
+            ));
+            prompt.set(host, true);
+        }
+        let late = self.some(
+            (0..SEATS)
+                .filter(|peer| *peer != host && !prompt.contains(*peer))
+                .collect(),
+            3,
+        );
+        let links =
+            std::array::from_fn(|from| Hosts::from_iter([host]).filter(|_| late.contains(from)));
+        self.lose(span, links, &[Class::Clock]);
+        self.restart(host, start..start, Trigger::AtOnce, WIPE);
+    }
+
+    /// The fastest clock votes, and is back with nothing before the others reach the cut.
+    pub(super) fn reboot_just_before_the_cut(&mut self, period: Period) {
+        let honest = (0..SEATS).filter(|host| !self.plan.liars.contains(*host));
+        let Some(host) = honest.max_by_key(|host| self.plan.skews[*host]) else {
+            return;
+        };
+        let (start, trigger) = (
+            cut(period) - schedule().skew(),
+            Trigger::After(7, Class::Vote),
+        );
+        self.restart(host, start..cut(period), trigger, WIPE);
+        if period > Period(1) && self.rng.random() {
+            // The others are still signing the round before.
+            self.lose(
+                cut(period.previous())..cut(period),
+                EVERY_LINK,
+                &[Class::Sign],
+            );
+        }
+        if self.wrong_clock() == Some(host) {
+            // Its clock is set right as it boots.
+            let end = cut(period) - self.up_to(1500);
+            self.plan.faults.push((
+                start..end,
+                Fault::ClockStep {
+                    host,
+                    error_ms: 1500,
+                },
+            ));
+        }
+    }
+
+    /// No clock can be believed, so only the disk knows of the round.
+    pub(super) fn reboot_when_all_clocks_go_back(&mut self, period: Period) {
+        let start = cut(period) + self.up_to(1000);
+        for host in 0..SEATS {
+            self.plan.faults.push((
+                start..start + schedule().length / 2,
+                Fault::ClockStep {
+                    host,
+                    error_ms: -10_000,
+                },
+            ));
+            if self.rng.random() {
+                self.restart(
+                    host,
+                    start..start,
+                    Trigger::AtOnce,
+                    Restart {
+                        reboots: true,
+                        disk: Disk::Kept,
+                    },
+                );
+            }
+        }
+    }
+
+    /// One of the hosts whose clocks go wrong in this run. With the liars they are three at most:
+    /// the median of five peers, which guards a wrong clock, outvotes only two.
+    fn wrong_clock(&mut self) -> Option<usize> {
+        let honest = (0..SEATS).filter(|host| !self.plan.liars.contains(*host));
+        honest
+            .cycle()
+            .skip(self.plan.seed as usize % SEATS)
+            .take(3 - self.plan.liars.count())
+            .choose(&mut self.rng)
+    }
+}

@@ -1,0 +1,75 @@
+//! New keys and hand-overs.
+
+use std::time::Duration;
+
+use lanternway_format::Period;
+use rand::{Rng as _, seq::IteratorRandom as _};
+
+use super::{Draw, WIPE};
+use crate::{
+    Class, Fault, Hosts, Trigger,
+    plan::{HOSTS, SEATS, cut},
+    schedule,
+};
+
+impl Draw {
+    pub(super) fn new_key(&mut self, period: Period) {
+        let at = self.moment(period);
+        let fault = Fault::NewKey {
+            host: self.honest(),
+            revokes: self.rng.random(),
+        };
+        self.plan.faults.push((at..at, fault));
+    }
+
+    pub(super) fn handovers(&mut self) {
+        let (mut period, mut from, mut at) = (2, 0, Duration::ZERO);
+        let mut founders = (0..SEATS)
+            .collect::<Hosts>()
+            .filter(|host| !self.plan.liars.contains(host));
+        for newcomer in SEATS..self.rng.random_range(SEATS + 1..=HOSTS) {
+            period += self.rng.random_range(0..3);
+            // Some are installed too late for the period that they state.
+            from = (period + self.rng.random_range(0..3)).max(from + 1);
+            let Some(seat) = founders.iter().choose(&mut self.rng) else {
+                return;
+            };
+            founders.set(seat, false);
+            let successor = if self.rng.random_ratio(1, 5) {
+                seat
+            } else {
+                newcomer
+            };
+            let count = self.rng.random_range(1..=3);
+            let installers = self.some(founders, count);
+            for before in [9000, 3000, 1500, 800] {
+                self.upload(cut(Period(from)) - Duration::from_millis(before));
+            }
+            at = at.max(self.moment(Period(period)));
+            self.plan.faults.push((
+                at..at,
+                Fault::Handover {
+                    seat,
+                    successor,
+                    from: Period(from),
+                    installers,
+                },
+            ));
+            if self.rng.random_ratio(1, 3) {
+                self.forget_handover(Period(from));
+            }
+            period += 1;
+        }
+    }
+
+    /// A member that may have pledged loses its disk, and hears no more of the hand-over for a while.
+    fn forget_handover(&mut self, from: Period) {
+        let (host, start) = (self.honest(), cut(from) - Duration::from_secs(10));
+        self.restart(host, start..start, Trigger::AtOnce, WIPE);
+        self.lose(
+            start..start + schedule().length / 2,
+            [Hosts::from_iter([host]); HOSTS],
+            &[Class::Handover],
+        );
+    }
+}

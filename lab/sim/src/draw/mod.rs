@@ -1,0 +1,380 @@
+//! Draws plans from seeds. Faults cluster round the cut, where they do most harm.
+
+mod clocks;
+mod membership;
+mod network;
+mod restarts;
+
+use std::{ops::Range, time::Duration};
+
+use lanternway_format::{Digest, Period};
+use lanternway_liars::Lie;
+use rand::{
+    Rng as _, SeedableRng as _,
+    seq::{IndexedRandom as _, IteratorRandom as _},
+};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    Disk, Hosts, Plan, Restart, Upload,
+    plan::{HOSTS, SEATS, cut},
+    relays::RELAYS,
+    schedule,
+};
+
+/// In this many periods every seat leads a first view.
+const PERIODS: u64 = 10;
+/// The last periods have no new faults, so every run must end in recovery.
+const CALM_PERIODS: u64 = 2;
+
+const EVERY_LINK: [Hosts; HOSTS] = [Hosts::ALL; HOSTS];
+
+const WIPE: Restart = Restart {
+    reboots: true,
+    disk: Disk::Empty,
+};
+
+/// A kind of run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Family {
+    /// No faults.
+    Calm,
+    /// Two liars tell one lie throughout, with one authority down on odd passes. 50 seeds cover all.
+    OneLie,
+    /// Two liars and one down. 252 seeds cover every placement.
+    TwoLiarsOneDown,
+    /// Three down. 84 seeds cover every placement.
+    ThreeDown,
+    /// Two liars and three down, so only safety is owed. 1,260 seeds cover every placement.
+    TwoLiarsThreeDown,
+    /// Loss, delay, repetition, pauses and partitions.
+    Network,
+    /// Crashes at each step, reboots, and old, empty and full disks.
+    Restarts,
+    /// Clock steps, with reboots.
+    Clocks,
+    /// Liars and the network work together for two decisions in a period.
+    Split,
+    /// Liars, lost disks and the network work together to lose an acknowledged upload.
+    Receipts,
+    /// A document reaches few or none, and the next may pass over it.
+    Forks,
+    /// New and revoked keys.
+    Keys,
+    /// Up to three hand-overs.
+    Handovers,
+    /// A relay stops, over enough periods for it to be dropped.
+    Expiry,
+    /// All of it at once.
+    Everything,
+}
+
+impl Family {
+    /// The plan for a seed.
+    pub fn plan(self, seed: u64) -> Plan {
+        let rng = ChaCha8Rng::from_seed(Digest::of_value(&(self.to_string(), seed)).0);
+        let periods = match self {
+            Self::Expiry => 32,
+            Self::Handovers | Self::Everything => 14,
+            _ => PERIODS,
+        };
+        let mut draw = Draw {
+            plan: Plan {
+                seed,
+                periods,
+                ..Plan::default()
+            },
+            rng,
+        };
+        draw.cast(self);
+        draw.background();
+        if self == Self::Expiry {
+            draw.stop_a_relay();
+        }
+        for period in (1..=periods - CALM_PERIODS).map(Period) {
+            draw.faults(self, period);
+        }
+        if self == Self::Handovers || self == Self::Everything && draw.rng.random() {
+            draw.handovers();
+        }
+        draw.plan
+    }
+}
+
+impl std::fmt::Display for Family {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let value = clap::ValueEnum::to_possible_value(self).expect("no family is skipped");
+        f.pad(value.get_name())
+    }
+}
+
+struct Draw {
+    plan: Plan,
+    rng: ChaCha8Rng,
+}
+
+impl Draw {
+    fn background(&mut self) {
+        self.plan.latency = Duration::from_millis(self.pick(&[2, 40, 140]));
+        // Any two clocks are within the tolerated skew of each other.
+        let half = schedule().skew().as_millis() as i64 / 2;
+        let spread = self.pick(&[0, 50, half]);
+        self.plan.skews = std::array::from_fn(|_| {
+            self.rng
+                .random_range(-2 * spread..=2 * spread)
+                .clamp(-spread, spread)
+        });
+        self.plan.has_caches = self.rng.random();
+        self.plan.has_slow_caches = self.plan.seed % 16 == 7;
+        for period in (1..=self.plan.periods).map(Period) {
+            for _ in 0..self.rng.random_range(0..4) {
+                let at = self.moment(period);
+                self.upload(at);
+            }
+        }
+    }
+
+    /// Decides who lies, how, and who is down.
+    fn cast(&mut self, family: Family) {
+        let (seed, all) = (self.plan.seed as usize, (0..SEATS).collect::<Hosts>());
+        let placement = |liars: usize, down: usize| {
+            let with_down = |liars: Hosts| {
+                all.filter(|host| !liars.contains(host))
+                    .subsets(down)
+                    .map(move |down| (liars, down))
+            };
+            let placements: Vec<_> = all.subsets(liars).flat_map(with_down).collect();
+            placements[seed % placements.len()]
+        };
+        (self.plan.liars, self.plan.down) = match family {
+            Family::Calm => placement(0, 0),
+            Family::TwoLiarsOneDown => placement(2, 1),
+            Family::ThreeDown => placement(0, 3),
+            Family::TwoLiarsThreeDown => placement(2, 3),
+            Family::OneLie => {
+                let liars = self.some(all, 2);
+                (
+                    liars,
+                    self.some(
+                        all.filter(|host| !liars.contains(host)),
+                        seed / Lie::ALL.len() % 2,
+                    ),
+                )
+            }
+            Family::Split | Family::Receipts | Family::Forks | Family::Expiry => {
+                (self.some(all, 2), Hosts::default())
+            }
+            _ => {
+                let liars = self.pick(&[0, 1, 2, 2]);
+                (self.some(all, liars), Hosts::default())
+            }
+        };
+        self.plan.lies = (0..=self.plan.periods + 1)
+            .map(|_| self.lies(family))
+            .collect();
+    }
+
+    fn stop_a_relay(&mut self) {
+        let (at, origin) = (cut(Period(2)) - Duration::from_secs(9), self.honest());
+        self.plan.uploads.retain(|upload| upload.relay != 0);
+        self.plan.uploads.push(Upload {
+            at,
+            relay: 0,
+            origin,
+            repeats: false,
+        });
+        self.plan.relay_stops = Some(cut(Period(3)));
+    }
+
+    fn lies(&mut self, family: Family) -> Vec<Lie> {
+        use Lie::*;
+        let (always, sometimes): (&[Lie], &[Lie]) = match family {
+            Family::OneLie => return vec![Lie::ALL[self.plan.seed as usize % Lie::ALL.len()]],
+            Family::Split => (
+                &[SplitProposal, SignsEverything],
+                &[ViewRush, HiddenDocument, TwoFacedVote, Replay],
+            ),
+            Family::Receipts => (
+                &[HoardedUploads, CensoringProposal, FalseOpinions],
+                &[FalseStamps, FalseCatchUp, HiddenDocument],
+            ),
+            Family::Expiry if self.plan.seed.is_multiple_of(2) => {
+                (&[InventedRelays], &[Replay, CensoringProposal])
+            }
+            Family::Expiry => (&[StaleCertificates], &[CensoringProposal]),
+            Family::Clocks => (&[FalseClock], &[SignsEverything, SplitProposal, Silent]),
+            Family::Handovers if self.plan.seed.is_multiple_of(3) => (
+                &[StraddledHandover, SignsEverything],
+                &[SplitProposal, Replay],
+            ),
+            Family::Handovers if self.plan.seed % 3 == 1 => (
+                &[HoardedUploads, CensoringProposal, FalseOpinions],
+                &[FalseCatchUp],
+            ),
+            Family::Forks => (
+                &[HiddenDocument],
+                &[Silent, CensoringProposal, FalseOpinions, Selective],
+            ),
+            _ => (&[], &Lie::ALL),
+        };
+        let count = self
+            .rng
+            .random_range(usize::from(always.is_empty())..=sometimes.len().min(4));
+        always
+            .iter()
+            .chain(sometimes.choose_multiple(&mut self.rng, count))
+            .copied()
+            .collect()
+    }
+
+    fn faults(&mut self, family: Family, period: Period) {
+        let faults: &[fn(&mut Self, Period)] = match family {
+            Family::Network => &[
+                Self::partition,
+                Self::shifting_partition,
+                Self::noise,
+                Self::lose_steps,
+                Self::pause,
+            ],
+            Family::Restarts if self.plan.seed % 8 == 7 => {
+                &[Self::crash, Self::outage, Self::lose_every_disk]
+            }
+            Family::Restarts => &[
+                Self::crash,
+                Self::crash,
+                Self::crash,
+                Self::crash,
+                Self::full_disk,
+                Self::outage,
+                Self::lose_steps,
+            ],
+            Family::Forks => &[
+                Self::hide_document,
+                Self::hide_document,
+                Self::uploads_at_the_cut,
+                Self::crash,
+            ],
+            Family::Clocks if self.plan.seed % 4 == 3 => &[Self::reboot_when_all_clocks_go_back],
+            Family::Clocks => &[
+                Self::reboot_among_wrong_clocks,
+                Self::reboot_just_before_the_cut,
+                Self::clock_step,
+                Self::reboot_into_the_past,
+                Self::crash,
+                Self::lose_steps,
+            ],
+            Family::Split => &[
+                Self::lose_decision,
+                Self::lose_decision,
+                Self::lose_steps,
+                Self::crash,
+                Self::noise,
+            ],
+            Family::Receipts => &[
+                Self::uploads_at_the_cut,
+                Self::uploads_at_the_cut,
+                Self::lose_a_holder,
+                Self::lose_steps,
+            ],
+            Family::Keys => &[
+                Self::new_key,
+                Self::new_key,
+                Self::crash,
+                Self::lose_steps,
+                Self::uploads_at_the_cut,
+            ],
+            Family::Handovers if self.rng.random() => &[
+                Self::new_key,
+                Self::partition,
+                Self::crash,
+                Self::lose_steps,
+                Self::uploads_at_the_cut,
+            ],
+            Family::Everything => &[
+                Self::partition,
+                Self::shifting_partition,
+                Self::noise,
+                Self::lose_steps,
+                Self::lose_decision,
+                Self::pause,
+                Self::crash,
+                Self::crash,
+                Self::full_disk,
+                Self::outage,
+                Self::clock_step,
+                Self::reboot_into_the_past,
+                Self::uploads_at_the_cut,
+                Self::lose_a_holder,
+                Self::new_key,
+                Self::hide_document,
+            ],
+            _ => return,
+        };
+        for _ in 0..self.rng.random_range(0..=3) {
+            self.pick(faults)(self, period);
+        }
+    }
+
+    fn uploads_at_the_cut(&mut self, period: Period) {
+        for _ in 0..4 {
+            let at = (cut(period) + self.up_to(3000)).saturating_sub(Duration::from_millis(1800));
+            self.upload(at);
+        }
+    }
+
+    fn upload(&mut self, at: Duration) {
+        let liar = self
+            .plan
+            .liars
+            .iter()
+            .choose(&mut self.rng)
+            .filter(|_| self.rng.random());
+        let upload = Upload {
+            at,
+            relay: self.rng.random_range(0..RELAYS),
+            origin: liar.unwrap_or(self.rng.random_range(0..SEATS)),
+            repeats: self.rng.random_ratio(1, 8),
+        };
+        self.plan.uploads.push(upload);
+    }
+
+    /// An instant in the thick of a round, or anywhere in the period before it.
+    fn moment(&mut self, period: Period) -> Duration {
+        let (before, width) = self.pick(&[(1500, 4000), (1500, 16_000), (60_000, 60_000)]);
+        (cut(period) + self.up_to(width)).saturating_sub(Duration::from_millis(before))
+    }
+
+    fn span(&mut self, period: Period) -> Range<Duration> {
+        let (start, longest) = (self.moment(period), self.pick(&[2000, 20_000, 90_000]));
+        start..start + self.up_to(longest)
+    }
+
+    /// From just before the cut, for a few views or for the whole round.
+    fn round_span(&mut self, period: Period) -> Range<Duration> {
+        let (start, longest) = (
+            cut(period) - schedule().skew(),
+            self.pick(&[12_000, 25_000, 70_000]),
+        );
+        start..start + self.up_to(longest)
+    }
+
+    fn honest(&mut self) -> usize {
+        let honest = (0..SEATS).filter(|host| !self.plan.liars.contains(*host));
+        honest.choose(&mut self.rng).expect("at most two lie")
+    }
+
+    fn some(&mut self, of: Hosts, count: usize) -> Hosts {
+        of.iter()
+            .choose_multiple(&mut self.rng, count)
+            .into_iter()
+            .collect()
+    }
+
+    fn up_to(&mut self, ms: u64) -> Duration {
+        Duration::from_micros(self.rng.random_range(0..=ms * 1000))
+    }
+
+    fn pick<T: Copy>(&mut self, options: &[T]) -> T {
+        *options.choose(&mut self.rng).expect("there are options")
+    }
+}
