@@ -5,27 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
-use bytes::Bytes;
-use futures_util::future::join_all;
-use lanternway_client::http::{self, StatusCode};
-use lanternway_client::{Tcp, wire};
-use lanternway_format::{MAX_DOCUMENT_BYTES, Network, Period, UnverifiedDocument};
-use rand::seq::IndexedRandom;
-use tokio::task::spawn_blocking;
+use lanternway_format::{Network, Period};
 
 use crate::library::Library;
+use crate::stock::Stock;
 use crate::wave::{Wave, instant};
 use crate::{Caches, Clients, Shard, WaveRecord, visit};
 
-/// How many servers are asked for a document that clients are to start from.
-const SETUP_TRIES: usize = 10;
-const SETUP_PAUSE: Duration = Duration::from_millis(500);
-const SETUP_TIMEOUT: Duration = Duration::from_secs(10);
 const NAP: Duration = Duration::from_millis(1);
-/// How far back clients' last document is looked for, when their periods have none.
-const MAX_OUTAGE_PERIODS: usize = 16;
-/// The most deltas that are verified before the wave. Others are verified when they first come.
-const MAX_REHEARSED: usize = 24;
 
 /// What a shard needs to know of a run.
 #[derive(Clone, Debug)]
@@ -95,16 +82,8 @@ impl Generator {
         tokio::time::sleep_until(instant(schedule.deadline(period.previous()))).await;
         let oldest = Period(period.0.saturating_sub(clients.most_behind()).max(1));
         self.library.forget(oldest.previous(), period.previous());
-        join_all((oldest.0..period.0).map(|old| self.stock(Period(old)))).await;
-        for older in (1..oldest.0).rev().take(MAX_OUTAGE_PERIODS) {
-            if self.library.at_or_before(oldest).is_none() {
-                self.stock(Period(older)).await;
-            }
-        }
-        ensure!(
-            period.0 <= 1 || self.library.at_or_before(period.previous()).is_some(),
-            "no cache gave a document from before period {period}, so no client can be warm"
-        );
+        let stock = Stock { library: self.library.clone(), caches: setup.caches.clone().into() };
+        stock.fill(oldest, period).await?;
 
         let wave = Wave {
             setup: setup.clone(),
@@ -113,78 +92,13 @@ impl Generator {
             period,
             tally: Default::default(),
         };
-        let rehearsal = tokio::spawn(self.clone().rehearse(oldest, period));
+        let cut = instant(schedule.cut(period));
+        let rehearsal = tokio::spawn(async move {
+ tokio::time::sleep_until(cut).await;
+ stock.rehearse(oldest, period).await
+});
         let record = wave.run(visits).await;
         rehearsal.abort();
         record
-    }
-
-    /// Fetches the document of `period`, unless it is held or there is none.
-    async fn stock(&self, period: Period) {
-        if (self.library.at_or_before(period)).is_some_and(|held| held.period() == period) {
-            return;
-        }
-        let mut missing = 0;
-        for _ in 0..SETUP_TRIES {
-            match self.get(&wire::document_path(period.0)).await {
-                Ok(text) => {
-                    let library = self.library.clone();
-                    let add = move || library.add(UnverifiedDocument::parse(&text)?);
-                    if let Ok(Ok(_)) = spawn_blocking(add).await {
-                        return;
-                    }
-                }
-                Err(Some(StatusCode::NOT_FOUND)) if missing == 2 => return,
-                Err(Some(StatusCode::NOT_FOUND)) => missing += 1,
-                Err(_) => tokio::time::sleep(SETUP_PAUSE).await,
-            }
-        }
-        tracing::warn!("no cache gave the document of period {period}, so no client holds it");
-    }
-
-    /// Verifies the likely replies of `period` before the wave, so that doing so doesn't make the
-    /// generator late. They are encoded here: fetching each would warm the caches up.
-    async fn rehearse(self, oldest: Period, period: Period) -> anyhow::Result<()> {
-        let schedule = self.setup.network.schedule();
-        tokio::time::sleep_until(instant(schedule.cut(period))).await;
-        let text = loop {
-            match self.get(&wire::document_path(period.0)).await {
-                Ok(text) => break text,
-                Err(_) => tokio::time::sleep(schedule.length / 60).await,
-            }
-        };
-        let library = self.library;
-        let verify_each = move || {
-            let target = library.add(UnverifiedDocument::parse(&text)?)?;
-            let bases = (oldest.0..period.0).rev().take(MAX_REHEARSED);
-            let bases = bases.filter_map(|old| library.at_or_before(Period(old)));
-            for base in bases.map(Some).chain([None]) {
-                let body = base.as_ref().map(|base| &**base.document.body());
-                let bytes = lanternway_codec::encode(body, &target.document);
-                library
-                    .verify(base.as_deref(), bytes.into())
-                    .map_err(anyhow::Error::msg)?;
-            }
-            Ok(())
-        };
-        spawn_blocking(verify_each).await?
-    }
-
-    /// Asks any cache, over a path that isn't shaped. Fails with the status, if one came.
-    async fn get(&self, path: &str) -> Result<Bytes, Option<StatusCode>> {
-        let cache = *self.setup.caches.choose(&mut rand::rng()).ok_or(None)?;
-        let request = http::get(path);
-        match http::exchange(
-            &Tcp,
-            &cache.into(),
-            request,
-            MAX_DOCUMENT_BYTES,
-            SETUP_TIMEOUT,
-        )
-        .await
-        {
-            Ok(reply) if reply.status() == StatusCode::OK => Ok(reply.into_body()),
-            reply => Err(reply.ok().map(|reply| reply.status())),
-        }
     }
 }

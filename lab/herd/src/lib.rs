@@ -14,6 +14,7 @@ mod light;
 pub mod link;
 mod real;
 mod record;
+mod stock;
 mod tally;
 mod visit;
 mod wave;

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use lanternway_client::download::Caches;
+use lanternway_codec::DecodeError;
 use lanternway_format::{Digest, Document, Network, Period, Trust, UnverifiedDocument};
 
 use crate::Via;
@@ -72,6 +73,10 @@ impl Library {
         newest.map(|(_, held)| held.clone())
     }
 
+    pub fn newest(&self) -> Option<Arc<Held>> {
+ self.at_or_before(Period(u64::MAX))
+}
+
     pub fn oldest(&self) -> Option<Arc<Held>> {
         self.shelves().documents.values().next().cloned()
     }
@@ -121,10 +126,7 @@ impl Library {
 
     fn rebuild(&self, base: Option<&Held>, bytes: Bytes) -> anyhow::Result<Arc<Update>> {
         let from = lanternway_codec::peek(&bytes)?.base;
-        let document = match base {
-            Some(base) => lanternway_codec::apply(&base.document, &bytes)?,
-            None => lanternway_codec::decode(None, &bytes)?,
-        };
+        let document = Held::apply(base, &bytes)?;
         Ok(Arc::new(Update {
             bytes,
             base: from,
@@ -139,6 +141,13 @@ impl Library {
 }
 
 impl Held {
+    pub fn apply(base: Option<&Self>, update: &[u8]) -> Result<UnverifiedDocument, DecodeError> {
+        match base {
+            Some(base) => lanternway_codec::apply(&base.document, update),
+            None => lanternway_codec::decode(None, update),
+        }
+    }
+
     pub fn period(&self) -> Period {
         self.document.period()
     }

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::history::History;
 use super::{Plan, nginx, own_command, tor_sizes};
+use crate::stock::before_path;
 use crate::wave::instant;
 
 /// Where the history is published, in place of all nine authorities. The namespace is the run's
@@ -64,7 +65,7 @@ pub(super) async fn start(plan: &Plan, history: &History) -> anyhow::Result<Vec<
     let processes = processes.collect::<anyhow::Result<_>>()?;
     let path = match plan.servers {
         Servers::TorSizes => format!("/{}", tor_sizes::SIZES_BYTES[0]),
-        _ => wire::document_path(1),
+        _ => before_path(history.documents[1].1.period()),
     };
     let ready = join_all(
         plan.addresses
@@ -152,13 +153,13 @@ fn write_replies(history: &History, root: &Path) -> anyhow::Result<()> {
     let (target, bases) = documents
         .split_last()
         .expect("the wave's period has a document");
-    for document in &documents {
-        write(wire::document_path(document.period().0), document.text())?;
+    for pair in documents.windows(2) {
+        let parent = lanternway_codec::encode(Some(pair[1].body()), pair[0]);
+        write(before_path(pair[1].period()), &parent)?;
     }
-    write(
-        wire::update_path(0),
-        &lanternway_codec::encode(None, target),
-    )?;
+    let snapshot = lanternway_codec::encode(None, target);
+    write(wire::update_path(0), &snapshot)?;
+    write(wire::next_path(0), &snapshot)?;
     for base in bases {
         let delta = lanternway_codec::encode(Some(base.body()), target);
         write(wire::update_path(base.period().0), &delta)?;

@@ -1,0 +1,118 @@
+//! Getting the documents that clients start from, before the wave and outside its counts.
+//!
+//! They come as a cache gets its own history: the newest, then each parent as a delta from its child.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use lanternway_cache::{BEFORE_PREFIX, NOW_QUERY};
+use lanternway_client::http::{self, StatusCode};
+use lanternway_client::{Tcp, wire};
+use lanternway_format::Period;
+use rand::seq::IndexedRandom;
+use tokio::task::spawn_blocking;
+
+use crate::library::{Held, Library};
+
+/// How many caches are asked for one document.
+const TRIES: u32 = 10;
+/// How many of them must lack it before it is taken not to exist.
+const DENIALS: u32 = 3;
+const PAUSE: Duration = Duration::from_millis(500);
+const TIMEOUT: Duration = Duration::from_secs(5);
+/// The most deltas that are verified before the wave. Others are verified when they first come.
+const MAX_REHEARSED: usize = 24;
+
+#[derive(Clone)]
+pub(crate) struct Stock {
+    pub library: Arc<Library>,
+    pub caches: Arc<[SocketAddr]>,
+}
+
+impl Stock {
+    /// Fetches the documents in use from `oldest` until just before `period`.
+    pub async fn fill(&self, oldest: Period, period: Period) -> anyhow::Result<()> {
+        let newest = self.library.newest();
+        if newest.as_deref().map(Held::period) < Some(period.previous()) {
+            self.insist(&next_path(newest.as_deref()), newest).await;
+        }
+        let mut child = self.library.newest();
+        while let Some(held) = child.filter(|held| held.period() > oldest) {
+            let Some(parent) = held.document.body().parent else { break };
+            child = self.library.at_or_before(parent.period);
+            if child.as_deref().map(Held::period) != Some(parent.period) {
+                child = self.insist(&before_path(held.period()), Some(held)).await;
+                child = child.filter(|child| child.period() == parent.period);
+            }
+        }
+        ensure!(
+            period.0 <= 1 || self.library.at_or_before(period.previous()).is_some(),
+            "no cache gave a document from before period {period}, so no client can be warm"
+        );
+        Ok(())
+    }
+
+    /// Verifies the likely replies of `period` once it is published, so that doing so in the wave
+    /// doesn't make the generator late. They are encoded here: fetching them would warm caches up.
+    pub async fn rehearse(self, oldest: Period, period: Period) -> anyhow::Result<()> {
+        let target = loop {
+            match self.library.newest() {
+                Some(newest) if newest.period() >= period => break newest,
+                newest => drop(self.fetch(&next_path(newest.as_deref()), newest).await),
+            }
+            tokio::time::sleep(self.library.network.schedule().length / 120).await;
+        };
+        let verify_each = move || {
+            let bases = (oldest.0..period.0).rev().take(MAX_REHEARSED);
+            let bases = bases.filter_map(|old| self.library.at_or_before(Period(old)));
+            for base in [None].into_iter().chain(bases.map(Some)) {
+                let body = base.as_ref().map(|base| &**base.document.body());
+                let bytes = lanternway_codec::encode(body, &target.document);
+                let update = self.library.verify(base.as_deref(), bytes.into());
+                update.map_err(anyhow::Error::msg)?;
+            }
+            Ok(())
+        };
+        spawn_blocking(verify_each).await?
+    }
+
+    async fn insist(&self, path: &str, base: Option<Arc<Held>>) -> Option<Arc<Held>> {
+        let mut denials = 0;
+        for _ in 0..TRIES {
+            match self.fetch(path, base.clone()).await {
+                Ok(Some(held)) => return Some(held),
+                Ok(None) if denials + 1 == DENIALS => break,
+                Ok(None) => denials += 1,
+                Err(error) => {
+                    tracing::debug!("{path}: {error:#}");
+                    tokio::time::sleep(PAUSE).await;
+                }
+            }
+        }
+        None
+    }
+
+    /// Asks any cache, over a path that isn't shaped, and shelves what it sends.
+    async fn fetch(&self, path: &str, base: Option<Arc<Held>>) -> anyhow::Result<Option<Arc<Held>>> {
+        let cache = (*self.caches.choose(&mut rand::rng()).context("no caches")?).into();
+        let reply = http::exchange(&Tcp, &cache, http::get(path), wire::MAX_UPDATE_BYTES, TIMEOUT).await?;
+        if matches!(reply.status(), StatusCode::NO_CONTENT | StatusCode::NOT_FOUND) {
+            return Ok(None);
+        }
+        ensure!(reply.status() == StatusCode::OK, "{cache} answered {}", reply.status());
+        let library = self.library.clone();
+        let shelve = move || library.add(Held::apply(base.as_deref(), reply.body())?);
+        Ok(Some(spawn_blocking(shelve).await??))
+    }
+}
+
+fn next_path(held: Option<&Held>) -> String {
+    let held = held.map_or(0, |held| held.period().0);
+    format!("{}?{NOW_QUERY}", wire::next_path(held))
+}
+
+pub(crate) fn before_path(child: Period) -> String {
+    format!("{BEFORE_PREFIX}{child}")
+}
