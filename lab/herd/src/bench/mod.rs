@@ -5,6 +5,7 @@ mod file;
 mod history;
 mod nginx;
 mod outcome;
+mod plot;
 mod servers;
 mod tor_sizes;
 
@@ -47,6 +48,16 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         out: Option<PathBuf>,
     },
+    /// Draws the waits of several benches
+    #[command(after_help = "Example:\n  lanternway-lab herd plot caches.json nginx.json --out herd.svg")]
+    Plot {
+        /// What `bench --out` wrote
+        #[arg(required = true)]
+        outcomes: Vec<PathBuf>,
+        /// The SVG image to write
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
     /// One process of a bench's clients
     #[command(hide = true)]
     Shard { folder: PathBuf, index: usize },
@@ -85,6 +96,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             }
             Ok(())
         }
+        Command::Plot { outcomes, out } => plot::draw(&outcomes, &out),
         Command::Shard { folder, index } => Generator::runtime()?.block_on(shard(&folder, index)),
         Command::Cache { config } => {
             let runtime = tokio::runtime::Builder::new_current_thread()
