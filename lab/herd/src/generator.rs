@@ -82,7 +82,10 @@ impl Generator {
         tokio::time::sleep_until(instant(schedule.deadline(period.previous()))).await;
         let oldest = Period(period.0.saturating_sub(clients.most_behind()).max(1));
         self.library.forget(oldest.previous(), period.previous());
-        let stock = Stock { library: self.library.clone(), caches: setup.caches.clone().into() };
+        let stock = Stock {
+            library: self.library.clone(),
+            caches: setup.caches.clone().into(),
+        };
         stock.fill(oldest, period).await?;
 
         let wave = Wave {
@@ -94,9 +97,9 @@ impl Generator {
         };
         let cut = instant(schedule.cut(period));
         let rehearsal = tokio::spawn(async move {
- tokio::time::sleep_until(cut).await;
- stock.rehearse(oldest, period).await
-});
+            tokio::time::sleep_until(cut).await;
+            stock.rehearse(oldest, period).await
+        });
         let record = wave.run(visits).await;
         rehearsal.abort();
         record

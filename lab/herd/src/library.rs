@@ -74,8 +74,8 @@ impl Library {
     }
 
     pub fn newest(&self) -> Option<Arc<Held>> {
- self.at_or_before(Period(u64::MAX))
-}
+        self.at_or_before(Period(u64::MAX))
+    }
 
     pub fn oldest(&self) -> Option<Arc<Held>> {
         self.shelves().documents.values().next().cloned()

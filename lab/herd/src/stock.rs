@@ -40,7 +40,9 @@ impl Stock {
         }
         let mut child = self.library.newest();
         while let Some(held) = child.filter(|held| held.period() > oldest) {
-            let Some(parent) = held.document.body().parent else { break };
+            let Some(parent) = held.document.body().parent else {
+                break;
+            };
             child = self.library.at_or_before(parent.period);
             if child.as_deref().map(Held::period) != Some(parent.period) {
                 child = self.insist(&before_path(held.period()), Some(held)).await;
@@ -95,13 +97,31 @@ impl Stock {
     }
 
     /// Asks any cache, over a path that isn't shaped, and shelves what it sends.
-    async fn fetch(&self, path: &str, base: Option<Arc<Held>>) -> anyhow::Result<Option<Arc<Held>>> {
+    async fn fetch(
+        &self,
+        path: &str,
+        base: Option<Arc<Held>>,
+    ) -> anyhow::Result<Option<Arc<Held>>> {
         let cache = (*self.caches.choose(&mut rand::rng()).context("no caches")?).into();
-        let reply = http::exchange(&Tcp, &cache, http::get(path), wire::MAX_UPDATE_BYTES, TIMEOUT).await?;
-        if matches!(reply.status(), StatusCode::NO_CONTENT | StatusCode::NOT_FOUND) {
+        let reply = http::exchange(
+            &Tcp,
+            &cache,
+            http::get(path),
+            wire::MAX_UPDATE_BYTES,
+            TIMEOUT,
+        )
+        .await?;
+        if matches!(
+            reply.status(),
+            StatusCode::NO_CONTENT | StatusCode::NOT_FOUND
+        ) {
             return Ok(None);
         }
-        ensure!(reply.status() == StatusCode::OK, "{cache} answered {}", reply.status());
+        ensure!(
+            reply.status() == StatusCode::OK,
+            "{cache} answered {}",
+            reply.status()
+        );
         let library = self.library.clone();
         let shelve = move || library.add(Held::apply(base.as_deref(), reply.body())?);
         Ok(Some(spawn_blocking(shelve).await??))

@@ -49,7 +49,9 @@ pub enum Command {
         out: Option<PathBuf>,
     },
     /// Draws the waits of several benches
-    #[command(after_help = "Example:\n  lanternway-lab herd plot caches.json nginx.json --out herd.svg")]
+    #[command(
+        after_help = "Example:\n  lanternway-lab herd plot caches.json nginx.json --out herd.svg"
+    )]
     Plot {
         /// What `bench --out` wrote
         #[arg(required = true)]

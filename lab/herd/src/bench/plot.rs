@@ -35,8 +35,12 @@ pub(super) fn draw(files: &[PathBuf], out: &Path) -> anyhow::Result<()> {
     let image = SVGBackend::new(out, (1000, 420)).into_drawing_area();
     image.fill(&WHITE)?;
     let (left, right) = image.split_horizontally(500);
-    panel(&left, "Warm clients", &outcomes, |record| &record.warm.waits)?;
-    panel(&right, "Cold clients", &outcomes, |record| &record.cold.waits)?;
+    panel(&left, "Warm clients", &outcomes, |record| {
+        &record.warm.waits
+    })?;
+    panel(&right, "Cold clients", &outcomes, |record| {
+        &record.cold.waits
+    })?;
     Ok(image.present()?)
 }
 
