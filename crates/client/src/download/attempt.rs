@@ -22,6 +22,7 @@ pub(super) struct Attempt<'a, P> {
     pub cache: Endpoint,
     events: BoxStream<'a, Event>,
     pub started: Instant,
+    pub connected: bool,
     /// When the last bytes of its body came.
     pub heard: Instant,
     /// How long this cache may be silent.
@@ -84,6 +85,7 @@ impl<'a, P> Attempt<'a, P> {
             cache,
             events: events.boxed(),
             started: start,
+            connected: false,
             heard: start,
             patience,
             due: start + patience,
@@ -107,6 +109,7 @@ impl<'a, P> Attempt<'a, P> {
 
     /// Opening the connection took a round trip, which tells how long an answer should take.
     pub fn handle_connected(&mut self, now: Instant, policy: &Policy) {
+        self.connected = true;
         self.patience = self.patience.max(2 * (now - self.started) + ANSWER_TIME);
         self.expect_bytes_at(now, policy);
     }

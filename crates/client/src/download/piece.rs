@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::Policy;
 use super::attempt::{Attempt, Event};
 
 use crate::Endpoint;
@@ -64,6 +65,15 @@ impl<P> Piece<'_, P> {
             }
         }
         Poll::Pending
+    }
+
+    /// A connection that opens late shows a slow path, not a dead cache. The hedges that it caused
+    /// are dropped before they ask, or a slow network would have to carry every reply twice.
+    pub fn handle_connected(&mut self, attempt: usize, now: Instant, policy: &Policy) {
+        self.attempts[attempt].handle_connected(now, policy);
+        let started = self.attempts[attempt].started;
+        self.attempts
+            .retain(|other| other.connected || other.started <= started);
     }
 
     /// When every request will be overdue, if another cache might be found.

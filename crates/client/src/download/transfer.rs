@@ -233,8 +233,7 @@ impl<'d, 'a, R: Receiver> Transfer<'d, 'a, R> {
     ) -> Option<Ending<R::Part>> {
         let handled = match event {
             Event::Connected => {
-                let attempt = &mut self.pieces[place.0].attempts[place.1];
-                attempt.handle_connected(now, self.download.job.policy);
+                self.pieces[place.0].handle_connected(place.1, now, self.download.job.policy);
                 Ok(None)
             }
             Event::Head(head, length) => self.handle_head(place, &head, length, now),

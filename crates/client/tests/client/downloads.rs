@@ -43,6 +43,17 @@ async fn a_busy_cache_costs_one_hop_and_no_pause() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_hedge_is_dropped_unasked_when_the_first_connection_opens_after_all() {
+    let net = Net::of(&[SlowToConnect, Honest]);
+    let (report, took) = net.warm(0).await;
+    assert_eq!(
+        (report.outcome, report.hedges, took),
+        (Outcome::Current, 1, ROUND_TRIP * 7 / 2)
+    );
+    assert_eq!(net.caches[1].request_count(), 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn each_kind_of_bad_cache_is_left_within_about_a_second() {
     for conduct in [
         Silent,

@@ -26,6 +26,8 @@ pub enum Conduct {
     Silent,
     /// Never completes a handshake. Only on in-memory links.
     Unreachable,
+    /// Honest, but its connections take two and a half round trips to open.
+    SlowToConnect,
     Corrupt,
     Truncated,
     /// Sends 100 bytes every 100 ms.
@@ -200,6 +202,9 @@ impl Transport for Links {
             let cache = cache.ok_or(io::ErrorKind::ConnectionRefused)?;
             if cache.conduct == Conduct::Unreachable {
                 std::future::pending::<()>().await;
+            }
+            if cache.conduct == Conduct::SlowToConnect {
+                sleep(ROUND_TRIP * 3 / 2).await;
             }
             let (near, far) = tokio::io::duplex(16 * 1024);
             tokio::spawn(cache.serve(far, ROUND_TRIP));
