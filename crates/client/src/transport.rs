@@ -2,11 +2,11 @@
 
 use std::future::Future;
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
 
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, lookup_host};
 use tokio_socks::TargetAddr;
 use tokio_socks::tcp::Socks5Stream;
 
@@ -32,15 +32,42 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tcp;
 
+impl Tcp {
+    /// Connects to `server`, from the address `own` if one is given.
+    pub async fn connect_from(
+        own: Option<IpAddr>,
+        server: SocketAddr,
+    ) -> io::Result<Box<dyn Stream>> {
+        let socket = match server {
+            SocketAddr::V4(_) => TcpSocket::new_v4()?,
+            SocketAddr::V6(_) => TcpSocket::new_v6()?,
+        };
+        if let Some(own) = own {
+            socket.bind(SocketAddr::new(own, 0))?;
+        }
+        socket.set_nodelay(true)?;
+        // The handshake's last packet then carries the request, so a cache is woken once for both.
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&socket).set_tcp_quickack(false)?;
+        Ok(Box::new(socket.connect(server).await?))
+    }
+}
+
 impl Transport for Tcp {
     fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
         Box::pin(async move {
-            let stream = match &server.host {
-                Host::Ip(ip) => TcpStream::connect((*ip, server.port)).await?,
-                Host::Name(name) => TcpStream::connect((&**name, server.port)).await?,
+            let addresses = match &server.host {
+                Host::Ip(ip) => vec![SocketAddr::new(*ip, server.port)],
+                Host::Name(name) => lookup_host((&**name, server.port)).await?.collect(),
             };
-            stream.set_nodelay(true)?;
-            Ok(Box::new(stream) as Box<dyn Stream>)
+            let mut result = Err(io::ErrorKind::NotFound.into());
+            for address in addresses {
+                result = Self::connect_from(None, address).await;
+                if result.is_ok() {
+                    break;
+                }
+            }
+            result
         })
     }
 }

@@ -1,15 +1,14 @@
 //! One shard's clients, drawn from the scenario and started on time whatever the servers do.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::time::Duration;
 
-use lanternway_client::{Connecting, Endpoint, Stream, Tcp, Transport};
+use lanternway_client::{Connecting, Endpoint, Tcp, Transport};
 use lanternway_format::Timestamp;
 use rand::Rng;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 use serde::{Deserialize, Serialize};
-use tokio::net::TcpSocket;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
@@ -182,15 +181,10 @@ impl Path {
 
 impl Transport for Path {
     fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
-        let (Some(own), Some(address)) = (self.0, server.socket_addr()) else {
-            return Tcp.connect(server);
-        };
-        Box::pin(async move {
-            let socket = TcpSocket::new_v4()?;
-            socket.bind(SocketAddr::new(own, 0))?;
-            socket.set_nodelay(true)?;
-            Ok(Box::new(socket.connect(address).await?) as Box<dyn Stream>)
-        })
+        match server.socket_addr() {
+            Some(address) => Box::pin(Tcp::connect_from(self.0, address)),
+            None => Tcp.connect(server),
+        }
     }
 }
 

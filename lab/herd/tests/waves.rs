@@ -255,7 +255,7 @@ async fn clients_get_past_five_signatures() {
 
 #[tokio::test]
 async fn clients_get_past_a_reply_without_end() {
-    assert_clients_get_past(BadCache::Expanding, "broken").await;
+    assert_clients_get_past(BadCache::Expanding, "slow").await;
 }
 
 #[tokio::test]

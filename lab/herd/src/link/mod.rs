@@ -37,8 +37,8 @@ use crate::{Caches, Clients, Histogram};
 const FIRST_CLIENT: Ipv4Addr = Ipv4Addr::new(127, 128, 0, 0);
 /// Clients this far apart in number share a downlink.
 const DOWNLINKS: usize = 1 << 20;
-/// The most threads that move packets. One moves about 200,000 a second.
-const MAX_THREADS: usize = 10;
+/// The most threads that move packets. In a virtual machine one moves 50,000 to 100,000 a second.
+const MAX_THREADS: usize = 14;
 
 /// The shaped network. Dropping it cuts every client off.
 pub struct Link {
@@ -108,7 +108,7 @@ impl Link {
             downlinks: (0..DOWNLINKS).map(|_| Queue::default()).collect(),
             stopping: AtomicBool::new(false),
         });
-        let count = (std::thread::available_parallelism()?.get() / 3).clamp(1, MAX_THREADS);
+        let count = (std::thread::available_parallelism()?.get() / 2).clamp(1, MAX_THREADS);
         let threads = namespace::open_device(count)?.into_iter().map(|device| {
             let shared = shared.clone();
             let thread = std::thread::Builder::new().name("link".into());
