@@ -33,6 +33,8 @@ def timing(lot: random.Random) -> Table:
 
 def mishap(lot: random.Random, period: int, victim: int) -> Table:
     kind = lot.choice(MISHAPS)
+    if kind == "old-disk" and period == 1:
+        kind = "empty-disk"
     fault: Table = {"kind": kind, "authorities": [victim], **timing(lot)}
     if kind in ("partition", "delay"):
         fault["peers"] = lot.sample([other for other in AUTHORITIES if other != victim], lot.randint(1, 8))
@@ -41,7 +43,7 @@ def mishap(lot: random.Random, period: int, victim: int) -> Table:
         "delay": {"by": lot.choice(["30ms", "0.03p", "0.1p"])},
         "throttle": {"bits_per_second": lot.choice([0, 50_000, 2_000_000])},
         "clock": {"by": lot.choice(["", "-"]) + lot.choice(["0.015p", "0.1p", "1p", "1h"])},
-        "old-disk": {"age": min(1, period - 1), "reboot": lot.random() < 0.5},
+        "old-disk": {"age": 1, "reboot": lot.random() < 0.5},
         "empty-disk": {"reboot": lot.random() < 0.5},
         "renew-key": {"revoke": lot.random() < 0.5},
     }
