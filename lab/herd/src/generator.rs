@@ -36,6 +36,7 @@ pub struct Setup {
 pub struct Generator {
     setup: Arc<Setup>,
     library: Arc<Library>,
+    stock: Arc<Stock>,
 }
 
 impl Generator {
@@ -51,8 +52,10 @@ impl Generator {
 
     /// Makes a generator. It connects to nothing yet.
     pub fn new(setup: Setup) -> Self {
+        let library = Arc::new(Library::new(setup.network.clone()));
         Self {
-            library: Arc::new(Library::new(setup.network.clone())),
+            stock: Arc::new(Stock::new(library.clone(), setup.caches.clone())),
+            library,
             setup: Arc::new(setup),
         }
     }
@@ -82,10 +85,7 @@ impl Generator {
         tokio::time::sleep_until(instant(schedule.deadline(period.previous()))).await;
         let oldest = Period(period.0.saturating_sub(clients.most_behind()).max(1));
         self.library.forget(oldest.previous(), period.previous());
-        let stock = Stock {
-            library: self.library.clone(),
-            caches: setup.caches.clone().into(),
-        };
+        let stock = self.stock.clone();
         stock.fill(oldest, period).await?;
 
         let wave = Wave {

@@ -3,7 +3,7 @@
 //! They come as a cache gets its own history: the newest, then each parent as a delta from its child.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -13,25 +13,36 @@ use lanternway_client::{Tcp, wire};
 use lanternway_format::Period;
 use rand::seq::IndexedRandom;
 use tokio::task::spawn_blocking;
+use tokio::time::timeout;
 
 use crate::library::{Held, Library};
 
 /// How many caches are asked for one document.
-const TRIES: u32 = 10;
+const TRIES: u32 = 20;
 /// How many of them must lack it before it is taken not to exist.
 const DENIALS: u32 = 3;
-const PAUSE: Duration = Duration::from_millis(500);
-const TIMEOUT: Duration = Duration::from_secs(5);
+const PAUSE: Duration = Duration::from_millis(250);
+const HEAD_TIMEOUT: Duration = Duration::from_millis(1500);
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most deltas that are verified before the wave. Others are verified when they first come.
 const MAX_REHEARSED: usize = 24;
 
-#[derive(Clone)]
 pub(crate) struct Stock {
-    pub library: Arc<Library>,
-    pub caches: Arc<[SocketAddr]>,
+    library: Arc<Library>,
+    caches: Vec<SocketAddr>,
+    /// The cache that gave the last document. It is asked until it fails, since others may be bad.
+    helpful: Mutex<Option<SocketAddr>>,
 }
 
 impl Stock {
+    pub fn new(library: Arc<Library>, caches: Vec<SocketAddr>) -> Self {
+        Self {
+            library,
+            caches,
+            helpful: Mutex::default(),
+        }
+    }
+
     /// Fetches the documents in use from `oldest` until just before `period`.
     pub async fn fill(&self, oldest: Period, period: Period) -> anyhow::Result<()> {
         let newest = self.library.newest();
@@ -58,7 +69,7 @@ impl Stock {
 
     /// Verifies the likely replies of `period` once it is published, so that doing so in the wave
     /// doesn't make the generator late. They are encoded here: fetching them would warm caches up.
-    pub async fn rehearse(self, oldest: Period, period: Period) -> anyhow::Result<()> {
+    pub async fn rehearse(self: Arc<Self>, oldest: Period, period: Period) -> anyhow::Result<()> {
         let target = loop {
             match self.library.newest() {
                 Some(newest) if newest.period() >= period => break newest,
@@ -96,21 +107,20 @@ impl Stock {
         None
     }
 
-    /// Asks any cache, over a path that isn't shaped, and shelves what it sends.
+    /// Asks a cache, over a path that isn't shaped, and shelves what it sends.
     async fn fetch(
         &self,
         path: &str,
         base: Option<Arc<Held>>,
     ) -> anyhow::Result<Option<Arc<Held>>> {
-        let cache = (*self.caches.choose(&mut rand::rng()).context("no caches")?).into();
-        let reply = http::exchange(
-            &Tcp,
-            &cache,
-            http::get(path),
-            wire::MAX_UPDATE_BYTES,
-            TIMEOUT,
+        let helpful = self.helpful().take();
+        let any = || self.caches.choose(&mut rand::rng()).copied();
+        let cache = helpful.or_else(any).context("no caches")?;
+        let reply = timeout(
+            HEAD_TIMEOUT,
+            http::send(&Tcp, &cache.into(), http::get(path)),
         )
-        .await?;
+        .await??;
         if matches!(
             reply.status(),
             StatusCode::NO_CONTENT | StatusCode::NOT_FOUND
@@ -122,9 +132,20 @@ impl Stock {
             "{cache} answered {}",
             reply.status()
         );
+        let update = timeout(
+            BODY_TIMEOUT,
+            reply.into_body().collect(wire::MAX_UPDATE_BYTES),
+        )
+        .await??;
         let library = self.library.clone();
-        let shelve = move || library.add(Held::apply(base.as_deref(), reply.body())?);
-        Ok(Some(spawn_blocking(shelve).await??))
+        let held =
+            spawn_blocking(move || library.add(Held::apply(base.as_deref(), &update)?)).await??;
+        *self.helpful() = Some(cache);
+        Ok(Some(held))
+    }
+
+    fn helpful(&self) -> MutexGuard<'_, Option<SocketAddr>> {
+        self.helpful.lock().expect("no holder panics")
     }
 }
 
