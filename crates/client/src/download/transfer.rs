@@ -173,6 +173,15 @@ impl<'d, 'a, R: Receiver> Transfer<'d, 'a, R> {
         let full = piece.attempts.len() >= MAX_OPEN_REQUESTS_PER_PIECE;
         if !self.ask_any(index, now) {
             self.pieces[index].out_of_caches = true;
+            // Others have answered that there is nothing newer. The silent aren't worth waiting out.
+            while self.download.report.stale_answers() > 0
+                && let Some(silent) = self.pieces[index]
+                    .attempts
+                    .iter()
+                    .position(|a| a.reply.is_none())
+            {
+                self.abandon((index, silent), now);
+            }
             return;
         }
         self.inflow.handle_hedge(now, self.download.job.policy);

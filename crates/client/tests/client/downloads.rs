@@ -406,6 +406,21 @@ async fn three_fallbacks_with_dead_hints_cost_about_two_seconds_each() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn silent_servers_are_not_waited_out_when_others_have_nothing_newer() {
+    for seed in 0..20 {
+        let net = Net::of(&[Silent; 4]);
+        for frozen in 0..2 {
+            net.links.put(frozen, Cache::new(&content(99), Honest));
+        }
+        let (report, took) = net.warm(seed).await;
+        assert!(
+            report.outcome == Outcome::Exhausted && took < Duration::from_secs(3),
+            "{took:?}"
+        );
+    }
+}
+
 /// Caches numbered from 0. Cache 0 is the one fallback and the first choice, and all hint at the rest.
 struct Net {
     world: World,
