@@ -34,7 +34,15 @@ pub struct Certified {
 impl Certified {
     /// Checks a certificate's acceptances.
     pub fn check(certificate: &Certificate, trust: &Trust) -> Result<Self, CertificateError> {
-        let certified = Self::unchecked(certificate, trust.committee().quorum())?;
+        Self::unchecked(certificate, trust.committee().quorum())?.checked(certificate, trust)
+    }
+
+    /// Checks the acceptances of the certificate that this was made from.
+    pub(crate) fn checked(
+        self,
+        certificate: &Certificate,
+        trust: &Trust,
+    ) -> Result<Self, CertificateError> {
         let BatchHeader {
             epoch,
             period,
@@ -43,12 +51,12 @@ impl Certified {
         } = certificate.batch.header;
         let signed = certificate.acceptances.iter().map(|acceptance| {
             (
-                Acceptance::statement(trust.network(), period, certified.batch, acceptance.mask),
+                Acceptance::statement(trust.network(), period, self.batch, acceptance.mask),
                 &acceptance.endorsement,
             )
         });
         trust.check_quorum(epoch, height, signed)?;
-        Ok(certified)
+        Ok(self)
     }
 
     /// For a certificate whose signatures were checked before.

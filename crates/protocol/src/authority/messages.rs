@@ -181,11 +181,12 @@ impl Authority {
         certificate: &Certificate,
     ) -> Result<Arc<Certified>, Offence> {
         let cx = &mut self.cx;
-        let certified = Arc::new(if from == cx.identity {
-            Certified::unchecked(certificate, cx.committee.quorum())?
-        } else {
-            Certified::check(certificate, &cx.trust)?
-        });
+        let unchecked = Certified::unchecked(certificate, cx.committee.quorum())?;
+        let certified = match self.held.get(&unchecked.id) {
+            Some(held) => held.clone(),
+            None if from == cx.identity => Arc::new(unchecked),
+            None => Arc::new(unchecked.checked(certificate, &cx.trust)?),
+        };
         self.held.hold(cx, &certified);
         self.round.handle_certificate(&certified);
         if let Some(catch_up) = &mut self.catch_up {

@@ -10,6 +10,7 @@ mod holdings;
 mod ledger;
 mod origin;
 mod receipts;
+mod tickets;
 
 use std::net::SocketAddr;
 

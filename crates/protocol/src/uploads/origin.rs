@@ -1,24 +1,31 @@
 //! Takes relays' uploads, checks them, and gathers them into batches.
 
-use std::{collections::BTreeMap, mem, time::Duration};
-
-use bytes::Bytes;
-use lanternway_format::{
-    BatchHeader, Digest, MAX_BATCH_DESCRIPTORS, Period, Seat, SignedDescriptor,
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    time::Duration,
 };
 
-use super::{Ledger, Target, ledger::Admitted, receipts::Receipts};
-use crate::{Action, UploadError, context::Context, message::Batch};
+use bytes::Bytes;
+use lanternway_format::{BatchHeader, MAX_BATCH_DESCRIPTORS, Period, Seat, SignedDescriptor};
 
-/// The least time between batches that aren't full. A batch costs the same signatures at any size.
+use super::{
+    Ledger, Target,
+    ledger::Admitted,
+    receipts::Receipts,
+    tickets::{Tickets, refuse},
+};
+use crate::{UploadError, context::Context, message::Batch};
+
+/// The time between batches that aren't full, for each batch under way. A batch costs the same
+/// signatures at any size, so slow peers get fewer and fuller ones.
 const BATCH_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Batches of one queue that may be under way. This bounds the work that waits at slow peers.
+const MAX_OPEN_BATCHES: usize = 48;
 
 /// Uploads that may wait for probes.
 const MAX_PROBES: usize = 12_288;
-
-/// Receipts for one descriptor between two documents. Descriptors are public, so without this
-/// anyone could use up the quota by replaying one.
-const MAX_REPEATS: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Origin {
@@ -26,10 +33,16 @@ pub(crate) struct Origin {
     probing: BTreeMap<Target, Vec<Upload>>,
     probes: usize,
     /// Those that needed no probe, and those that did: peers answer the first kind at once.
-    ready: [Vec<Upload>; 2],
-    next_batch: Duration,
-    repeats: BTreeMap<Digest, u32>,
+    queues: [Queue; 2],
+    tickets: Tickets,
     pub receipts: Receipts,
+}
+
+/// Admitted descriptors, each with the time until which it waits for a batch.
+#[derive(Default)]
+struct Queue {
+    ready: VecDeque<(SignedDescriptor, Duration)>,
+    last_batch: Duration,
 }
 
 struct Upload {
@@ -63,13 +76,15 @@ impl Origin {
     }
 
     pub fn handle_document(&mut self) {
-        self.repeats.clear();
+        self.tickets.handle_document();
     }
 
     /// `next` is the next period that this authority votes in, if it is ready for uploads.
     pub fn tick(&mut self, cx: &mut Context, ledger: &mut Ledger, next: Option<Period>) {
-        for (ticket, bytes) in self.receipts.withdraw(cx.committee.epoch()) {
-            self.handle_upload(cx, ticket, bytes);
+        for (digest, bytes) in self.receipts.withdraw(cx.committee.epoch()) {
+            for ticket in self.tickets.take(digest) {
+                self.handle_upload(cx, ticket, bytes.clone());
+            }
         }
         let standing = next.and_then(|next| Some((cx.signer(next)?.1, next)));
         for uploads in chunks(mem::take(&mut self.unchecked)) {
@@ -85,32 +100,40 @@ impl Origin {
                 }
             }
         }
-        let any_ready = self.ready.iter().any(|ready| !ready.is_empty());
-        let partial_too = any_ready && cx.repeats(&mut self.next_batch, BATCH_INTERVAL);
-        for kind in 0..self.ready.len() {
-            let ready = &mut self.ready[kind];
-            let count = ready.len()
-                - if partial_too {
-                    0
-                } else {
-                    ready.len() % MAX_BATCH_DESCRIPTORS
-                };
-            for uploads in chunks(ready.drain(..count).collect()) {
-                self.open_batch(cx, ledger, standing, uploads);
+        self.receipts.tick(cx, &mut self.tickets, next);
+        for probed in [false, true] {
+            while let Some(descriptors) = self.next_batch(cx, probed) {
+                self.open_batch(cx, ledger, standing, descriptors, probed);
             }
         }
-        self.receipts.tick(cx, next);
+    }
+
+    fn next_batch(&mut self, cx: &mut Context, probed: bool) -> Option<Vec<SignedDescriptor>> {
+        let queue = &mut self.queues[usize::from(probed)];
+        while let Some((late, _)) = queue.ready.pop_front_if(|(_, until)| cx.is_due(*until)) {
+            self.tickets.fail(cx, late.digest(), &UploadError::NoQuorum);
+        }
+        let count = queue.ready.len().min(MAX_BATCH_DESCRIPTORS);
+        let open = self.receipts.open_batches(probed);
+        let pause = BATCH_INTERVAL * open.max(1) as u32;
+        if count == 0
+            || open >= MAX_OPEN_BATCHES
+            || count < MAX_BATCH_DESCRIPTORS && !cx.is_due(queue.last_batch + pause)
+        {
+            return None;
+        }
+        queue.last_batch = cx.now.monotonic;
+        Some(
+            queue
+                .ready
+                .drain(..count)
+                .map(|(descriptor, _)| descriptor)
+                .collect(),
+        )
     }
 
     fn admit(&mut self, cx: &mut Context, ledger: &mut Ledger, upload: Upload, probed: bool) {
-        let digest = upload.descriptor.digest();
-        let verdict = if self
-            .repeats
-            .get(&digest)
-            .is_some_and(|repeats| *repeats >= MAX_REPEATS)
-        {
-            Err(UploadError::TooOften)
-        } else if self.probes >= MAX_PROBES
+        let verdict = if self.probes >= MAX_PROBES
             && cx
                 .newest_body()
                 .is_none_or(|body| body.entry(&upload.descriptor.profile().identity).is_none())
@@ -121,8 +144,15 @@ impl Origin {
         };
         match verdict {
             Ok(Admitted::Now) => {
-                *self.repeats.entry(digest).or_default() += 1;
-                self.ready[usize::from(probed)].push(upload);
+                if self
+                    .tickets
+                    .join(cx, upload.descriptor.digest(), upload.ticket)
+                {
+                    let until = cx.after(cx.timing.upload);
+                    self.queues[usize::from(probed)]
+                        .ready
+                        .push_back((upload.descriptor, until));
+                }
             }
             Ok(Admitted::AfterProbe(_)) if self.probes >= 2 * MAX_PROBES => {
                 refuse(cx, upload.ticket, UploadError::Full)
@@ -140,25 +170,19 @@ impl Origin {
         cx: &mut Context,
         ledger: &mut Ledger,
         standing: Option<(Seat, Period)>,
-        uploads: Vec<Upload>,
+        uploads: Vec<SignedDescriptor>,
+        probed: bool,
     ) {
+        let digests: Vec<_> = uploads.iter().map(SignedDescriptor::digest).collect();
         let Some((origin, period)) =
             standing.filter(|(seat, _)| ledger.room(cx, *seat) >= uploads.len())
         else {
-            let error = if standing.is_some() {
-                UploadError::Full
-            } else {
-                UploadError::NotReady
-            };
-            return uploads
-                .iter()
-                .for_each(|upload| refuse(cx, upload.ticket, error.clone()));
+            let error = standing.map_or(UploadError::NotReady, |_| UploadError::Full);
+            return digests
+                .into_iter()
+                .for_each(|digest| self.tickets.fail(cx, digest, &error));
         };
         ledger.charge(origin, uploads.len());
-        let digests = uploads
-            .iter()
-            .map(|upload| upload.descriptor.digest())
-            .collect();
         let header = BatchHeader {
             epoch: cx.committee.epoch(),
             origin,
@@ -168,7 +192,7 @@ impl Origin {
         };
         let descriptors = uploads
             .iter()
-            .map(|upload| upload.descriptor.bytes().clone())
+            .map(|upload| upload.bytes().clone())
             .collect();
         self.receipts.open(
             cx,
@@ -176,7 +200,7 @@ impl Origin {
                 header,
                 descriptors,
             },
-            uploads.iter().map(|upload| upload.ticket),
+            probed,
         );
     }
 }
@@ -192,11 +216,4 @@ fn chunks(uploads: Vec<Upload>) -> impl Iterator<Item = Vec<Upload>> {
         )
         .filter(|chunk| !chunk.is_empty())
     })
-}
-
-pub(super) fn refuse(cx: &mut Context, ticket: u64, error: UploadError) {
-    cx.actions.push_back(Action::Reply {
-        ticket,
-        result: Err(error),
-    });
 }

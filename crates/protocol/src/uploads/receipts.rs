@@ -1,14 +1,14 @@
 //! An origin's batches, from the first acceptance to the last receipt.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lanternway_format::{BatchHeader, Digest, Period, PublicKey, Receipt, Seat, Stamp};
 
-use super::origin::refuse;
+use super::tickets::Tickets;
 use crate::{
-    Action, Message, UploadError,
-    certified::accepted_by,
+    Message, UploadError,
+    certified::{accepted_by, bits},
     context::Context,
     message::{Acceptance, Batch, Certificate},
     offence::{Offence, require},
@@ -17,7 +17,7 @@ use crate::{
 /// How long certified descriptors wait for the rest of their batch before going on alone.
 const STRAGGLER_WAIT: Duration = Duration::from_millis(100);
 
-/// A peer that is slow is not helped by being asked more often than this.
+/// The first wait before asking again. It doubles, since asking doesn't help a peer that is slow.
 const RESEND: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
@@ -29,14 +29,17 @@ pub(crate) struct Receipts {
 
 struct Open {
     batch: Batch,
-    /// Unanswered uploads, each with its bit.
-    tickets: Vec<(usize, u64)>,
+    /// Whether peers must probe its relays first.
+    probed: bool,
+    /// The descriptors that have no answer yet.
+    unanswered: u64,
     acceptances: BTreeMap<Seat, Acceptance>,
     /// What a quorum has accepted, and since when some of that has been in no certificate.
     accepted: u64,
     uncertified_since: Option<Duration>,
     stampings: BTreeMap<Digest, Stamping>,
     resend: Duration,
+    resend_wait: Duration,
     give_up: Duration,
 }
 
@@ -47,22 +50,28 @@ struct Stamping {
 }
 
 impl Receipts {
-    pub fn open(&mut self, cx: &mut Context, batch: Batch, tickets: impl Iterator<Item = u64>) {
-        let open = self
-            .batches
-            .entry(batch.header.digest())
-            .or_insert_with(|| Open {
-                batch: batch.clone(),
-                tickets: Vec::new(),
-                acceptances: BTreeMap::new(),
-                accepted: 0,
-                uncertified_since: None,
-                stampings: BTreeMap::new(),
-                resend: cx.after(RESEND),
-                give_up: cx.after(cx.timing.upload),
-            });
-        open.tickets.extend(tickets.enumerate());
+    pub fn open(&mut self, cx: &mut Context, batch: Batch, probed: bool) {
+        let open = Open {
+            probed,
+            unanswered: whole(&batch),
+            batch: batch.clone(),
+            acceptances: BTreeMap::new(),
+            accepted: 0,
+            uncertified_since: None,
+            stampings: BTreeMap::new(),
+            resend: cx.after(RESEND),
+            resend_wait: RESEND,
+            give_up: cx.after(cx.timing.upload),
+        };
+        self.batches.insert(batch.header.digest(), open);
         cx.broadcast(Message::Admit(batch));
+    }
+
+    pub fn open_batches(&self, probed: bool) -> usize {
+        self.batches
+            .values()
+            .filter(|open| open.probed == probed)
+            .count()
     }
 
     pub fn handle_acceptance(
@@ -142,22 +151,27 @@ impl Receipts {
         Ok(())
     }
 
-    /// Takes back the unanswered uploads of a committee that has handed over, with their tickets.
-    pub fn withdraw(&mut self, epoch: u32) -> Vec<(u64, Bytes)> {
+    /// Takes back the unanswered uploads of a committee that has handed over.
+    pub fn withdraw(&mut self, epoch: u32) -> Vec<(Digest, Bytes)> {
         let mut uploads = Vec::new();
-        for Open { batch, tickets, .. } in self.batches.values_mut() {
+        for Open {
+            batch, unanswered, ..
+        } in self.batches.values_mut()
+        {
             if batch.header.epoch != epoch {
-                uploads.extend(
-                    tickets
-                        .drain(..)
-                        .map(|(bit, ticket)| (ticket, batch.descriptors[bit].clone())),
-                );
+                let upload = |bit: usize| {
+                    (
+                        batch.header.descriptors[bit],
+                        batch.descriptors[bit].clone(),
+                    )
+                };
+                uploads.extend(bits(mem::take(unanswered)).map(upload));
             }
         }
         uploads
     }
 
-    pub fn tick(&mut self, cx: &mut Context, next: Option<Period>) {
+    pub(super) fn tick(&mut self, cx: &mut Context, tickets: &mut Tickets, next: Option<Period>) {
         self.batches.retain(|digest, open| {
             let whole = open.accepted == open.whole();
             if open
@@ -176,46 +190,54 @@ impl Receipts {
                 open.stampings.insert(selection, stamping);
                 self.selections.insert(selection, *digest);
             }
-            open.acknowledge(cx, next);
+            open.acknowledge(cx, tickets, next);
             if cx.is_due(open.give_up) {
-                open.tickets
-                    .drain(..)
-                    .for_each(|(_, ticket)| refuse(cx, ticket, UploadError::NoQuorum));
+                for bit in bits(mem::take(&mut open.unanswered)) {
+                    tickets.fail(
+                        cx,
+                        open.batch.header.descriptors[bit],
+                        &UploadError::NoQuorum,
+                    );
+                }
             }
-            if open.tickets.is_empty() {
+            if open.unanswered == 0 {
                 for selection in open.stampings.keys() {
                     self.selections.remove(selection);
                 }
-            } else if cx.repeats(&mut open.resend, RESEND) {
+            } else if cx.repeats(&mut open.resend, open.resend_wait) {
+                open.resend_wait *= 2;
                 open.resend(cx);
             }
-            !open.tickets.is_empty()
+            open.unanswered != 0
         });
     }
 }
 
+/// The mask of all of a batch.
+fn whole(batch: &Batch) -> u64 {
+    u64::MAX >> (u64::BITS as usize - batch.descriptors.len())
+}
+
 impl Open {
     fn whole(&self) -> u64 {
-        u64::MAX >> (u64::BITS as usize - self.batch.descriptors.len())
+        whole(&self.batch)
     }
 
-    fn acknowledge(&mut self, cx: &mut Context, next: Option<Period>) {
+    fn acknowledge(&mut self, cx: &mut Context, tickets: &mut Tickets, next: Option<Period>) {
         for stamping in self.stampings.values() {
-            if let Some(stamps) = stamping.usable(cx, next) {
-                let receipt = Receipt {
+            let answered = self.unanswered & stamping.mask;
+            if answered != 0
+                && let Some(stamps) = stamping.usable(cx, next)
+            {
+                let receipt = Arc::new(Receipt {
                     batch: self.batch.header.clone(),
                     mask: stamping.mask,
                     stamps,
-                };
-                for (_, ticket) in self
-                    .tickets
-                    .extract_if(.., |(bit, _)| stamping.mask >> *bit & 1 == 1)
-                {
-                    cx.actions.push_back(Action::Reply {
-                        ticket,
-                        result: Ok(receipt.clone()),
-                    });
+                });
+                for bit in bits(answered) {
+                    tickets.acknowledge(cx, self.batch.header.descriptors[bit], &receipt);
                 }
+                self.unanswered &= !answered;
             }
         }
     }
