@@ -7,14 +7,14 @@ use std::{
     collections::VecDeque,
     fmt,
     sync::{Arc, mpsc::Receiver},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use lanternway_cache::{Archive, Gate};
 use lanternway_format::{Document, Timestamp};
 use lanternway_protocol::{Action, Place};
 use tokio_util::sync::CancellationToken;
-use tracing::debug;
+use tracing::{debug, warn};
 
 use crate::{
     inbox::Closed,
@@ -27,6 +27,7 @@ use crate::{
 /// How many of the protocol's turns may wait for the disk before the protocol waits too.
 pub const MAX_WAITING_TURNS: usize = 1024;
 
+const SLOW_WRITE: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Committer {
@@ -114,8 +115,15 @@ fn persist<E: fmt::Display>(
     mut write: impl FnMut() -> Result<(), E>,
 ) -> Result<(), Closed> {
     loop {
+        let started = Instant::now();
         let outcome =
             write().map_err(|error| format!("{error}; the authority is silent until it can write"));
+        let took = started.elapsed();
+        if took > SLOW_WRITE {
+            warn!(
+                "a write took {took:.1?}, and messages and receipts waited for it; check the disk under data_dir"
+            );
+        }
         if state.record().note("storage", outcome).is_some() {
             return Ok(());
         }

@@ -19,6 +19,7 @@ mod files;
 mod inbox;
 pub mod judge;
 mod link;
+mod overdue;
 mod prober;
 mod public;
 pub mod record;

@@ -23,6 +23,7 @@ use crate::{
     files::Files,
     judge::Judge,
     link::Links,
+    overdue,
     prober::Prober,
     public::Routes,
     state::State,
@@ -110,6 +111,7 @@ async fn serve(
         state.inbox.clone(),
     );
     let links = Arc::new(links?);
+    threads.keep(&links_runtime, overdue::watch(state.clone()));
     let (uploads, batching) = Uploads::new(state.clone());
     threads.keep(&links_runtime, batching);
 
