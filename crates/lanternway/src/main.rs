@@ -64,6 +64,10 @@ impl Command {
     }
 }
 
+/// glibc's allocator keeps what each thread's busiest moment needed: a third more for an authority.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
     lanternway_testnet::end_with_parent();
     let cli = match Cli::try_parse() {

@@ -51,6 +51,10 @@ struct Arguments {
     logging: logging::Options,
 }
 
+/// The product's allocator, so that nodes run here use as much memory as they do there.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
     lanternway_testnet::end_with_parent();
     lanternway_testnet::raise_open_files_limit();

@@ -27,6 +27,9 @@ use tokio::time::sleep;
 
 use usage::Usage;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Parser)]
