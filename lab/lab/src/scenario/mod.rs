@@ -63,7 +63,7 @@ impl Default for Run {
             relays: 8000,
             caches: 3,
             fallbacks: 40,
-            watchers: vec![Length::ZERO],
+            watchers: vec![Length::ZERO, Length::Periods(3.75)],
             replay: false,
         }
     }

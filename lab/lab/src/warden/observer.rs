@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lanternway_client::http::{self, StatusCode};
 use lanternway_client::{Endpoint, Tcp, wire};
-use lanternway_format::{Digest, MAX_DOCUMENT_BYTES, Period, Timestamp};
+use lanternway_format::{Digest, MAX_DOCUMENT_BYTES, Period, Timestamp, UnverifiedDocument};
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 
@@ -28,6 +28,12 @@ pub struct Observer {
     pub measures_sizes: bool,
 }
 
+/// The last document that a node was seen to have.
+struct Seen {
+    period: Period,
+    text: Option<Bytes>,
+}
+
 impl Observer {
     /// Where a node that binds this address is reached from its own host.
     pub fn endpoint(mut listen: SocketAddr) -> SocketAddr {
@@ -39,9 +45,13 @@ impl Observer {
 
     pub async fn run(self) -> anyhow::Result<()> {
         let schedule = *self.stage.schedule();
-        let mut newest = schedule.round_at(self.stage.authorities_start());
+        let first = schedule.round_at(self.stage.authorities_start());
+        let mut newest = Seen {
+            period: first,
+            text: None,
+        };
         // Also in the warm-up, and after the last round while clients may still be asking.
-        for period in (newest.0 + 1..).map(Period) {
+        for period in (first.0 + 1..).map(Period) {
             sleep_until(schedule.cut(period)).await;
             let left = schedule.cut(period.next()).since(Timestamp::now());
             let both = async {
@@ -56,22 +66,22 @@ impl Observer {
         Ok(())
     }
 
-    /// `newest` is the last period for which this node was seen to have a document.
-    async fn watch(&self, period: Period, newest: &mut Period) -> anyhow::Result<()> {
+    async fn watch(&self, period: Period, newest: &mut Seen) -> anyhow::Result<()> {
         let (schedule, path) = (self.stage.schedule(), wire::document_path(period.0));
         let (mut time, mut text) = loop {
-            if let Ok(Some(reply)) = self.get(&path).await {
-                break reply;
-            }
-            let next = http::send(&Tcp, &self.server, http::get(&wire::next_path(newest.0)));
-            let is_out = |reply: &http::Response<_>| {
-                wire::number(reply.headers(), &wire::PERIOD) == Some(period.0)
-            };
-            if !matches!(timeout(LONGEST_WAIT, next).await, Ok(Ok(reply)) if is_out(&reply)) {
-                sleep(RETRY).await;
+            match self.wait_for(period, newest).await {
+                Ok(Some(reply)) => break reply,
+                _ => sleep(RETRY).await,
             }
         };
-        let before = std::mem::replace(newest, period);
+        let before = std::mem::replace(
+            newest,
+            Seen {
+                period,
+                text: Some(text.clone()),
+            },
+        )
+        .period;
         self.record(time, period, &text)?;
         // The last look is long after the top, to keep out of the clients' way.
         for again in [
@@ -101,6 +111,48 @@ impl Observer {
             }
         }
         Ok(())
+    }
+
+    /// One try. A saturated node rightly refuses megabytes of text, so then its delta counts.
+    async fn wait_for(
+        &self,
+        period: Period,
+        newest: &Seen,
+    ) -> anyhow::Result<Option<(Timestamp, Bytes)>> {
+        let path = wire::document_path(period.0);
+        let next = http::send(
+            &Tcp,
+            &self.server,
+            http::get(&wire::next_path(newest.period.0)),
+        );
+        let (reply, time) = (timeout(LONGEST_WAIT, next).await??, Timestamp::now());
+        if reply.status() != StatusCode::OK
+            || wire::number(reply.headers(), &wire::PERIOD) != Some(period.0)
+        {
+            // The reply names only the newest document, which may already be a later one.
+            return self.get(&path).await;
+        }
+        let update = reply.into_body().collect(wire::MAX_UPDATE_BYTES).await?;
+        let patience = if newest.text.is_some() {
+            LONGEST_WAIT
+        } else {
+            self.stage.schedule().length
+        };
+        if let Ok(Ok(Some((_, text)))) = timeout(patience, self.get(&path)).await {
+            return Ok(Some((time, text)));
+        }
+        block_in_place(|| {
+            let base = newest
+                .text
+                .as_deref()
+                .map(UnverifiedDocument::parse)
+                .transpose()?;
+            let base = base.as_ref().map(|base| &**base.unverified_body());
+            Ok(Some((
+                time,
+                lanternway_codec::decode(base, &update)?.text().clone(),
+            )))
+        })
     }
 
     fn record(&self, time: Timestamp, period: Period, text: &[u8]) -> anyhow::Result<()> {
