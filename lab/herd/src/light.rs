@@ -9,6 +9,7 @@ use lanternway_client::{Endpoint, pace};
 use lanternway_format::Period;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use tokio::time::Instant;
 
 use crate::library::{Held, Library, Update};
 use crate::tally::{Effort, Ending};
@@ -69,6 +70,8 @@ struct Comparer<'a> {
 struct Part {
     cache: Endpoint,
     content: Content,
+    /// When its last bytes came.
+    heard: Instant,
 }
 
 enum Content {
@@ -97,6 +100,7 @@ impl Receiver for Comparer<'_> {
         let start = head.offset as usize;
         Part {
             cache: head.cache.clone(),
+            heard: Instant::now(),
             content: match self.library.find(head.held, fits) {
                 Some(update) => Content::Known(update, start..start),
                 None => Content::Unknown(Vec::new()),
@@ -105,6 +109,7 @@ impl Receiver for Comparer<'_> {
     }
 
     fn append(&mut self, part: &mut Part, bytes: Bytes) {
+        part.heard = Instant::now();
         match &mut part.content {
             Content::Known(update, range) if update.bytes[range.end..].starts_with(&bytes) => {
                 range.end += bytes.len();
@@ -134,7 +139,10 @@ impl Receiver for Comparer<'_> {
                 period,
                 file: update.file,
                 via: update.via(),
-                useful_bytes: update.bytes.len() as u64,
+                parts: parts
+                    .iter()
+                    .map(|part| (part.heard, part.content.bytes().len() as u64))
+                    .collect(),
             });
         }
         Ok(period)

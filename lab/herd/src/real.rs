@@ -2,6 +2,7 @@
 
 use lanternway_client::{Client, Refresh, RefreshError};
 use lanternway_format::Digest;
+use tokio::time::Instant;
 
 use crate::Via;
 use crate::library::Library;
@@ -47,6 +48,6 @@ pub(crate) async fn run(errand: &Errand, library: &Library, effort: &mut Effort)
         period: document.period(),
         file: Digest::of(document.text()),
         via,
-        useful_bytes,
+        parts: vec![(Instant::now(), useful_bytes)],
     }
 }

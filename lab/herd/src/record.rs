@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::net::SocketAddr;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -22,7 +21,7 @@ pub struct WaveRecord {
     pub lateness: Histogram,
     /// For each client, the time from the top of the period until it finished.
     pub finished_at: Histogram,
-    /// Bytes of the replies that clients ended with, by the second of the period in which they did.
+    /// Bytes of the replies that clients ended with, by the second of the period in which each had come.
     pub goodput_bytes: Vec<u64>,
     /// Clients that hung up or read slowly on purpose. They have no wait.
     pub nuisances: u64,
@@ -112,15 +111,7 @@ impl WaveRecord {
         all.into_iter().filter(|(_, class)| class.waits.count() > 0)
     }
 
-    /// Counts a client that finished at this time after the top with a reply of `bytes`, or never.
-    pub(crate) fn finish(&mut self, after_top: Option<Duration>, bytes: u64) {
-        self.finished_at.record(after_top);
-        if let Some(time) = after_top {
-            self.add_goodput(time.as_secs() as usize, bytes);
-        }
-    }
-
-    fn add_goodput(&mut self, second: usize, bytes: u64) {
+    pub(crate) fn add_goodput(&mut self, second: usize, bytes: u64) {
         if self.goodput_bytes.len() <= second {
             self.goodput_bytes.resize(second + 1, 0);
         }

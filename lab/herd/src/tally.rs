@@ -7,6 +7,8 @@ use std::time::Duration;
 use lanternway_client::download::{Fault, Offence, Report};
 use lanternway_format::{Digest, Period};
 
+use tokio::time::Instant;
+
 use crate::visit::Kind;
 use crate::wave::Errand;
 use crate::{Refreshes, Via, WaveRecord};
@@ -17,7 +19,8 @@ pub(crate) struct Ending {
     pub period: Period,
     pub file: Digest,
     pub via: Via,
-    pub useful_bytes: u64,
+    /// When each part of the reply had come, and its length.
+    pub parts: Vec<(Instant, u64)>,
 }
 
 /// What a client's downloads cost, up to the last one that ended.
@@ -69,11 +72,11 @@ pub(crate) struct Tally {
     refreshes: HashMap<(Option<SocketAddr>, Period, Digest, Via), u64>,
 }
 
-/// How long a client that finished had waited, and how long after the top that was.
+/// How long a client that finished had waited, and when its period began.
 pub(crate) struct Finish {
     pub ending: Ending,
     pub wait: Duration,
-    pub after_top: Duration,
+    pub top: Instant,
 }
 
 impl Tally {
@@ -95,13 +98,13 @@ impl Tally {
             *record.faults.entry(cause.into()).or_default() += times;
         }
 
-        let Some(Finish {
-            ending, after_top, ..
-        }) = finish
-        else {
-            return record.finish(None, 0);
+        let Some(Finish { ending, top, .. }) = finish else {
+            return record.finished_at.record(None);
         };
-        record.finish(Some(after_top), ending.useful_bytes);
+        record.finished_at.record(Some(top.elapsed()));
+        for (time, bytes) in ending.parts {
+            record.add_goodput((time - top).as_secs() as usize, bytes);
+        }
         let key = (ending.source, ending.period, ending.file, ending.via);
         *self.refreshes.entry(key).or_default() += 1;
     }

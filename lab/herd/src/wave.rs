@@ -113,7 +113,7 @@ impl Wave {
             Finish {
                 ending,
                 wait: since.elapsed(),
-                after_top: instant(top).elapsed(),
+                top: instant(top),
             }
         });
         let mut tally = self.tally.lock().expect("no holder panics");

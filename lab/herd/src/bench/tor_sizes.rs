@@ -57,7 +57,10 @@ pub(super) async fn wave(
             let finished = finished.await.is_ok();
 
             let mut record = record.lock().expect("no holder panics");
-            record.finish(finished.then(|| top.elapsed()), size as u64);
+            record.finished_at.record(finished.then(|| top.elapsed()));
+            if finished {
+                record.add_goodput(top.elapsed().as_secs() as usize, size as u64);
+            }
             let class = match visit.behind {
                 Some(_) => &mut record.warm,
                 None => &mut record.cold,
