@@ -2,16 +2,16 @@
 
 use std::{
     io,
-    net::SocketAddr,
+    net::{SocketAddr, TcpListener},
     path::Path,
     sync::{Arc, mpsc},
 };
 
-use lanternway_cache::{Archive, ArchiveError, Limits, Server};
+use lanternway_cache::{Archive, ArchiveError, Limits, Server, take_over};
 use lanternway_client::Endpoint;
 use lanternway_format::{Network, Signer, config::FileError, keyring::Keyring};
 use lanternway_protocol::{Authority, Node, Start, StartError};
-use tokio::net::{TcpListener, lookup_host};
+use tokio::net::lookup_host;
 use tokio_util::sync::CancellationToken;
 use tracing::info;
 
@@ -86,12 +86,13 @@ async fn serve(
         max_connections: config.max_connections.unwrap_or(defaults.max_connections),
         ..defaults
     };
-    let server = listen(&config.listen, async |address| {
+    let server = listen(&config.listen, |address| {
         Server::bind(address, archive.clone(), limits)
     })
     .await?;
-    let peer_listener = listen(&config.peer_listen, async |address| {
-        TcpListener::bind(address).await
+    let is_taken = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
+    let peer_listener = listen(&config.peer_listen, |address| {
+        take_over(|| TcpListener::bind(address), is_taken)
     })
     .await?;
     info!(public = %config.listen, peers = %config.peer_listen, identity = %signer.identity, "listening");
@@ -105,7 +106,7 @@ async fn serve(
     let links_runtime = threads.runtime("links")?;
     let links = Links::start(
         links_runtime.clone(),
-        peer_listener.into_std()?,
+        peer_listener,
         network.clone(),
         state.signer.subscribe(),
         state.inbox.clone(),
@@ -173,7 +174,7 @@ async fn serve(
 
 async fn listen<T>(
     endpoint: &Endpoint,
-    bind: impl AsyncFnOnce(SocketAddr) -> io::Result<T>,
+    bind: impl FnOnce(SocketAddr) -> io::Result<T>,
 ) -> Result<T, Error> {
     let failed = |cause| Error::Listen {
         address: endpoint.clone(),
@@ -183,9 +184,7 @@ async fn listen<T>(
         .await
         .map_err(failed)?
         .min_by_key(SocketAddr::is_ipv6);
-    bind(address.ok_or_else(|| failed(io::ErrorKind::NotFound.into()))?)
-        .await
-        .map_err(failed)
+    bind(address.ok_or_else(|| failed(io::ErrorKind::NotFound.into()))?).map_err(failed)
 }
 
 /// Why an authority didn't start, or stopped unasked.

@@ -12,6 +12,7 @@ mod daemon;
 mod follow;
 mod metrics;
 mod server;
+mod takeover;
 
 pub use archive::{Archive, ArchiveError, HISTORY_DOCUMENTS};
 pub use config::Config;
@@ -19,3 +20,4 @@ pub use daemon::{CacheError, run};
 pub use follow::sources::{FOLLOWERS_PER_AUTHORITY, Kind, Sources, search_step};
 pub use metrics::Metrics;
 pub use server::{BEFORE_PREFIX, Gate, Limits, MAX_HEAD_BYTES, NOW_QUERY, Server, text_reply};
+pub use takeover::take_over;

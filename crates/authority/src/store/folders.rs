@@ -7,6 +7,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use lanternway_cache::take_over;
 use lanternway_format::{Digest, PublicKey, config::FileError};
 
 /// Linux's numbers for tmpfs and ramfs.
@@ -30,7 +31,10 @@ pub fn claim(folder: &Path) -> Result<File, FileError> {
         .create(folder)
         .map_err(named)?;
     let lock = File::open(folder).map_err(named)?;
-    match lock.try_lock() {
+    match take_over(
+        || lock.try_lock(),
+        |error| matches!(error, TryLockError::WouldBlock),
+    ) {
         Ok(()) => Ok(lock),
         Err(TryLockError::WouldBlock) => Err(FileError::new(
             folder,

@@ -3,8 +3,11 @@
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use lanternway_cache::take_over;
 use lanternway_format::{Digest, PublicKey, Timestamp, binary, config::FileError};
-use redb::{Database, ReadableDatabase as _, ReadableTable as _, TableDefinition, TableError};
+use redb::{
+    Database, DatabaseError, ReadableDatabase as _, ReadableTable as _, TableDefinition, TableError,
+};
 use serde::{Deserialize, Serialize};
 
 use super::Change;
@@ -105,8 +108,12 @@ impl Table {
                 .set_cache_size(CACHE_BYTES)
                 .create(&self.path)
         };
+        let is_taken = |error: &_| matches!(error, DatabaseError::DatabaseAlreadyOpen);
         let named = |error: redb::Error| FileError::new(&self.path, error);
-        let database = self.database.take().map_or_else(open, Ok);
+        let database = self
+            .database
+            .take()
+            .map_or_else(|| take_over(open, is_taken), Ok);
         let database = database.map_err(|error| named(error.into()))?;
         let outcome = work(&database).map_err(named)?;
         self.database = Some(database);

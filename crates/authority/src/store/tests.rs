@@ -149,18 +149,22 @@ fn no_folder_serves_two_processes_or_two_authorities() {
         |config, first| config.data_dir = first.data_dir.clone(),
         |config, first| config.runtime_dir = first.runtime_dir.clone(),
     ];
-    for share in shares {
-        let mut second = Folders::new();
-        share(&mut second.config, &first.config);
-        assert!(
-            second
-                .open()
-                .err()
-                .unwrap()
-                .cause
-                .contains("another authority is using")
-        );
-    }
+    std::thread::scope(|scope| {
+        for share in shares {
+            let mut second = Folders::new();
+            share(&mut second.config, &first.config);
+            scope.spawn(move || {
+                assert!(
+                    second
+                        .open()
+                        .err()
+                        .unwrap()
+                        .cause
+                        .contains("another authority is using")
+                )
+            });
+        }
+    });
     drop(running);
     let other = Store::open(&first.config, NETWORK, PublicKey([3; 32]));
     assert!(
@@ -170,6 +174,18 @@ fn no_folder_serves_two_processes_or_two_authorities() {
             .cause
             .contains("belongs to another authority")
     );
+}
+
+#[test]
+fn a_start_waits_for_a_predecessor_that_is_still_ending() {
+    let folders = Folders::new();
+    let predecessor = folders.open().unwrap();
+    std::thread::scope(|scope| {
+        let successor = scope.spawn(|| folders.open().map(drop));
+        std::thread::sleep(Duration::from_millis(100));
+        drop(predecessor);
+        successor.join().unwrap().unwrap();
+    });
 }
 
 #[test]

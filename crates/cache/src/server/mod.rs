@@ -139,7 +139,10 @@ impl Server {
         listener.set_tcp_nodelay(true)?;
         listener.set_tcp_notsent_lowat(u32::try_from(uplink.chunk_bytes()).unwrap_or(u32::MAX))?;
         listener.set_tcp_user_timeout(Some(limits.patience * 2))?;
-        listener.bind(&address.into())?;
+        crate::take_over(
+            || listener.bind(&address.into()),
+            |error| error.kind() == io::ErrorKind::AddrInUse,
+        )?;
         listener.listen(BACKLOG)?;
         Ok(Self {
             address: listener.local_addr()?.as_socket().unwrap_or(address),
