@@ -17,6 +17,8 @@ use rand::seq::SliceRandom;
 
 use crate::{Acknowledgement, NoReceipt, upload_to_any};
 
+/// How long one authority has before the next is asked as well.
+const PATIENCE: Duration = Duration::from_secs(2);
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const MAX_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -171,7 +173,14 @@ impl Agent {
         let mut authorities: Vec<_> = self.trust.committee().members().iter().collect();
         authorities.shuffle(&mut rand::rng());
         authorities.sort_by_key(|authority| Some(&authority.name) != self.first_choice.as_ref());
-        upload_to_any(&*self.transport, &self.trust, &authorities, &self.signed).await
+        upload_to_any(
+            &*self.transport,
+            &self.trust,
+            &authorities,
+            &self.signed,
+            PATIENCE,
+        )
+        .await
     }
 
     fn revision(&self) -> u32 {

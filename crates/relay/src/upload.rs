@@ -9,8 +9,6 @@ use lanternway_client::http::{self, HttpError, StatusCode};
 use lanternway_client::{EndpointError, Transport, wire};
 use lanternway_format::{Member, Period, Receipt, ReceiptError, SignedDescriptor, Trust, Word};
 
-/// How long [`upload_to_any`] waits for one authority before it also asks the next.
-const PATIENCE: Duration = Duration::from_secs(2);
 /// How long [`upload_to_any`] waits for one authority at all.
 const TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_CAUSE_CHARS: usize = 300;
@@ -28,13 +26,16 @@ pub struct Acknowledgement {
 
 /// Uploads to these authorities in turn until one gives a good receipt.
 ///
-/// One that is slow stays in the race while the next is asked. The search ends early when more
-/// authorities than can lie report an [`UploadError::Conflict`].
+/// One that is silent for `patience` stays in the race while the next is asked. A caller with many
+/// uploads open needs much of it, or it multiplies the load just when the authorities are slow.
+/// The search ends early when more authorities
+/// than can lie report an [`UploadError::Conflict`].
 pub async fn upload_to_any(
     transport: &dyn Transport,
     trust: &Trust,
     authorities: &[&Member],
     descriptor: &SignedDescriptor,
+    patience: Duration,
 ) -> Result<Acknowledgement, NoReceipt> {
     let mut untried = authorities.iter();
     let mut pending = FuturesUnordered::new();
@@ -48,7 +49,7 @@ pub async fn upload_to_any(
                 )
             });
         }
-        match tokio::time::timeout(PATIENCE, pending.next()).await {
+        match tokio::time::timeout(patience, pending.next()).await {
             Ok(Some((_, Ok(acknowledgement)))) => return Ok(acknowledgement),
             Ok(Some((authority, Err(error)))) => {
                 tracing::debug!(authority = %authority.name, %error, "no receipt");

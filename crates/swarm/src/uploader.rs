@@ -9,6 +9,8 @@ use lanternway_relay::{Acknowledgement, NoReceipt, upload_to_any};
 use rand::Rng;
 use tokio::sync::Semaphore;
 
+/// Longer than an origin tries for a receipt, so that a busy network gets no upload twice.
+const PATIENCE: Duration = Duration::from_secs(11);
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 
 /// Uploads descriptors through the authorities' public ports, and verifies the receipts.
@@ -48,10 +50,11 @@ impl Uploader {
             let mut authorities: Vec<&Member> = trust.committee().members().iter().collect();
             let seats = authorities.len();
             authorities.rotate_left(first % seats);
-            let failure = match upload_to_any(&Tcp, &trust, &authorities, descriptor).await {
-                Ok(acknowledgement) => return Some(acknowledgement),
-                Err(failure) => failure,
-            };
+            let failure =
+                match upload_to_any(&Tcp, &trust, &authorities, descriptor, PATIENCE).await {
+                    Ok(acknowledgement) => return Some(acknowledgement),
+                    Err(failure) => failure,
+                };
             drop(turn);
             failed(&failure);
             if failure.conflicts().len() > trust.committee().liars() || failure.is_refusal(&trust) {
