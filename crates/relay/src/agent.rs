@@ -18,7 +18,7 @@ use rand::seq::SliceRandom;
 use crate::{Acknowledgement, NoReceipt, upload_to_any};
 
 /// How long one authority has before the next is asked as well.
-const PATIENCE: Duration = Duration::from_secs(2);
+pub const PATIENCE: Duration = Duration::from_secs(2);
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const MAX_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 

@@ -10,5 +10,5 @@ mod agent;
 pub mod probe;
 mod upload;
 
-pub use agent::{Agent, Event, announce_cache, describe};
+pub use agent::{Agent, Event, PATIENCE, announce_cache, describe};
 pub use upload::{Acknowledgement, NoReceipt, UploadError, upload, upload_to_any};

@@ -18,6 +18,8 @@ use crate::{Addressing, Churn, Population, Responder, Scanner, Uploader};
 
 const FORMAT: u32 = 1;
 const MAX_OPEN_UPLOADS: usize = 768;
+/// Longer than an origin tries for a receipt, so that a busy machine gets no upload twice.
+const PATIENCE: Duration = Duration::from_secs(11);
 /// Resuming replays every period, so a file can't ask for more: twenty years of minutes.
 const MAX_HEIGHT: u64 = 10_000_000;
 
@@ -126,7 +128,11 @@ impl Swarm {
             .count();
         let mut swarm = Self {
             bandwidth_files,
-            uploader: Arc::new(Uploader::new(Trust::new(network.clone()), MAX_OPEN_UPLOADS)),
+            uploader: Arc::new(Uploader::new(
+                Trust::new(network.clone()),
+                MAX_OPEN_UPLOADS,
+                PATIENCE,
+            )),
             progress: Progress {
                 acknowledged: Arc::default(),
                 total,

@@ -9,22 +9,23 @@ use lanternway_relay::{Acknowledgement, NoReceipt, upload_to_any};
 use rand::Rng;
 use tokio::sync::Semaphore;
 
-/// Longer than an origin tries for a receipt, so that a busy network gets no upload twice.
-const PATIENCE: Duration = Duration::from_secs(11);
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 
 /// Uploads descriptors through the authorities' public ports, and verifies the receipts.
 pub struct Uploader {
     trust: RwLock<Arc<Trust>>,
     open: Semaphore,
+    patience: Duration,
 }
 
 impl Uploader {
     /// At most `max_open` uploads wait on an authority at once, and the rest wait their turn.
-    pub fn new(trust: Trust, max_open: usize) -> Self {
+    /// An authority has `patience` to answer before the next is asked as well.
+    pub fn new(trust: Trust, max_open: usize, patience: Duration) -> Self {
         Self {
             trust: RwLock::new(trust.into()),
             open: Semaphore::new(max_open),
+            patience,
         }
     }
 
@@ -51,7 +52,7 @@ impl Uploader {
             let seats = authorities.len();
             authorities.rotate_left(first % seats);
             let failure =
-                match upload_to_any(&Tcp, &trust, &authorities, descriptor, PATIENCE).await {
+                match upload_to_any(&Tcp, &trust, &authorities, descriptor, self.patience).await {
                     Ok(acknowledgement) => return Some(acknowledgement),
                     Err(failure) => failure,
                 };

@@ -57,7 +57,11 @@ pub async fn run(stage: &Stage, shard: usize) -> anyhow::Result<()> {
     };
     let relays = Arc::new(Relays {
         network: stage.network.clone(),
-        uploader: Uploader::new(Trust::new(stage.network.clone()), MAX_OPEN_UPLOADS),
+        uploader: Uploader::new(
+            Trust::new(stage.network.clone()),
+            MAX_OPEN_UPLOADS,
+            lanternway_relay::PATIENCE,
+        ),
         recorder: Recorder::open(&stage.launch.records, &Role::Relays(shard).name())?,
         newest: Mutex::default(),
         acknowledged: Mutex::default(),
