@@ -203,10 +203,16 @@ impl Authority {
             }
         }
         // A new member catches up when it is seated, as the old committee then stamps no more.
+        let is_joining = self
+            .seating
+            .learned()
+            .committee()
+            .seat_of(&cx.identity)
+            .is_none();
         if cx.seat().is_some()
             && self
                 .catch_up
-                .take_if(|catch_up| catch_up.tick(cx, &mut self.fetcher))
+                .take_if(|catch_up| catch_up.tick(cx, &mut self.fetcher, is_joining))
                 .is_some()
         {
             cx.emit(Event::CaughtUp);

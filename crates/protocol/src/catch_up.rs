@@ -23,6 +23,7 @@ pub(crate) struct CatchUp {
     nonce: u64,
     answers: BTreeMap<PublicKey, Answer>,
     ask_again: Duration,
+    began: Option<Duration>,
     enough_since: Option<Duration>,
 }
 
@@ -39,6 +40,7 @@ impl CatchUp {
             nonce: cx.nonce(),
             answers: BTreeMap::new(),
             ask_again: Duration::ZERO,
+            began: None,
             enough_since: None,
         }
     }
@@ -85,7 +87,11 @@ impl CatchUp {
     }
 
     /// Returns whether it has caught up.
-    pub fn tick(&mut self, cx: &mut Context, fetcher: &mut Fetcher) -> bool {
+    ///
+    /// A member that `is_joining` takes over its predecessor's stamps. Its peers answer only once
+    /// their own clocks have seated it, so it gives the slowest clock time to get there.
+    pub fn tick(&mut self, cx: &mut Context, fetcher: &mut Fetcher, is_joining: bool) -> bool {
+        let began = *self.began.get_or_insert(cx.now.monotonic);
         let asking = cx.repeats(&mut self.ask_again, cx.timing.resend);
         let (mut complete, mut partial, mut silent) = (0, 0, 0);
         for peer in cx.peers() {
@@ -120,7 +126,10 @@ impl CatchUp {
             return false;
         }
         let since = *self.enough_since.get_or_insert(cx.now.monotonic);
+        let slowest = began + cx.network().schedule().skew() + cx.timing.resend + cx.timing.grace;
+        let has_heard_all = partial + silent == 0;
         (partial == 0 || cx.is_due(since + cx.timing.view))
             && (silent == 0 || cx.is_due(since + cx.timing.grace))
+            && (!is_joining || has_heard_all || cx.is_due(slowest))
     }
 }
