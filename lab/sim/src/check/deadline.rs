@@ -11,7 +11,11 @@ use super::{
     ensure,
     receipts::{Refusal, Request},
 };
-use crate::{Counts, Hosts, plan::cut, schedule};
+use crate::{
+    Counts, Hosts,
+    plan::{QUORUM, cut},
+    schedule,
+};
 
 /// For how long before the cut the six must have been well and connected: three skews. An
 /// authority that starts later than this may have to sit out, and counts as down.
@@ -127,6 +131,22 @@ impl Deadline {
         Ok(())
     }
 
+    /// The new committee, if six of the old one were there to release it, all in touch with the
+    /// newcomer and with one who holds the hand-over.
+    fn successors(&self, facts: &Facts, old: usize, during: &Range<Duration>) -> Option<Hosts> {
+        let [before, after] = [old, old + 1].map(|epoch| Hosts::from_iter(facts.committees[epoch]));
+        let well = facts.connected(before.iter().chain(after.iter()).collect(), during);
+        let releasers = well.filter(|host| before.contains(host));
+        let is_known = releasers
+            .iter()
+            .any(|host| self.pledges.contains_key(&(host, old as u32 + 1)));
+        let is_clique = well.iter().all(|a| {
+            well.iter()
+                .all(|b| facts.plan.is_sound((a, b), during, |_| true))
+        });
+        (is_known && is_clique && releasers.count() >= QUORUM).then_some(after)
+    }
+
     /// The hosts that sit in every committee that may be the period's. Nothing is owed while a
     /// hand-over that has reached its stated period is still spreading, if a liar or a fault could
     /// show it to members on either side of a cut: neither committee then has a quorum for one period.
@@ -150,6 +170,12 @@ impl Deadline {
         });
         let all: Hosts = facts.committees[first].into_iter().collect();
         let is_excused = is_spreading && facts.connected(all, during) != all;
+        if !is_spreading
+            && due == first + 1
+            && let Some(members) = self.successors(facts, first, during)
+        {
+            return members;
+        }
         all.filter(|host| {
             !is_excused
                 && facts.committees[first..=due.max(first)]

@@ -87,6 +87,18 @@ impl Facts<'_> {
         !self.plan.liars.contains(host)
     }
 
+    /// Whose seat a host was given, unless it is a founder.
+    fn predecessor(&self, host: usize) -> Option<usize> {
+        let seats = self
+            .committees
+            .windows(2)
+            .flat_map(|pair| pair[0].into_iter().zip(pair[1]));
+        seats
+            .filter(|(old, new)| *new == host && old != new)
+            .map(|(old, _)| old)
+            .next()
+    }
+
     /// Whether these honest authorities and the liars make a quorum.
     fn is_quorum_with_liars(&self, honest: Hosts) -> bool {
         honest.count() + self.plan.liars.count() >= QUORUM
@@ -97,7 +109,7 @@ impl Facts<'_> {
         let well =
             candidates.filter(|host| self.is_honest(host) && self.hosts[host].is_well(during));
         let reach: Vec<Hosts> = (0..self.hosts.len())
-            .map(|a| well.filter(|b| a == b || self.plan.is_sound(a, b, during)))
+            .map(|a| well.filter(|b| a == b || self.plan.is_sound((a, b), during, |_| true)))
             .collect();
         let is_clique = |six: &Hosts| six.iter().all(|a| six.iter().all(|b| reach[a].contains(b)));
         well.subsets(QUORUM)

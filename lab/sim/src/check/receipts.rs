@@ -2,7 +2,8 @@
 //!
 //! A receipt rests on the honest authorities that stamped it, its *keepers*. One that loses its disk
 //! stays a keeper if, while it caught up, it could reach another. When the keepers and the liars are
-//! no longer a quorum, the design promises nothing, and the receipt is counted as excused.
+//! no longer a quorum, the design promises nothing, and the receipt is counted as excused. A seat
+//! that is handed over has lost its disk.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -10,7 +11,10 @@ use lanternway_format::{BatchHeader, Digest, Document, Period, Receipt, SignedDe
 use lanternway_protocol::{Certified, UploadError, message::Certificate};
 
 use super::{Facts, Verdict, documents::IDLE_DOCUMENTS, ensure};
-use crate::{Counts, Hosts, plan::HOSTS};
+use crate::{Class, Counts, Hosts, plan::HOSTS};
+
+/// A successor starts long before it is seated. It catches up in no more than this.
+const JOINING: Duration = Duration::from_secs(10);
 
 /// An upload is answered, one way or the other, within this.
 const ANSWER_WITHIN: Duration = Duration::from_secs(20);
@@ -27,6 +31,8 @@ pub(crate) struct Receipts {
     keepers: BTreeMap<Digest, Keepers>,
     /// By host, the latest period named in a receipt that it gave since it last voted.
     acknowledged: [Period; HOSTS],
+    /// The successors that have taken over their seats' stamps.
+    seated: Hosts,
 }
 
 pub(crate) struct Request {
@@ -267,15 +273,34 @@ impl Receipts {
     }
 
     pub fn caught_up(&mut self, facts: &Facts, host: usize) {
-        let during = facts.hosts[host]
-            .process
-            .as_ref()
-            .map_or(facts.now, |process| process.started)..facts.now;
+        let process = facts.hosts[host].process.as_ref();
+        let mut during = process.map_or(facts.now, |process| process.started)..facts.now;
+        if let Some(leaver) = facts
+            .predecessor(host)
+            .filter(|_| !self.seated.contains(host))
+        {
+            self.seated.set(host, true);
+            during.start = during.start.max(facts.now.saturating_sub(JOINING));
+            for keepers in self
+                .keepers
+                .values_mut()
+                .filter(|keepers| keepers.sure.contains(leaver))
+            {
+                keepers.sure.set(leaver, false);
+                keepers.recovering.insert(host, keepers.sure);
+            }
+        }
+        let matters = |class: &Class| {
+            matches!(
+                class,
+                Class::CatchUp | Class::Fetch | Class::Handover | Class::Clock
+            )
+        };
         let was_reached = |source: usize| {
             [host, source]
                 .iter()
                 .all(|end| facts.hosts[*end].is_well(&during))
-                && facts.plan.is_sound(host, source, &during)
+                && facts.plan.is_sound((host, source), &during, matters)
         };
         for keepers in self.keepers.values_mut() {
             match keepers.recovering.remove(&host) {

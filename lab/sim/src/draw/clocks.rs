@@ -1,12 +1,14 @@
 //! Wrong clocks, and the reboots that they make dangerous.
 
+use std::time::Duration;
+
 use lanternway_format::Period;
 use rand::{Rng as _, seq::IteratorRandom as _};
 
 use super::{Draw, EVERY_LINK, WIPE};
 use crate::{
     Class, Disk, Fault, Hosts, Restart, Trigger,
-    plan::{SEATS, cut},
+    plan::{HOSTS, SEATS, cut},
     schedule,
 };
 
@@ -71,7 +73,9 @@ impl Draw {
     /// The fastest clock votes, and is back with nothing before the others reach the cut.
     pub(super) fn reboot_just_before_the_cut(&mut self, period: Period) {
         let honest = (0..SEATS).filter(|host| !self.plan.liars.contains(*host));
-        let Some(host) = honest.max_by_key(|host| self.plan.skews[*host]) else {
+        let fastest = honest.max_by_key(|host| self.plan.skews[*host]);
+        let wrong = self.wrong_clock().filter(|_| self.rng.random());
+        let Some(host) = wrong.or(fastest) else {
             return;
         };
         let (start, trigger) = (
@@ -80,14 +84,21 @@ impl Draw {
         );
         self.restart(host, start..cut(period), trigger, WIPE);
         if period > Period(1) && self.rng.random() {
-            // The others are still signing the round before.
+            // It missed the decision of the round before, which the others are still signing.
+            let missed = cut(period.previous()) - schedule().skew()
+                ..cut(period) - Duration::from_millis(1400);
+            self.lose(
+                missed,
+                [Hosts::from_iter([host]); HOSTS],
+                &[Class::Commit, Class::Decided],
+            );
             self.lose(
                 cut(period.previous())..cut(period),
                 EVERY_LINK,
                 &[Class::Sign],
             );
         }
-        if self.wrong_clock() == Some(host) {
+        if wrong.is_some() {
             // Its clock is set right as it boots.
             let end = cut(period) - self.up_to(1500);
             self.plan.faults.push((

@@ -55,11 +55,35 @@ impl Draw {
                     installers,
                 },
             ));
+            if newcomer == SEATS && self.plan.seed % 3 == 2 {
+                self.leave_uploads_with_slow_clocks(seat, Period(from));
+            }
             if self.rng.random_ratio(1, 3) {
                 self.forget_handover(Period(from));
             }
             period += 1;
         }
+    }
+
+    /// The last uploads before a hand-over reach only the member that leaves and three whose clocks
+    /// are slow, so the newcomer can catch up, and a quorum can vote, without any of them.
+    fn leave_uploads_with_slow_clocks(&mut self, leaver: usize, from: Period) {
+        let (liars, half) = (self.plan.liars, schedule().skew().as_millis() as i64 / 2);
+        let slow = self.some(
+            (0..SEATS)
+                .filter(|host| *host != leaver && !liars.contains(*host))
+                .collect(),
+            3,
+        );
+        self.plan.skews =
+            std::array::from_fn(|host| if slow.contains(host) { -half } else { half });
+        let left_out = Hosts::ALL
+            .filter(|host| host != leaver && !slow.contains(host) && !liars.contains(host));
+        self.lose(
+            cut(from) - Duration::from_secs(10)..cut(from),
+            [left_out; HOSTS],
+            &[Class::Hold],
+        );
     }
 
     /// A member that may have pledged loses its disk, and hears no more of the hand-over for a while.

@@ -161,6 +161,7 @@ impl Draw {
                     ),
                 )
             }
+            Family::Handovers if seed % 5 == 4 => placement(2, 1),
             Family::Split | Family::Receipts | Family::Forks | Family::Expiry => {
                 (self.some(all, 2), Hosts::default())
             }
@@ -211,6 +212,9 @@ impl Draw {
                 &[HoardedUploads, CensoringProposal, FalseOpinions],
                 &[FalseCatchUp],
             ),
+            Family::Handovers if self.plan.seed % 6 == 2 => {
+                (&[FalseOpinions, FalseCatchUp], &[CensoringProposal])
+            }
             Family::Forks => (
                 &[HiddenDocument],
                 &[Silent, CensoringProposal, FalseOpinions, Selective],
