@@ -25,8 +25,12 @@ use crate::inbox::Source;
 /// A sweep takes a period, but no longer than this.
 const MAX_SWEEP: Duration = Duration::from_secs(20 * 60);
 
-/// A sweep slows down rather than start more probes than this in a second.
-const MAX_PROBES_PER_SECOND: u32 = 2000;
+/// A sweep slows down rather than start more probes than this in a second, so that probes don't
+/// starve the rounds of a test network with short periods.
+const MAX_PROBES_PER_SECOND: u32 = 500;
+
+/// A list that is too long for that pace is still swept in this time.
+const MAX_SLOWED_SWEEP: Duration = Duration::from_secs(60);
 
 /// The most probes open at once for the sweep, for second tries, and for each origin's newcomers.
 const MAX_OPEN_PROBES: usize = 384;
@@ -216,7 +220,11 @@ impl Findings {
 
 fn sweep_time(network: &Network, listed: usize) -> Duration {
     let at_full_pace = Duration::from_secs(listed as u64) / MAX_PROBES_PER_SECOND;
-    network.schedule().length.min(MAX_SWEEP).max(at_full_pace)
+    network
+        .schedule()
+        .length
+        .min(MAX_SWEEP)
+        .max(at_full_pace.min(MAX_SLOWED_SWEEP))
 }
 
 #[cfg(test)]
