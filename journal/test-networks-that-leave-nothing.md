@@ -7,10 +7,13 @@ range, and an upload storm makes tens of thousands of outgoing connections from 
 down to the children would hold the ports, but then the `command` in `nodes.json` couldn't start a node by itself, and a dead
 node would still accept connections.
 
-So ports are drawn from below the ephemeral range, and claimed by holding the UDP port of the same number. That needs no lock
+So ports are drawn from outside the ephemeral range, and claimed by holding the UDP port of the same number. That needs no lock
 file, ends with the process, and keeps parallel tests apart.
 
-One hole remained, found by reading and not by a failure: on a resume the swarm drew its 128 ports before the nodes' 21 were
+I first took that range to start at 32768, as Linux's default does. On machines where it is 16384 to 32767, ten of ten parallel
+lab runs died with "Address already in use", so it is now read from the kernel.
+
+Another hole was found by reading and not by a failure: on a resume the swarm drew its 128 ports before the nodes' 21 were
 claimed again. That is a clash in about one resume in nine (fixed in 263455a).
 
 ## Children

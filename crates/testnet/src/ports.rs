@@ -2,18 +2,21 @@
 //!
 //! A node must come back on the port that the network file names. A port that the kernel picks
 //! is no good for that, since any outgoing connection may take it meanwhile. So ports come from
-//! below the ephemeral range, and each is claimed by holding the UDP port of the same number,
+//! outside the ephemeral range, and each is claimed by holding the UDP port of the same number,
 //! which keeps other test networks away and ends with this process.
 
 use std::collections::hash_map::{Entry, HashMap};
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
-use std::ops::Range;
+use std::sync::LazyLock;
 
-use rand::Rng;
+use rand::seq::IndexedRandom;
 
-/// Linux's ephemeral ports start at 32768, and other systems' at 49152.
-const RANGE: Range<u16> = 10_000..32_768;
+const EPHEMERAL_RANGE_FILE: &str = "/proc/sys/net/ipv4/ip_local_port_range";
+/// Services tend to have their ports below this.
+const LOWEST: u16 = 10_000;
+/// Enough for the largest test network.
+const MIN_CANDIDATES: usize = 2000;
 const MAX_TRIES: usize = 1000;
 
 /// The ports claimed so far. Dropping it lets them go.
@@ -25,8 +28,11 @@ pub struct Ports {
 impl Ports {
     /// Claims a free port on 127.0.0.1.
     pub fn free(&mut self) -> io::Result<SocketAddr> {
-        for _ in 0..MAX_TRIES {
-            let address = (Ipv4Addr::LOCALHOST, rand::rng().random_range(RANGE)).into();
+        static CANDIDATES: LazyLock<Vec<u16>> = LazyLock::new(|| {
+            candidates(&std::fs::read_to_string(EPHEMERAL_RANGE_FILE).unwrap_or_default())
+        });
+        for &port in CANDIDATES.choose_multiple(&mut rand::rng(), MAX_TRIES) {
+            let address = (Ipv4Addr::LOCALHOST, port).into();
             if self.claims.contains_key(&address) {
                 continue;
             }
@@ -37,7 +43,7 @@ impl Ports {
         }
         Err(io::Error::new(
             io::ErrorKind::AddrInUse,
-            format!("no port in {RANGE:?} is free"),
+            format!("{MAX_TRIES} ports were tried"),
         ))
     }
 
@@ -47,5 +53,32 @@ impl Ports {
             unclaimed.insert(UdpSocket::bind(address)?);
         }
         TcpListener::bind(address).map(drop)
+    }
+}
+
+/// The ports outside the ephemeral range, given as `LOW HIGH`; all, if that leaves too few.
+fn candidates(ephemeral: &str) -> Vec<u16> {
+    let bounds: Vec<u16> = ephemeral.split_whitespace().flat_map(str::parse).collect();
+    let [low, high] = bounds.try_into().unwrap_or([32_768, u16::MAX]);
+    let outside: Vec<u16> = (LOWEST..=u16::MAX)
+        .filter(|port| !(low..=high).contains(port))
+        .collect();
+    if outside.len() < MIN_CANDIDATES {
+        (LOWEST..=u16::MAX).collect()
+    } else {
+        outside
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::candidates;
+
+    #[test]
+    fn candidates_avoid_the_ephemeral_range_where_it_leaves_room() {
+        let around: Vec<u16> = (10_000..16_384).chain(32_768..=65_535).collect();
+        assert_eq!(candidates("16384\t32767\n"), around);
+        assert_eq!(candidates("1024\t65535\n").len(), 55_536);
+        assert_eq!(candidates("").last(), Some(&32_767));
     }
 }
