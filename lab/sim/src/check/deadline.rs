@@ -120,9 +120,15 @@ impl Deadline {
             at.saturating_sub(SETTLE)..facts.now,
             schedule().round_at(crate::plan::ORIGIN + *at),
         );
-        let [now, next] =
-            [round, round.next()].map(|period| self.members(facts, documents, period, &during));
-        let owing = facts.connected(now.filter(|host| next.contains(host)), &during);
+        // A member that was seated a moment ago must still catch up, like one that has just started.
+        let rounds = [
+            schedule().round_at(crate::plan::ORIGIN + during.start),
+            round,
+            round.next(),
+        ];
+        let members = rounds.map(|period| self.members(facts, documents, period, &during));
+        let throughout = Hosts::ALL.filter(|host| members.iter().all(|each| each.contains(host)));
+        let owing = facts.connected(throughout, &during);
         ensure!(
             !owing.contains(*origin),
             UploadSucceeds,

@@ -41,7 +41,10 @@ impl Draw {
                 newcomer
             };
             let count = self.rng.random_range(1..=3);
-            let installers = self.some(founders, count);
+            let installers = self.some(
+                founders.filter(|host| !self.plan.down.contains(host)),
+                count,
+            );
             for before in [9000, 3000, 1500, 800] {
                 self.upload(cut(Period(from)) - Duration::from_millis(before));
             }

@@ -1,0 +1,47 @@
+# Making the model and the simulator able to fail
+
+## The model
+
+| Option | Verdict |
+|---|---|
+| stateright over the real code | Not tried: its state has clocks, nonces and digests, so no two runs meet |
+| spin | No symmetry reduction, and one more program for CI to install |
+| **stateright over the rules, with the honest authorities sorted** | Chosen (`02c8c3e`) |
+
+Leaders are what make authorities differ. Letting every leader be a liar removes that and only adds
+behaviours, so sorting is sound, and the real size became reachable: 6 of 9 over two views in 4.1
+million states. Signing as a step of its own multiplied the states (1.29 million against 0.27 at
+three views of four; four views didn't finish in 170 s). Deriving it from the commit certificate,
+with no memory of what was signed, is smaller and is the worst case for a lost disk.
+
+Wrong guess: that using the commit as the signature would fail in three views. It takes four, since
+each value needs two honest commits from different views.
+
+Writing the hand-over model showed two traps before any code had them. A pledge must be past rounds
+*sat out*, not only those entered. And a committee must not release itself before it has begun, or
+epochs `e` and `e + 2` act in one period.
+
+## Signatures
+
+With Ed25519 a faulty period costs about 70 ms, with a hash about 20 ms, both on a busy machine. A
+cargo feature would have put a switch that accepts forgeries into the product, one feature
+unification away from a release. So the soak edits a copy of the sources, as the mutants do.
+
+## Mutants that survived
+
+37 of the first 45 were caught within 300 seeds. The other eight:
+
+| Mutant | Why it survived | What changed |
+|---|---|---|
+| `no-probe` | The liar asked for acceptances of its invented relay, and threw them away | It assembles them |
+| `certificates-never-expire` | The liar named old certificates that it no longer served | It serves them |
+| `pledge-on-data-disk` | Gossip restored the pledge before the cut | A fault that also loses the gossip |
+| `ignore-caches` | Caches always answered before the next cut | Slow caches |
+| `catch-up-from-first-five` | Backups were mostly too old to be dangerous: fetching the document gave the holders time | Recent backups, and more seeds |
+| `sign-after-later-vote` | The authority had always signed already | It misses the earlier decision |
+| No joining a view change on three requests | Six connected authorities all time out by themselves; joining only saves time | Removed: not a rule that a promise needs |
+| Forgetting an upload once listed | Votes share one parent, so a document that passes over another has voters who never saw it, and still carry the upload. What is left needs a stamp, a hidden document and a censoring leader in one round, and 300 seeds of `forks` didn't find it | Removed. The rule stays, as it is cheap, but the simulator has not shown that it is needed |
+
+Checks on one authority's own words (`NoContradiction`, `SignsInTurn`) catch most mutants long before
+two documents exist, which is why they are there: a forgetful voter is a fault even in a run where
+the liars fail to use it.
