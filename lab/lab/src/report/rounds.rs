@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternway_format::{Digest, Period, Timestamp};
+use lanternway_format::{Digest, Period, Schedule, Timestamp};
 use lanternway_herd::WaveRecord;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::figures::{Spread, Waits};
 use super::history::History;
 use crate::record::{Event, Line, Traffic};
+use crate::stage::Stage;
 
 /// Times are seconds after the cut, and are missing where the thing never happened.
 #[derive(Serialize)]
@@ -102,6 +103,96 @@ pub fn rounds(history: &History) -> anyhow::Result<Vec<Round>> {
     history.stage.scenario.rounds().map(round).collect()
 }
 
+/// What the honest nodes' events say of one period.
+#[derive(Default)]
+struct Tally<'a> {
+    signers: BTreeMap<Digest, BTreeSet<&'a str>>,
+    signed: Option<Timestamp>,
+    published: FirstTimes<'a>,
+    authorities: FirstTimes<'a>,
+    caches: FirstTimes<'a>,
+    signatures: Option<usize>,
+    files: BTreeSet<Digest>,
+    view: Option<u32>,
+    relays: Option<usize>,
+    delta_bytes: Option<usize>,
+    snapshot_bytes: Option<usize>,
+    traffic: BTreeMap<Traffic, BTreeMap<&'a str, u64>>,
+    wave: WaveRecord,
+}
+
+type FirstTimes<'a> = BTreeMap<&'a str, Timestamp>;
+
+impl<'a> Tally<'a> {
+    fn add(&mut self, history: &History, line: &'a Line) -> anyhow::Result<()> {
+        let (node, time) = (line.node.as_str(), line.time_ms);
+        match &line.event {
+            Event::Signature { digest, line, .. } => {
+                let seats = self.signers.entry(*digest).or_default();
+                seats.extend(line.split(' ').nth(1));
+                if seats.len() >= history.stage.network.founders().quorum() {
+                    self.signed.get_or_insert(time);
+                }
+            }
+            _ if history.liars.contains(node) => {}
+            Event::Served {
+                signatures, file, ..
+            } => {
+                let servers = if is_authority(node) {
+                    &mut self.authorities
+                } else {
+                    &mut self.caches
+                };
+                servers.entry(node).or_insert(time);
+                self.signatures.get_or_insert(signatures.lines().count());
+                self.files.insert(*file);
+            }
+            Event::Published { .. } => {
+                self.published.entry(node).or_insert(time);
+            }
+            Event::Decided { view, .. } => self.view = self.view.or(Some(*view)),
+            Event::Sizes {
+                relays,
+                delta_bytes,
+                snapshot_bytes,
+                ..
+            } => {
+                self.relays = Some(*relays);
+                self.delta_bytes = self.delta_bytes.or(*delta_bytes);
+                self.snapshot_bytes = self.snapshot_bytes.or(*snapshot_bytes);
+            }
+            Event::Traffic { class, bytes, .. } => {
+                let senders = self.traffic.entry(*class).or_default();
+                *senders.entry(node).or_default() += bytes;
+            }
+            Event::Wave { record, .. } => self.wave.merge(&WaveRecord::deserialize(record)?),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn last_served(&self, hindered: &BTreeSet<&str>) -> Option<Timestamp> {
+        let well = self
+            .authorities
+            .iter()
+            .filter(|(node, _)| !hindered.contains(*node));
+        well.map(|(_, time)| time)
+            .max()
+            .or(self.authorities.values().max())
+            .copied()
+    }
+
+    fn fan_out(&self, stage: &Stage, hindered: &BTreeSet<&str>) -> Option<f64> {
+        let signed = self.signed?;
+        let names = stage.prepared.caches().iter().map(|cache| &*cache.name);
+        let served = names
+            .filter(|name| !hindered.contains(name))
+            .map(|name| self.caches.get(name));
+        let waits = served.map(|time| time.map_or(f64::INFINITY, |time| seconds(signed, *time)));
+        Some(Spread::of(waits)?.p99).filter(|wait| wait.is_finite())
+    }
+}
+
 fn summarise(
     history: &History,
     round: u32,
@@ -109,146 +200,79 @@ fn summarise(
     spans: &[Span],
 ) -> anyhow::Result<Round> {
     let (schedule, period) = (history.stage.schedule(), history.stage.period(round));
-    let (cut, top) = (schedule.cut(period), schedule.valid_after(period));
-    // A fault that starts or ends with a period is recorded a few milliseconds after it.
-    let slack = schedule.length / 100;
-    let in_round = |span: &&Span| {
-        let is_by_cut = !span.node.starts_with("authority") || span.is_lie;
-        let from = if is_by_cut {
-            cut
-        } else {
-            top - schedule.length
-        };
-        span.from < from + schedule.length && (span.from >= from || span.until > from + slack)
-    };
-    let mut faults = BTreeMap::<String, BTreeSet<&str>>::new();
-    for span in spans.iter().filter(in_round) {
-        faults
-            .entry(span.kind.clone())
-            .or_default()
-            .insert(span.node);
-    }
-    let hindered: BTreeSet<&str> = spans
+    let mut tally = Tally::default();
+    lines.iter().try_for_each(|line| tally.add(history, line))?;
+    let hindering = spans.iter().filter(|span| span.hinders(schedule, period));
+    let hindered = hindering.map(|span| span.node).collect();
+    let mut faults = BTreeMap::<&str, BTreeSet<&str>>::new();
+    for span in spans
         .iter()
-        .filter(|span| span.from < schedule.deadline(period) && span.until > cut + slack)
-        .filter(|span| !matches!(&*span.kind, "flood" | "renew-key"))
-        .map(|span| span.node)
-        .collect();
-
-    let mut signers = BTreeMap::<Digest, BTreeSet<&str>>::new();
-    let (mut authorities, mut caches) = (
-        BTreeMap::<&str, Timestamp>::new(),
-        BTreeMap::<&str, Timestamp>::new(),
-    );
-    let mut traffic = BTreeMap::<Traffic, BTreeMap<&str, u64>>::new();
-    let (mut signed, mut signatures, mut view, mut files, mut wave) =
-        (None, None, None, BTreeSet::new(), WaveRecord::default());
-    let mut published = BTreeMap::new();
-    let mut sizes = (None, None, None);
-    for Line {
-        time_ms,
-        node,
-        event,
-    } in lines
+        .filter(|span| span.belongs_to(schedule, period))
     {
-        let is_honest = !history.liars.contains(node);
-        match event {
-            Event::Signature { digest, line, .. } => {
-                let seats = signers.entry(*digest).or_default();
-                seats.extend(line.split(' ').nth(1));
-                if seats.len() >= history.stage.network.founders().quorum() {
-                    signed.get_or_insert(*time_ms);
-                }
-            }
-            Event::Served {
-                signatures: block,
-                file,
-                ..
-            } if is_honest => {
-                if node.starts_with("cache") {
-                    &mut caches
-                } else {
-                    &mut authorities
-                }
-                .entry(node)
-                .or_insert(*time_ms);
-                signatures.get_or_insert(block.lines().count());
-                files.insert(file);
-            }
-            Event::Published { .. } if is_honest => drop(published.entry(node).or_insert(*time_ms)),
-            Event::Decided { view: decided, .. } if is_honest => drop(view.get_or_insert(*decided)),
-            Event::Sizes {
-                relays,
-                delta_bytes,
-                snapshot_bytes,
-                ..
-            } => {
-                sizes = (
-                    Some(*relays),
-                    delta_bytes.or(sizes.1),
-                    snapshot_bytes.or(sizes.2),
-                )
-            }
-            Event::Traffic { class, bytes, .. } if is_honest => {
-                *traffic.entry(*class).or_default().entry(node).or_default() += bytes
-            }
-            Event::Wave { record, .. } => wave.merge(&serde_json::from_value(record.clone())?),
-            _ => {}
-        }
+        faults.entry(&span.kind).or_default().insert(span.node);
     }
-
-    let seconds = |from: Timestamp, to: Timestamp| (to.0 as f64 - from.0 as f64) / 1000.0;
-    let last = authorities
-        .iter()
-        .filter(|(node, _)| !hindered.contains(*node))
-        .map(|(_, time)| *time)
-        .max()
-        .or(authorities.values().max().copied());
-    let well = history
-        .stage
-        .prepared
-        .caches()
-        .iter()
-        .filter(|cache| !hindered.contains(&*cache.name));
-    let fan_out = signed.and_then(|signed| {
-        Spread::of(well.map(|cache| {
-            caches
-                .get(&*cache.name)
-                .map_or(f64::INFINITY, |time| seconds(signed, *time))
-        }))
-    });
+    let after_cut = |time: &Timestamp| seconds(schedule.cut(period), *time);
+    let last_served = tally.last_served(&hindered);
+    let spread = |(class, sent): (&Traffic, &BTreeMap<_, u64>)| {
+        Some((
+            *class,
+            Spread::of(sent.values().map(|bytes| *bytes as f64))?,
+        ))
+    };
     Ok(Round {
         round,
         period,
         faults: faults
             .into_iter()
-            .map(|(kind, nodes)| (kind, nodes.len()))
+            .map(|(kind, nodes)| (kind.into(), nodes.len()))
             .collect(),
-        signed_s: signed.map(|time| seconds(cut, time)),
-        published_s: Spread::of(published.into_values().map(|time| seconds(cut, time))),
-        first_served_s: authorities.values().min().map(|time| seconds(cut, *time)),
-        last_served_s: last.map(|time| seconds(cut, time)),
-        margin_s: last.map(|time| seconds(time, schedule.deadline(period))),
-        served_by: authorities.len(),
-        signatures,
-        files: files.len(),
-        view,
-        fan_out_s: fan_out
-            .map(|spread| spread.p99)
-            .filter(|seconds| seconds.is_finite()),
-        relays: sizes.0,
-        delta_bytes: sizes.1,
-        snapshot_bytes: sizes.2,
-        peer_bytes: traffic
-            .into_iter()
-            .filter_map(|(class, sent)| {
-                Some((
-                    class,
-                    Spread::of(sent.into_values().map(|bytes| bytes as f64))?,
-                ))
-            })
-            .collect(),
-        waits: Waits::by_class(&wave),
-        wave,
+        signed_s: tally.signed.as_ref().map(after_cut),
+        published_s: Spread::of(tally.published.values().map(after_cut)),
+        first_served_s: tally.authorities.values().min().map(after_cut),
+        last_served_s: last_served.as_ref().map(after_cut),
+        margin_s: last_served.map(|time| seconds(time, schedule.deadline(period))),
+        served_by: tally.authorities.len(),
+        signatures: tally.signatures,
+        files: tally.files.len(),
+        view: tally.view,
+        fan_out_s: tally.fan_out(&history.stage, &hindered),
+        relays: tally.relays,
+        delta_bytes: tally.delta_bytes,
+        snapshot_bytes: tally.snapshot_bytes,
+        peer_bytes: tally.traffic.iter().filter_map(spread).collect(),
+        waits: Waits::by_class(&tally.wave),
+        wave: tally.wave,
     })
+}
+
+impl Span<'_> {
+    /// Whether a scenario would put it in this period.
+    fn belongs_to(&self, schedule: &Schedule, period: Period) -> bool {
+        let from = if is_authority(self.node) && !self.is_lie {
+            schedule.valid_after(period.previous())
+        } else {
+            schedule.cut(period)
+        };
+        self.from < from + schedule.length && (self.from >= from || self.outlasts(from, schedule))
+    }
+
+    /// Whether it could keep its node from serving the period's document on time.
+    fn hinders(&self, schedule: &Schedule, period: Period) -> bool {
+        !matches!(&*self.kind, "flood" | "renew-key")
+            && self.from < schedule.deadline(period)
+            && self.outlasts(schedule.cut(period), schedule)
+    }
+
+    /// A fault that ends at some moment is recorded a few milliseconds after it.
+    fn outlasts(&self, time: Timestamp, schedule: &Schedule) -> bool {
+        self.until > time + schedule.length / 100
+    }
+}
+
+fn is_authority(node: &str) -> bool {
+    node.starts_with("authority")
+}
+
+fn seconds(from: Timestamp, to: Timestamp) -> f64 {
+    (to.0 as f64 - from.0 as f64) / 1000.0
 }

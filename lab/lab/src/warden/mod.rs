@@ -12,6 +12,7 @@ mod station;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::ensure;
 use lanternway_format::{Period, Timestamp};
 use lanternway_testnet::Ports;
 use serde_json::json;
@@ -50,6 +51,7 @@ pub struct Warden {
     active: Vec<(Episode, Timestamp)>,
     /// When the process may next start, and the id of the crash that then ends.
     may_start: (Timestamp, Option<usize>),
+    last_crash: Option<String>,
     /// What the process will find at its next start.
     finds: (Journal, Disk),
     /// The next period whose cut needs a measurement.
@@ -100,6 +102,7 @@ impl Warden {
                     Disk::New
                 },
             ),
+            last_crash: None,
             active: Vec::new(),
             stage,
             role,
@@ -120,7 +123,7 @@ impl Warden {
 
     /// Returns at `stop`, or once a load generator has run all its waves.
     pub async fn run(mut self, stop: CancellationToken) -> anyhow::Result<()> {
-        while !stop.is_cancelled() && !self.is_done() {
+        while !stop.is_cancelled() && !self.is_done()? {
             block_in_place(|| self.advance())?;
             tokio::select! {
                 () = sleep_until(self.next_change()) => {}
@@ -142,28 +145,33 @@ impl Warden {
         Ok(())
     }
 
-    fn is_done(&mut self) -> bool {
-        match self.child.ended() {
-            Some(status) if status.success() && matches!(self.role, Role::Clients(_)) => {
-                return true;
-            }
-            Some(status) => {
-                let (now, log) = (Timestamp::now(), self.stage.log_file(self.role));
-                tracing::warn!(
-                    "{} ended by itself ({status}); see {}",
-                    self.role.name(),
-                    log.display()
-                );
-                self.recorder.record(Event::fault(
-                    unplanned_id(now),
-                    "crash",
-                    json!({ "status": status.to_string() }),
-                ));
-                self.may_start = (now + CRASH_PAUSE, Some(unplanned_id(now)));
-            }
-            None => {}
+    /// Notices a process that has ended by itself, and says whether its work is done.
+    fn is_done(&mut self) -> anyhow::Result<bool> {
+        let Some(status) = self.child.ended() else {
+            return Ok(false);
+        };
+        if status.success() && matches!(self.role, Role::Clients(_)) {
+            return Ok(true);
         }
-        false
+        let log = std::fs::read_to_string(self.stage.log_file(self.role)).unwrap_or_default();
+        let last_words = log.lines().next_back().unwrap_or("it logged nothing");
+        let news = format!(
+            "{} ended by itself ({status}): {last_words}",
+            self.role.name()
+        );
+        // Without its relays the rest of a run would test nothing.
+        ensure!(!matches!(self.role, Role::Relays(_)), news);
+        if self.last_crash.replace(news.clone()).as_ref() != Some(&news) {
+            tracing::warn!("{news}");
+        }
+        let now = Timestamp::now();
+        self.recorder.record(Event::fault(
+            unplanned_id(now),
+            "crash",
+            json!({ "status": status.to_string() }),
+        ));
+        self.may_start = (now + CRASH_PAUSE, Some(unplanned_id(now)));
+        Ok(false)
     }
 
     fn next_change(&self) -> Timestamp {
