@@ -18,7 +18,8 @@ ROOT = Path(__file__).resolve().parents[1]
 
 def run(lab: Path, scenario: Path, seed: int | None, out: Path) -> tuple[bool, Counter[str]]:
     folder = out / scenario.stem
-    command = [str(lab), "run", str(scenario), "--out", str(folder), *(["--seed", str(seed)] if seed else [])]
+    options = ["--out", str(folder), "--checker", str(ROOT / "checker/check.py")]
+    command = [str(lab), "run", str(scenario), *options, *(["--seed", str(seed)] if seed else [])]
     with folder.with_suffix(".log").open("w") as log:
         passed = subprocess.run(command, stdout=log, stderr=log, check=False).returncode == 0
     counts: Counter[str] = Counter()

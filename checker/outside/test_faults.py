@@ -162,3 +162,19 @@ def test_the_shortest_period_works(bare: Testnet) -> None:
     first = bare.next_round()
     for period in range(first, first + 10):
         bare.on_time(period, bare.authorities)
+
+
+def test_nodes_that_were_away_serve_the_periods_that_they_missed(net: Testnet) -> None:
+    paused, killed = [net.authorities[0], net.caches[0]], net.authorities[1]
+    first = net.verified(killed.document()).period
+    for node in paused:
+        node.send(signal.SIGSTOP)
+    killed.kill()
+    last = net.next_round() + 2
+    sleep_until(net.network.valid_after_ms(last))
+    for node in paused:
+        node.send(signal.SIGCONT)
+    net.restart(killed)
+    wipe(net, [net.authorities[2], net.caches[1]])
+    net.on_time(last + 1, net.authorities)
+    assert [(node.name, p) for node in net.nodes for p in range(first, last + 1) if not node.document(p)] == []

@@ -1,0 +1,51 @@
+# Judging a history without trusting the product
+
+The promises say "whenever six honest authorities can reach each other" and "the next document that authority votes on".
+A checker has to turn these into rules, and every loose rule is a place where a broken product passes.
+
+## Who decides that a period was due
+
+| Option | Why not, or why |
+|---|---|
+| Ask the authorities who was connected | A product that wrongly thinks itself cut off excuses itself |
+| Count the authorities that have no fault | Too kind: four that each lose one link to a fifth still leave six fully linked, and a 30 ms delay would excuse a period |
+| Find every six that were pairwise linked, from the faults that were caused | Chosen. There are only 84 groups of six |
+
+Every member of such a six must serve by the deadline, not just one of them. An authority that restarted without its
+journal is excused only if it didn't vote.
+
+A rule for "published late or not at all" can never fail, so `recovery` was added: six that come together a quarter period
+before the next cut must finish.
+
+## Pooling signatures is too weak alone
+
+Two candidates reach six only if each gets four honest signatures, and a run on real
+processes seldom gets there. One honest signature on a second body shows the same defect, so the check fails on that too.
+
+## The one excuse for a lost upload
+
+The first draft failed `crashes.toml` with 20 lost uploads. All had been acknowledged in the six
+seconds before all nine authorities lost disk and journal together, so no copy existed. The alternatives were to excuse any
+receipt followed by a lost disk, which would hide a failure to catch up, or to excuse only a quorum lost at once. The second
+was chosen, and those receipts are counted apart. Disks lost three at a time excuse nothing.
+
+## Overload is not an excuse
+
+The first drawn runs fell in a stall of the shared host's disk (load 300 on 32 cores), and missed three to five periods in a
+row. The easy guess was noise. The traffic figures said otherwise: upload messages from one authority had grown from 1.3 MB
+a period to 33 MB, for the same 500 uploads, and six complete votes took 8 to 10 s. Every retry by a waiting relay was a new
+batch, so a slow network made itself slower. A backlog alone (`checker/scenarios/backlog.toml`) gave 30 to 51 MB but met its
+deadlines, even on two cores. The protocol was changed in c40ab39. So the checker has no allowance for load, and the campaign
+prints the load beside each verdict.
+
+## What the lab couldn't find
+
+The lab waits for a killed process and asks only for the current period. A script that knows only the public interface
+doesn't, and `checker/outside` found these in its first runs:
+
+| Seen | Cause |
+|---|---|
+| An authority restarted straight after SIGKILL refused to start, in 4 of about 40 tries | The dead process's other threads still held its locks |
+| `fetch` took 11 to 13 s with four authorities paused, and the usable list expired meanwhile | It waited out each silent authority, though all others had nothing newer |
+| `GET /v1/document/N` stayed 404 on an authority that had been away in period N | Only caches fetched what they had missed |
+| "Address already in use" on a host whose ephemeral ports are 16384 to 32767 | Free ports were drawn from a fixed range |
