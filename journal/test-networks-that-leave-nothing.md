@@ -33,7 +33,9 @@ them all. `up_runs_stops_and_resumes` kills `up` with a paused authority under i
 Genesis is part of the network's identity, so it must be fixed before the first upload, and `up` can't simply wait for the
 relays. It allows 6 ms of processor time a relay. With 8,000 relays on two cores of a busy machine the uploads took 21.7 s of
 the 27.7 s allowed (5f72c2c, release build). Where the guess is too low the first list is short and the second is whole: at a
-load average of 120 on 32 cores they had 5,013 and 8,005 relays.
+load average of 120 on 32 cores they had 5,013 and 8,005 relays. Six networks of 300 relays started at once on eight cores gave
+a first list of 159, so there are now two more seconds for the start itself. Holding back the first vote until the receipts are
+in would be exact, but needs a switch in the authority that only tests use, and would make period 1 late.
 
 Short periods showed two faults elsewhere. At `--period 3s` a view lasted 125 ms, less than checking a first proposal took on
 two shared cores, so no document ever came, and nothing listed meant that the next round was as heavy (fixed in 475b75f). The

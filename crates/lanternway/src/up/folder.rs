@@ -17,6 +17,8 @@ use super::{Options, USEFUL_CORES};
 const SIZE_FILE: &str = "up.toml";
 const FORMAT: u32 = 1;
 
+/// How long a busy machine may take from starting the authorities to any receipt at all.
+const FIRST_RECEIPT: Duration = Duration::from_secs(2);
 /// What one relay's first upload costs the whole network in processor time, with room to spare.
 const FIRST_UPLOAD: Duration = Duration::from_millis(6);
 
@@ -116,7 +118,7 @@ impl Folder {
         let cores = std::thread::available_parallelism()
             .map_or(1, usize::from)
             .min(USEFUL_CORES);
-        let uploading = FIRST_UPLOAD * (size.relays / cores) as u32;
+        let uploading = FIRST_RECEIPT + FIRST_UPLOAD * (size.relays / cores) as u32;
         let plan = Plan {
             genesis: Plan::soonest_genesis(size.period, uploading),
             bandwidth_files: size.relays > 0,
