@@ -5,7 +5,7 @@
 //! | `protocol` | Feeds the state machine, sharing its time fairly between peers and uploads |
 //! | `disk` | Stores in groups, then lets out messages, receipts and documents |
 //! | `links` | TLS to and from the other authorities |
-//! | `prober` | Probes relays, and asks the fallback caches at the start |
+//! | `prober` | Probes relays, and fetches documents from other nodes' public ports |
 //! | `files` | Takes up changes to the configuration, keys and bandwidth file |
 //! | the caller's runtime | The public port, and nothing that a round waits for |
 

@@ -7,7 +7,7 @@ use std::{
     sync::{Arc, mpsc},
 };
 
-use lanternway_cache::{Archive, ArchiveError, Limits, Server, take_over};
+use lanternway_cache::{Archive, ArchiveError, Limits, Server, fill_history, take_over};
 use lanternway_client::Endpoint;
 use lanternway_format::{Network, Signer, config::FileError, keyring::Keyring};
 use lanternway_protocol::{Authority, Node, Start, StartError};
@@ -132,6 +132,9 @@ async fn serve(
             .sweep(state.list.subscribe(), signer.identity),
     );
     prober_runtime.spawn(fallbacks::check(state.clone(), newest.clone()));
+
+    let filling = fill_history(network.clone(), archive.clone());
+    threads.keep(&prober_runtime, async { match filling.await {} });
 
     let (ordered, turns) = mpsc::sync_channel(MAX_WAITING_TURNS);
     let committer = Committer {

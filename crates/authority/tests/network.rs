@@ -184,11 +184,20 @@ async fn an_upload_outlives_its_origins_disk_and_a_stopped_relay_loses_running()
         })
         .await;
 
+    network
+        .document_where(1, "a gap", |body| body.height > promised.body().height + 1)
+        .await;
     network.start_seat(0);
     let first_served = network.document_where(0, "a document", |_| true).await;
     assert!(first_served.period() >= promised.period());
     let voted = |body: &Body| body.period > promised.period() && body.voters[0].index() == 0;
     network.document_where(0, "its vote", voted).await;
+
+    let first = wire::document_path(promised.period().0);
+    until("the lost history", async || {
+        (network.request(0, http::get(&first)).await.status() == StatusCode::OK).then_some(())
+    })
+    .await;
 
     drop(answering);
     network

@@ -78,7 +78,12 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
         )
         .await
     };
-    let follower = Follower::new(network.clone(), archive.clone(), server.gate(), address);
+    let follower = Follower::new(
+        network.clone(),
+        archive.clone(),
+        server.gate(),
+        Some(address),
+    );
     let routes = Routes {
         network: network.clone(),
         key: key.clone(),

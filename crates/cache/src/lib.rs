@@ -17,6 +17,7 @@ mod takeover;
 pub use archive::{Archive, ArchiveError, HISTORY_DOCUMENTS};
 pub use config::Config;
 pub use daemon::{CacheError, run};
+pub use follow::fill_history;
 pub use follow::sources::{FOLLOWERS_PER_AUTHORITY, Kind, Sources, search_step};
 pub use metrics::Metrics;
 pub use server::{BEFORE_PREFIX, Gate, Limits, MAX_HEAD_BYTES, NOW_QUERY, Server, text_reply};

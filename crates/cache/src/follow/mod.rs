@@ -37,7 +37,7 @@ const LAST_RETRY: Duration = Duration::from_secs(30);
 pub(crate) struct Follower {
     archive: Archive,
     gate: Gate,
-    own_address: Endpoint,
+    own_address: Option<Endpoint>,
     trust: Mutex<Trust>,
     /// Set once a whole search has found nothing newer, and at least one source has said so.
     confirmed: watch::Sender<bool>,
@@ -57,17 +57,24 @@ enum SourceError {
     Unwanted(Period),
 }
 
+/// Fetches the older documents that `archive` lacks, for a host that gets new ones by itself.
+pub async fn fill_history(network: Arc<Network>, archive: Archive) -> Infallible {
+    Follower::new(network, archive, Gate::default(), None)
+        .fill_gaps()
+        .await
+}
+
 impl Follower {
     pub(crate) fn new(
         network: Arc<Network>,
         archive: Archive,
         gate: Gate,
-        own_address: SocketAddr,
+        own_address: Option<SocketAddr>,
     ) -> Self {
         Self {
             archive,
             gate,
-            own_address: own_address.into(),
+            own_address: own_address.map(Endpoint::from),
             trust: Mutex::new(Trust::new(network)),
             confirmed: watch::Sender::new(false),
         }
@@ -83,13 +90,7 @@ impl Follower {
 
     async fn follow(&self) -> Infallible {
         loop {
-            let held = self.archive.newest();
-            if let Some(held) = &held {
-                self.trust
-                    .lock()
-                    .expect("no panic under the lock")
-                    .learn(held);
-            }
+            let held = self.learn_newest();
             let sources = self.sources();
             let kinds = sources.waits(held.is_some(), &mut rand::rng());
             let waits = kinds
@@ -201,8 +202,13 @@ impl Follower {
         }
         self.gate.open();
         tracing::info!(documents = self.archive.periods().len(), "caught up");
-        let mut tried = None;
+        self.fill_gaps().await
+    }
+
+    async fn fill_gaps(&self) -> Infallible {
+        let (mut newest, mut tried) = (self.archive.subscribe(), None);
         loop {
+            self.learn_newest();
             let newest_period = self.archive.newest_period().unwrap_or_default();
             let orphan = self.archive.orphan(HISTORY_DOCUMENTS);
             // A gap that nobody could fill is tried again, but only now and then.
@@ -308,6 +314,15 @@ impl Follower {
             .unwrap_or(false)
     }
 
+    fn learn_newest(&self) -> Option<Document> {
+        let newest = self.archive.newest()?;
+        self.trust
+            .lock()
+            .expect("no panic under the lock")
+            .learn(&newest);
+        Some(newest)
+    }
+
     fn sources(&self) -> Sources<Endpoint> {
         let trust = self.trust.lock().expect("no panic under the lock");
         let newest = self.archive.newest();
@@ -327,7 +342,7 @@ impl Follower {
         );
         caches.sort();
         caches.dedup();
-        caches.retain(|cache| *cache != self.own_address);
+        caches.retain(|cache| Some(cache) != self.own_address.as_ref());
         drop(trust);
         Sources {
             authorities: self.authorities(),
