@@ -14,7 +14,7 @@ the family.
 | An authority signed a round after voting in the next (`clocks` 1292) | It voted on a fast clock, and came back empty while the others still signed the round before | Without a journal it signs nothing below the last round that it may have voted in (`27df1dc`) |
 | An origin voted in a period before the one its receipt named (`clocks` 4275) | The receipt counted on a round being sat out. A second reboot, on wrong clocks, forgot that | The disk records rounds sat out (`f98c70b`) |
 
-The second had survived 17,000 random hand-overs. It needs four holders, their clocks and the
+The second had survived 8,800 seeds of `handovers`. It needs four holders, their clocks and the
 liars' answers to line up, and the hoarding liar never chose the leaver as a holder. A plan built for
 it failed in 5 of the first 420 seeds.
 
