@@ -17,6 +17,7 @@ BAD_CACHES = "stale corrupt truncated trickling five-signatures expanding false-
 MISHAPS = """kill kill restart reboot pause pause old-disk empty-disk full-disk silence partition partition
     delay throttle clock renew-key""".split()
 CUT = 7 / 12
+WORST_SEEDS = 10_000
 
 Table = dict[str, object]
 
@@ -67,14 +68,30 @@ def period_faults(lot: random.Random, period: int, liars: list[int]) -> list[Tab
     return faults
 
 
+def leader_faults(lot: random.Random, seats: list[int]) -> list[Table]:
+    """Of three authorities that lead in a row, two lie and one fails as it leads."""
+    *liars, victim = seats
+    faults: list[Table] = [
+        {"kind": "lie", "how": how, "authorities": liars} for how in lot.sample(LIES, lot.randint(1, 4))
+    ]
+    kind, at = (
+        lot.choice(["kill", "pause", "silence"]),
+        lot.choice(["begin", "vote+2ms", "propose", "propose+2ms"]),
+    )
+    return [*faults, {"kind": kind, "authorities": [victim], "at": at}]
+
+
 def draw(seed: int) -> str:
+    """From `WORST_SEEDS` on, the run is short, and its faulty authorities lead the first views."""
     lot = random.Random(seed)
     liars = lot.sample(AUTHORITIES, lot.choice([0, 1, 2, 2]))
+    history = lot.randint(2, 12)
+    periods = PERIODS if seed < WORST_SEEDS else 3
     run: Table = {
         "seed": seed,
         "period": f"{PERIOD_SECONDS}s",
-        "periods": PERIODS,
-        "history": lot.randint(2, 12),
+        "periods": periods,
+        "history": history,
         "relays": 1000,
         "caches": len(CACHES),
         "watchers": ["0s", "3.75p"],
@@ -92,9 +109,12 @@ def draw(seed: int) -> str:
         ("[relays]", relays),
         ("[clients]", {"count": 1000, "window": "3s", "real": 0.02}),
     ]
+    # The run's first period is number history + 2, and period p is led by seat p mod 9.
+    seats = lot.sample([(history + 2 + view) % 9 + 1 for view in range(3)], 3) if seed >= WORST_SEEDS else []
     # The last period is calm, so that the uploads of the one before fall due.
-    for period in range(1, PERIODS):
-        tables += [("[[fault]]", {"period": period, **fault}) for fault in period_faults(lot, period, liars)]
+    for period in range(1, periods):
+        faults = leader_faults(lot, seats) if seats else period_faults(lot, period, liars)
+        tables += [("[[fault]]", {"period": period, **fault}) for fault in faults]
     return "\n".join(
         heading + "\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in table.items())
         for heading, table in tables
