@@ -7,6 +7,7 @@
 //! | `links` | TLS to and from the other authorities |
 //! | `prober` | Probes relays, and fetches documents from other nodes' public ports |
 //! | `files` | Takes up changes to the configuration, keys and bandwidth file |
+//! | `insight` | Makes the health page, status and metrics |
 //! | the caller's runtime | The public port, and nothing that a round waits for |
 
 #![warn(missing_docs)]
@@ -17,6 +18,7 @@ mod driver;
 mod fallbacks;
 mod files;
 mod inbox;
+pub mod insight;
 pub mod judge;
 mod link;
 mod overdue;

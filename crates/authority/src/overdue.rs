@@ -65,7 +65,7 @@ mod tests {
     #[test]
     fn the_first_step_without_a_quorum_is_named_with_who_is_missing() {
         let net = TestNetwork::new(Timestamp::from_secs(1_000_000), Duration::from_secs(60));
-        let (mut record, period) = (Record::new(net.network), Period(7));
+        let (mut record, period) = (Record::new(net.network, Default::default()), Period(7));
         for (step, seats) in [(Step::Vote, 0..6), (Step::Prepare, 1..6)] {
             for seat in seats.map(Seat) {
                 record.add_event(Event::Step { period, seat, step }, Timestamp(0));

@@ -7,16 +7,17 @@ use http::{HeaderValue, Method, Request, Response, StatusCode, header};
 use lanternway_cache::text_reply;
 use lanternway_client::wire;
 
-use crate::uploads::Uploads;
+use crate::{insight::Insight, uploads::Uploads};
 
 pub struct Routes {
     pub uploads: Arc<Uploads>,
+    pub insight: Arc<Insight>,
 }
 
 impl Routes {
     pub async fn reply(self: Arc<Self>, request: Request<Bytes>) -> Response<Bytes> {
         match (request.method(), request.uri().path()) {
-            (&Method::POST, wire::UPLOAD_PATH) => self.uploads.reply(&request).await,
+            (&Method::POST, wire::UPLOAD_PATH) => self.upload(&request).await,
             (_, wire::UPLOAD_PATH) => {
                 let mut reply = text_reply(StatusCode::METHOD_NOT_ALLOWED, "an upload is a POST");
                 reply
@@ -24,7 +25,26 @@ impl Routes {
                     .insert(header::ALLOW, HeaderValue::from_static("POST"));
                 reply
             }
-            _ => text_reply(StatusCode::NOT_FOUND, "an authority has no such path"),
+            (&Method::GET | &Method::HEAD, _) => self
+                .insight
+                .reply(request.uri())
+                .await
+                .unwrap_or_else(not_found),
+            _ => not_found(),
         }
     }
+
+    async fn upload(&self, request: &Request<Bytes>) -> Response<Bytes> {
+        let reply = self.uploads.reply(request).await;
+        if reply.status().is_client_error() {
+            self.insight
+                .refused_uploads
+                .add(request.body(), reply.body());
+        }
+        reply
+    }
+}
+
+fn not_found() -> Response<Bytes> {
+    text_reply(StatusCode::NOT_FOUND, "an authority has no such path")
 }

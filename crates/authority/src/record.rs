@@ -11,12 +11,12 @@ use lanternway_format::{Digest, Document, Network, Period, PublicKey, Seat, Time
 use lanternway_protocol::{Equivocation, Event, Evidence};
 use tracing::{debug, error, info, warn};
 
-use crate::judge::Thresholds;
+use crate::{insight::CacheReading, judge::Thresholds};
 
-const MAX_PERIODS: usize = 72;
+pub(crate) const MAX_PERIODS: usize = 72;
 
-/// Evidence holds a period's uploads, so less of it is kept.
-const MAX_EVIDENCE_PERIODS: usize = 6;
+/// Evidence holds a period's uploads, so little of it may wait for a disk that refuses it.
+const MAX_UNSAVED_EVIDENCE: usize = 4;
 const MAX_EVENTS_PER_PERIOD: usize = 256;
 const MAX_EQUIVOCATIONS: usize = 256;
 const MAX_REFUSALS: usize = 32;
@@ -27,6 +27,8 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(5);
 /// Recent periods and present troubles.
 #[derive(Clone, Debug)]
 pub struct Record {
+    /// This authority.
+    pub identity: PublicKey,
     /// The committees and revocations that the protocol knows.
     pub trust: Trust,
     /// Whether it has caught up since its start.
@@ -43,6 +45,12 @@ pub struct Record {
     pub refusals: VecDeque<(Timestamp, Option<PublicKey>, String)>,
     /// What an operator should mend, by the part that is at fault.
     pub problems: BTreeMap<&'static str, String>,
+    /// The thresholds behind its latest vote.
+    pub thresholds: Thresholds,
+    /// The votes and uploads behind the latest documents, until they are on the disk.
+    pub unsaved_evidence: BTreeMap<Period, Arc<Evidence>>,
+    /// What the caches said when last asked.
+    pub caches: Vec<CacheReading>,
     next_warning: Timestamp,
 }
 
@@ -51,10 +59,6 @@ pub struct Record {
 pub struct PeriodRecord {
     /// Its `Waiting`, `Step`, `View`, `Decided` and `Signed` events, with their times.
     pub events: Vec<(Timestamp, Event)>,
-    /// The thresholds behind this authority's vote.
-    pub thresholds: Option<Thresholds>,
-    /// The votes and uploads behind its document.
-    pub evidence: Option<Arc<Evidence>>,
     /// Its document, once served.
     pub published: Option<Publication>,
 }
@@ -66,6 +70,10 @@ pub struct Publication {
     pub at: Timestamp,
     /// Its body's digest.
     pub digest: Digest,
+    /// Its parent's period, or zero.
+    pub parent: Period,
+    /// The committee that signed it.
+    pub epoch: u32,
     /// Whose votes were merged.
     pub voters: Vec<Seat>,
     /// Whose signatures it carries.
@@ -86,8 +94,12 @@ pub struct ClockReading {
 }
 
 impl Record {
-    pub(crate) fn new(network: Arc<Network>) -> Self {
+    pub(crate) fn new(network: Arc<Network>, identity: PublicKey) -> Self {
         Self {
+            identity,
+            thresholds: Thresholds::ENOUGH,
+            unsaved_evidence: BTreeMap::new(),
+            caches: Vec::new(),
             trust: Trust::new(network),
             caught_up: false,
             periods: BTreeMap::new(),
@@ -142,9 +154,10 @@ impl Record {
                 self.add_to_round(period, event, at);
             }
             Event::Evidence(evidence) => {
-                self.period(evidence.period).evidence = Some(evidence.clone());
-                let older = self.periods.values_mut().rev().skip(MAX_EVIDENCE_PERIODS);
-                older.for_each(|period| period.evidence = None);
+                self.unsaved_evidence.insert(evidence.period, evidence);
+                if self.unsaved_evidence.len() > MAX_UNSAVED_EVIDENCE {
+                    self.unsaved_evidence.pop_first();
+                }
             }
             Event::Equivocation(proof) => {
                 if self.equivocations.len() < MAX_EQUIVOCATIONS
@@ -174,6 +187,11 @@ impl Record {
         let publication = Publication {
             at,
             digest: document.digest(),
+            parent: document
+                .body()
+                .parent
+                .map_or(Period(0), |parent| parent.period),
+            epoch: document.body().handovers.len() as u32,
             voters: document.body().voters.clone(),
             signers: document
                 .signatures()
@@ -195,7 +213,8 @@ impl Record {
     }
 
     pub(crate) fn set_thresholds(&mut self, period: Period, thresholds: Thresholds) {
-        self.period(period).thresholds = Some(thresholds);
+        debug!(%period, ?thresholds);
+        self.thresholds = thresholds;
     }
 
     /// Notes that a part works or doesn't, and logs each change.

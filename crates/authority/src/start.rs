@@ -21,6 +21,7 @@ use crate::{
     driver::{Clock, Driver},
     fallbacks,
     files::Files,
+    insight::{self, Insight, evidence::Shelf},
     judge::Judge,
     link::Links,
     overdue,
@@ -97,6 +98,7 @@ async fn serve(
     .await?;
     info!(public = %config.listen, peers = %config.peer_listen, identity = %signer.identity, "listening");
 
+    let shelf = Shelf::new(&config.data_dir);
     let state = State::new(network.clone(), signer.clone(), config);
     state
         .list
@@ -136,6 +138,18 @@ async fn serve(
     let filling = fill_history(network.clone(), archive.clone());
     threads.keep(&prober_runtime, async { match filling.await {} });
 
+    threads.keep(&files_runtime, shelf.clone().stock(state.clone()));
+    threads.keep(&prober_runtime, insight::caches::watch(state.clone()));
+    let insight = Arc::new(Insight {
+        state: state.clone(),
+        links: links.clone(),
+        downloads: server.metrics(),
+        shelf,
+        runtime: threads.runtime("insight")?,
+        allowances: Default::default(),
+        refused_uploads: Default::default(),
+    });
+
     let (ordered, turns) = mpsc::sync_channel(MAX_WAITING_TURNS);
     let committer = Committer {
         store,
@@ -169,7 +183,7 @@ async fn serve(
     };
     threads.spawn("protocol", move || driver.run())?;
 
-    let routes = Arc::new(Routes { uploads });
+    let routes = Arc::new(Routes { uploads, insight });
     halt.run_until_cancelled(server.serve(move |request| routes.clone().reply(request)))
         .await;
     Ok(())

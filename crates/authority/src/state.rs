@@ -33,7 +33,7 @@ impl State {
             measurements: None,
         };
         Arc::new(Self {
-            record: Mutex::new(Record::new(network.clone())),
+            record: Mutex::new(Record::new(network.clone(), signer.identity)),
             network,
             signer: watch::Sender::new(signer),
             policy: watch::Sender::new(Arc::new(policy)),

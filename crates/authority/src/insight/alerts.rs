@@ -1,0 +1,184 @@
+//! Decides what needs an operator's attention.
+
+use std::collections::BTreeSet;
+
+use lanternway_format::{Period, Timestamp, Word};
+
+use super::{Alert, Level, Outcome, Peer, Span, Status, step_noun};
+use crate::{record::Record, state::State};
+
+/// The part that [`Record::problems`] names while the disk refuses writes.
+const STORAGE: &str = "storage";
+
+/// Whether the authority serves the current list and can take part. Cheap enough for any rate.
+pub fn health(state: &State, now: Timestamp) -> Result<String, String> {
+    let newest = state
+        .list
+        .borrow()
+        .as_ref()
+        .map_or(Period(0), |list| list.period);
+    let schedule = state.network.schedule();
+    let (current, round) = (schedule.period_at(now), schedule.round_at(now));
+    let key = state.signer.borrow().certificate;
+    let record = state.record();
+    if !record.caught_up {
+        Err("catching up".into())
+    } else if record.problems.contains_key(STORAGE) {
+        Err("its disk refuses writes".into())
+    } else if !key.covers(schedule, round.max(Period(1))) {
+        Err("its signing key is not certified for this period".into())
+    } else if newest < current && now >= schedule.deadline(current) {
+        Err(format!("no document for period {current}"))
+    } else {
+        Ok(format!("serving period {newest}"))
+    }
+}
+
+pub fn raise(status: &Status, record: &Record) -> Vec<Alert> {
+    let mut alerts = Alerts(Vec::new());
+    alerts.on_itself(status, record);
+    alerts.on_rounds(status);
+    let skew_ms = record.trust.network().schedule().skew().as_millis() as u64;
+    for peer in &status.authorities {
+        alerts.on_peer(status, peer, skew_ms);
+    }
+    let accused: BTreeSet<_> = status.proofs.iter().map(|proof| &proof.accused).collect();
+    for name in accused {
+        let is_seated = status.authorities.iter().any(|peer| peer.name == *name);
+        let level = if is_seated {
+            Level::Critical
+        } else {
+            Level::Notice
+        };
+        alerts.add(level, format!("{name} signed two conflicting messages"));
+    }
+    let lagging = status.caches.iter().filter(|cache| !cache.is_current());
+    if let lagging @ 1.. = lagging.count() {
+        let asked = status.caches.len();
+        let text = format!("{lagging} of {asked} caches lag or don't answer");
+        alerts.add(Level::Warning, text);
+    }
+    for handover in status.handovers.iter().skip(status.epoch) {
+        let (seat, member, from) = (handover.seat, &handover.member, handover.from);
+        let level = if status.newest < from {
+            Level::Notice
+        } else {
+            Level::Warning
+        };
+        let (name, url) = (&member.name, &member.url);
+        let text =
+            format!("a hand-over is pending: seat {seat} to {name} at {url} from period {from}");
+        alerts.add(level, text);
+    }
+    alerts.0.sort_by_key(|alert| alert.level);
+    alerts.0
+}
+
+struct Alerts(Vec<Alert>);
+
+impl Alerts {
+    fn on_itself(&mut self, status: &Status, record: &Record) {
+        let mut add = |level, text| {
+            self.0.push(Alert {
+                level,
+                own: true,
+                text,
+            })
+        };
+        if let Some(cause) = &status.unhealthy {
+            add(Level::Critical, cause.clone());
+        }
+        // The causes name files on the operator's machine, so they stay in the log.
+        for part in record.problems.keys().filter(|part| **part != STORAGE) {
+            add(
+                Level::Warning,
+                format!("trouble with its {part}; its log has the cause"),
+            );
+        }
+        let length = record.trust.network().schedule().length;
+        if let Some((_, ms)) = record
+            .wrong_clock
+            .filter(|(at, _)| status.now.since(*at) < length)
+        {
+            add(
+                Level::Critical,
+                format!("its clock is {} its peers'", offset(ms)),
+            );
+        }
+        if let Some(reason) = status.rounds.first().and_then(|round| round.waiting) {
+            add(Level::Warning, format!("not voting: {reason}"));
+        }
+    }
+
+    fn on_rounds(&mut self, status: &Status) {
+        let mut ended = status
+            .rounds
+            .iter()
+            .filter(|round| round.outcome != Outcome::Open);
+        let Some(round) = ended.next() else { return };
+        let (period, outcome) = (round.period, round.outcome);
+        match (outcome, round.stalled_at) {
+            (Outcome::Overdue | Outcome::Missed, Some(step)) => {
+                let missing = round.lapses().filter(|(_, lapse)| lapse.missing);
+                let names: Vec<_> = missing.map(|(name, _)| Word::as_str(name)).collect();
+                let (noun, names) = (step_noun(step), names.join(", "));
+                let text = format!(
+                    "period {period} is {outcome}, for lack of a quorum of {noun}s; missing: {names}"
+                );
+                self.add(Level::Critical, text);
+            }
+            (Outcome::Overdue | Outcome::Missed, None) => {
+                self.add(Level::Critical, format!("period {period} is {outcome}"));
+            }
+            (Outcome::Late, _) => self.add(Level::Warning, format!("period {period} was late")),
+            _ => {}
+        }
+    }
+
+    fn on_peer(&mut self, status: &Status, peer: &Peer, skew_ms: u64) {
+        let name = &peer.name;
+        match peer.missed_rounds {
+            0 if peer.connected => {}
+            0 => self.add(Level::Warning, format!("the link to {name} is down")),
+            1 => self.add(
+                Level::Warning,
+                format!("{name} was missing in the last round"),
+            ),
+            rounds => self.add(
+                Level::Warning,
+                format!("{name} was missing in the last {rounds} rounds"),
+            ),
+        }
+        // A reading is only good to half of its round trip.
+        let tolerance_ms = skew_ms + peer.round_trip_ms.unwrap_or(0) / 2;
+        if let Some(ms) = peer
+            .clock_offset_ms
+            .filter(|ms| ms.unsigned_abs() > tolerance_ms)
+        {
+            self.add(
+                Level::Warning,
+                format!("the clock of {name} is {} this one", offset(ms)),
+            );
+        }
+        if let Some(until) = peer.key_until.filter(|_| peer.key_due) {
+            let (level, when) = match Span::between(status.now, until) {
+                left @ Span(1..) => (Level::Warning, format!("expires in {left}")),
+                _ => (Level::Critical, "has expired".into()),
+            };
+            self.add(level, format!("the signing key of {name} {when}; its operator must run `lanternway keys rotate`"));
+        }
+    }
+
+    fn add(&mut self, level: Level, text: String) {
+        self.0.push(Alert {
+            level,
+            own: false,
+            text,
+        });
+    }
+}
+
+fn offset(ahead_ms: i64) -> String {
+    let direction = if ahead_ms > 0 { "ahead of" } else { "behind" };
+    format!("{} {direction}", Span(ahead_ms.saturating_abs()))
+}

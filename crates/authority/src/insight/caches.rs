@@ -1,0 +1,73 @@
+//! Asks caches once a period how far they have got.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures_util::future::join_all;
+use lanternway_cache::NOW_QUERY;
+use lanternway_client::{Endpoint, Tcp, http, wire};
+use lanternway_format::{Body, Network, Period, Timestamp, admission};
+use rand::seq::IteratorRandom as _;
+use tokio::time::{sleep, timeout};
+
+use super::CacheReading;
+use crate::state::State;
+
+/// Of more than this many, a different sample is asked each period.
+const MAX_ASKED: usize = 48;
+const TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(crate) async fn watch(state: Arc<State>) {
+    let schedule = *state.network.schedule();
+    loop {
+        let start = schedule.valid_after(schedule.period_at(Timestamp::now()).next());
+        // Bounded, because the clock may step.
+        sleep(start.since(Timestamp::now()).min(schedule.length)).await;
+        let list = state.list.borrow().clone();
+        // By then the clients' rush is over, and even a late document has had time to spread.
+        sleep(schedule.length / 4).await;
+        let Some(list) = list else { continue };
+        let sample = known(&state.network, &list).into_iter();
+        let sample = sample.choose_multiple(&mut rand::rng(), MAX_ASKED);
+        let asked = sample
+            .into_iter()
+            .map(async |(address, nickname)| CacheReading {
+                periods_behind: (newest_at(&address).await)
+                    .map(|at| list.period.0.saturating_sub(at.0)),
+                address,
+                nickname,
+            });
+        let mut readings = join_all(asked).await;
+        readings.sort_by(|a, b| (a.is_current(), &a.address).cmp(&(b.is_current(), &b.address)));
+        state.record().caches = readings;
+    }
+}
+
+/// The fallbacks and the usable listed caches, with the nicknames of the latter.
+fn known(network: &Network, list: &Body) -> BTreeMap<String, Option<String>> {
+    let fallbacks = network.fallbacks().iter();
+    let fallbacks =
+        fallbacks.filter_map(|url| Some((url.parse::<Endpoint>().ok()?.to_string(), None)));
+    let listed = list
+        .caches()
+        .filter(|cache| cache.is_usable())
+        .filter_map(|cache| {
+            let address = cache.profile.address()?;
+            let nickname = cache.profile.nickname.to_string();
+            admission::may_dial(address, network).then(|| (address.to_string(), Some(nickname)))
+        });
+    fallbacks.chain(listed).collect()
+}
+
+async fn newest_at(address: &str) -> Option<Period> {
+    newest_period(&address.parse().ok()?).await
+}
+
+/// The newest period that a cache or an authority says it holds. The reply has no body.
+pub async fn newest_period(server: &Endpoint) -> Option<Period> {
+    let request = http::get(&format!("{}?{NOW_QUERY}", wire::next_path(u32::MAX.into())));
+    let reply = timeout(TIMEOUT, http::send(&Tcp, server, request))
+        .await
+        .ok()?
+        .ok()?;
+    wire::number(reply.headers(), &wire::PERIOD).map(Period)
+}

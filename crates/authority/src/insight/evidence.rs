@@ -1,0 +1,118 @@
+//! Keeps the votes and uploads behind recent documents on the disk, a file for each period.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, Weak},
+};
+
+use bytes::Bytes;
+use lanternway_format::{
+    Period, binary,
+    config::{self, FileError},
+};
+
+use super::MAX_EVIDENCE_BYTES;
+use crate::state::State;
+
+/// Two days, at hourly periods.
+const KEPT_PERIODS: usize = 48;
+
+pub struct Shelf {
+    folder: PathBuf,
+    /// Readers of one period share its bytes, so slow ones hold no more memory than the shelf's size.
+    being_sent: Mutex<BTreeMap<Period, Weak<[u8]>>>,
+}
+
+impl Shelf {
+    pub fn new(data_dir: &Path) -> Arc<Self> {
+        Arc::new(Self {
+            folder: data_dir.join("evidence"),
+            being_sent: Mutex::default(),
+        })
+    }
+
+    /// Saves the evidence for each new document. Blocks its thread while it writes.
+    pub async fn stock(self: Arc<Self>, state: Arc<State>) {
+        let mut list = state.list.subscribe();
+        while list.changed().await.is_ok() {
+            let unsaved = state.record().unsaved_evidence.clone();
+            for (period, evidence) in unsaved {
+                let saved = self.save(period, &binary::seal(&evidence));
+                let mut record = state.record();
+                if record.note("evidence", saved).is_some() {
+                    record.unsaved_evidence.remove(&period);
+                }
+            }
+        }
+    }
+
+    pub fn get(&self, state: &State, period: Period) -> Option<Bytes> {
+        let mut being_sent = self.being_sent.lock().expect("no holder panics");
+        being_sent.retain(|_, bytes| bytes.strong_count() > 0);
+        if let Some(bytes) = being_sent.get(&period).and_then(Weak::upgrade) {
+            return Some(Bytes::from_owner(bytes));
+        }
+        let unsaved = state.record().unsaved_evidence.get(&period).cloned();
+        let bytes: Arc<[u8]> = match unsaved {
+            Some(evidence) => binary::seal(&evidence),
+            None => config::read_bytes(&self.path(period), MAX_EVIDENCE_BYTES as u64).ok()?,
+        }
+        .into();
+        being_sent.insert(period, Arc::downgrade(&bytes));
+        Some(Bytes::from_owner(bytes))
+    }
+
+    fn save(&self, period: Period, evidence: &[u8]) -> Result<(), FileError> {
+        let failed = |error| FileError::new(&self.folder, error);
+        fs::create_dir_all(&self.folder).map_err(failed)?;
+        config::write_atomically(&self.path(period), evidence)?;
+        self.prune().map_err(failed)
+    }
+
+    fn prune(&self) -> std::io::Result<()> {
+        let mut sizes = BTreeMap::new();
+        for file in fs::read_dir(&self.folder)? {
+            let file = file?;
+            match file.file_name().to_string_lossy().parse() {
+                Ok(period) => drop(sizes.insert(Period(period), file.metadata()?.len())),
+                // Half written when the process was killed.
+                Err(_) => fs::remove_file(file.path())?,
+            }
+        }
+        let mut total_bytes = 0;
+        for (newer, (period, bytes)) in sizes.into_iter().rev().enumerate() {
+            total_bytes += bytes;
+            if newer >= KEPT_PERIODS || total_bytes > MAX_EVIDENCE_BYTES as u64 {
+                fs::remove_file(self.path(period))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn path(&self, period: Period) -> PathBuf {
+        self.folder.join(period.to_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_shelf_keeps_the_newest_periods_that_fit() {
+        let data_dir = tempfile::tempdir().unwrap();
+        let shelf = Shelf::new(data_dir.path());
+        let kept = || (1..=60).filter(|period| shelf.path(Period(*period)).exists());
+        for period in 1..=50 {
+            shelf.save(Period(period), b"votes").unwrap();
+        }
+        assert!(kept().eq(3..=50));
+
+        let large = fs::File::create(shelf.path(Period(51))).unwrap();
+        large.set_len(MAX_EVIDENCE_BYTES as u64 - 10).unwrap();
+        shelf.save(Period(52), b"votes").unwrap();
+        assert!(kept().eq(50..=52));
+    }
+}

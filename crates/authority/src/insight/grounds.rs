@@ -1,0 +1,127 @@
+//! What one authority knows of one relay: the grounds for its vote.
+
+use std::{
+    collections::VecDeque,
+    sync::{Mutex, MutexGuard},
+};
+
+use bytes::Bytes;
+use lanternway_format::{PublicKey, Role, SignedDescriptor, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    judge::{MAX_CACHE_CAPACITY, MAX_UNMEASURED_WEIGHT},
+    state::State,
+};
+
+const MAX_REFUSED_UPLOADS: usize = 512;
+
+/// An authority's present knowledge of a relay, on its own word. Weights are in kB/s.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Grounds {
+    /// Whether it has a bandwidth file that is recent enough to use.
+    pub measures: bool,
+    /// That file's figure for the relay.
+    pub measured: Option<u32>,
+    /// The relay's own figure.
+    pub own_figure: Option<u32>,
+    /// The most that it gives on the relay's own word.
+    pub cap: u32,
+    /// In how many periods it has seen the relay, up or down.
+    pub known_periods: u32,
+    /// The relay's mean run of uptime.
+    pub mean_run_periods: u32,
+    /// The share of time that it was up, in thousandths.
+    pub up_permille: u32,
+    /// The weight that its latest vote needed for `Fast`.
+    pub fast_weight: u32,
+    /// The mean run for `Stable`.
+    pub stable_run_periods: u32,
+    /// The weight for `Guard`.
+    pub guard_weight: u32,
+    /// The periods known for `Guard`.
+    pub guard_known_periods: u32,
+    /// The share of time up for `Guard`.
+    pub guard_up_permille: u32,
+    /// The relay's latest upload that it refused, if that was lately.
+    pub refused_upload: Option<RefusedUpload>,
+}
+
+/// An upload that a relay really signed, and why it got no receipt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RefusedUpload {
+    /// When.
+    pub at: Timestamp,
+    /// The descriptor's revision.
+    pub revision: u32,
+    /// What the relay was told.
+    pub cause: String,
+}
+
+/// The latest refusals. Signatures are checked when one is asked for, so that a flood of forged
+/// uploads costs no more than it did, and can't speak for a relay.
+#[derive(Default)]
+pub struct RefusedUploads(Mutex<VecDeque<(SignedDescriptor, RefusedUpload)>>);
+
+impl RefusedUploads {
+    pub fn add(&self, upload: &[u8], cause: &[u8]) {
+        // A copy, since the request's buffer is much larger.
+        let Ok(descriptor) = SignedDescriptor::parse(Bytes::copy_from_slice(upload)) else {
+            return;
+        };
+        let refusal = RefusedUpload {
+            at: Timestamp::now(),
+            revision: descriptor.profile().revision,
+            cause: String::from_utf8_lossy(cause).trim_end().into(),
+        };
+        let mut latest = self.latest();
+        latest.truncate(MAX_REFUSED_UPLOADS - 1);
+        latest.push_front((descriptor, refusal));
+    }
+
+    fn of(&self, state: &State, identity: &PublicKey) -> Option<RefusedUpload> {
+        let is_its = |(upload, _): &&(SignedDescriptor, _)| upload.profile().identity == *identity;
+        let claimed: Vec<_> = self.latest().iter().filter(is_its).cloned().collect();
+        let mut claimed = claimed.into_iter();
+        let (_, refusal) = claimed.find(|(upload, _)| upload.verify(&state.network).is_ok())?;
+        Some(refusal)
+    }
+
+    fn latest(&self) -> MutexGuard<'_, VecDeque<(SignedDescriptor, RefusedUpload)>> {
+        self.0.lock().expect("no holder panics")
+    }
+}
+
+pub fn of(state: &State, refused: &RefusedUploads, identity: &PublicKey) -> Grounds {
+    let policy = state.policy.borrow().clone();
+    let list = state.list.borrow().clone();
+    let entry = list.as_ref().and_then(|list| list.entry(identity));
+    let is_cache = entry.is_some_and(|entry| entry.profile.role == Role::Cache);
+    let cap = if is_cache {
+        (policy.config.max_cache_capacity).unwrap_or(MAX_CACHE_CAPACITY)
+    } else {
+        (policy.config.max_unmeasured_weight).unwrap_or(MAX_UNMEASURED_WEIGHT)
+    };
+    let file = policy.measurements.as_ref();
+    let file = file.filter(|file| !is_cache && file.is_fresh(Timestamp::now()));
+    let thresholds = state.record().thresholds;
+    let (uptime, own_figure) = {
+        let history = state.history();
+        (history.of(identity), history.own_figure(identity))
+    };
+    Grounds {
+        measures: file.is_some(),
+        measured: file.and_then(|file| file.get(identity)),
+        own_figure,
+        cap,
+        known_periods: uptime.known_periods(),
+        mean_run_periods: uptime.mean_run_periods(),
+        up_permille: uptime.up_permille(),
+        fast_weight: thresholds.fast_weight,
+        stable_run_periods: thresholds.stable_run_periods,
+        guard_weight: thresholds.guard_weight,
+        guard_known_periods: thresholds.guard_known_periods,
+        guard_up_permille: thresholds.guard_up_permille,
+        refused_upload: refused.of(state, identity),
+    }
+}

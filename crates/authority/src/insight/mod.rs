@@ -1,0 +1,174 @@
+//! What an authority shows of itself: its health page, status, metrics and evidence.
+//!
+//! These routes are public. Each has an [`Allowance`], and all run on one thread of their own, so
+//! a flood of requests costs a bounded share of a core and of the link.
+
+mod alerts;
+mod allowance;
+pub(crate) mod caches;
+pub(crate) mod evidence;
+mod grounds;
+mod metrics;
+mod page;
+mod plot;
+pub(crate) mod rounds;
+mod search;
+mod snapshot;
+mod status;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use http::{HeaderValue, Response, StatusCode, Uri, header};
+use lanternway_cache::{Metrics, text_reply};
+use lanternway_format::{Digest, Period, Timestamp, binary};
+use serde::Serialize;
+use tokio::runtime::Handle;
+
+use crate::{link::Links, state::State};
+use allowance::Allowance;
+pub use caches::newest_period;
+use evidence::Shelf;
+pub(crate) use grounds::RefusedUploads;
+pub use grounds::{Grounds, RefusedUpload};
+pub use search::search;
+pub use status::*;
+
+/// An authority's [`Status`], as JSON.
+pub const STATUS_PATH: &str = "/v1/status";
+/// Followed by a period: the sealed [`Evidence`](lanternway_protocol::Evidence) for its document.
+pub const EVIDENCE_PREFIX: &str = "/v1/evidence/";
+/// Followed by a [`Proof`]'s id: the sealed [`Equivocation`](lanternway_protocol::Equivocation).
+pub const PROOF_PREFIX: &str = "/v1/proof/";
+/// Followed by a relay's identity: this authority's [`Grounds`], as JSON.
+pub const GROUNDS_PREFIX: &str = "/v1/relay/";
+
+/// The most evidence that is kept, in all, and so the most for one period.
+pub const MAX_EVIDENCE_BYTES: usize = 256 << 20;
+
+const STYLE_PATH: &str = "/style.css";
+const BINARY: &str = "application/octet-stream";
+const POLICY: &str = "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'; \
+                      base-uri 'none'; frame-ancestors 'none'";
+
+pub(crate) struct Insight {
+    pub state: Arc<State>,
+    pub links: Arc<Links>,
+    pub downloads: Arc<Metrics>,
+    pub shelf: Arc<Shelf>,
+    pub runtime: Handle,
+    pub allowances: Allowances,
+    pub refused_uploads: RefusedUploads,
+}
+
+/// Apart, so that a flood of one kind of request leaves the others working.
+#[derive(Default)]
+pub(crate) struct Allowances {
+    page: Allowance,
+    status: Allowance,
+    metrics: Allowance,
+    audits: Allowance,
+}
+
+impl Insight {
+    /// The reply to a `GET`, or `None` if the path is not one of these routes.
+    pub async fn reply(self: &Arc<Self>, uri: &Uri) -> Option<Response<Bytes>> {
+        let path = uri.path();
+        let route = match path {
+            "/health" => return Some(self.health()),
+            STYLE_PATH => Route::Style,
+            "/" => Route::Page(page::query(uri)),
+            "/metrics" => Route::Metrics,
+            STATUS_PATH => Route::Status,
+            _ => match path.split_at(path.match_indices('/').nth(2)?.0 + 1) {
+                (EVIDENCE_PREFIX, period) => Route::Evidence(Period(period.parse().ok()?)),
+                (PROOF_PREFIX, id) => Route::Proof(id.parse().ok()?),
+                (GROUNDS_PREFIX, identity) => Route::Grounds(identity.parse().ok()?),
+                _ => return None,
+            },
+        };
+        let busy = || text_reply(StatusCode::SERVICE_UNAVAILABLE, "busy");
+        if !self.allowance(&route).admit() {
+            return Some(busy());
+        }
+        let insight = self.clone();
+        let work = async move { insight.allowance(&route).charge(|| insight.answer(&route)) };
+        Some(self.runtime.spawn(work).await.unwrap_or_else(|_| busy()))
+    }
+
+    fn allowance(&self, route: &Route) -> &Allowance {
+        match route {
+            Route::Page(_) | Route::Style => &self.allowances.page,
+            Route::Status => &self.allowances.status,
+            Route::Metrics => &self.allowances.metrics,
+            Route::Evidence(_) | Route::Proof(_) | Route::Grounds(_) => &self.allowances.audits,
+        }
+    }
+
+    fn answer(&self, route: &Route) -> Response<Bytes> {
+        let status = || snapshot::take(&self.state, &self.links, Timestamp::now());
+        match route {
+            Route::Style => reply("text/css", include_str!("style.css")),
+            Route::Page(query) => {
+                let list = self.state.list.borrow().clone();
+                let page = page::render(&status(), list.as_deref(), query);
+                reply("text/html; charset=utf-8", page.into_string())
+            }
+            Route::Status => json(&status()),
+            Route::Metrics => reply(
+                prometheus::TEXT_FORMAT,
+                metrics::render(&status(), &self.links) + &self.downloads.render(),
+            ),
+            Route::Evidence(period) => match self.shelf.get(&self.state, *period) {
+                Some(evidence) => reply(BINARY, evidence),
+                None => text_reply(StatusCode::NOT_FOUND, "no evidence for that period here"),
+            },
+            Route::Proof(id) => {
+                let proofs = self.state.record().equivocations.clone();
+                match proofs.iter().find(|proof| Digest::of_value(proof) == *id) {
+                    Some(proof) => reply(BINARY, binary::seal(proof)),
+                    None => text_reply(StatusCode::NOT_FOUND, "no such proof here"),
+                }
+            }
+            Route::Grounds(identity) => {
+                json(&grounds::of(&self.state, &self.refused_uploads, identity))
+            }
+        }
+    }
+
+    fn health(&self) -> Response<Bytes> {
+        match alerts::health(&self.state, Timestamp::now()) {
+            Ok(serving) => text_reply(StatusCode::OK, serving),
+            Err(cause) => text_reply(StatusCode::SERVICE_UNAVAILABLE, cause),
+        }
+    }
+}
+
+enum Route {
+    Page(String),
+    Style,
+    Status,
+    Metrics,
+    Evidence(Period),
+    Proof(Digest),
+    Grounds(lanternway_format::PublicKey),
+}
+
+fn json(value: &impl Serialize) -> Response<Bytes> {
+    let text = serde_json::to_vec(value).expect("every key is a string");
+    reply("application/json", text)
+}
+
+fn reply(content_type: &'static str, body: impl Into<Bytes>) -> Response<Bytes> {
+    let mut reply = Response::new(body.into());
+    for (name, value) in [
+        (header::CONTENT_TYPE, content_type),
+        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+        (header::CONTENT_SECURITY_POLICY, POLICY),
+        (header::CACHE_CONTROL, "no-store"),
+    ] {
+        let value = HeaderValue::from_static(value);
+        reply.headers_mut().insert(name, value);
+    }
+    reply
+}

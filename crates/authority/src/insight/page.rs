@@ -1,0 +1,282 @@
+//! The health page. It has no script, and `maud` escapes every value that is put in it.
+
+use http::Uri;
+use lanternway_format::{Body, Timestamp};
+use lanternway_protocol::Step;
+use maud::{DOCTYPE, Markup, html};
+
+use super::{
+    Level, Outcome, PROOF_PREFIX, Part, Round, STATUS_PATH, STYLE_PATH, Span, Status, plot::plot,
+    search, step_noun,
+};
+
+const MAX_QUERY_CHARS: usize = 80;
+const MAX_RESULTS: usize = 20;
+const MAX_REFUSALS: usize = 8;
+
+/// What the search form asked for.
+pub fn query(uri: &Uri) -> String {
+    let mut pairs = form_urlencoded::parse(uri.query().unwrap_or("").as_bytes());
+    let (_, query) = pairs.find(|(name, _)| name == "q").unwrap_or_default();
+    query.trim().chars().take(MAX_QUERY_CHARS).collect()
+}
+
+pub fn render(status: &Status, list: Option<&Body>, query: &str) -> Markup {
+    let own = status
+        .authorities
+        .iter()
+        .find(|peer| peer.identity == status.identity);
+    let name = own.map_or("An unseated authority", |peer| peer.name.as_str());
+    html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                title { (name) " · " (status.network_name) " health" }
+                link rel="stylesheet" href=(STYLE_PATH);
+                link rel="icon" href="data:,";
+            }
+            body {
+                header {
+                    div {
+                        h1 { (name) }
+                        p { "Network " (status.network_name) ", period " (status.period) ", as seen at " (whole_seconds(status.now)) }
+                    }
+                    form action="/" role="search" {
+                        input type="search" name="q" value=(query) maxlength=(MAX_QUERY_CHARS)
+                            aria-label="Relay" placeholder="Nickname, identity or address";
+                        button { "Find a relay" }
+                    }
+                }
+                main {
+                    @if !query.is_empty() { (results(list, query)) }
+                    (alerts(status))
+                    (plots(status))
+                    (rounds(status))
+                    (authorities(status))
+                    (caches(status))
+                    (conduct(status))
+                }
+                footer {
+                    "This is one authority's own account. "
+                    a href=(STATUS_PATH) { "JSON" } " · " a href="/metrics" { "Metrics" } " · "
+                    a href="/v1/document" { "The list" }
+                }
+            }
+        }
+    }
+}
+
+fn results(list: Option<&Body>, query: &str) -> Markup {
+    let found = list.iter().flat_map(|list| search(list, query));
+    let found: Vec<_> = found.take(MAX_RESULTS + 1).collect();
+    html! {
+        section #results {
+            h2 { "Relays that match “" (query) "”" }
+            @if found.is_empty() { p { "None in the newest list." } } @else {
+                div.scroll { table {
+                    (head(&["Nickname", "Identity", "Address", "Flags", "kB/s", "Version"]))
+                    @for entry in found.iter().take(MAX_RESULTS) {
+                        @let profile = &entry.profile;
+                        tr {
+                            th { (profile.nickname) }
+                            td { code { (profile.identity) } }
+                            td { @for address in profile.addresses() { div { (address) } } }
+                            td { (entry.flags) } td { (entry.weight) } td { (profile.version) }
+                        }
+                    }
+                } }
+            }
+            p.note {
+                @if found.len() > MAX_RESULTS { "These are the first " (MAX_RESULTS) ". " }
+                code { "lanternway explain" } " says why a relay is or isn't listed, vote by vote."
+            }
+        }
+    }
+}
+
+fn alerts(status: &Status) -> Markup {
+    html! {
+        ul #alerts {
+            @if status.alerts.iter().all(|alert| alert.level == Level::Notice) {
+                li.good { b { "well" } "Nothing needs attention." }
+            }
+            @for alert in &status.alerts {
+                li class=(alert.level) {
+                    b { (alert.level) } @if alert.own { "This authority: " } (alert.text)
+                }
+            }
+        }
+    }
+}
+
+fn plots(status: &Status) -> Markup {
+    let history = &status.history;
+    html! {
+        section #plots {
+            (plot("Relays listed", history, |sample| sample.relays.map(|count| count as i64), None, |count| count.to_string()))
+            (plot("Published ahead of the deadline by", history, |sample| sample.margin_ms, Some(0), |ms| Span(ms).to_string()))
+        }
+    }
+}
+
+fn rounds(status: &Status) -> Markup {
+    let troubled = status
+        .rounds
+        .iter()
+        .find(|round| round.lapses().next().is_some());
+    html! {
+        section #rounds {
+            h2 { "Rounds" }
+            div.scroll { table.grid {
+                tr { th { "Period" } th { "Document" } @for peer in &status.authorities { th { (peer.name) } } }
+                @for round in &status.rounds {
+                    tr {
+                        th { (round.period) }
+                        td class=(tone(round.outcome)) {
+                            (round.outcome)
+                            @if let Some(ms) = round.published_ms { small { "after " (Span(ms)) } }
+                        }
+                        @for part in &round.seats { (cell(round, part)) }
+                    }
+                }
+            } }
+            p.note { "✓ voted and signed. ★ led a view. Times count from the cut, when votes are due." }
+            @if let Some(round) = troubled.or(status.rounds.first()) { (steps(round)) }
+        }
+    }
+}
+
+fn tone(outcome: Outcome) -> &'static str {
+    match outcome {
+        Outcome::OnTime => "good",
+        Outcome::Late => "warning",
+        Outcome::Overdue | Outcome::Missed => "critical",
+        Outcome::Open | Outcome::Unseen => "notice",
+    }
+}
+
+fn cell(round: &Round, part: &Part) -> Markup {
+    let star = if round.leaders.contains(&part.name) {
+        " ★"
+    } else {
+        ""
+    };
+    html! {
+        @match part.lapse {
+            Some(lapse) if lapse.missing => td.critical {
+                "no " (step_noun(lapse.step)) (star) small { "in " (Span(lapse.ms as i64)) }
+            },
+            Some(lapse) => td.warning {
+                (step_noun(lapse.step)) (star) small { (Span(lapse.ms as i64)) " late" }
+            },
+            None if part.voted && part.signed => td.good { "✓" (star) },
+            None => td {
+                @match part.steps_ms.keys().rfind(|step| **step != Step::ViewChange) {
+                    Some(step) => (step_noun(*step)),
+                    None => "–",
+                }
+                (star)
+            },
+        }
+    }
+}
+
+fn steps(round: &Round) -> Markup {
+    use Step::{Commit, Prepare, Propose, Sign, ViewChange, Vote};
+    let steps = [Vote, Propose, Prepare, Commit, ViewChange, Sign];
+    html! {
+        details #steps {
+            summary { "Period " (round.period) ", step by step" }
+            div.scroll { table.grid {
+                tr { td {} @for part in &round.seats { th { (part.name) } } }
+                @for step in steps {
+                    tr {
+                        th { (step_noun(step)) }
+                        @for part in &round.seats { td { (or_dash(part.steps_ms.get(&step).copied().map(Span))) } }
+                    }
+                }
+            } }
+        }
+    }
+}
+
+fn authorities(status: &Status) -> Markup {
+    html! {
+        section #authorities {
+            h2 { "Authorities" }
+            div.scroll { table {
+                (head(&["Name", "Link", "Clock ahead by", "Round trip", "Signing key expires"]))
+                @for peer in &status.authorities {
+                    tr {
+                        th { (peer.name) }
+                        @if peer.identity == status.identity { td { "itself" } }
+                        @else if peer.connected { td { "up" } } @else { td.critical { "down" } }
+                        td { (or_dash(peer.clock_offset_ms.map(Span))) }
+                        td { (or_dash(peer.round_trip_ms.map(|ms| Span(ms as i64)))) }
+                        td.warning[peer.key_due] { (or_dash(peer.key_until)) }
+                    }
+                }
+            } }
+        }
+    }
+}
+
+fn caches(status: &Status) -> Markup {
+    let lagging: Vec<_> = status
+        .caches
+        .iter()
+        .filter(|cache| !cache.is_current())
+        .collect();
+    html! {
+        section #caches {
+            h2 { "Caches" }
+            p { (status.caches.len() - lagging.len()) " of the " (status.caches.len()) " asked this period are current." }
+            @if !lagging.is_empty() {
+                div.scroll { table {
+                    (head(&["Address", "Nickname", "State"]))
+                    @for cache in lagging {
+                        tr { th { (cache.address) } td { (or_dash(cache.nickname.as_ref())) } td.warning { (cache) } }
+                    }
+                } }
+            }
+        }
+    }
+}
+
+fn conduct(status: &Status) -> Markup {
+    html! {
+        section #conduct {
+            h2 { "Conduct" }
+            @if status.proofs.is_empty() { p { "No authority is known to have signed conflicting messages." } }
+            @for proof in &status.proofs {
+                p {
+                    b { (proof.accused) } " signed two different " (proof.purpose.label())
+                    " messages for period " (proof.period) ": "
+                    a href={ (PROOF_PREFIX) (proof.id) } download="proof" { "proof" }
+                }
+            }
+            @if !status.refusals.is_empty() {
+                div.scroll { table {
+                    (head(&["Message refused at", "From", "Cause"]))
+                    @for refusal in status.refusals.iter().take(MAX_REFUSALS) {
+                        tr { td { (whole_seconds(refusal.at)) } td { (or_dash(refusal.from.as_ref())) } td { (refusal.cause) } }
+                    }
+                } }
+            }
+        }
+    }
+}
+
+fn head(columns: &[&str]) -> Markup {
+    html! { tr { @for column in columns { th { (column) } } } }
+}
+
+fn or_dash(value: Option<impl ToString>) -> String {
+    value.map_or("–".into(), |value| value.to_string())
+}
+
+fn whole_seconds(time: Timestamp) -> Timestamp {
+    Timestamp::from_secs(time.as_secs())
+}

@@ -1,0 +1,147 @@
+//! Gathers a [`Status`] from the authority's parts.
+
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+
+use lanternway_format::{Digest, KeyCertificate, Period, PublicKey, Timestamp, Trust, Word};
+use lanternway_protocol::{Equivocation, Lane, Timing};
+
+use super::{Outcome, Peer, Proof, Refusal, Round, Sample, Span, Status, alerts, rounds};
+use crate::{
+    link::Links,
+    record::{MAX_PERIODS, Record},
+    state::State,
+};
+
+/// Few enough for the status to be a small reply, which a flood of downloads doesn't hold up.
+const DETAILED_ROUNDS: usize = 12;
+
+/// A signing key is due this long before it expires, or for the last third of a shorter life.
+const KEY_NOTICE: Duration = Duration::from_secs(30 * 86_400);
+
+/// After this many unanswered comparisons, a peer's clock is unknown.
+const STALE_PINGS: u32 = 4;
+
+pub fn take(state: &State, links: &Links, now: Timestamp) -> Status {
+    let record = state.record().clone();
+    let list = state.list.borrow().clone();
+    let schedule = state.network.schedule();
+
+    let latest = schedule.round_at(now);
+    let first = record.periods.keys().next().map_or(latest, |first| *first);
+    let periods = (first.0.max(1)..=latest.0).rev().take(MAX_PERIODS);
+    let mut rounds: Vec<_> = periods
+        .map(|period| rounds::round(&record, Period(period), now))
+        .collect();
+
+    let epoch = list.as_ref().map_or(0, |list| list.handovers.len());
+    let committee = (record.trust.committee_at(epoch as u32)).unwrap_or(record.trust.committee());
+    let traffic = links.traffic();
+    let peers = committee.seats().zip(committee.members());
+    let authorities = peers.map(|(seat, member)| {
+        let is_self = member.identity == record.identity;
+        let mut keys = list.iter().flat_map(|list| &list.keys);
+        let listed_key = keys.find(|key| key.seat == seat).map(|key| key.certificate);
+        let key = (is_self.then(|| state.signer.borrow().certificate)).or(listed_key);
+        let clock = (record.clocks.get(&member.identity))
+            .filter(|clock| now.since(clock.at) < Timing::new(schedule).ping * STALE_PINGS);
+        let is_up = traffic.iter().any(|(name, lane, traffic)| {
+            (name, *lane) == (&member.name, Lane::Round) && traffic.up.load(Relaxed)
+        });
+        Peer {
+            name: member.name.clone(),
+            identity: member.identity,
+            connected: is_self || is_up,
+            clock_offset_ms: clock.map(|clock| clock.offset_ms),
+            round_trip_ms: clock.map(|clock| clock.round_trip.as_millis() as u64),
+            key_until: key.map(|key| Timestamp::from_secs(key.until)),
+            key_due: key.is_some_and(|key| is_due(&key, now)),
+            missed_rounds: missed_rounds(&rounds, seat.index()),
+        }
+    });
+    let authorities = authorities.collect();
+    let history = rounds.iter().rev().map(|round| sample(&record, round));
+    let history = history.collect();
+    rounds.truncate(DETAILED_ROUNDS);
+
+    let refusals = record.refusals.iter().map(|(at, from, cause)| Refusal {
+        at: *at,
+        from: from.and_then(|identity| name_of(&record.trust, &identity)),
+        cause: cause.clone(),
+    });
+    let proofs = record.equivocations.iter();
+    let mut status = Status {
+        format: Status::FORMAT,
+        network: state.network.id(),
+        network_name: state.network.file().name.clone(),
+        identity: record.identity,
+        now,
+        period: schedule.period_at(now),
+        newest: list.as_ref().map_or(Period(0), |list| list.period),
+        relays: list.as_ref().map_or(0, |list| list.relays().count()),
+        unhealthy: alerts::health(state, now).err(),
+        alerts: Vec::new(),
+        authorities,
+        rounds,
+        history,
+        handovers: record.trust.handovers().to_vec(),
+        epoch,
+        caches: record.caches.clone(),
+        proofs: proofs
+            .filter_map(|proof| describe(&record.trust, proof))
+            .collect(),
+        refusals: refusals.collect(),
+    };
+    status.alerts = alerts::raise(&status, &record);
+    status
+}
+
+fn is_due(key: &KeyCertificate, now: Timestamp) -> bool {
+    let life = Duration::from_secs(key.until.saturating_sub(key.from));
+    now + KEY_NOTICE.min(life / 3) >= Timestamp::from_secs(key.until)
+}
+
+fn missed_rounds(newest_first: &[Round], seat: usize) -> usize {
+    let is_missing = |round: &&Round| round.seats[seat].lapse.is_some_and(|lapse| lapse.missing);
+    // The newest round may be too young to tell.
+    let is_untold = |round: &&Round| !is_missing(round) && !round.seats[seat].signed;
+    let untold = newest_first.iter().take(1).filter(is_untold).count();
+    newest_first[untold..].iter().take_while(is_missing).count()
+}
+
+fn sample(record: &Record, round: &Round) -> Sample {
+    let published = (record.periods.get(&round.period)).and_then(|seen| seen.published.as_ref());
+    let deadline = record.trust.network().schedule().deadline(round.period);
+    Sample {
+        period: round.period,
+        outcome: round.outcome,
+        relays: published.map(|published| published.relays),
+        margin_ms: published
+            .filter(|_| round.outcome != Outcome::Unseen)
+            .map(|published| Span::between(published.at, deadline).0),
+    }
+}
+
+fn describe(trust: &Trust, proof: &Equivocation) -> Option<Proof> {
+    let claim = proof.first.claim;
+    let accused = trust
+        .committee_at(claim.epoch)?
+        .member(proof.first.seat())?;
+    Some(Proof {
+        id: Digest::of_value(proof),
+        accused: accused.name.clone(),
+        period: claim.period,
+        purpose: claim.purpose,
+    })
+}
+
+fn name_of(trust: &Trust, identity: &PublicKey) -> Option<Word> {
+    let successors = trust.handovers().iter().map(|handover| &handover.member);
+    let mut members = trust
+        .network()
+        .founders()
+        .members()
+        .iter()
+        .chain(successors);
+    let member = members.rfind(|member| member.identity == *identity)?;
+    Some(member.name.clone())
+}

@@ -1,0 +1,309 @@
+//! An authority's account of the network, from which the page, the metrics and `lanternway status`
+//! are all made. It is that authority's word, and is not signed.
+
+use std::{collections::BTreeMap, fmt};
+
+use lanternway_format::{Digest, Handover, Period, PublicKey, Purpose, Timestamp, Word};
+use lanternway_protocol::{Step, Waiting};
+use serde::{Deserialize, Serialize};
+
+/// What `/v1/status` gives.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// [`Self::FORMAT`].
+    pub format: u32,
+    /// The network's identity.
+    pub network: Digest,
+    /// The network's name.
+    pub network_name: Word,
+    /// Whose account this is.
+    pub identity: PublicKey,
+    /// Its clock.
+    pub now: Timestamp,
+    /// The period that its clock is in.
+    pub period: Period,
+    /// The period of its newest document, or zero.
+    pub newest: Period,
+    /// How many relays that lists.
+    pub relays: usize,
+    /// Why `/health` fails, if it does.
+    pub unhealthy: Option<String>,
+    /// What needs attention, the most urgent first.
+    pub alerts: Vec<Alert>,
+    /// The committee, itself included, in order of seat.
+    pub authorities: Vec<Peer>,
+    /// The latest rounds, newest first.
+    pub rounds: Vec<Round>,
+    /// A longer series, oldest first.
+    pub history: Vec<Sample>,
+    /// Every approved hand-over, oldest first.
+    pub handovers: Vec<Handover>,
+    /// How many of those its newest document carries. The rest are pending.
+    pub epoch: usize,
+    /// The caches that it asked last, the worst first.
+    pub caches: Vec<CacheReading>,
+    /// The proofs of equivocation that it holds.
+    pub proofs: Vec<Proof>,
+    /// The latest messages that it refused, newest first.
+    pub refusals: Vec<Refusal>,
+}
+
+impl Status {
+    /// Raised when a field goes or changes its meaning, and not when one is added.
+    pub const FORMAT: u32 = 1;
+}
+
+/// Something that needs attention.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Alert {
+    /// How soon.
+    pub level: Level,
+    /// Whether it is about the reporting authority itself.
+    pub own: bool,
+    /// For people.
+    pub text: String,
+}
+
+/// How urgent an alert is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Level {
+    /// The directory, or this authority, is failing.
+    Critical,
+    /// It works, with less to spare.
+    Warning,
+    /// Nothing is wrong.
+    Notice,
+}
+
+/// A member of the committee.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Peer {
+    /// Its name.
+    pub name: Word,
+    /// Its identity key.
+    pub identity: PublicKey,
+    /// Whether the link to it is up.
+    pub connected: bool,
+    /// How far its clock is ahead of the reporter's, if they were compared lately.
+    pub clock_offset_ms: Option<i64>,
+    /// The round trip of that comparison.
+    pub round_trip_ms: Option<u64>,
+    /// When its signing key expires.
+    pub key_until: Option<Timestamp>,
+    /// Whether that is near enough to act on.
+    pub key_due: bool,
+    /// In how many rounds in a row, up to the latest, it was missing.
+    pub missed_rounds: usize,
+}
+
+/// One period's round. Times are milliseconds after its cut, by the reporter's clock.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Round {
+    /// Its period.
+    pub period: Period,
+    /// When it opened.
+    pub cut: Timestamp,
+    /// How it went.
+    pub outcome: Outcome,
+    /// When the reporter began to serve its document.
+    pub published_ms: Option<i64>,
+    /// The document's digest.
+    pub digest: Option<Digest>,
+    /// The leader of each view that began.
+    pub leaders: Vec<Word>,
+    /// The step that no quorum has taken, if there is no document.
+    pub stalled_at: Option<Step>,
+    /// Why the reporter didn't vote.
+    pub waiting: Option<Waiting>,
+    /// Each authority's part, in order of seat.
+    pub seats: Vec<Part>,
+}
+
+/// How a round went.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Outcome {
+    /// There is no document yet, and the deadline is still to come.
+    Open,
+    /// The document was served by the deadline.
+    OnTime,
+    /// It was served after that.
+    Late,
+    /// The deadline has passed, and the round goes on.
+    Overdue,
+    /// The next round opened without it.
+    Missed,
+    /// The reporter was down or catching up, and can't tell.
+    Unseen,
+}
+
+/// What one authority did in a round.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Part {
+    /// Its name.
+    pub name: Word,
+    /// When it was first seen to take each step.
+    pub steps_ms: BTreeMap<Step, i64>,
+    /// Whether the document merges its vote.
+    pub voted: bool,
+    /// Whether the document carries its signature.
+    pub signed: bool,
+    /// Where it fell behind.
+    pub lapse: Option<Lapse>,
+}
+
+/// A step that an authority took late, or not at all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lapse {
+    /// Which.
+    pub step: Step,
+    /// Whether it was never seen.
+    pub missing: bool,
+    /// How long after it was due it came, or for how long it was awaited.
+    pub ms: u64,
+}
+
+/// One period in the plots.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Sample {
+    /// The period.
+    pub period: Period,
+    /// How it went.
+    pub outcome: Outcome,
+    /// How many relays its document lists.
+    pub relays: Option<usize>,
+    /// How long before the deadline that was served.
+    pub margin_ms: Option<i64>,
+}
+
+/// What a cache said when asked for its newest period.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CacheReading {
+    /// Where it was asked.
+    pub address: String,
+    /// Its nickname, if it is listed.
+    pub nickname: Option<String>,
+    /// How many periods it was behind the reporter, or nothing if it didn't say.
+    pub periods_behind: Option<u64>,
+}
+
+impl CacheReading {
+    /// Whether clients get the current list from it.
+    pub fn is_current(&self) -> bool {
+        self.periods_behind == Some(0)
+    }
+}
+
+/// Describes a proof of equivocation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proof {
+    /// Names it under [`PROOF_PREFIX`](super::PROOF_PREFIX).
+    pub id: Digest,
+    /// Who signed both messages.
+    pub accused: Word,
+    /// In which round.
+    pub period: Period,
+    /// What the messages are.
+    pub purpose: Purpose,
+}
+
+/// A message that was refused.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Refusal {
+    /// When.
+    pub at: Timestamp,
+    /// Which peer sent it.
+    pub from: Option<Word>,
+    /// Why.
+    pub cause: String,
+}
+
+impl Round {
+    /// The authorities that fell behind.
+    pub fn lapses(&self) -> impl Iterator<Item = (&Word, Lapse)> {
+        let seats = self.seats.iter();
+        seats.filter_map(|part| Some((&part.name, part.lapse?)))
+    }
+}
+
+/// What the message of a step is called.
+pub fn step_noun(step: Step) -> &'static str {
+    match step {
+        Step::Vote => "vote",
+        Step::Propose => "proposal",
+        Step::Prepare => "prepare",
+        Step::Commit => "commit",
+        Step::ViewChange => "view change",
+        Step::Sign => "signature",
+    }
+}
+
+/// Milliseconds, spelled to about two significant digits.
+#[derive(Clone, Copy, Debug)]
+pub struct Span(pub i64);
+
+impl Span {
+    /// From one instant to the other, which may be the earlier.
+    pub fn between(from: Timestamp, to: Timestamp) -> Self {
+        Self(to.0.wrapping_sub(from.0) as i64)
+    }
+}
+
+impl fmt::Display for Span {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let seconds = self.0 as f64 / 1000.0;
+        f.pad(&match self.0.unsigned_abs() / 1000 {
+            0 => format!("{} ms", self.0),
+            1..100 => format!("{seconds:.1} s"),
+            100..6000 => format!("{:.0} min", seconds / 60.0),
+            6000..172_800 => format!("{:.0} h", seconds / 3600.0),
+            _ => format!("{:.0} days", seconds / 86_400.0),
+        })
+    }
+}
+
+impl fmt::Display for Lapse {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (noun, span) = (step_noun(self.step), Span(self.ms as i64));
+        if self.missing {
+            write!(f, "no {noun} in {span}")
+        } else {
+            write!(f, "{noun} {span} late")
+        }
+    }
+}
+
+impl fmt::Display for Outcome {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Open => "open",
+            Self::OnTime => "on time",
+            Self::Late => "late",
+            Self::Overdue => "overdue",
+            Self::Missed => "missed",
+            Self::Unseen => "unseen",
+        })
+    }
+}
+
+impl fmt::Display for Level {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Critical => "critical",
+            Self::Warning => "warning",
+            Self::Notice => "notice",
+        })
+    }
+}
+
+impl fmt::Display for CacheReading {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.periods_behind {
+            None => f.pad("no answer"),
+            Some(0) => f.pad("current"),
+            Some(1) => f.pad("1 period behind"),
+            Some(periods) => f.pad(&format!("{periods} periods behind")),
+        }
+    }
+}
