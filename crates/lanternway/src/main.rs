@@ -1,6 +1,7 @@
 //! The `lanternway` command. It exits with 0 on success, 1 on a refusal and 2 on wrong usage.
 
 mod client;
+mod inspect;
 mod logging;
 mod manuals;
 mod node;
@@ -45,6 +46,8 @@ enum Command {
     Operator(operator::Command),
     #[command(flatten)]
     Client(client::Command),
+    #[command(flatten)]
+    Inspect(inspect::Command),
     #[command(flatten)]
     Manuals(manuals::Command),
 }
@@ -91,6 +94,7 @@ fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             Command::Relay(options) => relay::run(options, output).await,
             Command::Operator(command) => operator::run(command, output),
             Command::Client(command) => client::run(command, output).await,
+            Command::Inspect(command) => inspect::run(command, output).await,
             Command::Manuals(command) => manuals::run(command, output),
         }
     });

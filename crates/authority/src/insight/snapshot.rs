@@ -12,9 +12,6 @@ use crate::{
     state::State,
 };
 
-/// Few enough for the status to be a small reply, which a flood of downloads doesn't hold up.
-const DETAILED_ROUNDS: usize = 12;
-
 /// A signing key is due this long before it expires, or for the last third of a shorter life.
 const KEY_NOTICE: Duration = Duration::from_secs(30 * 86_400);
 
@@ -61,7 +58,7 @@ pub fn take(state: &State, links: &Links, now: Timestamp) -> Status {
     let authorities = authorities.collect();
     let history = rounds.iter().rev().map(|round| sample(&record, round));
     let history = history.collect();
-    rounds.truncate(DETAILED_ROUNDS);
+    rounds.truncate(Status::ROUNDS);
 
     let refusals = record.refusals.iter().map(|(at, from, cause)| Refusal {
         at: *at,

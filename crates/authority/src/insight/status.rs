@@ -51,6 +51,10 @@ pub struct Status {
 impl Status {
     /// Raised when a field goes or changes its meaning, and not when one is added.
     pub const FORMAT: u32 = 1;
+
+    /// How many rounds it describes.
+    /// Few enough for the status to be a small reply, which a flood of downloads doesn't hold up.
+    pub const ROUNDS: usize = 12;
 }
 
 /// Something that needs attention.

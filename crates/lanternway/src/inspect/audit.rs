@@ -1,0 +1,315 @@
+//! `audit`. Each check exits with 1 if what it was given doesn't hold.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use clap::{Args, Subcommand};
+use lanternway_authority::insight::PROOF_PREFIX;
+use lanternway_format::{
+    Digest, Document, MAX_DESCRIPTOR_BYTES, Period, Receipt, SignedDescriptor, Trust, Word, binary,
+    config,
+};
+use lanternway_protocol::Equivocation;
+use serde::Serialize;
+use serde_json::json;
+
+use super::{
+    merged::Merged,
+    source::{self, Servers, Source},
+    table::{joined, printable},
+};
+use crate::output::Output;
+
+const MAX_PROOF_BYTES: u64 = 4096;
+
+/// Above what an authority keeps against a whole committee.
+const MAX_PROOFS_PER_SERVER: usize = 256;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Fetch a period's votes, repeat the merge, and compare the bytes with its document
+    #[command(
+        after_help = "Example:\n  lanternway audit merge --network network.toml --period 12 --save evidence"
+    )]
+    Merge {
+        #[command(flatten)]
+        source: source::Options,
+        /// The period; the newest by default
+        #[arg(long, value_name = "N")]
+        period: Option<u64>,
+    },
+    /// Walk back from the newest document, checking each one's signatures and link to its parent
+    #[command(after_help = "Example:\n  lanternway audit chain --network network.toml --to 100")]
+    Chain {
+        #[command(flatten)]
+        source: source::Options,
+        /// Go back to this period, and fail if that can't be done; by default, as far as is kept
+        #[arg(long, value_name = "N")]
+        to: Option<u64>,
+    },
+    /// Verify a proof that an authority signed two conflicting messages
+    #[command(after_help = "Example:\n  lanternway audit proof --network network.toml proof")]
+    Proof(ProofOptions),
+    /// Check that a relay was listed when its receipt promised
+    #[command(after_help = "Example:\n  lanternway audit receipt --network network.toml relay-dir")]
+    Receipt {
+        #[command(flatten)]
+        source: source::Options,
+        /// The relay's folder, with its `descriptor` and `receipt`
+        #[arg(value_name = "DIR")]
+        relay: PathBuf,
+    },
+}
+
+#[derive(Args)]
+pub struct ProofOptions {
+    #[command(flatten)]
+    servers: Servers,
+    /// A proof, as a health page links to it; by default, all that the authorities hold
+    file: Option<PathBuf>,
+}
+
+pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
+    match command {
+        Command::Merge { source, period } => merge(&source, period, output).await,
+        Command::Chain { source, to } => chain(&source, to.map(Period), output).await,
+        Command::Proof(options) => proofs(&options, output).await,
+        Command::Receipt { source, relay } => receipt(&source, &relay, output).await,
+    }
+}
+
+async fn merge(
+    options: &source::Options,
+    period: Option<u64>,
+    output: &Output,
+) -> anyhow::Result<()> {
+    let (source, newest) = options.open().await?;
+    let merged = Merged::check(&source, newest, period).await?;
+    let (period, digest) = (merged.document.period(), merged.document.digest());
+    let seats = merged.document.body().voters.iter();
+    let voters: Vec<_> = seats.map(|seat| &merged.member(*seat).name).collect();
+    let certificates = merged.recomputed.certificates.values();
+    let uploads: usize = certificates.map(|each| each.descriptors.len()).sum();
+    let bytes = merged.recomputed.document.text().len();
+    output.report(
+        &json!({
+            "period": period, "digest": digest, "voters": voters, "uploads": uploads,
+            "body_bytes": bytes, "faults": source.faults(),
+        }),
+        format_args!(
+            "Period {period}: {} votes and {uploads} uploads merge to the same {bytes} bytes that were signed\n\
+             Digest {digest}\nVoters {}",
+            voters.len(),
+            joined(&voters)
+        ),
+    )
+}
+
+async fn chain(
+    options: &source::Options,
+    to: Option<Period>,
+    output: &Output,
+) -> anyhow::Result<()> {
+    let (source, mut oldest) = options.open().await?;
+    let newest = oldest.period();
+    let (mut documents, mut gaps) = (1_u64, Vec::new());
+    while to.is_none_or(|to| oldest.period() > to)
+        && let Some(parent) = source.parent(&oldest).await?
+    {
+        check_link(&source, &parent, &oldest)?;
+        if parent.period().next() < oldest.period() {
+            gaps.insert(0, (parent.period().next(), oldest.period().previous()));
+        }
+        documents += 1;
+        oldest = parent;
+    }
+    let (is_first, oldest) = (oldest.body().parent.is_none(), oldest.period());
+    ensure!(
+        is_first || to.is_none_or(|to| oldest <= to),
+        "the chain holds back to period {oldest}, whose parent is not to be had"
+    );
+    let mut text =
+        format!("{documents} documents form one signed chain, from period {oldest} to {newest}");
+    if is_first {
+        text += "\nThe oldest is the network's first";
+    }
+    for (first, last) in &gaps {
+        text += &format!("\nNo document from period {first} to {last}");
+    }
+    let object = json!({
+        "documents": documents, "oldest": oldest, "newest": newest, "reaches_first": is_first,
+        "gaps": gaps, "faults": source.faults(),
+    });
+    output.report(&object, text)
+}
+
+/// What the parent's digest alone doesn't settle.
+fn check_link(source: &Source<'_>, parent: &Document, child: &Document) -> anyhow::Result<()> {
+    let (before, after) = (parent.body(), child.body());
+    let broken = || {
+        format!(
+            "period {} doesn't follow from period {}",
+            after.period, before.period
+        )
+    };
+    if before.period >= after.period || before.height.checked_add(1) != Some(after.height) {
+        bail!(
+            "{}: their heights are {} and {}",
+            broken(),
+            after.height,
+            before.height
+        );
+    }
+    let trust = source.trust_at(parent);
+    trust
+        .verify((**child).clone())
+        .map(drop)
+        .with_context(broken)
+}
+
+#[derive(Serialize)]
+struct Conviction {
+    id: Digest,
+    accused: Word,
+    period: Period,
+    purpose: &'static str,
+    subjects: [Digest; 2],
+}
+
+async fn proofs(options: &ProofOptions, output: &Output) -> anyhow::Result<()> {
+    let mut trust = Trust::new(options.servers.network()?);
+    let (mut proofs, mut faults) = (Vec::<Conviction>::new(), Vec::new());
+    if let Some(file) = &options.file {
+        let refusal = || format!("{} proves nothing", file.display());
+        let proof =
+            read_proof(&config::read_bytes(file, MAX_PROOF_BYTES)?).with_context(refusal)?;
+        if proof.first.claim.epoch > 0 {
+            // Only to learn the hand-overs.
+            options.servers.statuses(&mut trust).await?;
+        }
+        proofs.push(convict(&proof, &trust).with_context(refusal)?);
+    } else {
+        for (server, status) in options.servers.statuses(&mut trust).await? {
+            let listed = status.iter().flat_map(|status| &status.proofs);
+            for id in listed.take(MAX_PROOFS_PER_SERVER).map(|proof| proof.id) {
+                if proofs.iter().any(|known| known.id == id) {
+                    continue;
+                }
+                let bytes = source::small(&server, &format!("{PROOF_PREFIX}{id}")).await;
+                match bytes.and_then(|bytes| convict(&read_proof(&bytes)?, &trust)) {
+                    Ok(conviction) => proofs.push(conviction),
+                    Err(error) => {
+                        faults.push(printable(format_args!(
+                            "{server} offers a bad proof: {error:#}"
+                        )));
+                        break;
+                    }
+                }
+            }
+        }
+    }
+    let verdicts = proofs.iter().map(|proof| {
+        let Conviction { accused, period, purpose, subjects: [first, second], .. } = proof;
+        format!("{accused} signed two different {purpose} messages for period {period}:\n  {first}\n  {second}")
+    });
+    let mut lines: Vec<_> = verdicts.chain(faults.clone()).collect();
+    if proofs.is_empty() {
+        lines.push("No authority that answered holds a good proof of equivocation".into());
+    }
+    output.report(
+        &json!({ "proofs": proofs, "faults": faults }),
+        lines.join("\n"),
+    )
+}
+
+fn read_proof(bytes: &[u8]) -> anyhow::Result<Equivocation> {
+    Ok(binary::open(bytes)?)
+}
+
+fn convict(proof: &Equivocation, trust: &Trust) -> anyhow::Result<Conviction> {
+    let (seat, claim) = (proof.verify(trust)?, proof.first.claim);
+    let committee = trust.committee_at(claim.epoch).expect("it was verified");
+    Ok(Conviction {
+        id: Digest::of_value(proof),
+        accused: committee.members()[seat.index()].name.clone(),
+        period: claim.period,
+        purpose: claim.purpose.label(),
+        subjects: [claim.subject, proof.second.claim.subject],
+    })
+}
+
+async fn receipt(options: &source::Options, relay: &Path, output: &Output) -> anyhow::Result<()> {
+    let read = |name, limit: usize| config::read_bytes(&relay.join(name), limit as u64);
+    let descriptor = SignedDescriptor::parse(read("descriptor", MAX_DESCRIPTOR_BYTES)?.into())?;
+    let receipt = Receipt::parse(&read("receipt", Receipt::MAX_BYTES)?)?;
+    let (source, newest) = options.open().await?;
+    let trust = source.trust_at(&newest);
+    descriptor.verify(&source.network)?;
+    let from = receipt.verify(&trust, descriptor.digest())?;
+    let (id, revision) = (descriptor.profile().identity, descriptor.profile().revision);
+    let report = |verdict, period: Option<Period>, text: String| {
+        let object = json!({
+            "verdict": verdict, "id": id, "revision": revision, "listed_from": from,
+            "period": period, "faults": source.faults(),
+        });
+        output.report(&object, text)
+    };
+    if newest.period() < from {
+        let text = format!(
+            "The receipt is good, and not yet due: it promises period {from}, and the newest document is of period {}",
+            newest.period()
+        );
+        return report("pending", None, text);
+    }
+
+    let due = first_from(&source, newest, from).await?;
+    let period = due.period();
+    let listed = due.body().entry(&id).map(|entry| entry.profile.revision);
+    if let Some(listed) = listed.filter(|listed| *listed >= revision) {
+        let text = format!(
+            "The receipt was honoured: it promises revision {revision} from period {from}, and period {period} lists revision {listed}"
+        );
+        return report("honoured", Some(period), text);
+    }
+    let committee = trust
+        .committee_at(receipt.batch.epoch)
+        .expect("it was verified");
+    let stampers = receipt
+        .stamps
+        .iter()
+        .filter_map(|stamp| committee.member(stamp.endorsement.seat));
+    bail!(
+        "the receipt was not honoured: {} promised to list revision {revision} of {id} from period {from}, and the signed document of period {period} has {}",
+        joined(stampers.map(|member| &member.name)),
+        listed.map_or("no such relay".into(), |listed| format!(
+            "revision {listed}"
+        )),
+    )
+}
+
+/// The first document of this period or later. Its parent's period shows that it is the first.
+async fn first_from(
+    source: &Source<'_>,
+    mut document: Document,
+    period: Period,
+) -> anyhow::Result<Document> {
+    if document.period() > period
+        && let Some(exact) = source.document_if_held(period).await?
+    {
+        return Ok(exact);
+    }
+    while let Some(earlier) = document
+        .body()
+        .parent
+        .filter(|parent| parent.period >= period)
+    {
+        let parent = source.parent(&document).await?;
+        document = parent.with_context(|| {
+            format!(
+                "the receipt is good, but too old to check: period {} is no longer to be had",
+                earlier.period
+            )
+        })?;
+    }
+    Ok(document)
+}

@@ -1,0 +1,259 @@
+//! `status`: one authority's account of the rounds, and every authority's word on itself.
+
+use std::{collections::BTreeMap, fmt};
+
+use anyhow::Context;
+use clap::Args;
+use lanternway_authority::insight::{Alert, Level, Outcome, Peer, Round, Span, Status};
+use lanternway_client::Endpoint;
+use lanternway_format::{Period, PublicKey, Trust, Word};
+use serde::Serialize;
+
+use super::{
+    source::Servers,
+    table::{joined, or_dash, printable, table},
+};
+use crate::output::Output;
+
+#[derive(Args)]
+pub struct Options {
+    #[command(flatten)]
+    servers: Servers,
+}
+
+#[derive(Serialize)]
+struct Report<'a> {
+    /// Whose account the flattened fields are.
+    source: &'a Endpoint,
+    #[serde(flatten)]
+    status: &'a Status,
+    answers: Vec<Answer<'a>>,
+}
+
+/// What one authority said of itself.
+#[derive(Serialize)]
+struct Answer<'a> {
+    server: &'a Endpoint,
+    name: Option<&'a Word>,
+    #[serde(skip)]
+    identity: Option<PublicKey>,
+    failure: Option<String>,
+    newest: Option<Period>,
+    alerts: Vec<&'a Alert>,
+}
+
+pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
+    let mut trust = Trust::new(options.servers.network()?);
+    let asked = options.servers.statuses(&mut trust).await?;
+    let answered = asked
+        .iter()
+        .filter_map(|(server, status)| Some((server, status.as_ref().ok()?)));
+    let accounts: Vec<_> = answered.collect();
+    let (source, status) = most_agreed(&accounts).context("no authority has a URL")?;
+
+    let successors = trust.handovers().iter().map(|handover| &handover.member);
+    let members: Vec<_> = trust
+        .network()
+        .founders()
+        .members()
+        .iter()
+        .chain(successors)
+        .collect();
+    let answers = asked.iter().map(|(server, answer)| {
+        let member = members
+            .iter()
+            .rfind(|member| member.url.parse().ok().as_ref() == Some(server));
+        let alerts = answer.iter().flat_map(|status| &status.alerts);
+        Answer {
+            server,
+            name: member.map(|member| &member.name),
+            identity: member.map(|member| member.identity),
+            failure: answer.as_ref().err().map(|cause| format!("{cause:#}")),
+            newest: answer.as_ref().ok().map(|status| status.newest),
+            alerts: alerts.filter(|alert| alert.own).collect(),
+        }
+    });
+    let report = Report {
+        source,
+        status,
+        answers: answers.collect(),
+    };
+    output.report(&report, &report)
+}
+
+/// One that was cut off blames everybody, and a liar anybody, so the account shown is the one whose
+/// verdicts on the rounds are shared most.
+fn most_agreed<'a>(accounts: &[(&'a Endpoint, &'a Status)]) -> Option<(&'a Endpoint, &'a Status)> {
+    let verdicts = |(_, status): &(_, &'a Status)| -> BTreeMap<_, _> {
+        let rounds = status.rounds.iter().take(Status::ROUNDS);
+        let seen = rounds.filter(|round| round.outcome != Outcome::Unseen);
+        seen.map(|round| {
+            let blamed: Vec<_> = round
+                .lapses()
+                .map(|(name, lapse)| (name, lapse.step))
+                .collect();
+            (round.period, (round.outcome, blamed))
+        })
+        .collect()
+    };
+    let all: Vec<_> = accounts.iter().map(verdicts).collect();
+    let support = |account: &(&'a Endpoint, &'a Status)| {
+        let own = verdicts(account);
+        let shared = all
+            .iter()
+            .flatten()
+            .filter(|(period, verdict)| own.get(period) == Some(verdict));
+        shared.count()
+    };
+    accounts.iter().copied().rev().max_by_key(support)
+}
+
+impl fmt::Display for Report<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let status = self.status;
+        let own = status
+            .authorities
+            .iter()
+            .find(|peer| peer.identity == status.identity);
+        let reporter = own.map_or(self.source.to_string(), |peer| peer.name.to_string());
+        writeln!(
+            f,
+            "Network {} in period {}, as {reporter} sees it (http://{}/)",
+            status.network_name, status.period, self.source
+        )?;
+        match status.newest {
+            Period(0) => writeln!(f, "There is no document yet\n")?,
+            newest => writeln!(
+                f,
+                "The newest document is of period {newest}, and lists {} relays\n",
+                status.relays
+            )?,
+        }
+        self.write_alerts(f)?;
+
+        let heads = [
+            "Authority",
+            "Serves",
+            "Link",
+            "Clock ahead",
+            "Key expires in",
+        ];
+        writeln!(
+            f,
+            "\n{}\n",
+            table(
+                &heads,
+                status.authorities.iter().map(|peer| self.authority(peer))
+            )
+        )?;
+        let heads = [
+            "Period",
+            "Document",
+            "After cut",
+            "Led by",
+            "Votes",
+            "Signed",
+            "Late or missing",
+        ];
+        writeln!(f, "{}\n", table(&heads, status.rounds.iter().map(round)))?;
+
+        let (current, lagging): (Vec<_>, Vec<_>) =
+            status.caches.iter().partition(|cache| cache.is_current());
+        write!(
+            f,
+            "Caches: {} of {} asked are current",
+            current.len(),
+            status.caches.len()
+        )?;
+        for cache in lagging {
+            write!(f, "\n  {}: {cache}", printable(&cache.address))?;
+        }
+        if !status.proofs.is_empty() {
+            write!(
+                f,
+                "\nProofs of equivocation: {}; `lanternway audit proof` checks them",
+                status.proofs.len()
+            )?;
+        }
+        Ok(())
+    }
+}
+
+impl Report<'_> {
+    fn write_alerts(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let general = self.status.alerts.iter().filter(|alert| !alert.own);
+        let mut alerts: Vec<_> = general
+            .map(|alert| (alert.level, alert.text.clone()))
+            .collect();
+        for answer in &self.answers {
+            let who = answer
+                .name
+                .map_or(answer.server.to_string(), Word::to_string);
+            let says = |alert: &&Alert| (alert.level, format!("{who} says: {}", alert.text));
+            alerts.extend(answer.alerts.iter().map(says));
+            let is_seated = self
+                .status
+                .authorities
+                .iter()
+                .any(|peer| Some(peer.identity) == answer.identity);
+            if let Some(cause) = answer.failure.as_ref().filter(|_| is_seated) {
+                alerts.push((Level::Warning, format!("{who} gave no status: {cause}")));
+            }
+        }
+        alerts.sort_by_key(|(level, _)| *level);
+        if alerts.is_empty() {
+            writeln!(f, "Nothing needs attention")?;
+        }
+        for (level, text) in alerts {
+            writeln!(f, "{level}: {}", printable(text))?;
+        }
+        Ok(())
+    }
+
+    fn authority(&self, peer: &Peer) -> Vec<String> {
+        let answer = self
+            .answers
+            .iter()
+            .rfind(|answer| answer.identity == Some(peer.identity));
+        let link = match peer.connected {
+            _ if peer.identity == self.status.identity => "itself",
+            true => "up",
+            false => "down",
+        };
+        vec![
+            peer.name.to_string(),
+            or_dash(answer.and_then(|answer| answer.newest)),
+            link.into(),
+            or_dash(peer.clock_offset_ms.map(Span)),
+            or_dash(
+                peer.key_until
+                    .map(|until| Span::between(self.status.now, until)),
+            ),
+        ]
+    }
+}
+
+fn round(round: &Round) -> Vec<String> {
+    // Authorities that failed alike are named together, as after a partition.
+    let mut groups: Vec<(String, Vec<&Word>)> = Vec::new();
+    for (name, lapse) in round.lapses() {
+        let lapse = lapse.to_string();
+        match groups.iter_mut().find(|(same, _)| *same == lapse) {
+            Some((_, names)) => names.push(name),
+            None => groups.push((lapse, vec![name])),
+        }
+    }
+    let lapses = groups
+        .iter()
+        .map(|(lapse, names)| format!("{}: {lapse}", joined(names)));
+    let count = |count: usize| or_dash(round.digest.map(|_| count));
+    vec![
+        round.period.to_string(),
+        round.outcome.to_string(),
+        or_dash(round.published_ms.map(Span)),
+        or_dash((!round.leaders.is_empty()).then(|| joined(&round.leaders))),
+        count(round.seats.iter().filter(|part| part.voted).count()),
+        count(round.seats.iter().filter(|part| part.signed).count()),
+        lapses.collect::<Vec<_>>().join("; "),
+    ]
+}
