@@ -11,7 +11,7 @@ Tor's consensus of 2025-08-24 12:00 has 8,869 relays with 6,874 nicknames, 684 p
 of 2019 have 290 exit policies. So relays belong to operators, who share a name, a version, a policy and often a subnet, and
 families grow by preferential attachment. A codec that exploits that likeness gains as it would on real data.
 
-Independent departures at Tor's hourly rate would give about 500 joins a day, where Tor has 124. So three quarters of the
+Independent departures at Tor's hourly rate would give several hundred joins a day, where Tor has 124. So three quarters of the
 departures fall on a small restless set, and the latest to leave are the likeliest to return.
 
 | Through the real codec | Simulated | Tor's, imported |

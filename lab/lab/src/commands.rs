@@ -237,6 +237,14 @@ fn run(what: &What, out: Option<PathBuf>, checker: &Path, output: &Output) -> an
         .prefix("lanternway-lab-")
         .tempdir()?;
     let dir = std::path::absolute(out.as_deref().unwrap_or(scratch.path()))?;
+    let is_empty = dir
+        .read_dir()
+        .map_or(true, |mut entries| entries.next().is_none());
+    ensure!(
+        is_empty,
+        "{} is not empty; give --out a new folder",
+        dir.display()
+    );
     let [prepared, data, records, history] =
         ["prepared", "data", "records", "history"].map(|name| dir.join(name));
     let mut ports = Ports::default();

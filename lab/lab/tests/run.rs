@@ -58,3 +58,57 @@ fn a_mistake_in_a_scenario_is_named_before_anything_starts() {
         "{error}"
     );
 }
+
+#[test]
+fn a_folder_with_anything_in_it_is_not_used_for_a_run() {
+    let dir = tempfile::tempdir().unwrap();
+    std::fs::create_dir(dir.path().join("records")).unwrap();
+    let (output, report) = lab(&[
+        "run",
+        "scenarios/quick.toml",
+        "--out",
+        dir.path().to_str().unwrap(),
+    ]);
+    assert_eq!(output.status.code(), Some(1));
+    assert!(report["error"].as_str().unwrap().contains("is not empty"));
+    assert_eq!(dir.path().read_dir().unwrap().count(), 1);
+}
+
+#[test]
+fn a_lot_avoids_liars_and_faults_are_timed_from_the_start() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = |name| dir.path().join(name).display().to_string();
+    let scenario = r#"
+        run = { periods = 2, caches = 1, warm_up = "10s" }
+        fault = [
+            { period = 1, kind = "lie", how = "silent", authorities = [1, 2, 3, 4, 5, 6, 8, 9] },
+            { period = 2, kind = "pause", authorities = { lot = 1 }, at = "cut-1s", for = "0.5p", by_hand = true },
+        ]"#;
+    std::fs::write(path("scenario.toml"), scenario).unwrap();
+    std::fs::write(
+        path("hosts"),
+        "a.invalid authority*6 cache\nb.invalid authority*3 relays\n",
+    )
+    .unwrap();
+    let (_, prepared) = lab(&[
+        "prepare",
+        &path("scenario.toml"),
+        "--hosts",
+        &path("hosts"),
+        "--dir",
+        &path("prepared"),
+    ]);
+    assert_eq!(prepared["hosts"], 2, "{prepared}");
+
+    let (_, times) = lab(&["times", "--dir", &path("prepared"), "--start", "1800000000"]);
+    let expected = serde_json::json!([
+        [45.0, "cut of period 1"],
+        [70.0, "top of period 1"],
+        [104.0, "start Pause on authority7, host 1"],
+        [105.0, "cut of period 2"],
+        [130.0, "top of period 2"],
+        [134.0, "end Pause on authority7, host 1"],
+        [165.0, "the hosts stop"],
+    ]);
+    assert_eq!(times["seconds_after_start"], expected);
+}
