@@ -27,3 +27,11 @@ batch of one every 20 ms.
   kind are under way. A fixed small window was the alternative, but a batch with one unreachable
   newcomer stays open for 10 s, and a few of those would stop everyone else.
 - Resends double their interval, and a certificate that is already held is not verified again.
+
+## Uploads during a round
+
+With that fixed, 3,000 waiting relays released 1.3 s before the cut still made a 16 s period miss its
+4 s deadline by 0.5 to 2 s: each step of the round waited 0.3 to 1.5 s behind batches. Stopping
+uploads for the round would add its whole length to some receipts, and with three bad leaders that is
+8 s. Instead the window narrows from 48 batches to 3 until the document is published or the deadline
+passes, which an ordinary period's uploads never fill.

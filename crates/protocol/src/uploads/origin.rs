@@ -24,6 +24,9 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(20);
 /// Batches of one queue that may be under way. This bounds the work that waits at slow peers.
 const MAX_OPEN_BATCHES: usize = 48;
 
+/// The same while a round runs against its deadline, so that its steps don't queue behind uploads.
+const MAX_OPEN_BATCHES_IN_A_ROUND: usize = 3;
+
 /// Uploads that may wait for probes.
 const MAX_PROBES: usize = 12_288;
 
@@ -115,9 +118,14 @@ impl Origin {
         }
         let count = queue.ready.len().min(MAX_BATCH_DESCRIPTORS);
         let open = self.receipts.open_batches(probed);
+        let most = if is_round_running(cx) {
+            MAX_OPEN_BATCHES_IN_A_ROUND
+        } else {
+            MAX_OPEN_BATCHES
+        };
         let pause = BATCH_INTERVAL * open.max(1) as u32;
         if count == 0
-            || open >= MAX_OPEN_BATCHES
+            || open >= most
             || count < MAX_BATCH_DESCRIPTORS && !cx.is_due(queue.last_batch + pause)
         {
             return None;
@@ -203,6 +211,12 @@ impl Origin {
             probed,
         );
     }
+}
+
+fn is_round_running(cx: &Context) -> bool {
+    let schedule = cx.network().schedule();
+    let round = schedule.round_at(cx.now.wall);
+    cx.newest_period() < round && cx.now.wall < schedule.deadline(round)
 }
 
 fn chunks(uploads: Vec<Upload>) -> impl Iterator<Item = Vec<Upload>> {
