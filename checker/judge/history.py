@@ -8,7 +8,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import TypeVar, cast
 
-from .events import KINDS, Event, Fault, Recovered
+from .events import KINDS, Event, Fault, Recovered, Started
 from .network import Network, read_network
 
 E = TypeVar("E", bound=Event)
@@ -61,7 +61,12 @@ class History:
         outages = defaultdict(list)
         for fault in self.all(Fault):
             later = (end for end in ends[fault.node, fault.id] if end >= fault.time_ms)
-            outages[fault.node].append(Outage(fault, next(later, math.inf)))
+            end_ms = next(later, math.inf)
+            if fault.kind == "pause" or fault.kind in DEAD:
+                # A new process is neither frozen nor dead, even if a power loss kept that off the record.
+                starts = (s.time_ms for s in self.all(Started) if s.node == fault.node)
+                end_ms = min([end_ms, *(start for start in starts if start > fault.time_ms)])
+            outages[fault.node].append(Outage(fault, end_ms))
         return outages
 
     def faults(self, node: str, start_ms: float, end_ms: float) -> list[Fault]:

@@ -193,3 +193,12 @@ def test_an_invalid_upload_is_refused(run: Sample) -> None:
 def test_a_document_follows_its_parent(run: Sample) -> None:
     run.publish(4, run.body(4, height=7))
     assert run.failures() == {"chain"}
+
+
+def test_a_new_process_ends_a_pause_whose_end_was_never_recorded(run: Sample) -> None:
+    run.unpublish(4)
+    run.fault(NAMES[:4], "pause", run.cut(3) + 20_000, run.cut(5))
+    assert "on-time" not in run.failures()
+    for name in NAMES[:4]:
+        run.add(run.cut(3) + 25_000, name, "started", journal="lost", disk="kept")
+    assert "on-time" in run.failures()
