@@ -22,7 +22,7 @@ Only the last was built. The others were dropped on arithmetic.
 | Three connections a peer; acknowledge bytes read; race new connections against a stalled one | Chosen (242a4ea) |
 
 The listener reports how many bytes it has read. An idle link owes no report, so it costs nothing. When data has gone a
-second without one, the dialler starts a new connection every 250 ms but keeps the old one. Whichever makes progress first
+second without one, the dialler opens a new connection but keeps the old one. Whichever makes progress first
 wins. A slow link can't lose that race, because the new handshake waits behind the old data.
 
 Three details were needed:
@@ -43,9 +43,21 @@ At ad8d5c5 and shortly before, on a busy 32-core machine, with round trips of 40
 | `five-cut-off.toml`: throttled to nothing, silenced, partitioned; each for 22 s | Served by all nine 0.68, 1.86 and 1.67 s after the release |
 | `slow-links.toml` | Served by all nine 2.6 to 3.4 s after the cut, in view 0 |
 
-The price is CPU while a peer is away. With three down behind proxies that accept and then close, the links' thread takes
-1.0 s a minute in place of 0.33 s, for the key share of each attempt. Dialling the other two lanes only once the round
-lane is up would save two thirds of that, but adds two round trips before a healed authority can fetch what it missed.
+## The race that never ended
+
+The first version started a whole connection, TLS included, every 250 ms, and gave most of them 2 s. Its only known price
+was CPU while a peer was away: 1.0 s a minute in place of 0.33 s. The real price showed when the whole lab ran on one core,
+at 60% load, and 60 busy loops took that core for 48 s. Every link stalled, so 216 lanes each began four handshakes a
+second. Those filled the core by themselves, each timed out behind the others, and no document appeared in the 80 s that
+the run had left. The argument that a slow link can't lose the race was right, but forgot that the race makes the link slower.
+
+TCP's back-off is the only reason to hurry, and only TCP's handshake is needed to beat it. So that is still repeated every
+250 ms, while a lane has one TLS handshake at a time, for 2 s, doubling to 16 s. Side by side under the same stall, the old
+code published nothing again, and the new one published the period that was open when the stall ended and all five after it
+on time. The three heals took 1.29, 1.83 and 1.61 s, and the links' thread 0.35 s a minute.
+
+What this gives up: a handshake that is under way just as a partition begins holds its lane for its whole time. A proxy that
+accepts connections during a partition and never closes them could delay the heal by up to 16 s.
 
 ## Keys in the handshake
 

@@ -4,6 +4,9 @@
 //! silent for as long again after the heal. When acknowledgements stop, the dialler therefore races
 //! fresh connections against the old one. On a link that is only slow the old one wins, because
 //! its data is ahead of the new handshakes in the same queue.
+//!
+//! Only TCP's handshake, which costs a packet, is repeated quickly. TLS handshakes go one at a time
+//! and ever more slowly, or they would keep an overloaded host or link overloaded.
 
 use std::{
     convert::Infallible,
@@ -34,10 +37,15 @@ const MAX_PATIENCE: Duration = Duration::from_secs(16);
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Most attempts are given up early, to bound the open sockets. A few wait for a congested link.
+/// Most attempts to connect are given up early, to bound the open sockets. A few wait for a
+/// congested link.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 const LONG_DIAL_TIMEOUT: Duration = Duration::from_secs(15);
 const DIALS_PER_LONG_DIAL: u64 = 16;
+
+/// The time that a TLS handshake has to itself. It doubles with each that is left unfinished.
+const HANDSHAKE_TIME: Duration = Duration::from_secs(2);
+const MAX_HANDSHAKE_TIME: Duration = Duration::from_secs(16);
 
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
 
@@ -53,6 +61,7 @@ pub(super) async fn maintain(channel: Arc<Channel>, addresses: Vec<Endpoint>, sh
         addresses,
         shared: &shared,
         next_dial: Instant::now(),
+        unfinished: None,
         next_complaint: Instant::now() + DIAL_TIMEOUT,
         complained: false,
     };
@@ -76,6 +85,7 @@ pub(super) async fn maintain(channel: Arc<Channel>, addresses: Vec<Endpoint>, sh
             Ok(replacement) => replacement,
             Err(error) => {
                 dialler.complain(&error);
+                dialler.unfinished = None;
                 dialler.dial().await
             }
         };
@@ -95,6 +105,8 @@ struct Dialler<'a> {
     addresses: Vec<Endpoint>,
     shared: &'a Shared,
     next_dial: Instant,
+    /// When the last handshake's time ends and how long that was, if it came to no result.
+    unfinished: Option<(Instant, Duration)>,
     next_complaint: Instant,
     complained: bool,
 }
@@ -132,8 +144,34 @@ impl Dialler<'_> {
         }
     }
 
-    /// Starts attempts at a steady rate, without waiting for earlier ones, until one succeeds.
     async fn dial(&mut self) -> Connection {
+        loop {
+            if let Some((ends, _)) = self.unfinished {
+                sleep_until(ends).await;
+            }
+            let socket = self.reach().await;
+            let now = Instant::now();
+            let time = match self.unfinished {
+                Some((ended, time)) if now < ended + time => (time * 2).min(MAX_HANDSHAKE_TIME),
+                _ => HANDSHAKE_TIME,
+            };
+            // It stays set if the old connection recovers, and this future is dropped.
+            self.unfinished = Some((now + time, time));
+            match timeout(time, authenticate(socket, self.channel, self.shared)).await {
+                Ok(outcome) => {
+                    self.unfinished = None;
+                    match outcome {
+                        Ok(connection) => return connection,
+                        Err(error) => self.complain(&error),
+                    }
+                }
+                Err(elapsed) => self.complain(&elapsed.into()),
+            }
+        }
+    }
+
+    /// Starts TCP connections at a steady rate, without waiting for earlier ones, until one opens.
+    async fn reach(&mut self) -> Box<dyn Stream> {
         let mut attempts = FuturesUnordered::new();
         let mut started = 0;
         loop {
@@ -141,14 +179,16 @@ impl Dialler<'_> {
                 () = sleep_until(self.next_dial) => {
                     let long = started % DIALS_PER_LONG_DIAL == 0;
                     let limit = if long { LONG_DIAL_TIMEOUT } else { DIAL_TIMEOUT };
-                    for address in self.addresses.clone() {
-                        attempts.push(timeout(limit, connect(address, self.channel, self.shared)));
+                    // By turns, since something else may answer at the address that a peer has left.
+                    if let Some(address) = self.addresses.first().cloned() {
+                        attempts.push(timeout(limit, async move { Tcp.connect(&address).await }));
+                        self.addresses.rotate_left(1);
                     }
                     started += 1;
                     self.next_dial = Instant::now() + DIAL_INTERVAL;
                 }
                 Some(outcome) = attempts.next() => match outcome.map_err(io::Error::from).flatten() {
-                    Ok(connection) => return connection,
+                    Ok(socket) => return socket,
                     Err(error) => self.complain(&error),
                 },
             }
@@ -165,8 +205,11 @@ impl Dialler<'_> {
     }
 }
 
-async fn connect(address: Endpoint, channel: &Channel, shared: &Shared) -> io::Result<Connection> {
-    let socket = Tcp.connect(&address).await?;
+async fn authenticate(
+    socket: Box<dyn Stream>,
+    channel: &Channel,
+    shared: &Shared,
+) -> io::Result<Connection> {
     // Keys name the peers. An address in place of a host name keeps the name out of the handshake.
     let no_name = ServerName::from(std::net::Ipv4Addr::UNSPECIFIED);
     let connection = shared.connector.connect(no_name, socket).await?;

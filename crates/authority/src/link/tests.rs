@@ -302,3 +302,19 @@ async fn idle_strangers_keep_no_peer_out() {
             .is_err()
     );
 }
+
+#[tokio::test]
+async fn a_peer_too_busy_to_answer_is_sent_one_handshake_a_lane_at_a_time() {
+    let net = network();
+    let (a, busy) = (
+        End::start(&net, &net.signers[0]),
+        TcpListener::bind("127.0.0.1:0").await.unwrap(),
+    );
+    let started = Instant::now();
+    a.dial(1, busy.local_addr().unwrap());
+    let mut open = Vec::new();
+    while open.len() <= LANES.len() {
+        open.push(timeout(PATIENCE, busy.accept()).await.unwrap().unwrap());
+    }
+    assert!(started.elapsed() >= Duration::from_secs(2));
+}
