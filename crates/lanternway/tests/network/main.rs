@@ -3,6 +3,7 @@
 //! These tests say what happens, not how soon: each wait has one generous limit.
 
 mod faults;
+mod inspect;
 mod keys;
 mod net;
 mod relays;

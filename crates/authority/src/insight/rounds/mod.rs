@@ -213,3 +213,6 @@ impl<'a> Timeline<'a> {
         Span::between(self.schedule.cut(self.period), at).0
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,227 @@
+use std::collections::BTreeSet;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::time::Duration;
+
+use lanternway_format::{
+    Handover, KeyCertificate, Period, Seat, SecretKey, Signer, Timestamp, config,
+};
+use serde_json::{Value, json};
+
+use super::{NETWORK, assert_has, await_alert, await_status, get, items};
+use crate::net::{Net, await_some};
+use crate::support::{fail, run, succeed};
+
+/// Who was missing in a round, and at which step.
+fn missing(round: &Value) -> Vec<(&str, &str)> {
+    let absent = items(&round["seats"]).filter(|part| part["lapse"]["missing"] == true);
+    absent
+        .map(|part| {
+            (
+                part["name"].as_str().unwrap(),
+                part["lapse"]["step"].as_str().unwrap(),
+            )
+        })
+        .collect()
+}
+
+#[test]
+fn paused_authorities_are_named_with_their_step_and_for_how_long() {
+    let mut net = Net::start(0);
+    let all = net.authorities.clone();
+    net.await_everyone(&all[0]);
+    assert_eq!(get(&all[0], "/health").0, 200);
+
+    net.cluster.process(&all[8]).unwrap().pause();
+    await_alert(&net, &all[0], "authority9 was missing in the last");
+    let people = run(net.dir(), &format!("status {NETWORK}")).stdout;
+    assert_has(&people, "authority9 gave no status");
+    assert_has(&people, "authority9: no vote in 2.0 s");
+
+    for node in &all[5..8] {
+        net.cluster.process(node).unwrap().pause();
+    }
+    let first_stalled = net.next_round();
+    let round = await_status(&net, &all[0], "a missed period", |status| {
+        let is_stalled = |round: &&Value| round["period"].as_u64() >= Some(first_stalled.0);
+        let mut rounds = items(&status["rounds"]).filter(is_stalled);
+        rounds
+            .find(|round| round["outcome"] == "missed" && missing(round).len() == 4)
+            .cloned()
+    });
+    let paused = ["authority6", "authority7", "authority8", "authority9"];
+    assert_eq!(missing(&round), paused.map(|name| (name, "vote")));
+    assert_eq!(round["stalled_at"], "vote");
+    assert_eq!(round["seats"][5]["lapse"]["ms"], 2000);
+    await_alert(
+        &net,
+        &all[0],
+        &format!("quorum of votes; missing: {}", paused.join(", ")),
+    );
+    let (code, cause) = get(&all[0], "/health");
+    assert_eq!(code, 503);
+    assert_has(&cause, "no document for period");
+    let metrics = get(&all[0], "/metrics").1;
+    assert_has(&metrics, "\nlanternway_healthy 0\n");
+    assert_has(
+        &metrics,
+        "\nlanternway_peer_connected{authority=\"authority9\"} 0\n",
+    );
+    assert!(!metrics.contains("\nlanternway_rounds_overdue 0\n"));
+
+    for node in &all[5..] {
+        net.cluster.process(node).unwrap().resume();
+    }
+    net.await_everyone(&all[0]);
+    await_some("health", || {
+        (get(&all[0], "/health").0 == 200).then_some(())
+    });
+}
+
+#[test]
+fn lagging_caches_expiring_keys_pending_handovers_and_bad_files_are_reported() {
+    let mut net = Net::start(2);
+    let (all, caches) = (net.authorities.clone(), net.testnet.caches().to_vec());
+    let behind = |status: &Value| -> Vec<Value> {
+        items(&status["caches"])
+            .map(|cache| cache["periods_behind"].clone())
+            .collect()
+    };
+    await_status(&net, &all[0], "two current caches", |status| {
+        (behind(status) == [0, 0]).then_some(())
+    });
+    net.cluster.process(&caches[0]).unwrap().pause();
+    await_alert(&net, &all[0], "1 of 2 caches lag");
+
+    let identity = |seat: usize| config::read_key(&all[seat].identity_file()).unwrap();
+    let (key, day) = (SecretKey::generate(), Duration::from_secs(86_400));
+    let span = Timestamp::now() - day * 345..Timestamp::now() + day * 20;
+    let serial = all[1].keyring().signer().unwrap().certificate.serial + 1;
+    let certificate = KeyCertificate::issue(&identity(1), key.public(), serial, 0, span);
+    let signer = Signer {
+        identity: identity(1).public(),
+        key,
+        certificate,
+    };
+    all[1].keyring().add_signer(&signer).unwrap();
+    await_alert(
+        &net,
+        &all[0],
+        "the signing key of authority2 expires in 20 days",
+    );
+
+    let network = net.testnet.network();
+    let mut member = network.founders().members()[4].clone();
+    member.url = "http://127.0.0.1:1".into();
+    let mut handover = Handover {
+        epoch: 1,
+        from: Period(9000),
+        seat: Seat(4),
+        member,
+        approvals: Vec::new(),
+    };
+    (0..6).for_each(|seat| handover.approve(network.id(), Seat(seat), &identity(seat.into())));
+    all[2].keyring().add_handover(network, &handover).unwrap();
+    await_alert(
+        &net,
+        &all[0],
+        "pending: seat 4 to authority5 at http://127.0.0.1:1 from period 9000",
+    );
+
+    all[3]
+        .configure(toml::toml! { bandwidth_file = "private-name" })
+        .unwrap();
+    await_alert(&net, &all[3], "trouble with its bandwidth file");
+    assert!(!get(&all[3], "/v1/status").1.contains("private-name"));
+    let everyone = format!("status {NETWORK}");
+    assert_has(
+        &run(net.dir(), &everyone).stdout,
+        "authority4 says: trouble with its bandwidth file",
+    );
+
+    net.cluster.kill(&all);
+    fail(
+        net.dir(),
+        &format!("{everyone} --from {}", all[0].url),
+        1,
+        "no authority gave its status",
+    );
+}
+
+#[test]
+fn the_example_alerts_and_the_manual_use_metrics_that_exist() {
+    let net = Net::start(0);
+    let node = &net.authorities[0];
+    net.await_everyone(node);
+    let is_name = |c: char| c.is_ascii_alphanumeric() || c == '_';
+    let names = |text: &str| -> BTreeSet<String> {
+        let words = text.split(|c| !is_name(c));
+        words
+            .filter_map(|word| word.strip_prefix("lanternway_"))
+            .map(String::from)
+            .collect()
+    };
+    let served = names(&get(node, "/metrics").1);
+    let read = |path| {
+        std::fs::read_to_string(format!("{}/../../{path}", env!("CARGO_MANIFEST_DIR"))).unwrap()
+    };
+    let used = names(&read("packaging/alerts.yml"));
+    assert!(
+        used.len() > 5 && used.is_subset(&served),
+        "{used:?} {served:?}"
+    );
+    let manual = read("docs/monitoring.md") + &read("docs/caches.md");
+    served
+        .iter()
+        .for_each(|name| assert_has(&manual, &format!("`{name}")));
+}
+
+#[test]
+fn a_flood_of_one_route_is_refused_and_leaves_the_others_working() {
+    let net = Net::start(0);
+    let node = &net.authorities[0];
+    let is_refused = |_| get(node, "/?q=a") == (503, "busy\n".into());
+    std::thread::scope(|scope| {
+        let floods = [(); 4].map(|()| scope.spawn(|| (0..2000).any(is_refused)));
+        assert!(floods.map(|flood| flood.join().unwrap()).contains(&true));
+    });
+    assert_eq!(get(node, "/metrics").0, 200);
+    succeed(net.dir(), &format!("status {NETWORK} --from {}", node.url));
+    for path in [
+        "/v1/evidence/../keys",
+        "/v1/evidence/0",
+        "/v1/proof/zz",
+        "/v1/relay/",
+        "/v1/status/x",
+    ] {
+        assert_eq!(get(node, path).0, 404, "{path}");
+    }
+}
+
+#[test]
+fn a_servers_text_cannot_drive_the_terminal() {
+    let net = Net::start(0);
+    let mut status: Value =
+        serde_json::from_str(&get(&net.authorities[0], "/v1/status").1).unwrap();
+    status["alerts"] =
+        json!([{ "level": "warning", "own": false, "text": "a\u{1b}[2J\nb\u{202e}" }]);
+    let body = status.to_string();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let line = format!("status {NETWORK} --from {}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        let (mut stream, _) = listener.accept().unwrap();
+        BufReader::new(&stream)
+            .lines()
+            .find(|line| line.as_ref().unwrap().is_empty());
+        write!(
+            stream,
+            "HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n{body}",
+            body.len()
+        )
+        .unwrap();
+    });
+    assert_has(
+        &run(net.dir(), &line).stdout,
+        r"warning: a\u{1b}[2J\nb\u{202e}",
+    );
+}

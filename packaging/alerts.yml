@@ -1,0 +1,61 @@
+# Example Prometheus rules for a network with hourly periods; docs/monitoring.md has the metrics.
+# They expect authorities and caches to be scraped under job names that start with "lanternway".
+groups:
+  - name: lanternway
+    rules:
+      - alert: LanternwayDown
+        expr: up{job=~"lanternway.*"} == 0
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} can't be scraped" }
+      - alert: LanternwayAuthorityUnhealthy
+        expr: lanternway_healthy == 0 or lanternway_own_alerts{level="critical"} > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} is failing; its health page says why" }
+      - alert: LanternwayPeriodOverdue
+        expr: lanternway_rounds_overdue > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $value }} periods in a row have no document; run lanternway status" }
+      - alert: LanternwayEquivocation
+        expr: max by (authority) (lanternway_peer_equivocations) > 0
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.authority }} signed conflicting messages; run lanternway audit proof" }
+      - alert: LanternwayFewSignatures
+        expr: lanternway_document_signatures < 8
+        for: 90m
+        labels: { severity: warning }
+        annotations: { summary: "Only {{ $value }} authorities sign, and six are needed" }
+      - alert: LanternwayThinMargin
+        expr: lanternway_publication_margin_seconds < 450
+        labels: { severity: warning }
+        annotations: { summary: "The last round took more than half of its time" }
+      - alert: LanternwayPeerMissing
+        expr: lanternway_peer_missed_rounds >= 2
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.authority }} was missing in {{ $value }} rounds in a row" }
+      - alert: LanternwayClockOffset
+        expr: abs(lanternway_peer_clock_offset_seconds) > 60
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "The clocks of {{ $labels.instance }} and {{ $labels.authority }} differ by {{ $value }} s; 120 s are tolerated" }
+      - alert: LanternwayKeyExpiring
+        expr: max by (authority) (lanternway_peer_key_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations: { summary: "The signing key of {{ $labels.authority }} expires in {{ $value | humanizeDuration }}" }
+      - alert: LanternwayAuthorityTrouble
+        expr: lanternway_own_alerts{level="warning"} > 0
+        for: 90m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} can't use one of its files, or isn't voting" }
+      - alert: LanternwayCachesLagging
+        expr: lanternway_caches_lagging > lanternway_caches_asked / 4
+        for: 90m
+        labels: { severity: warning }
+        annotations: { summary: "More than a quarter of the caches are behind or silent" }
+      - alert: LanternwayServerBehind
+        expr: lanternway_archive_periods_behind > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} serves a list that is {{ $value }} periods old" }
