@@ -280,3 +280,51 @@ fn or_dash(value: Option<impl ToString>) -> String {
 fn whole_seconds(time: Timestamp) -> Timestamp {
     Timestamp::from_secs(time.as_secs())
 }
+
+#[cfg(test)]
+mod tests {
+    use lanternway_format::{Digest, Period, PublicKey};
+
+    use super::*;
+    use crate::insight::{Alert, CacheReading, Refusal};
+
+    #[test]
+    fn what_others_say_stays_text() {
+        let hostile = || String::from("\"><b id=x>");
+        let status = Status {
+            format: Status::FORMAT,
+            network: Digest::default(),
+            network_name: "test".parse().unwrap(),
+            identity: PublicKey::default(),
+            now: Timestamp(0),
+            period: Period(0),
+            newest: Period(0),
+            relays: 0,
+            unhealthy: None,
+            alerts: vec![Alert {
+                level: Level::Notice,
+                own: false,
+                text: hostile(),
+            }],
+            authorities: Vec::new(),
+            rounds: Vec::new(),
+            history: Vec::new(),
+            handovers: Vec::new(),
+            epoch: 0,
+            caches: vec![CacheReading {
+                address: hostile(),
+                nickname: Some(hostile()),
+                periods_behind: None,
+            }],
+            proofs: Vec::new(),
+            refusals: vec![Refusal {
+                at: Timestamp(0),
+                from: None,
+                cause: hostile(),
+            }],
+        };
+        let page = render(&status, None, &hostile()).into_string();
+        assert_eq!(page.matches("&quot;&gt;&lt;b id=x&gt;").count(), 6);
+        assert!(!page.contains("<b id=x"));
+    }
+}

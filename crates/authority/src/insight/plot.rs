@@ -25,6 +25,7 @@ pub fn plot(
     let low = scale().min().unwrap_or(0);
     let high = scale().max().unwrap_or(0).max(low + 1);
     let step = (RIGHT - LEFT) / samples.len().max(1) as f64;
+    let edge = |index: usize| (LEFT + step * index as f64).round();
     let x = |index: usize| (LEFT + step * (index as f64 + 0.5)).round();
     let y =
         |value: i64| (BOTTOM - (BOTTOM - TOP) * (value - low) as f64 / (high - low) as f64).round();
@@ -47,7 +48,7 @@ pub fn plot(
             figcaption { (title) @if let Some(last) = values().next_back() { b { (label(last)) } } }
             svg viewBox={ "0 0 " (WIDTH) " " (HEIGHT) } role="img" aria-label=(title) {
                 @for (index, _) in samples.iter().enumerate().filter(|(_, sample)| lacks_document(sample)) {
-                    rect x=((x(index) - step / 2.0).round()) y=(TOP) width=(step.ceil()) height=(BOTTOM - TOP) {}
+                    rect x=(edge(index)) y=(TOP) width=(edge(index + 1) - edge(index)) height=(BOTTOM - TOP) {}
                 }
                 @for level in [low, high].into_iter().chain(anchor.filter(|anchor| (low + 1..high).contains(anchor))) {
                     line x1=(LEFT) x2=(RIGHT) y1=(y(level)) y2=(y(level)) {}

@@ -185,21 +185,28 @@ impl Report<'_> {
         let mut alerts: Vec<_> = general
             .map(|alert| (alert.level, alert.text.clone()))
             .collect();
+        let mut alike: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for answer in &self.answers {
             let who = answer
                 .name
                 .map_or(answer.server.to_string(), Word::to_string);
-            let says = |alert: &&Alert| (alert.level, format!("{who} says: {}", alert.text));
-            alerts.extend(answer.alerts.iter().map(says));
-            let is_seated = self
-                .status
-                .authorities
+            let mut peers = self.status.authorities.iter();
+            let is_seated = peers.any(|peer| Some(peer.identity) == answer.identity);
+            let failure = answer.failure.iter().filter(|_| is_seated);
+            let failure = failure.map(|cause| (Level::Warning, format!("gave no status: {cause}")));
+            let own = answer
+                .alerts
                 .iter()
-                .any(|peer| Some(peer.identity) == answer.identity);
-            if let Some(cause) = answer.failure.as_ref().filter(|_| is_seated) {
-                alerts.push((Level::Warning, format!("{who} gave no status: {cause}")));
+                .map(|alert| (alert.level, format!("said: {}", alert.text)));
+            for news in own.chain(failure) {
+                alike.entry(news).or_default().push(who.clone());
             }
         }
+        alerts.extend(
+            alike
+                .into_iter()
+                .map(|((level, news), who)| (level, format!("{} {news}", joined(who)))),
+        );
         alerts.sort_by_key(|(level, _)| *level);
         if alerts.is_empty() {
             writeln!(f, "Nothing needs attention")?;

@@ -1,7 +1,8 @@
 //! Turns a period's events into who was late or missing, at which step and by how much.
 //!
-//! A vote is due at the cut, a proposal when its view begins, and any other step when the first
-//! authority takes it. An authority is blamed only for a step that it could have taken.
+//! Our own vote is due at the cut, a proposal when its view begins, and any other step when the
+//! first authority takes it. So an authority is blamed only for a step that it could have taken,
+//! and never because we were slow to look.
 
 use std::collections::BTreeMap;
 
@@ -19,7 +20,7 @@ pub fn round(record: &Record, period: Period, now: Timestamp) -> Round {
     let seen = record.periods.get(&period).unwrap_or(&nothing);
     let schedule = record.trust.network().schedule();
     let committee = committee_of(&record.trust, seen, period);
-    let timeline = Timeline::new(seen, schedule, committee, period, now);
+    let timeline = Timeline::new(record, seen, committee, period, now);
     let outcome = timeline.outcome(record);
     // Until then, a step that hasn't been seen may only be on its way.
     let is_settled = match &seen.published {
@@ -43,9 +44,9 @@ pub fn round(record: &Record, period: Period, now: Timestamp) -> Round {
         }
         part
     };
-    let has_voted = timeline.steps.keys().any(|(seat, step)| {
-        *step == Step::Vote && committee.seat_of(&record.identity) == Some(*seat)
-    });
+    let has_voted = timeline
+        .own
+        .is_some_and(|own| timeline.steps.contains_key(&(own, Step::Vote)));
     let waiting = seen.events.iter().rev().find_map(|(_, event)| match event {
         Event::Waiting { reason, .. } if !has_voted => Some(*reason),
         _ => None,
@@ -76,6 +77,7 @@ struct Timeline<'a> {
     seen: &'a PeriodRecord,
     schedule: &'a Schedule,
     committee: &'a Committee,
+    own: Option<Seat>,
     period: Period,
     now: Timestamp,
     steps: BTreeMap<(Seat, Step), i64>,
@@ -85,12 +87,13 @@ struct Timeline<'a> {
 
 impl<'a> Timeline<'a> {
     fn new(
+        record: &'a Record,
         seen: &'a PeriodRecord,
-        schedule: &'a Schedule,
         committee: &'a Committee,
         period: Period,
         now: Timestamp,
     ) -> Self {
+        let schedule = record.trust.network().schedule();
         let (mut steps, mut views) = (BTreeMap::new(), Vec::new());
         for (at, event) in &seen.events {
             let at = Span::between(schedule.cut(period), *at).0;
@@ -104,6 +107,7 @@ impl<'a> Timeline<'a> {
             seen,
             schedule,
             committee,
+            own: committee.seat_of(&record.identity),
             period,
             now,
             steps,
@@ -139,7 +143,7 @@ impl<'a> Timeline<'a> {
     fn missing(&self, seat: Seat, part: &Part) -> Option<Lapse> {
         // An authority that learns of the decision first rightly skips its prepare and commit.
         let is_owed = |step: &Step| match step {
-            Step::Vote => !part.voted,
+            Step::Vote => !part.voted && self.due(seat, *step).is_some(),
             Step::Propose => self.failed_to_lead(seat),
             Step::Sign if self.seen.published.is_some() => !part.signed,
             _ => self.stalled_at() == Some(*step) && self.due(seat, *step).is_some(),
@@ -190,7 +194,8 @@ impl<'a> Timeline<'a> {
 
     fn due(&self, seat: Seat, step: Step) -> Option<i64> {
         match step {
-            Step::Vote => Some(0),
+            Step::Vote if self.own == Some(seat) => Some(0),
+            Step::Vote => self.times(step).min().map(|first| first.max(0)),
             Step::Propose => self
                 .views
                 .iter()

@@ -120,7 +120,7 @@ fn a_step_is_late_if_it_is_left_out_or_past_the_tolerance() {
 #[test]
 fn those_who_held_up_a_late_round_are_named_and_those_who_waited_are_not() {
     let mut seen = Seen::new();
-    seen.step(Step::Vote, 0..5, 10)
+    seen.step(Step::Vote, 0..5, 0)
         .step(Step::Vote, 5..6, 20_000);
     seen.step(Step::Sign, 0..6, 20_100)
         .publish(0..6, 0..6, 20_600);
@@ -129,6 +129,22 @@ fn those_who_held_up_a_late_round_are_named_and_those_who_waited_are_not() {
     assert!(
         lapses.starts_with("5: vote 20.0 s late; 6: no vote in 30.0 s"),
         "{lapses}"
+    );
+}
+
+#[test]
+fn an_authority_that_was_paused_blames_only_itself() {
+    let mut seen = Seen::new();
+    assert_eq!(
+        seen.verdict(20_000),
+        (Outcome::Overdue, "0: no vote in 20.0 s".into())
+    );
+    seen.step(Step::Vote, 0..9, 21_000)
+        .step(Step::Sign, 0..9, 21_100)
+        .publish(0..9, 0..9, 21_200);
+    assert_eq!(
+        seen.verdict(30_000),
+        (Outcome::Late, "0: vote 21.0 s late".into())
     );
 }
 

@@ -8,7 +8,7 @@ use lanternway_format::{
 use lanternway_protocol::{Action, Claim, Equivocation, Evidence, Input, Message, Node, Now};
 use tokio_util::sync::CancellationToken;
 
-use super::{NETWORK, assert_has, await_alert, get, items};
+use super::{NETWORK, assert_has, await_alert, get, items, move_authority5};
 use crate::net::{Net, await_some};
 use crate::support::{fail, run, succeed};
 
@@ -215,6 +215,54 @@ fn a_receipt_is_found_honoured_pending_broken_or_forged() {
     .unwrap();
     let early = succeed(dir, &format!("audit receipt {NETWORK} relay --saved early"));
     assert_eq!(early["verdict"], "pending");
+}
+
+#[test]
+fn audits_and_status_follow_a_handover() {
+    let net = Net::start(0);
+    let (dir, node) = (net.dir(), &net.authorities[0]);
+    net.upload_once("relay", "");
+    let moved = format!("localhost:{}", net.authorities[4].listens[0].port());
+    move_authority5(&net, &format!("http://{moved}"), net.next_round().next());
+    let mut first = net.await_document(node, "the hand-over", |document| {
+        document.body().handovers.len() == 1
+    });
+    while let Some(earlier) = net.document(node, first.body().parent.unwrap().period)
+        && earlier.body().handovers.len() == 1
+    {
+        first = earlier;
+    }
+    net.await_document(node, "its successor", |_| true);
+
+    succeed(
+        dir,
+        &format!("audit merge {NETWORK} --period {}", first.period()),
+    );
+    succeed(dir, &format!("audit merge {NETWORK}"));
+    succeed(dir, &format!("audit chain {NETWORK} --to 1"));
+    assert_eq!(
+        succeed(dir, &format!("audit receipt {NETWORK} relay"))["verdict"],
+        "honoured"
+    );
+    let status = succeed(dir, &format!("status {NETWORK}"));
+    let answer = items(&status["answers"])
+        .find(|answer| answer["server"] == moved)
+        .unwrap();
+    assert_eq!(
+        (&answer["name"], answer["failure"].is_null()),
+        (&"authority5".into(), true)
+    );
+}
+
+#[test]
+fn evidence_saved_in_format_1_is_still_checked() {
+    let dir = Path::new(concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/fixtures/evidence-v1"
+    ));
+    let audit = succeed(dir, &format!("audit merge {NETWORK} --saved ."));
+    assert_eq!(items(&audit["voters"]).count(), 9);
+    assert!(audit["uploads"].as_u64() > Some(0));
 }
 
 /// An honest authority that hears of a proof from its peers.

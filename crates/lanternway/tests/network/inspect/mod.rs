@@ -6,6 +6,7 @@ mod explain;
 mod status;
 
 use lanternway_client::http;
+use lanternway_format::{Handover, Period, Seat, config};
 use lanternway_testnet::Node;
 use serde_json::Value;
 
@@ -45,4 +46,26 @@ fn items(list: &Value) -> impl Iterator<Item = &Value> {
 #[track_caller]
 fn assert_has(text: &str, part: &str) {
     assert!(text.contains(part), "no `{part}` in:\n{text}");
+}
+
+/// Installs an approved hand-over that gives the fifth authority another URL.
+fn move_authority5(net: &Net, url: &str, from: Period) {
+    let network = net.testnet.network();
+    let mut member = network.founders().members()[4].clone();
+    member.url = url.into();
+    let mut handover = Handover {
+        epoch: 1,
+        from,
+        seat: Seat(4),
+        member,
+        approvals: Vec::new(),
+    };
+    for (node, seat) in net.authorities.iter().zip(0..6) {
+        let identity = config::read_key(&node.identity_file()).unwrap();
+        handover.approve(network.id(), Seat(seat), &identity);
+    }
+    net.authorities[2]
+        .keyring()
+        .add_handover(network, &handover)
+        .unwrap();
 }

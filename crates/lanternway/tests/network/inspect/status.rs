@@ -3,12 +3,10 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::time::Duration;
 
-use lanternway_format::{
-    Handover, KeyCertificate, Period, Seat, SecretKey, Signer, Timestamp, config,
-};
+use lanternway_format::{KeyCertificate, Period, SecretKey, Signer, Timestamp, config};
 use serde_json::{Value, json};
 
-use super::{NETWORK, assert_has, await_alert, await_status, get, items};
+use super::{NETWORK, assert_has, await_alert, await_status, get, items, move_authority5};
 use crate::net::{Net, await_some};
 use crate::support::{fail, run, succeed};
 
@@ -33,10 +31,13 @@ fn paused_authorities_are_named_with_their_step_and_for_how_long() {
     assert_eq!(get(&all[0], "/health").0, 200);
 
     net.cluster.process(&all[8]).unwrap().pause();
-    await_alert(&net, &all[0], "authority9 was missing in the last");
+    await_status(&net, &all[0], "a whole round without it", |status| {
+        (status["authorities"][8]["missed_rounds"].as_u64() >= Some(2)).then_some(())
+    });
     let people = run(net.dir(), &format!("status {NETWORK}")).stdout;
     assert_has(&people, "authority9 gave no status");
-    assert_has(&people, "authority9: no vote in 2.0 s");
+    assert_has(&people, "authority9 was missing in the last");
+    assert_has(&people, "authority9: no vote in ");
 
     for node in &all[5..8] {
         net.cluster.process(node).unwrap().pause();
@@ -52,7 +53,13 @@ fn paused_authorities_are_named_with_their_step_and_for_how_long() {
     let paused = ["authority6", "authority7", "authority8", "authority9"];
     assert_eq!(missing(&round), paused.map(|name| (name, "vote")));
     assert_eq!(round["stalled_at"], "vote");
-    assert_eq!(round["seats"][5]["lapse"]["ms"], 2000);
+    let first_vote = items(&round["seats"])
+        .filter_map(|part| part["steps_ms"]["vote"].as_i64())
+        .min();
+    assert_eq!(
+        round["seats"][5]["lapse"]["ms"],
+        2000 - first_vote.unwrap().max(0)
+    );
     await_alert(
         &net,
         &all[0],
@@ -93,13 +100,13 @@ fn lagging_caches_expiring_keys_pending_handovers_and_bad_files_are_reported() {
     net.cluster.process(&caches[0]).unwrap().pause();
     await_alert(&net, &all[0], "1 of 2 caches lag");
 
-    let identity = |seat: usize| config::read_key(&all[seat].identity_file()).unwrap();
+    let identity = config::read_key(&all[1].identity_file()).unwrap();
     let (key, day) = (SecretKey::generate(), Duration::from_secs(86_400));
     let span = Timestamp::now() - day * 345..Timestamp::now() + day * 20;
     let serial = all[1].keyring().signer().unwrap().certificate.serial + 1;
-    let certificate = KeyCertificate::issue(&identity(1), key.public(), serial, 0, span);
+    let certificate = KeyCertificate::issue(&identity, key.public(), serial, 0, span);
     let signer = Signer {
-        identity: identity(1).public(),
+        identity: identity.public(),
         key,
         certificate,
     };
@@ -110,18 +117,7 @@ fn lagging_caches_expiring_keys_pending_handovers_and_bad_files_are_reported() {
         "the signing key of authority2 expires in 20 days",
     );
 
-    let network = net.testnet.network();
-    let mut member = network.founders().members()[4].clone();
-    member.url = "http://127.0.0.1:1".into();
-    let mut handover = Handover {
-        epoch: 1,
-        from: Period(9000),
-        seat: Seat(4),
-        member,
-        approvals: Vec::new(),
-    };
-    (0..6).for_each(|seat| handover.approve(network.id(), Seat(seat), &identity(seat.into())));
-    all[2].keyring().add_handover(network, &handover).unwrap();
+    move_authority5(&net, "http://127.0.0.1:1", Period(9000));
     await_alert(
         &net,
         &all[0],
@@ -136,7 +132,7 @@ fn lagging_caches_expiring_keys_pending_handovers_and_bad_files_are_reported() {
     let everyone = format!("status {NETWORK}");
     assert_has(
         &run(net.dir(), &everyone).stdout,
-        "authority4 says: trouble with its bandwidth file",
+        "authority4 said: trouble with its bandwidth file",
     );
 
     net.cluster.kill(&all);
