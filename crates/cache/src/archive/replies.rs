@@ -1,11 +1,14 @@
 //! Finished reply bodies, each built once, and the order in which they are built.
 
 use std::collections::{BTreeSet, HashMap};
-use std::sync::Arc;
+use std::fs::File;
+use std::io::Write;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use http::HeaderValue;
 use lanternway_format::{Digest, Period};
+use rustix::fs::{MemfdFlags, memfd_create};
 use tokio::sync::watch;
 
 /// Names a reply's body.
@@ -27,6 +30,7 @@ pub(crate) struct Finished {
     pub(crate) bytes: Bytes,
     pub(crate) etag: HeaderValue,
     pub(crate) period: HeaderValue,
+    file: OnceLock<Option<File>>,
 }
 
 #[derive(Default)]
@@ -53,7 +57,19 @@ impl Finished {
             bytes,
             etag: etag.try_into().expect("hex digits"),
             period: period.0.into(),
+            file: OnceLock::new(),
         })
+    }
+
+    /// If `part` is a slice of the body: a file in memory with the same bytes, and where it is in it.
+    /// The kernel sends from a file without copying.
+    pub(crate) fn locate(&self, part: &[u8]) -> Option<(&File, u64)> {
+        let offset = self.bytes.element_offset(part.first()?)?;
+        let copy = || {
+            let mut file = File::from(memfd_create("reply", MemfdFlags::CLOEXEC).ok()?);
+            file.write_all(&self.bytes).ok().map(|()| file)
+        };
+        Some((self.file.get_or_init(copy).as_ref()?, offset as u64))
     }
 }
 

@@ -5,14 +5,16 @@
 //! sockets and slow readers can't lock a newcomer out, and a request being handled is never cut.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Waker};
 use std::time::Duration;
 
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::Instant;
+
+use crate::archive::Finished;
 
 /// Finding victims scans the table, so this part of it is cleared at once.
 const EVICTED_ONE_IN: usize = 32;
@@ -32,6 +34,7 @@ pub(super) struct Progress {
     replying: AtomicBool,
     last_exchange: AtomicBool,
     first_try: AtomicBool,
+    snapshot: Mutex<Option<Arc<Finished>>>,
 }
 
 impl Connections {
@@ -106,6 +109,7 @@ impl Progress {
             replying: AtomicBool::new(false),
             last_exchange: AtomicBool::new(false),
             first_try: AtomicBool::new(true),
+            snapshot: Mutex::default(),
         })
     }
 
@@ -119,6 +123,18 @@ impl Progress {
         self.replying.store(true, Relaxed);
         self.last_exchange.store(last, Relaxed);
         self.waiting_since.store(NOT_WAITING, Relaxed);
+    }
+
+    /// Names the snapshot that the reply's body is a slice of, if any.
+    pub(super) fn set_snapshot(&self, snapshot: Option<Arc<Finished>>) {
+        *self.snapshot.lock().expect("no panic under the lock") = snapshot;
+    }
+
+    pub(super) fn snapshot(&self) -> Option<Arc<Finished>> {
+        self.snapshot
+            .lock()
+            .expect("no panic under the lock")
+            .clone()
     }
 
     /// The reply's last bytes have been handed over for writing.

@@ -191,7 +191,7 @@ impl Downloads {
     async fn send_finished(
         &self,
         item: Item,
-        finished: &Finished,
+        finished: &Arc<Finished>,
         lifetime: HeaderValue,
         request: &Parts,
     ) -> Response<Paced> {
@@ -255,9 +255,13 @@ impl Downloads {
                 headers.insert(CONTENT_TYPE, PLAIN_TEXT);
             }
         }
-        let transfer = (!transfer.is_small()).then_some(transfer);
+        let is_large = !transfer.is_small();
+        let transfer = is_large.then_some(transfer);
         let mut reply = Response::new(Paced::new(bytes, transfer, self.metrics.sent_bytes.clone()));
         *reply.headers_mut() = headers;
+        if is_cold && is_large {
+            reply.extensions_mut().insert(finished.clone());
+        }
         if range.is_some() {
             *reply.status_mut() = StatusCode::PARTIAL_CONTENT;
         }

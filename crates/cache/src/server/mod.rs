@@ -266,6 +266,7 @@ where
             self.downloads
                 .uplink
                 .charge(FIXED_HEAD_BYTES + headers.sum::<usize>() + reply.body().unpaced_bytes());
+            progress.set_snapshot(reply.extensions_mut().remove());
             reply.body_mut().report_to(progress.clone());
             Ok::<_, Infallible>(reply)
         });

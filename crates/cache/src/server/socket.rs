@@ -11,6 +11,7 @@ use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
 use hyper::rt::ReadBufCursor;
+use rustix::fs::sendfile;
 use socket2::SockRef;
 use tokio::io::Interest;
 use tokio::net::TcpStream;
@@ -125,8 +126,18 @@ impl hyper::rt::Write for Socket {
         } else {
             0
         };
-        let send = |socket: &socket2::Socket| {
-            socket.send_vectored_with_flags(slices, libc::MSG_NOSIGNAL | more)
+        let snapshot = self.progress.snapshot();
+        let in_file = |(index, slice): (usize, &IoSlice<'_>)| {
+            Some((index, snapshot.as_ref()?.locate(slice)?))
+        };
+        let first_in_file = slices.iter().enumerate().find_map(in_file);
+        let send = |socket: &socket2::Socket| match first_in_file {
+            Some((0, (file, mut offset))) => {
+                Ok(sendfile(socket, file, Some(&mut offset), slices[0].len())?)
+            }
+            Some((index, _)) => socket
+                .send_vectored_with_flags(&slices[..index], libc::MSG_NOSIGNAL | libc::MSG_MORE),
+            None => socket.send_vectored_with_flags(slices, libc::MSG_NOSIGNAL | more),
         };
         let poll = self.poll_io(context, Interest::WRITABLE, send);
         match poll {
