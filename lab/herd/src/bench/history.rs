@@ -14,6 +14,9 @@ use super::servers::ORIGIN;
 const PERIOD: Duration = Duration::from_secs(60);
 /// Time for the servers to start, and for the generator to fetch what its clients hold.
 const SET_UP: Duration = Duration::from_secs(12);
+/// Each document of history past this depth adds [`BACKFILL`] to that time.
+const DEPTH_IN_SET_UP: u64 = 24;
+const BACKFILL: Duration = Duration::from_millis(150);
 /// How long a healthy round takes.
 const ROUND: Duration = Duration::from_secs(2);
 
@@ -48,6 +51,7 @@ impl History {
         } else {
             SET_UP
         };
+        let lead = lead + BACKFILL * depth.saturating_sub(DEPTH_IN_SET_UP) as u32;
         let genesis = Timestamp::now() + lead - PERIOD * period.previous().0 as u32;
         let test = TestNetwork::with(genesis, PERIOD, |file| {
             let fallbacks = caches.iter().take(bench.fallback_count);
