@@ -7,7 +7,10 @@ a connection is polled once where it is accepted, and joins the reactor, as a ta
 write carries `MSG_MORE`, so the FIN rides on it. A connection that has sent nothing has no HTTP buffers yet. No plainer
 version was built, so what each of these gains is not known.
 
-I expected to need `sendfile` to match nginx on snapshots. `bench/one_cache.py rate` showed no such gap, so it was not built.
+On a busy machine, `bench/one_cache.py rate` put copying snapshots level with nginx's `sendfile`, and I believed it. An idle
+machine (89e4bed) gave 5,750 a second against 7,731, with deltas level. Snapshots now go by `sendfile` from a file in memory
+(5125984). One run on the busy machine then gave 9,575 against 9,638 with keep-alive, and 7,865 against 9,483 with a
+connection for each. That machine has misled once already, and the remaining gap is unexplained.
 
 ## Memory
 
