@@ -32,7 +32,7 @@ def run(lab: Path, scenario: Path, seed: int | None, out: Path) -> tuple[bool, C
         for finding in report.promises + report.others:
             counts.update({f"{finding.name}: {what}": amount for what, amount in finding.counts.items()})
     outcome = "pass" if passed else f"FAIL, see {folder} and its .log\n{details}"
-    print(f"{scenario.stem} (load {os.getloadavg()[0]:.0f}): {outcome}", flush=True)
+    print(f"{scenario.stem} (load {os.getloadavg()[0]:.0f}): {outcome}\n", end="", flush=True)
     if passed:
         shutil.rmtree(folder)
     return passed, counts
