@@ -123,7 +123,8 @@ async fn publish(plan: &Plan, history: &History) -> anyhow::Result<()> {
         let archive = archive.clone();
         tokio::spawn(async move {
             tokio::time::sleep_until(instant(published)).await;
-            tokio::task::block_in_place(|| archive.insert(document)).expect("a writable folder");
+            // It fails only once the run is over and its folder gone; before, clients would tell.
+            tokio::task::block_in_place(|| archive.insert(document))
         });
     }
     let limits = Limits {
