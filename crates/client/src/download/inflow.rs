@@ -19,6 +19,8 @@ pub(super) struct Inflow {
     flowing_until: Instant,
     next_experiment: Instant,
     experiments: u32,
+    /// Whether bytes have come since the last experiment. If not, it didn't fail on a full link.
+    heard: bool,
 }
 
 impl Inflow {
@@ -28,6 +30,7 @@ impl Inflow {
             flowing_until: now,
             next_experiment: now,
             experiments: 0,
+            heard: false,
         }
     }
 
@@ -43,6 +46,7 @@ impl Inflow {
     }
 
     pub fn handle_bytes(&mut self, length: usize, now: Instant, policy: &Policy) {
+        self.heard = true;
         let extend = |until: Instant, rate, ceiling| {
             (until.max(now) + time_for(length, rate)).min(now + ceiling)
         };
@@ -60,7 +64,7 @@ impl Inflow {
 
     pub fn handle_hedge(&mut self, now: Instant, policy: &Policy) {
         if now <= self.flowing_until {
-            self.experiments += 1;
+            self.experiments += u32::from(std::mem::take(&mut self.heard));
             self.next_experiment = now + policy.patience * (1 << self.experiments.min(8));
         }
     }
@@ -68,5 +72,32 @@ impl Inflow {
     /// A long piece, or a hedge, came in good time, so the link has room.
     pub fn handle_prompt_delivery(&mut self, now: Instant) {
         (self.experiments, self.next_experiment, self.fast_until) = (0, now, now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The gaps between five hedges, in milliseconds, after a first range has come.
+    fn gaps_ms(bytes_between_hedges: bool) -> Vec<u128> {
+        let (policy, mut now) = (Policy::DIRECT, Instant::now());
+        let mut inflow = Inflow::new(now);
+        inflow.handle_bytes(12 * 1024, now, &policy);
+        let gap = |_| {
+            inflow.handle_hedge(now, &policy);
+            let before = std::mem::replace(&mut now, inflow.hedges_from());
+            if bytes_between_hedges {
+                inflow.handle_bytes(4096, now, &policy);
+            }
+            (now - before).as_millis()
+        };
+        (0..4).map(gap).collect()
+    }
+
+    #[test]
+    fn hedges_slow_down_only_while_bytes_keep_coming() {
+        assert_eq!(gaps_ms(true), [800, 1600, 3200, 6400]);
+        assert_eq!(gaps_ms(false), [800; 4]);
     }
 }
