@@ -35,8 +35,20 @@ The first drawn runs fell in a stall of the shared host's disk (load 300 on 32 c
 row. The easy guess was noise. The traffic figures said otherwise: upload messages from one authority had grown from 1.3 MB
 a period to 33 MB, for the same 500 uploads, and six complete votes took 8 to 10 s. Every retry by a waiting relay was a new
 batch, so a slow network made itself slower. A backlog alone (`checker/scenarios/backlog.toml`) gave 30 to 51 MB but met its
-deadlines, even on two cores. The protocol was changed in c40ab39. So the checker has no allowance for load, and the campaign
-prints the load beside each verdict.
+deadlines, even on two cores. The protocol was changed in c40ab39.
+
+That was the wrong cause, or half of it. To repeat the stall on purpose, a run with no faults was pinned to one core, and 60
+busy loops shared that core for three periods. With the retries fixed (8b3f183) the network still published nothing in the
+five periods after the loops ended. Links timed out, and dialling them again used the whole core. Once the redialling was
+changed (5ada7a5), the same run published as the stall ended and was on time from the next period.
+
+So the checker has no allowance for load, and the campaign prints the load beside each verdict.
+
+## A fault without an end
+
+The first power-loss run passed promise 2 with one period due out of 18. A host that loses power can't record the end of
+its pause, so the pause excused everything after it. Only the count beside the verdict showed this. A new process now ends
+a pause, and the next run had ten periods due.
 
 ## What the lab couldn't find
 
