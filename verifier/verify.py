@@ -1,118 +1,96 @@
-"""Would a Lanternway client use this document? Follows docs/formats/document.md."""
+"""Verifies a Lanternway document by the six steps of docs/formats/document.md."""
 
 import argparse
-import hashlib
+import re
 import sys
-import time
 import tomllib
 from base64 import b64decode, b64encode
 from datetime import UTC, datetime
+from hashlib import sha256
 from pathlib import Path
 from typing import Any
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-UNITS = {"s": 1, "m": 60, "h": 3600, "day": 86400}
+SECONDS = {"d": 86400, "h": 3600, "m": 60, "s": 1}
 
 
-def require(condition: object, reason: str) -> None:
+def require(condition: object, refusal: str) -> None:
     if not condition:
-        raise ValueError(reason)
+        raise ValueError(refusal)
 
 
-def sha256(text: str) -> bytes:
-    return hashlib.sha256(text.encode()).digest()
-
-
-def unbase64(text: str) -> bytes:
-    data = b64decode(text + "=" * (-len(text) % 4))
-    require(b64encode(data).decode().rstrip("=") == text, "misspelled base64")
-    return data
-
-
-def rfc3339(seconds: int) -> str:
-    return datetime.fromtimestamp(seconds, UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
-
-
-def check(key: str, signature: str, purpose: str, network: bytes, period: int, text: str) -> None:
-    statement = f"lanternway {purpose} v1\n".encode() + network + period.to_bytes(8) + sha256(text)
+def check(purpose: str, key: str, network: bytes, period: int, subject: str, signature: str) -> None:
+    raw = b64decode(signature + "==")
+    require(b64encode(raw).decode() == signature + "==", f"misspelt {purpose} signature")
+    label, digest = f"lanternway {purpose} v1\n".encode(), sha256(subject.encode()).digest()
+    signer = Ed25519PublicKey.from_public_bytes(b64decode(key + "="))
     try:
-        Ed25519PublicKey.from_public_bytes(unbase64(key)).verify(unbase64(signature), statement)
+        signer.verify(raw, label + network + period.to_bytes(8) + digest)
     except InvalidSignature:
         raise ValueError(f"bad {purpose} signature") from None
 
 
-def seats(words: list[str], size: int) -> list[int]:
-    numbers = [seat for seat in range(size) if str(seat) in words]
-    require(words == [str(seat) for seat in numbers], "seats are unknown, repeated or out of order")
-    return numbers
+def require_seats(words: list[str], count: int) -> None:
+    require(words == [str(seat) for seat in range(count) if str(seat) in words], "bad or repeated seat")
 
 
 def verify(network: dict[str, Any], document: bytes, now: float) -> tuple[int, str]:
-    """Return the document's period and digest, or raise ValueError with the reason."""
-    require(network["format"] == 1, "unknown network file format")
-    genesis = int(datetime.fromisoformat(str(network["genesis"])).timestamp())
-    spans = [(span.rstrip("smhday"), span.lstrip("0123456789")) for span in network["period"].split()]
-    length = sum(int(count) * UNITS[unit] for count, unit in spans)
-    quorum, members = network["quorum"], [(a["name"], a["identity"]) for a in network["authority"]]
+    """Returns the document's period and digest, or raises ValueError or LookupError."""
+    seats = [(table["name"], table["identity"]) for table in network["authority"]]
+    genesis, quorum = int(datetime.fromisoformat(network["genesis"]).timestamp()), network["quorum"]
+    length = sum(int(n) * SECONDS[unit] for n, unit in re.findall(r"(\d+)([dhms])", network["period"]))
     test = str(network.get("test_network", False)).lower()
-    terms = f"{network['name']} {test} {genesis} {length} {quorum} {network['liars']}\n"
-    identity = sha256("lanternway network v1\n" + terms + "".join(f"{n} {k}\n" for n, k in members))
+    terms = f"{network['name']} {test} {genesis} {length} {quorum} {network['liars']}"
+    founding = "\n".join(["lanternway network v1", terms, *map(" ".join, seats), ""])
+    identity = sha256(founding.encode()).digest()
 
     text = document.decode("ascii")
+    require(text.startswith(f"lanternway-directory 1\nnetwork {identity.hex()}\n"), "not a document")
     require(text.endswith("\n"), "cut short")
-    body = text[: text.find("\nsignature ") + 1] or text
+    body, *signed = re.split(r"(?m)^(?=signature )", text)
     lines = [line.split(" ") for line in body.split("\n")]
-    require(body.startswith("lanternway-directory 1\n") and len(lines) > 5, "not a document")
-    require(lines[1] == ["network", identity.hex()], "another network")
-    period = int(lines[2][-1])
+    require(signed, "0 signatures count")
+    period = int(lines[2][1])
     start, end = genesis + (period - 1) * length, genesis + period * length
-    times = [["period", str(period)], ["valid-after", rfc3339(start)], ["valid-until", rfc3339(end)]]
-    require(lines[2:5] == times, "not the times of its period")
+    stamps = [f"{datetime.fromtimestamp(time, UTC):%Y-%m-%dT%H:%M:%SZ}" for time in (start, end)]
+    require(lines[3:5] == [["valid-after", stamps[0]], ["valid-until", stamps[1]]], "wrong times")
 
-    since = 0
+    last = 0
     for epoch, words in enumerate((line[1:] for line in lines if line[0] == "handover"), 1):
-        require(words[0] == str(epoch) and since < int(words[1]) <= period, "hand-over out of turn")
-        since, approvers = int(words[1]), seats(words[7::2], len(members))
-        require(len(approvers) >= quorum, "too few approvals of a hand-over")
-        for seat, signature in zip(approvers, words[8::2], strict=True):
-            check(members[seat][1], signature, "handover", identity, since, " ".join(words[:7]))
-        members[seats(words[2:3], len(members))[0]] = (words[3], words[4])
-        require(all(len(set(c)) == len(members) for c in zip(*members, strict=True)), "two seats")
+        require(words[0] == str(epoch) and last < int(words[1]) <= period, "hand-over out of turn")
+        last, approvers = int(words[1]), words[7::2]
+        require_seats(approvers, len(seats))
+        require(len(approvers) >= quorum, "too few approvals")
+        for seat, approval in zip(approvers, words[8::2], strict=True):
+            check("handover", seats[int(seat)][1], identity, last, " ".join(words[:7]), approval)
+        seats[int(words[2])] = (words[3], words[4])
+        require(all(len(set(column)) == len(seats) for column in zip(*seats, strict=True)), "two seats")
 
-    floors = {int(line[1]): int(line[2]) for line in lines if line[0] == "key"}
-    signed = [line.split(" ") for line in text[len(body) :].split("\n")[:-1]]
-    require(all(len(line) == 9 and line[0] == "signature" for line in signed), "bad signature line")
-    count = 0
-    for seat, line in zip(seats([line[1] for line in signed], len(members)), signed, strict=True):
-        key, serial, _, valid_from, valid_until, certificate, signature = line[2:]
-        check(members[seat][1], certificate, "key-certificate", bytes(32), 0, " ".join(line[2:7]))
-        require(int(valid_from) < end and start < int(valid_until), "key not certified for period")
-        check(key, signature, "document", identity, period, body)
-        count += int(serial) >= floors.get(seat, 0)
+    floors = {line[1]: int(line[2]) for line in lines if line[0] == "key"}
+    signatures = [line[:-1].split(" ")[1:] for line in signed]
+    require(all(len(words) == 8 for words in signatures), "bad signature line")
+    require_seats([words[0] for words in signatures], len(seats))
+    for seat, *certificate, endorsement, signature in signatures:
+        check("key-certificate", seats[int(seat)][1], bytes(32), 0, " ".join(certificate), endorsement)
+        require(int(certificate[3]) < end and start < int(certificate[4]), "key not certified")
+        check("document", certificate[0], identity, period, body, signature)
+    count = sum(int(words[2]) >= floors.get(words[0], 0) for words in signatures)
     require(count >= quorum, f"{count} signatures count, and {quorum} are needed")
-    require(start <= now, "not valid yet")
+    require(now >= start, "not valid yet")
     require(now <= end + 3 * length, "expired")
-    return period, sha256(body).hex()
-
-
-def main() -> int:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--network", type=Path, required=True, help="the network file")
-    parser.add_argument("--at", type=datetime.fromisoformat, help="an RFC 3339 time; default now")
-    parser.add_argument("file", type=Path, help="the document")
-    options = parser.parse_args()
-    try:
-        network = tomllib.loads(options.network.read_text("utf-8-sig"))
-        now = options.at.timestamp() if options.at else time.time()
-        period, digest = verify(network, options.file.read_bytes(), now)
-    except (OSError, ValueError, LookupError, OverflowError) as error:
-        print(f"refused: {error}", file=sys.stderr)
-        return 1
-    print(f"period {period}, digest {digest}")
-    return 0
+    return period, sha256(body.encode()).hexdigest()
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--network", type=Path, required=True)
+    parser.add_argument("--at", type=datetime.fromisoformat, default=datetime.now(UTC))
+    parser.add_argument("document", type=Path)
+    options = parser.parse_args()
+    try:
+        trusted = tomllib.loads(options.network.read_text("utf-8-sig"))
+        print("valid: period", *verify(trusted, options.document.read_bytes(), options.at.timestamp()))
+    except (ValueError, LookupError, OverflowError, OSError) as error:
+        sys.exit(f"refused: {error}")
