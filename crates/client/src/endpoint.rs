@@ -89,7 +89,7 @@ impl FromStr for Endpoint {
         };
         let host = match authority.host().trim_matches(['[', ']']).parse() {
             Ok(ip) => Host::Ip(ip),
-            Err(_) if authority.host().starts_with('[') => return Err(malformed()),
+            Err(_) if authority.host().contains(['[', ']']) => return Err(malformed()),
             Err(_) => Host::Name(authority.host().into()),
         };
         Ok(Self { host, port })

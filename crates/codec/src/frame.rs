@@ -112,8 +112,9 @@ impl<'a> Frame<'a> {
     }
 
     /// Tells damage and a wrong base from a forgery. It is no defence: the signatures are.
+    #[allow(unexpected_cfgs, reason = "cargo-fuzz sets `fuzzing`")]
     pub(crate) fn check(&self, rebuilt: &UnverifiedDocument) -> Result<(), DecodeError> {
-        if checksum(rebuilt) == self.checksum {
+        if checksum(rebuilt) == self.checksum || cfg!(fuzzing) {
             Ok(())
         } else {
             Err(DecodeError::Mismatch)

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fmt,
     net::SocketAddr,
 };
 
@@ -10,7 +11,10 @@ use lanternway_format::{
     Digest, Entry, Flags, Handover, KeyCertificate, MAX_ENTRIES, Profile, PublicKey, Word,
     binary::{self, BinaryError},
 };
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{
+    Deserialize, Deserializer, Serialize,
+    de::{DeserializeOwned, SeqAccess, Visitor},
+};
 
 use crate::weight;
 
@@ -94,11 +98,48 @@ struct Wire {
     handover: Option<Handover>,
     uploads: Vec<Digest>,
     newcomers: Vec<(PublicKey, Option<SocketAddr>)>,
-    settings: Settings,
+    params: Names<(Word, u32)>,
+    recommended_versions: Option<Names<Word>>,
     /// One compressed column each, over the listed entries and then the newcomers.
     known: Bytes,
     flipped: Bytes,
     steps: Bytes,
+}
+
+/// A list that keeps one item more than a vote may have, and passes over the rest. Sorting the
+/// millions that fit in a vote's bytes would take longer than a view lasts.
+#[derive(Serialize)]
+struct Names<T>(Vec<T>);
+
+impl<T> Names<T> {
+    fn collect<C: FromIterator<T>>(self) -> Result<C, VoteError> {
+        let fits = self.0.len() <= Settings::MAX_NAMES;
+        fits.then(|| self.0.into_iter().collect())
+            .ok_or(VoteError::TooMany)
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Names<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(Self(Vec::new()))
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Visitor<'de> for Names<T> {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a list")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<Self, A::Error> {
+        while let Some(item) = items.next_element()? {
+            if self.0.len() <= Settings::MAX_NAMES {
+                self.0.push(item);
+            }
+        }
+        Ok(self)
+    }
 }
 
 impl Vote {
@@ -148,7 +189,9 @@ impl Vote {
                 .iter()
                 .map(|newcomer| (newcomer.identity, newcomer.address))
                 .collect(),
-            settings: self.settings.clone(),
+            params: Names(Vec::from_iter(self.settings.params.clone())),
+            recommended_versions: (self.settings.recommended_versions.clone())
+                .map(|versions| Names(Vec::from_iter(versions))),
             known: compress(&known),
             flipped: compress(&flipped),
             steps: compress(&steps),
@@ -161,7 +204,11 @@ impl Vote {
             return Err(VoteError::TooLarge(bytes.len()));
         }
         let wire: Wire = binary::open(bytes)?;
-        if !wire.settings.fit() || wire.uploads.len().max(wire.newcomers.len()) > MAX_ENTRIES {
+        let settings = Settings {
+            params: wire.params.collect()?,
+            recommended_versions: wire.recommended_versions.map(Names::collect).transpose()?,
+        };
+        if wire.uploads.len().max(wire.newcomers.len()) > MAX_ENTRIES {
             return Err(VoteError::TooMany);
         }
         if !wire.uploads.is_sorted_by(|a, b| a < b)
@@ -206,7 +253,7 @@ impl Vote {
                     opinion,
                 })
                 .collect(),
-            settings: wire.settings,
+            settings,
         })
     }
 }

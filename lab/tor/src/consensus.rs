@@ -86,6 +86,11 @@ impl Consensus {
         match words {
             ["valid-after", date, time] => {
                 self.valid_after = humantime::parse_rfc3339_weak(&format!("{date} {time}"))?.into();
+                // The test keys that sign the import are certified until then.
+                ensure!(
+                    self.valid_after.as_secs() < u32::MAX.into(),
+                    "`valid-after` is later than February 2106"
+                );
             }
             ["server-versions", versions] => {
                 self.recommended_versions = versions
