@@ -1,0 +1,66 @@
+//! The files that nodes keep: a cache's archive, a client's state, an authority's uptime history.
+
+#![no_main]
+
+use std::fs;
+
+use lanternway_authority::judge::History;
+use lanternway_cache::Archive;
+use lanternway_client::Client;
+use lanternway_format::{Digest, Period, PublicKey};
+use lanternway_fuzz::{DOCUMENTS, GENESIS, OPEN, scratch_file};
+
+/// Where an archive file has the digest of all that follows it.
+const CHECKSUM: std::ops::Range<usize> = 60..92;
+
+fn run(input: &[u8]) {
+    let mut file = input.to_vec();
+    if let Some(snapshot) = input.get(CHECKSUM.end..) {
+        file[CHECKSUM].copy_from_slice(&Digest::of(snapshot).0);
+    }
+    let path = scratch_file("archive/1.snapshot", &file);
+    if let Ok(archive) = Archive::open(path.parent().unwrap(), &OPEN.network) {
+        assert!(
+            archive
+                .newest()
+                .is_none_or(|document| document.period() == Period(1))
+        );
+    }
+
+    let path = scratch_file("state/document-1", input);
+    let builder = Client::builder(OPEN.network.clone()).clock(|| GENESIS);
+    if let Ok(client) = builder.state_dir(path.parent().unwrap()).build()
+        && let Ok(directory) = client.directory()
+    {
+        assert_eq!(directory.document().unwrap().text(), input);
+    }
+
+    if let Ok(mut history) = History::load(&path) {
+        history.record(Period(9), [(PublicKey::default(), true)]);
+        history.age_figures(|_| false);
+        let uptime = history.of(&PublicKey::default());
+        let _ = (uptime.mean_run_periods(), uptime.up_permille());
+    }
+}
+
+fn seeds() -> [Vec<u8>; 3] {
+    let folder = tempfile::tempdir().unwrap();
+    let archive = Archive::open(folder.path(), &OPEN.network).unwrap();
+    archive.insert(DOCUMENTS[0].clone()).unwrap();
+    let archived = fs::read(folder.path().join("1.snapshot")).unwrap();
+    assert_eq!(archived[CHECKSUM], Digest::of(&archived[CHECKSUM.end..]).0);
+
+    let mut history = History::default();
+    for period in 1..8 {
+        history.record(Period(period), [(PublicKey::default(), period != 3)]);
+    }
+    let path = folder.path().join("uptime");
+    history.save(&path).unwrap();
+    [
+        archived,
+        DOCUMENTS[0].text().to_vec(),
+        fs::read(path).unwrap(),
+    ]
+}
+
+libfuzzer_sys::fuzz_target!(init: lanternway_fuzz::seed("stores", seeds()), |input: &[u8]| run(input));
