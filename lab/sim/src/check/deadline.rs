@@ -107,12 +107,11 @@ impl Deadline {
                 },
             error,
         } = refusal;
-        let is_relays_own_doing =
-            matches!(error, UploadError::Revision { .. } | UploadError::TooOften)
-                || facts.relays.has_superseded(descriptor.profile())
-                || !facts
-                    .relays
-                    .is_running(&descriptor.profile().identity, facts.now);
+        let is_relays_own_doing = matches!(error, UploadError::TooOften)
+            || facts.relays.has_superseded(descriptor.profile())
+            || !facts
+                .relays
+                .is_running(&descriptor.profile().identity, facts.now);
         if is_relays_own_doing {
             return Ok(());
         }

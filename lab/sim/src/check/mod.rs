@@ -291,7 +291,7 @@ impl Checks {
             .add("hand-overs completed", self.documents.epoch() as u64);
         self.counts.add(
             "receipts excused by the limit on lost disks",
-            self.receipts.excused(facts),
+            self.receipts.excused(),
         );
     }
 }

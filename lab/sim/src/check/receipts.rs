@@ -1,8 +1,8 @@
 //! Follows each upload from its request to the documents that must list it.
 //!
 //! A receipt rests on the honest authorities that stamped it, its *keepers*. One that loses its disk
-//! stays a keeper if, while it caught up, it could reach another. When the keepers and the liars are
-//! no longer a quorum, the design promises nothing, and the receipt is counted as excused. A seat
+//! stays a keeper if, while it caught up, it could reach another. When a quorum of votes could leave
+//! out every keeper, the design promises nothing, and the receipt is counted as excused. A seat
 //! that is handed over has lost its disk.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -11,7 +11,10 @@ use lanternway_format::{BatchHeader, Digest, Document, Period, Receipt, SignedDe
 use lanternway_protocol::{Certified, UploadError, message::Certificate};
 
 use super::{Facts, Verdict, documents::IDLE_DOCUMENTS, ensure};
-use crate::{Class, Counts, Hosts, plan::HOSTS};
+use crate::{
+    Class, Counts, Hosts,
+    plan::{HOSTS, QUORUM, SEATS},
+};
 
 /// A successor starts long before it is seated. It catches up in no more than this.
 const JOINING: Duration = Duration::from_secs(10);
@@ -73,14 +76,14 @@ struct Keepers {
 }
 
 impl Keepers {
-    fn are_too_few(&self, facts: &Facts) -> bool {
+    fn are_too_few(&self) -> bool {
         let left = self
             .sure
             .iter()
             .chain(self.recovering.keys().copied())
             .collect::<Hosts>();
         self.lost.count() > 0
-            && !facts.is_quorum_with_liars(left.filter(|host| !self.lost.contains(host)))
+            && left.filter(|host| !self.lost.contains(host)).count() <= SEATS - QUORUM
     }
 }
 
@@ -215,7 +218,7 @@ impl Receipts {
         for promise in self
             .promises
             .values()
-            .filter(|promise| promise.from <= body.period && !self.is_excused(facts, promise))
+            .filter(|promise| promise.from <= body.period && !self.is_excused(promise))
         {
             let profile = promise.descriptor.profile();
             let listed = body
@@ -311,16 +314,16 @@ impl Receipts {
         }
     }
 
-    pub fn excused(&self, facts: &Facts) -> u64 {
+    pub fn excused(&self) -> u64 {
         self.promises
             .values()
-            .filter(|promise| self.is_excused(facts, promise))
+            .filter(|promise| self.is_excused(promise))
             .count() as u64
     }
 
-    fn is_excused(&self, facts: &Facts, promise: &Promise) -> bool {
+    fn is_excused(&self, promise: &Promise) -> bool {
         self.keepers
             .get(&promise.selection)
-            .is_some_and(|keepers| keepers.are_too_few(facts))
+            .is_some_and(|keepers| keepers.are_too_few())
     }
 }
