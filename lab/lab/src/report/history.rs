@@ -85,7 +85,9 @@ impl History {
         }
         history.add_hosts_that_stayed_down(&all);
         history.lines.sort_by_key(|line| line.time_ms);
+        history.lines = end_faults_at_relaunches(history.lines);
         bodies::unpack(&all, &dir.join("bodies"))?;
+        history.drop_last_bodiless();
         history.write()?;
         Ok(history)
     }
@@ -160,6 +162,21 @@ impl History {
         }
     }
 
+    /// As the run stops, a cache may be seen to serve the next period's document before any
+    /// authority's host has kept its body.
+    fn drop_last_bodiless(&mut self) {
+        let (last, bodies) = (
+            self.stage.period(self.stage.scenario.run.periods),
+            self.dir.join("bodies"),
+        );
+        self.lines.retain(|line| match line.event {
+            Event::Served { period, digest, .. } if period > last => {
+                bodies.join(digest.to_string()).exists()
+            }
+            _ => true,
+        });
+    }
+
     fn write(&self) -> anyhow::Result<()> {
         let (stage, schedule) = (&self.stage, self.stage.schedule());
         let times = |period| json!({ "period": period, "cut_ms": schedule.cut(period), "deadline_ms": schedule.deadline(period), "valid_after_ms": schedule.valid_after(period) });
@@ -193,5 +210,66 @@ impl History {
             .iter()
             .try_for_each(|line| record::write_line(&mut events, line))?;
         Ok(events.flush()?)
+    }
+}
+
+/// A warden that loses power never records the end of the faults then in force. Left open, they
+/// would excuse its node for the rest of the run.
+fn end_faults_at_relaunches(lines: Vec<Line>) -> Vec<Line> {
+    let mut open = BTreeMap::<String, BTreeMap<usize, bool>>::new();
+    let mut all = Vec::with_capacity(lines.len());
+    for line in lines {
+        match &line.event {
+            Event::Fault { id, kind, .. } => {
+                open.entry(line.node.clone())
+                    .or_default()
+                    .insert(*id, kind == "power");
+            }
+            Event::Recovered { id } => {
+                let faults = open.entry(line.node.clone()).or_default();
+                if faults.remove(id) == Some(true) {
+                    let ends = std::mem::take(faults)
+                        .into_keys()
+                        .map(|id| Event::Recovered { id });
+                    all.extend(ends.map(|event| Line {
+                        event,
+                        ..line.clone()
+                    }));
+                }
+            }
+            _ => {}
+        }
+        all.push(line);
+    }
+    all
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternway_format::Timestamp;
+
+    use super::*;
+
+    #[test]
+    fn a_relaunch_ends_its_own_nodes_open_faults() {
+        let line = |time, node: &str, event| Line {
+            time_ms: Timestamp(time),
+            node: node.into(),
+            event,
+        };
+        let lines = end_faults_at_relaunches(vec![
+            line(1, "a", Event::fault(1, "pause", json!({}))),
+            line(1, "b", Event::fault(2, "pause", json!({}))),
+            line(2, "a", Event::fault(9, "power", json!({}))),
+            line(5, "a", Event::Recovered { id: 9 }),
+        ]);
+        let end = |line: &Line| match line.event {
+            Event::Recovered { id } => Some((id, line.time_ms.0)),
+            _ => None,
+        };
+        assert_eq!(
+            lines.iter().filter_map(end).collect::<Vec<_>>(),
+            [(1, 5), (9, 5)]
+        );
     }
 }

@@ -330,6 +330,20 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_dialler_that_hangs_up_is_passed_on() {
+        let mut rig = rig().await;
+        rig.near.write_u8(7).await.unwrap();
+        drop(rig.near);
+        let mut received = Vec::new();
+        let all = rig.far.read_to_end(&mut received);
+        tokio::time::timeout(Duration::from_secs(10), all)
+            .await
+            .unwrap()
+            .unwrap();
+        assert_eq!(received, [7]);
+    }
+
+    #[tokio::test]
     async fn bytes_are_no_faster_than_the_cap_and_the_delay() {
         let mut rig = rig().await;
         rig.receiver.send_modify(|now| {

@@ -81,7 +81,7 @@ impl Warden {
         if let Some(last_seen) = last_seen {
             let id = unplanned_id(last_seen);
             recorder.record_at(last_seen, Event::fault(id, "power", json!({})));
-            recorder.record(Event::Recovered { id });
+            recorder.record_at(now - Duration::from_millis(1), Event::Recovered { id });
             pending.retain(|episode| !matches!(episode.start, Start::At(start) if episode.end.time(start) < now));
         }
         let (step_sender, steps) = mpsc::unbounded_channel();
