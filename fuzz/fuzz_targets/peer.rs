@@ -5,11 +5,11 @@
 use bytes::Bytes;
 use lanternway_format::{Digest, SignedDescriptor};
 use lanternway_fuzz::{
-    SEATS,
+    DOCUMENTS, SEATS,
     world::{Recorder, Tamper, World},
 };
 use lanternway_protocol::{
-    Message,
+    Equivocation, Message,
     message::{Certificate, SignedVote},
 };
 use libfuzzer_sys::Corpus;
@@ -177,11 +177,53 @@ fn seeds() -> Vec<Vec<u8>> {
         for same in Recorder::of(seat).sent.chunk_by(PartialEq::eq) {
             let [high, low] = u16::to_be_bytes(first);
             let how = (same.len() as u8 - 1) << 1;
-            seeds.push([&[seat, high, low, how], &same[0][..], SEPARATOR].concat());
+            let lie =
+                |message: &Message| [&[high, low, how], &message.encode()[..], SEPARATOR].concat();
+            for messages in variations(Message::decode(&same[0]).unwrap()) {
+                seeds.push(
+                    [seat]
+                        .into_iter()
+                        .chain(messages.iter().flat_map(lie))
+                        .collect(),
+                );
+            }
             first += same.len() as u16;
         }
     }
     seeds
+}
+
+/// The message itself, and kinds that an honest run has no need to send.
+fn variations(message: Message) -> Vec<Vec<Message>> {
+    let other = match &message {
+        Message::Hold(certificate) => vec![Message::Certificate(certificate.clone())],
+        Message::Claim(first) => {
+            let (first, mut second) = (*first, *first);
+            second.claim.subject = Digest::default();
+            vec![Message::Equivocation(Box::new(Equivocation {
+                first,
+                second,
+            }))]
+        }
+        Message::Published { .. } => {
+            let (id, encoded) = (
+                DOCUMENTS[2].id(),
+                lanternway_codec::encode(None, &DOCUMENTS[2]).into(),
+            );
+            vec![
+                Message::Published {
+                    id,
+                    signatures: Vec::new(),
+                },
+                Message::Body {
+                    digest: id.digest,
+                    encoded,
+                },
+            ]
+        }
+        _ => return vec![vec![message]],
+    };
+    vec![vec![message], other]
 }
 
 libfuzzer_sys::fuzz_target!(init: lanternway_fuzz::seed("peer", seeds()), |input: &[u8]| -> Corpus { run(input).map_or(Corpus::Reject, |()| Corpus::Keep) });

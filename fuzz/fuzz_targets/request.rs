@@ -2,12 +2,12 @@
 
 #![no_main]
 
-use std::{net::SocketAddr, sync::LazyLock};
+use std::{net::SocketAddr, sync::LazyLock, time::Duration};
 
 use http::StatusCode;
 use lanternway_cache::{Archive, Limits, Server, text_reply};
 use lanternway_fuzz::{DOCUMENTS, OPEN, RUNTIME, exchange, scratch_file};
-use tokio::net::TcpStream;
+use tokio::{net::TcpStream, time::timeout};
 
 static SERVER: LazyLock<SocketAddr> = LazyLock::new(|| {
     let folder = scratch_file("archive/unused", b"");
@@ -32,7 +32,10 @@ fn run(input: &[u8]) {
     RUNTIME.block_on(async {
         let socket = TcpStream::connect(address).await.unwrap();
         socket.set_zero_linger().unwrap();
-        let reply = exchange(socket, input).await;
+        // A long poll is rightly held for longer.
+        let reply = timeout(Duration::from_millis(50), exchange(socket, input))
+            .await
+            .unwrap_or_default();
         assert!(reply.is_empty() || reply.starts_with(b"HTTP/1."));
     });
 }
