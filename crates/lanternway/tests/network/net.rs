@@ -28,7 +28,7 @@ pub struct Net {
 }
 
 impl Net {
-    /// Nine authorities and some caches, once each of them serves a document.
+    /// Nine authorities and some caches, once each serves a document voted on after they all started.
     pub fn start(caches: usize) -> Self {
         let mut ports = Ports::default();
         let plan = Plan::loopback(PERIOD, caches, &mut ports).unwrap();
@@ -46,8 +46,9 @@ impl Net {
             testnet,
             folder,
         };
+        let (network, from) = (net.testnet.network(), net.next_round());
         for node in net.testnet.nodes() {
-            net.await_document(node, "any document", |_| true);
+            await_document_from(network, &node.url, from, "any document", |_| true);
         }
         net
     }
@@ -140,8 +141,20 @@ pub fn await_document(
     what: &str,
     accept: impl Fn(&Document) -> bool,
 ) -> Document {
+    let from = network.schedule().round_at(Timestamp::now()).next();
+    await_document_from(network, url, from, what, accept)
+}
+
+#[track_caller]
+fn await_document_from(
+    network: &Network,
+    url: &str,
+    from: Period,
+    what: &str,
+    accept: impl Fn(&Document) -> bool,
+) -> Document {
     let round = || network.schedule().round_at(Timestamp::now());
-    let mut unseen = round().next();
+    let mut unseen = from;
     await_some(&format!("{what} at {url}"), || {
         (unseen.0..=round().0).find_map(|period| {
             let document = document(network, url, Period(period))?;
