@@ -1,5 +1,6 @@
 //! The commands that need no running network.
 
+mod explain;
 mod fixtures;
 mod founding;
 mod handover;

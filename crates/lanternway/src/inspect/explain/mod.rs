@@ -245,9 +245,11 @@ impl<'a> Trace<'a> {
         }
         if let Some(since) = after.idle_since {
             let left = (since + limit).saturating_sub(self.merged.document.body().height);
-            reason += &format!(
-                "; unless it runs or uploads, it is dropped {left} documents from this one"
-            );
+            reason += "; unless it runs or uploads, it is dropped ";
+            reason += &match left {
+                1 => "from the next document".into(),
+                _ => format!("{left} documents from this one"),
+            };
         }
         reason
     }
