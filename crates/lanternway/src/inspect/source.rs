@@ -18,7 +18,7 @@ use futures_util::future::join_all;
 use lanternway_authority::insight::{
     EVIDENCE_PREFIX, MAX_EVIDENCE_BYTES, STATUS_PATH, Status, newest_period,
 };
-use lanternway_cache::BEFORE_PREFIX;
+use lanternway_cache::{BEFORE_PREFIX, NOW_QUERY};
 use lanternway_client::{
     Endpoint, Tcp,
     http::{self, StatusCode},
@@ -300,29 +300,17 @@ impl Source<'_> {
         self.servers.sort_by_key(|(_, claim)| Reverse(*claim));
     }
 
+    /// From the furthest server that makes good its claim. A snapshot is a third of the text.
     async fn newest(&self) -> anyhow::Result<Document> {
-        let mut claims: Vec<_> = self.servers.iter().map(|(_, claim)| *claim).collect();
-        claims.dedup();
-        let mut faults = Vec::new();
-        for claim in claims {
-            match self.document_if_held(claim).await {
-                Ok(Some(newest)) => {
-                    self.passed_over(faults);
-                    return Ok(newest);
-                }
-                Ok(None) => {}
-                Err(error) => faults.push(format!("{error:#}")),
-            }
-        }
-        ensure!(faults.is_empty(), "{}", faults.join("; "));
-        bail!("no server answered with a document")
-    }
-
-    fn passed_over(&self, faults: Vec<String>) {
-        for fault in faults {
-            tracing::warn!("passed over {fault}");
-            self.faults.borrow_mut().push(fault);
-        }
+        let path = format!("{}?{NOW_QUERY}", wire::next_path(0));
+        let rebuild = |snapshot: &[u8], claim: Period| {
+            let document = lanternway_codec::decode(None, snapshot)?;
+            // It may have published another since its claim.
+            let period = document.period().max(claim);
+            self.verify(document, period)
+        };
+        let newest = self.ask_in_turn(&path, wire::MAX_UPDATE_BYTES, rebuild);
+        newest.await?.context("no server answered with a document")
     }
 
     fn verify(&self, document: UnverifiedDocument, period: Period) -> anyhow::Result<Document> {
@@ -357,12 +345,26 @@ impl Source<'_> {
             };
             return file.exists().then(read).transpose();
         }
+        self.ask_in_turn(path, limit_bytes, |bytes, _| check(bytes))
+            .await
+    }
+
+    /// The first reply that `check` accepts, given the newest period that its server claimed.
+    async fn ask_in_turn<T>(
+        &self,
+        path: &str,
+        limit_bytes: usize,
+        check: impl Fn(&[u8], Period) -> anyhow::Result<T>,
+    ) -> anyhow::Result<Option<T>> {
         let mut faults = Vec::new();
-        for (server, _) in &self.servers {
+        for (server, claim) in &self.servers {
             let got = get(server, path, limit_bytes).await;
-            match got.and_then(|bytes| bytes.map(|bytes| check(&bytes)).transpose()) {
+            match got.and_then(|bytes| bytes.map(|bytes| check(&bytes, *claim)).transpose()) {
                 Ok(Some(good)) => {
-                    self.passed_over(faults);
+                    for fault in faults {
+                        tracing::warn!("passed over {fault}");
+                        self.faults.borrow_mut().push(fault);
+                    }
                     return Ok(Some(good));
                 }
                 Ok(None) => {}

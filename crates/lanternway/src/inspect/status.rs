@@ -229,7 +229,7 @@ impl Report<'_> {
         };
         vec![
             peer.name.to_string(),
-            or_dash(answer.and_then(|answer| answer.newest)),
+            or_dash(answer.and_then(|answer| answer.newest.filter(|newest| newest.0 > 0))),
             link.into(),
             or_dash(peer.clock_offset_ms.map(Span)),
             or_dash(
