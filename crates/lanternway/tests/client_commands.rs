@@ -230,10 +230,9 @@ fn show_lists_a_document_and_compares_two() {
         ("old", 1, vec![entry(1), entry(2), entry(3)]),
         ("new", 2, vec![heavier, entry(3), entry(4)]),
     ] {
-        let document = site.test.sign_by(
-            site.test.body(Period(period), None, entries),
-            0..4 + period as u8,
-        );
+        let mut body = site.test.body(Period(period), None, entries);
+        body.keys[8].floor = period as u32 - 1;
+        let document = site.test.sign_by(body, 0..4 + period as u8);
         fs::write(dir.join(file), document.text()).unwrap();
     }
     let listing = succeed(dir, "show --network network.toml new");
@@ -247,6 +246,10 @@ fn show_lists_a_document_and_compares_two() {
 
     let difference = succeed(dir, "show old new");
     assert_eq!(difference["header"]["period"], json!({"old": 1, "new": 2}));
+    assert_eq!(
+        difference["header"]["signing_keys"],
+        json!({"old": ["seat 8 serial 1"], "new": ["seat 8 serial 1 (revoked below 1)"]})
+    );
     assert_eq!(
         (
             &difference["added"][0]["nickname"],

@@ -109,9 +109,10 @@ pub fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
         return output.report(&listing, &listing);
     };
     let entries = compare_entries(&document, &later);
+    let [old, new] = Header::pair(&document, &later);
     let difference = Difference {
         verified,
-        header: changes(&Header::new(&document), &Header::new(&later)),
+        header: changes(&old, &new),
         counts: Counts {
             added: entries.added.len(),
             removed: entries.removed.len(),

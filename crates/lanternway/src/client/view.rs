@@ -5,8 +5,8 @@ use std::fmt;
 use std::net::{SocketAddrV4, SocketAddrV6};
 
 use lanternway_format::{
-    Digest, Document, Entry, ExitPolicy, Nickname, Period, PositionWeights, PublicKey, Role, Seat,
-    UnverifiedDocument, Word,
+    Digest, Document, Entry, ExitPolicy, KeyRecord, Nickname, Period, PositionWeights, PublicKey,
+    Role, Seat, UnverifiedDocument, Word,
 };
 use serde::Serialize;
 
@@ -110,15 +110,29 @@ impl<'a> Header<'a> {
             recommended_versions: body.recommended_versions.iter().collect(),
             position_weights: body.position_weights,
             handovers: handovers.collect(),
-            signing_keys: body
-                .keys
-                .iter()
-                .map(|key| format!("seat {} serial {}", key.seat, key.certificate.serial))
-                .collect(),
+            signing_keys: body.keys.iter().map(signing_key).collect(),
             relays: body.relays().count(),
             caches: body.caches().count(),
             flags,
         }
+    }
+
+    /// The headers of two documents, less the signing keys that they share.
+    pub fn pair(old: &'a UnverifiedDocument, new: &'a UnverifiedDocument) -> [Self; 2] {
+        let [mut old, mut new] = [old, new].map(Self::new);
+        let before = old.signing_keys.clone();
+        old.signing_keys
+            .retain(|key| !new.signing_keys.contains(key));
+        new.signing_keys.retain(|key| !before.contains(key));
+        [old, new]
+    }
+}
+
+fn signing_key(key: &KeyRecord) -> String {
+    let text = format!("seat {} serial {}", key.seat, key.certificate.serial);
+    match key.floor {
+        0 => text,
+        floor => format!("{text} (revoked below {floor})"),
     }
 }
 
