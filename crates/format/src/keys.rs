@@ -5,7 +5,7 @@
 
 use std::{fmt, str::FromStr};
 
-use base64::{Engine as _, engine::general_purpose::STANDARD_NO_PAD as BASE64};
+use base64_simd::STANDARD_NO_PAD as BASE64;
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
 use rand_core::{OsRng, RngCore as _};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
@@ -241,14 +241,14 @@ macro_rules! spelled {
 spelled!(
     PublicKey,
     "a key (43 base64 characters)",
-    |b| BASE64.encode(b),
-    |t| BASE64.decode(t)
+    |b| BASE64.encode_to_string(b),
+    |t| BASE64.decode_to_vec(t)
 );
 spelled!(
     Signature,
     "a signature (86 base64 characters)",
-    |b| BASE64.encode(b),
-    |t| BASE64.decode(t)
+    |b| BASE64.encode_to_string(b),
+    |t| BASE64.decode_to_vec(t)
 );
 spelled!(
     Digest,

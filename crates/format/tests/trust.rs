@@ -249,3 +249,14 @@ fn a_quorum_that_liars_could_split_or_block_is_refused() {
         })
     );
 }
+
+#[test]
+fn a_key_has_one_spelling() {
+    let parse = |text: &str| text.parse::<lanternway_format::PublicKey>();
+    let zeros = "A".repeat(42);
+    assert_eq!(parse(&format!("{zeros}A")).unwrap().0, [0; 32]);
+    // Bits past the last byte, padding, a space, and the wrong length.
+    for end in ["B", "A=", "A ", " A", "", "AA"] {
+        assert!(parse(&format!("{zeros}{end}")).is_err(), "`{end}`");
+    }
+}

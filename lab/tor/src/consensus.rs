@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use base64::{Engine as _, engine::general_purpose::STANDARD_NO_PAD as BASE64};
+use base64_simd::STANDARD_NO_PAD as BASE64;
 use lanternway_format::{Flags, Nickname, PositionWeights, Timestamp, Word};
 
 /// One hour's list of Tor's relays.
@@ -119,7 +119,7 @@ impl Consensus {
             ] => self.routers.push(Router {
                 fingerprint: hex::encode_upper(
                     BASE64
-                        .decode(identity)
+                        .decode_to_vec(identity)
                         .context("the identity is not base64")?,
                 ),
                 nickname: nickname.parse()?,

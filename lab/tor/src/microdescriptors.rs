@@ -3,7 +3,7 @@
 use std::{collections::HashMap, path::Path};
 
 use anyhow::{Context, ensure};
-use base64::{Engine as _, engine::general_purpose::STANDARD_NO_PAD as BASE64};
+use base64_simd::STANDARD_NO_PAD as BASE64;
 use lanternway_format::{Digest, ExitPolicy};
 use petgraph::unionfind::UnionFind;
 
@@ -45,7 +45,7 @@ impl Microdescriptors {
             let microdescriptor = Microdescriptor::parse(text)
                 .with_context(|| format!("microdescriptor {number}"))?;
             Ok((
-                BASE64.encode(Digest::of(text.as_bytes()).0),
+                BASE64.encode_to_string(Digest::of(text.as_bytes()).0),
                 microdescriptor,
             ))
         };

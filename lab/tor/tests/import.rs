@@ -2,13 +2,13 @@
 
 use std::fs;
 
-use base64::{Engine as _, engine::general_purpose::STANDARD_NO_PAD as BASE64};
+use base64_simd::STANDARD_NO_PAD as BASE64;
 use lanternway_format::{Digest, Document, Entry, Flags, UnverifiedDocument};
 use lanternway_tor::{Addresses, Chain, Consensus, Importer, Microdescriptors, codec, refusals};
 
 /// Relay `number`, whose microdescriptor has this digest.
 fn router(number: u8, ip: &str, digest: &str) -> String {
-    let identity = BASE64.encode([number; 20]);
+    let identity = BASE64.encode_to_string([number; 20]);
     format!(
         "r relay{number} {identity} 2038-01-01 00:00:00 {ip} 9001 0\na [2a00::{number}]:443\nm {digest}\n\
          s Fast HSDir Running Valid\nv Tor 0.4.8.17\npr Cons=1-2\nw Bandwidth=9100 Unmeasured=1\n"
@@ -156,7 +156,7 @@ fn only_relays_that_name_each_other_are_a_family() {
         )
     };
     let texts = [names(2), names(1), names(1) + "id ed25519 other\n"];
-    let digest = |text: &String| BASE64.encode(Digest::of(text.as_bytes()).0);
+    let digest = |text: &String| BASE64.encode_to_string(Digest::of(text.as_bytes()).0);
     let routers: Vec<_> = (1..)
         .zip(&texts)
         .map(|(number, text)| router(number, "11.0.0.1", &digest(text)))
