@@ -27,6 +27,7 @@ const PACKET_BYTES: usize = 1400;
 const CHUNKS_IN_FLIGHT: usize = 128;
 /// Sleeping is coarser than a packet's time on a fast link, so a capped one may catch up by this.
 const BURST: Duration = Duration::from_millis(5);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy)]
 pub enum Way {
@@ -92,7 +93,7 @@ impl Links {
                 let link = links.link(peer, Way::Out);
                 // TCP's own handshake.
                 sleep(link.delay + link.return_delay).await;
-                let mut theirs = TcpStream::connect(address).await?;
+                let mut theirs = connect(address).await?;
                 theirs.write_u8(links.seat).await?;
                 links.carry(ours, theirs, peer, Way::Out).await
             }
@@ -112,7 +113,7 @@ impl Links {
                 if links.is_blocked(peer, Way::In) {
                     return links.ignore(theirs, peer, Way::In).await;
                 }
-                let ours = TcpStream::connect(address).await?;
+                let ours = connect(address).await?;
                 links.carry(theirs, ours, peer, Way::In).await
             }
         })
@@ -240,6 +241,12 @@ impl Links {
             }
         }
     }
+}
+
+/// A frozen or cut-off peer answers no handshake, and the kernel would try for two minutes while
+/// the dialler's later attempts pile up behind it.
+async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
+    tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await?
 }
 
 /// Serves every connection until dropped, which closes them all.
