@@ -20,8 +20,10 @@ const HINT_CREDIT: i32 = 3;
 const MAX_KEPT_HINTS: usize = 2 * wire::MAX_HINTS;
 /// Refusals that are followed at once. Later ones mean general overload, which haste would worsen.
 const FREE_REFUSALS: u32 = 3;
-const FIRST_PAUSE: Duration = Duration::from_millis(100);
-const MAX_PAUSE: Duration = Duration::from_secs(2);
+/// The first and the longest pause after that.
+const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(2)];
+/// The same for a long range, which a cache refuses only when it has many seconds of them queued.
+const LONG_PAUSES: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(6)];
 
 pub(super) struct Chooser<'a> {
     caches: &'a Caches,
@@ -120,14 +122,15 @@ impl<'a> Chooser<'a> {
     }
 
     /// How long to wait before the next request for bytes that `refusals` caches were too busy for.
-    pub fn pause(&mut self, refusals: u32, same_cache: bool) -> Duration {
+    pub fn pause(&mut self, refusals: u32, same_cache: bool, is_long: bool) -> Duration {
         let doublings = match refusals.checked_sub(FREE_REFUSALS + 1) {
             Some(doublings) => doublings.min(8),
             None if same_cache => 0,
             None => return Duration::ZERO,
         };
-        (FIRST_PAUSE * (1 << doublings))
-            .min(MAX_PAUSE)
+        let [first, most] = if is_long { LONG_PAUSES } else { PAUSES };
+        (first * (1 << doublings))
+            .min(most)
             .mul_f64(self.rng.random_range(0.5..1.5))
     }
 

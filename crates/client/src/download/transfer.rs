@@ -201,7 +201,7 @@ impl<'d, 'a, R: Receiver> Transfer<'d, 'a, R> {
         let Some((cache, busy)) = self.download.chooser.any(usable) else {
             return false;
         };
-        let pause = self.download.chooser.pause(piece.refusals, busy);
+        let pause = self.download.chooser.pause(piece.refusals, busy, index > 0);
         self.ask(index, cache, now + pause);
         true
     }
@@ -251,7 +251,11 @@ impl<'d, 'a, R: Receiver> Transfer<'d, 'a, R> {
             Event::Failed(error) => Err(Offence::Http(error)),
         };
         handled.unwrap_or_else(|offence| {
-            self.pieces[place.0].refusals += u32::from(matches!(offence, Offence::Busy));
+            if matches!(offence, Offence::Busy) {
+                self.pieces[place.0].refusals += 1;
+                // Giving up would waste the ranges that have come. Pauses and the time limit bound this.
+                self.download.requests_left += u32::from(place.0 > 0);
+            }
             self.fail(place, offence);
             None
         })

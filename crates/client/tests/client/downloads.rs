@@ -54,6 +54,26 @@ async fn a_hedge_is_dropped_unasked_when_the_first_connection_opens_after_all() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_minute_of_refusals_costs_few_requests_and_no_range_twice() {
+    let net = Net::of(&[Honest, Busy, Busy, Busy]);
+    let overload = async {
+        for (conduct, after) in [
+            (Busy, ROUND_TRIP * 3 / 2),
+            (Honest, Duration::from_secs(60)),
+        ] {
+            tokio::time::sleep(after).await;
+            net.links.put(0, Cache::new(&content(WANTED.0), conduct));
+        }
+    };
+    let ((report, _), ()) = tokio::join!(net.cold(0), overload);
+    assert_eq!(
+        (report.outcome, report.wire_bytes),
+        (Outcome::Current, SNAPSHOT_BYTES)
+    );
+    assert!(report.requests < 100, "{}", report.requests);
+}
+
+#[tokio::test(start_paused = true)]
 async fn each_kind_of_bad_cache_is_left_within_about_a_second() {
     for conduct in [
         Silent,
