@@ -36,6 +36,11 @@ None of the rejected options was built, so these are arguments and not measureme
   files that nobody had seen served. Observers now run as long as their host.
 - **Setting up ate the warm-up** on a machine with a load of 300: 4.6 and 8.1 s against 2. A run that finds itself late
   sets up again for a later start, and a host notes when it stood still, so that such a figure isn't blamed on the product.
+- **A pause whose host lost power never ended** in the history, and so excused its node for good. A relaunch now ends the
+  node's open faults (085e273).
+- **Proxies ran out of files** in a long run with one authority silent and one frozen. The silence was blamed first, but it
+  levels off. Connections to the frozen one's full backlog hung for minutes: 17,810 files after 105 s, and 1,351 once they
+  were given up after 4 s (7b4dc87).
 
 ## What the runs found in the product
 

@@ -333,7 +333,9 @@ async fn keep_time(
         let settings = stage.scenario.settings(round);
         link.iter()
             .for_each(|link| link.configure(&settings.clients, &settings.caches, &caches));
-        recorder.record(Usage::of(std::process::id(), false).event(0));
+        if let Some(usage) = Usage::of(std::process::id(), false) {
+            recorder.record(usage.event(0));
+        }
         if stage.scenario.rounds().contains(&round) {
             tracing::info!(
                 "period {round} of {} is at its cut",

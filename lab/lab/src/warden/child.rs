@@ -164,7 +164,7 @@ impl Child {
     }
 
     pub fn kill(&mut self) {
-        self.earlier_cpu_ms = self.measure().cpu_ms;
+        self.earlier_cpu_ms += self.measure_cpu().map_or(0, |(ms, _)| ms);
         self.running = None;
     }
 
@@ -177,20 +177,18 @@ impl Child {
         Some(status)
     }
 
-    pub fn measure(&self) -> Usage {
-        let now = self
-            .running
-            .as_ref()
-            .map(|running| {
-                Usage::of(
-                    running.process.pid(),
-                    matches!(self.role, Role::Authority(_)),
-                )
-            })
-            .unwrap_or_default();
-        Usage {
-            cpu_ms: self.earlier_cpu_ms + now.cpu_ms,
-            ..now
+    /// Records nothing if the process can't be read, rather than a zero.
+    pub fn record_usage(&self, disk_bytes: u64) {
+        let now = match &self.running {
+            Some(running) => Usage::of(
+                running.process.pid(),
+                matches!(self.role, Role::Authority(_)),
+            ),
+            None => Some(Usage::default()),
+        };
+        if let Some(mut usage) = now {
+            usage.cpu_ms += self.earlier_cpu_ms;
+            self.recorder.record(usage.event(disk_bytes));
         }
     }
 
@@ -208,10 +206,8 @@ pub struct Usage {
 }
 
 impl Usage {
-    pub fn of(pid: u32, by_thread: bool) -> Self {
-        let Ok(process) = Proc::new(pid as i32) else {
-            return Self::default();
-        };
+    pub fn of(pid: u32, by_thread: bool) -> Option<Self> {
+        let process = Proc::new(pid as i32).ok()?;
         let status = process.status().ok();
         let bytes = |field: fn(&procfs::process::Status) -> Option<u64>| {
             status.as_ref().and_then(field).unwrap_or(0) * 1024
@@ -226,12 +222,12 @@ impl Usage {
         {
             *thread_cpu_ms.entry(stat.comm.clone()).or_default() += cpu_ms(&stat);
         }
-        Self {
+        Some(Self {
             thread_cpu_ms,
-            cpu_ms: cpu(&process).map_or(0, |(ms, _)| ms),
+            cpu_ms: cpu(&process)?.0,
             resident_bytes: bytes(|status| status.vmrss),
             peak_bytes: bytes(|status| status.vmhwm),
-        }
+        })
     }
 
     pub fn event(self, disk_bytes: u64) -> Event {

@@ -139,7 +139,7 @@ impl Warden {
             }
         }
         if self.station.is_none() {
-            self.recorder.record(self.child.measure().event(0));
+            self.child.record_usage(0);
         }
         self.recorder.record(Event::Finished);
         Ok(())
@@ -247,14 +247,11 @@ impl Warden {
         let period = self.next_cut;
         self.next_cut = period.next();
         let Some(station) = &self.station else {
-            self.recorder.record(self.child.measure().event(0));
+            self.child.record_usage(0);
             return Ok(());
         };
-        self.recorder.record(
-            self.child
-                .measure()
-                .event(files::size(&station.node.data_dir())),
-        );
+        self.child
+            .record_usage(files::size(&station.node.data_dir()));
         station.record_traffic(period.previous());
         for episode in &self.pending {
             if matches!(episode.kind, Kind::OldDisk { age, .. } if self.stage.period(episode.round - age) == period)
