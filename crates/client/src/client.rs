@@ -176,6 +176,7 @@ impl Client {
                 clock_checked: !report.dates.is_empty(),
                 faults: report.faults,
                 from_network_file: settings.only.is_none(),
+                network_starts: Some(self.schedule().genesis).filter(|start| *start > self.now()),
             }))),
         }
     }

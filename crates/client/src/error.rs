@@ -1,9 +1,10 @@
 //! Why a client has no list to offer.
 
 use std::fmt;
+use std::io::ErrorKind;
 
 use lanternway_format::config::FileError;
-use lanternway_format::{AgeError, VerifyError};
+use lanternway_format::{AgeError, Timestamp, VerifyError};
 
 use crate::WrongClock;
 use crate::clock::Rough;
@@ -48,6 +49,8 @@ pub struct NoList {
     pub faults: Vec<Fault>,
     /// Whether the servers were those of the network file, rather than one named by the caller.
     pub from_network_file: bool,
+    /// When the network's first period starts, if by this machine's clock it hasn't yet.
+    pub network_starts: Option<Timestamp>,
 }
 
 impl NoList {
@@ -64,10 +67,10 @@ impl NoList {
             _ => false,
         };
         let gone = |fault: &Fault| {
-            let gone = matches!(
-                fault.offence,
-                Offence::Http(HttpError::Connect(_)) | Offence::Slow(_) | Offence::Status(_)
-            );
+            let gone = match &fault.offence {
+                Offence::Http(HttpError::Connect(cause)) => cause.kind() != ErrorKind::NotConnected,
+                offence => matches!(offence, Offence::Slow(_) | Offence::Status(_)),
+            };
             gone && self.from_network_file
         };
         !self.faults.is_empty()
@@ -98,7 +101,12 @@ impl fmt::Display for NoList {
                     Rough(now.since(until))
                 )?;
             }
-            (None, held) => held.fmt(f)?,
+            (None, held) => {
+                held.fmt(f)?;
+                if let Some(start) = self.network_starts {
+                    write!(f, ": the network starts only at {start}")?;
+                }
+            }
         }
         if self.suggests_outdated_network_file() {
             f.write_str("; no server of this network was reached, so if this machine is online, its network file is outdated or wrong")?;

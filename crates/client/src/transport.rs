@@ -16,7 +16,8 @@ use crate::{Endpoint, Host};
 ///
 /// The client opens one stream for each request, and drops the future or the stream to give up.
 pub trait Transport: Send + Sync {
-    /// Connects to `server`.
+    /// Connects to `server`. An error of the kind [`NotConnected`](io::ErrorKind::NotConnected)
+    /// says that the transport itself is down, and nothing about the server.
     fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a>;
 }
 
@@ -87,8 +88,8 @@ impl Socks5 {
 
 impl Transport for Socks5 {
     fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
-        let blame = |cause: &dyn std::error::Error| {
-            io::Error::other(format!("SOCKS5 proxy {}: {cause}", self.proxy))
+        let blame = |kind, cause: &dyn std::error::Error| {
+            io::Error::new(kind, format!("SOCKS5 proxy {}: {cause}", self.proxy))
         };
         Box::pin(async move {
             let target = match &server.host {
@@ -98,9 +99,12 @@ impl Transport for Socks5 {
             let socket = Tcp
                 .connect(&self.proxy)
                 .await
-                .map_err(|error| blame(&error))?;
+                .map_err(|error| blame(io::ErrorKind::NotConnected, &error))?;
             let stream = Socks5Stream::connect_with_socket(socket, target).await;
-            Ok(Box::new(stream.map_err(|error| blame(&error))?) as Box<dyn Stream>)
+            Ok(
+                Box::new(stream.map_err(|error| blame(io::ErrorKind::Other, &error))?)
+                    as Box<dyn Stream>,
+            )
         })
     }
 }

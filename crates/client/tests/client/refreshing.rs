@@ -265,6 +265,41 @@ async fn a_false_range_is_pinned_on_its_sender_who_is_then_avoided() {
     assert_eq!(liar.request_count(), 1);
 }
 
+#[tokio::test]
+async fn a_proxy_that_is_down_is_blamed_and_not_the_network_file() {
+    let unheard = tokio::net::TcpSocket::new_v4().unwrap();
+    unheard.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let proxy = lanternway_client::Socks5::new(unheard.local_addr().unwrap().into());
+    let client = World::new([address(0)])
+        .client()
+        .transport(proxy)
+        .build()
+        .unwrap();
+    let message = client.refresh().await.unwrap_err().to_string();
+    assert!(
+        message.contains("SOCKS5 proxy") && !message.contains("outdated"),
+        "{message}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_network_that_has_not_started_is_named_as_the_cause() {
+    let (world, links) = (World::new([address(0)]), Links::default());
+    links.put(0, Cache::new(&world.up_to(0), Honest));
+    let genesis = world.top_of(1);
+    let client = world
+        .client()
+        .transport(links)
+        .clock(move || genesis - PERIOD)
+        .build()
+        .unwrap();
+    let message = client.refresh().await.unwrap_err().to_string();
+    assert!(
+        message.contains(&format!("starts only at {genesis}")),
+        "{message}"
+    );
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_outdated_network_file_is_named_as_the_likely_cause() {
     let (world, links) = (World::new([0, 1].map(address)), Links::default());
