@@ -37,7 +37,7 @@ use crate::{Caches, Clients, Histogram};
 const FIRST_CLIENT: Ipv4Addr = Ipv4Addr::new(127, 128, 0, 0);
 /// Clients this far apart in number share a downlink.
 const DOWNLINKS: usize = 1 << 20;
-/// The most threads that move packets. In a virtual machine one moves 50,000 to 100,000 a second.
+/// The most threads that move packets. A herd of 200,000 keeps 7 to 12 cores busy.
 const MAX_THREADS: usize = 14;
 
 /// The shaped network. Dropping it cuts every client off.
