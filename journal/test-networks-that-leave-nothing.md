@@ -37,6 +37,11 @@ load average of 120 on 32 cores they had 5,013 and 8,005 relays. Six networks of
 a first list of 159, so there are now two more seconds for the start itself. Holding back the first vote until the receipts are
 in would be exact, but needs a switch in the authority that only tests use, and would make period 1 late.
 
+A fixed allowance has little room: the uploads used 4.5 ms of processor time each (36 s for 8,000, 0c404f5), so a machine a third
+slower misses it. The load average can't correct that, since in a container it is the host's. So `up` now times a tenth of a second
+of curve arithmetic on the cores that it may use, and allows from 6 to 11 ms. With 8,000 relays on two cores shared with six busy
+loops, one run each, the fixed allowance gave a first list of 5,226 relays after about 32 s, and the timed one 8,000 after about 53 s.
+
 Short periods showed two faults elsewhere. At `--period 3s` a view lasted 125 ms, less than checking a first proposal took on
 two shared cores, so no document ever came, and nothing listed meant that the next round was as heavy (fixed in 475b75f). The
 other is in [when a relay asks the next authority](when-a-relay-asks-the-next-authority.md).

@@ -12,15 +12,10 @@ use lanternway_testnet::{Plan, Ports, Testnet};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
-use super::{Options, USEFUL_CORES};
+use super::{Options, estimate};
 
 const SIZE_FILE: &str = "up.toml";
 const FORMAT: u32 = 1;
-
-/// How long a busy machine may take from starting the authorities to any receipt at all.
-const FIRST_RECEIPT: Duration = Duration::from_secs(2);
-/// What one relay's first upload costs the whole network in processor time, with room to spare.
-const FIRST_UPLOAD: Duration = Duration::from_millis(6);
 
 /// A folder that no other `up` is using.
 pub struct Folder {
@@ -115,10 +110,7 @@ impl Folder {
         }
         tracing::info!("founding a test network in {}", self.path.display());
         // The first vote is put off for as long as the relays should need to be in it.
-        let cores = std::thread::available_parallelism()
-            .map_or(1, usize::from)
-            .min(USEFUL_CORES);
-        let uploading = FIRST_RECEIPT + FIRST_UPLOAD * (size.relays / cores) as u32;
+        let uploading = estimate::first_uploads(size.relays);
         let plan = Plan {
             genesis: Plan::soonest_genesis(size.period, uploading),
             bandwidth_files: size.relays > 0,

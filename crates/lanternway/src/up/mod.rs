@@ -1,5 +1,6 @@
 //! `lanternway up`: a whole test network on loopback.
 
+mod estimate;
 mod folder;
 mod watch;
 
