@@ -28,8 +28,7 @@ pub struct Acknowledgement {
 ///
 /// One that is silent for `patience` stays in the race while the next is asked. A caller with many
 /// uploads open needs much of it, or it multiplies the load just when the authorities are slow.
-/// The search ends early when more authorities
-/// than can lie report an [`UploadError::Conflict`].
+/// The search ends early when more authorities than can lie report an [`UploadError::Conflict`].
 pub async fn upload_to_any(
     transport: &dyn Transport,
     trust: &Trust,

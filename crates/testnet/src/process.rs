@@ -94,7 +94,7 @@ impl Process {
     }
 
     /// Asks them all to stop, and kills those that haven't within a few seconds.
-    pub fn stop_all(processes: impl IntoIterator<Item = Self>) {
+    pub(crate) fn stop_all(processes: impl IntoIterator<Item = Self>) {
         let mut processes: Vec<Self> = processes.into_iter().collect();
         processes.iter_mut().for_each(Self::terminate);
         let deadline = Instant::now() + STOP_GRACE;

@@ -42,12 +42,8 @@ pub struct Report {
 }
 
 pub fn run(command: &Command) -> anyhow::Result<Report> {
-    let microdescriptors = command
-        .microdescriptors
-        .as_deref()
-        .map(Microdescriptors::load)
-        .transpose()?;
-    let mut chain = Chain::new(microdescriptors.unwrap_or_default());
+    let microdescriptors = Microdescriptors::load_if_named(command.microdescriptors.as_deref())?;
+    let mut chain = Chain::new(microdescriptors);
     let old = chain.push(&Consensus::load(&command.old)?);
     let new = chain.push(&Consensus::load(&command.new)?);
     let ((delta, delta_is_exact), (snapshot, snapshot_is_exact)) =

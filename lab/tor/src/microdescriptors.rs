@@ -25,6 +25,10 @@ impl Microdescriptors {
         crate::load(path, Self::parse)
     }
 
+    pub(crate) fn load_if_named(path: Option<&Path>) -> anyhow::Result<Self> {
+        path.map_or_else(|| Ok(Self::default()), Self::load)
+    }
+
     /// Reads microdescriptors that follow each other, as a Tor cache serves them.
     pub fn parse(text: &str) -> anyhow::Result<Self> {
         let mut texts: Vec<String> = Vec::new();

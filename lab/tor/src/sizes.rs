@@ -55,11 +55,7 @@ pub struct Step {
 }
 
 pub fn run(command: &Command) -> anyhow::Result<Report> {
-    let microdescriptors = command
-        .microdescriptors
-        .as_deref()
-        .map(Microdescriptors::load)
-        .transpose()?;
+    let microdescriptors = Microdescriptors::load_if_named(command.microdescriptors.as_deref())?;
     let microdescriptor_bytes = command
         .microdescriptors
         .as_deref()
@@ -73,7 +69,7 @@ pub fn run(command: &Command) -> anyhow::Result<Report> {
         .collect::<anyhow::Result<Vec<_>>>()?;
     consensuses.sort_by_key(|(consensus, _)| consensus.valid_after);
 
-    let (mut chain, mut rows) = (Chain::new(microdescriptors.unwrap_or_default()), Vec::new());
+    let (mut chain, mut rows) = (Chain::new(microdescriptors), Vec::new());
     let mut before: Option<(Document, Timestamp, &Path)> = None;
     for (consensus, path) in consensuses {
         let document = chain.push(&consensus);
