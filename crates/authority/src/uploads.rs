@@ -37,6 +37,11 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(50);
 /// host could keep every probe waiting on silent addresses, and new relays out.
 const MAX_UPLOADS_PER_SENDER: usize = 64;
 
+/// The protocol checks signatures in batches, which is cheap until one is bad. For this long after
+/// a forgery each is first checked on the public port's thread, so that junk takes no place in the
+/// queue and none of the protocol's time.
+const WARY_TIME: Duration = Duration::from_secs(10);
+
 type Outcome = Result<Receipt, UploadError>;
 
 pub struct Uploads {
@@ -44,6 +49,7 @@ pub struct Uploads {
     queue: mpsc::Sender<Input>,
     next_ticket: AtomicU64,
     senders: Senders,
+    wary_until: Mutex<Instant>,
     waiting: Mutex<HashMap<u64, oneshot::Sender<Outcome>>>,
 }
 
@@ -56,6 +62,7 @@ impl Uploads {
             queue,
             next_ticket: AtomicU64::new(0),
             senders: Senders::default(),
+            wary_until: Mutex::new(Instant::now()),
             waiting: Mutex::default(),
         };
         (Arc::new(uploads), gather(queued, state))
@@ -92,6 +99,9 @@ impl Uploads {
     }
 
     pub fn answer(&self, ticket: u64, outcome: Outcome) {
+        if matches!(outcome, Err(UploadError::Descriptor(_))) {
+            self.beware();
+        }
         if let Some(waiter) = self.waiting().remove(&ticket) {
             // The relay may have hung up.
             let _ = waiter.send(outcome);
@@ -101,8 +111,12 @@ impl Uploads {
     async fn submit(&self, body: &[u8]) -> Outcome {
         // A copy, since the body may be a slice that keeps a connection's whole buffer alive.
         let bytes = Bytes::copy_from_slice(body);
-        // Junk is turned away here, on the public port's threads, and takes no place in the queue.
-        SignedDescriptor::parse(bytes.clone())?.verify(&self.state.network)?;
+        let descriptor = SignedDescriptor::parse(bytes.clone())?;
+        if Instant::now() < *self.wary_until() {
+            descriptor
+                .verify(&self.state.network)
+                .inspect_err(|_| self.beware())?;
+        }
 
         let place = self.queue.try_reserve().map_err(|_| UploadError::Full)?;
         let ticket = self.next_ticket.fetch_add(1, Relaxed);
@@ -116,6 +130,14 @@ impl Uploads {
             Ok(Ok(outcome)) => outcome,
             _ => Err(UploadError::NoQuorum),
         }
+    }
+
+    fn beware(&self) {
+        *self.wary_until() = Instant::now() + WARY_TIME;
+    }
+
+    fn wary_until(&self) -> MutexGuard<'_, Instant> {
+        self.wary_until.lock().expect("no holder panics")
     }
 
     fn waiting(&self) -> MutexGuard<'_, HashMap<u64, oneshot::Sender<Outcome>>> {

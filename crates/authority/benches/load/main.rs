@@ -6,6 +6,7 @@ mod flood;
 mod usage;
 
 use std::{
+    ops::Range,
     path::PathBuf,
     sync::Arc,
     time::{Duration, Instant},
@@ -199,14 +200,15 @@ impl Bench {
             .buffer_unordered(self.open)
             .collect()
             .await;
-        let (elapsed, used) = (start.elapsed(), Usage::of(&self.pids)?.since(&before));
+        let used = Usage::of(&self.pids)?.since(&before);
 
         let trust = Trust::new(self.network.clone());
         let (mut waits, mut refusals) = (Vec::new(), std::collections::BTreeMap::<_, u32>::new());
+        let mut last_receipt = start;
         let mut checked = std::collections::HashSet::new();
         for reply in replies {
             match reply? {
-                (descriptor, wait, Ok(bytes)) => {
+                (descriptor, open, Ok(bytes)) => {
                     let receipt = Receipt::parse(&bytes)?;
                     ensure!(
                         receipt.covers(descriptor.digest()),
@@ -215,7 +217,8 @@ impl Bench {
                     if checked.insert(bytes) {
                         receipt.verify(&trust, descriptor.digest())?;
                     }
-                    waits.push(wait);
+                    waits.push(open.end - open.start);
+                    last_receipt = last_receipt.max(open.end);
                 }
                 (_, _, Err(refusal)) => *refusals.entry(refusal).or_default() += 1,
             }
@@ -231,7 +234,7 @@ impl Bench {
             "{} receipts in {} batches, {:.0} a second, p50 {:.0?}, p99 {:.0?}, refused {refusals:?}\n  {used}",
             waits.len(),
             checked.len(),
-            waits.len() as f64 / elapsed.as_secs_f64(),
+            waits.len() as f64 / (last_receipt - start).as_secs_f64(),
             percentile(50),
             percentile(99),
         ))
@@ -267,12 +270,12 @@ impl Bench {
     }
 }
 
-/// The time to the reply, and the receipt's bytes or what came in their place.
+/// When the request was open, and the receipt's bytes or what came in their place.
 async fn post(
     server: Endpoint,
     descriptor: SignedDescriptor,
     due: Instant,
-) -> (SignedDescriptor, Duration, Result<Bytes, String>) {
+) -> (SignedDescriptor, Range<Instant>, Result<Bytes, String>) {
     tokio::time::sleep_until(due.into()).await;
     let (sent, request) = (
         Instant::now(),
@@ -283,7 +286,7 @@ async fn post(
         Ok(reply) => Err(reply.status().to_string()),
         Err(error) => Err(error.to_string()),
     };
-    (descriptor, sent.elapsed(), outcome)
+    (descriptor, sent..Instant::now(), outcome)
 }
 
 /// When the server was first seen to have the period's document. Only heads are read.

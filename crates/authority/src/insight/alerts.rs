@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use lanternway_format::{Period, Timestamp, Word};
+use lanternway_format::{Period, Timestamp};
 
-use super::{Alert, Level, Outcome, Peer, Span, Status, step_noun};
+use super::{Alert, Level, Outcome, Peer, Span, Status};
 use crate::{record::Record, state::State};
 
 /// The part that [`Record::problems`] names while the disk refuses writes.
@@ -117,20 +117,14 @@ impl Alerts {
             .filter(|round| round.outcome != Outcome::Open);
         let Some(round) = ended.next() else { return };
         let (period, outcome) = (round.period, round.outcome);
-        match (outcome, round.stalled_at) {
-            (Outcome::Overdue | Outcome::Missed, Some(step)) => {
-                let missing = round.lapses().filter(|(_, lapse)| lapse.missing);
-                let names: Vec<_> = missing.map(|(name, _)| Word::as_str(name)).collect();
-                let (noun, names) = (step_noun(step), names.join(", "));
-                let text = format!(
-                    "period {period} is {outcome}, for lack of a quorum of {noun}s; missing: {names}"
+        match outcome {
+            Outcome::Overdue | Outcome::Missed => {
+                self.add(
+                    Level::Critical,
+                    format!("period {period} is {outcome}{}", round.hindrance()),
                 );
-                self.add(Level::Critical, text);
             }
-            (Outcome::Overdue | Outcome::Missed, None) => {
-                self.add(Level::Critical, format!("period {period} is {outcome}"));
-            }
-            (Outcome::Late, _) => self.add(Level::Warning, format!("period {period} was late")),
+            Outcome::Late => self.add(Level::Warning, format!("period {period} was late")),
             _ => {}
         }
     }

@@ -229,6 +229,16 @@ impl Round {
         let seats = self.seats.iter();
         seats.filter_map(|part| Some((&part.name, part.lapse?)))
     }
+
+    /// Which step lacks a quorum and who is missing, as a clause to end a sentence; else empty.
+    pub fn hindrance(&self) -> String {
+        let missing = self.lapses().filter(|(_, lapse)| lapse.missing);
+        let names: Vec<_> = missing.map(|(name, _)| name.as_str()).collect();
+        self.stalled_at.map_or_else(String::new, |step| {
+            let (noun, names) = (step_noun(step), names.join(", "));
+            format!(", for lack of a quorum of {noun}s; missing: {names}")
+        })
+    }
 }
 
 /// What the message of a step is called.
