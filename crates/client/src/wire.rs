@@ -14,8 +14,6 @@ pub const UPDATE_PREFIX: &str = "/v1/update/";
 pub const NEXT_PREFIX: &str = "/v1/next/";
 /// Where a relay posts its descriptor.
 pub const UPLOAD_PATH: &str = "/v1/upload";
-/// Followed by `identity/nonce` in hex: a relay's proof that it is at this address.
-pub const PROBE_PREFIX: &str = "/v1/probe/";
 
 /// The period of the document that a reply rebuilds; on a 204, the newest that the server has.
 pub const PERIOD: HeaderName = HeaderName::from_static("lanternway-period");
@@ -26,7 +24,7 @@ pub const WAIT: HeaderName = HeaderName::from_static("lanternway-wait");
 /// On a 409 to an upload, the revision that the next descriptor must exceed.
 pub const REVISION: HeaderName = HeaderName::from_static("lanternway-revision");
 /// On a probe, the name of the authority that sends it.
-pub const PROBER: HeaderName = HeaderName::from_static("lanternway-prober");
+pub const PROBER: HeaderName = HeaderName::from_static(lanternway_format::probe::PROBER_HEADER);
 
 /// The most addresses that are read from one [`CACHES`] header.
 pub const MAX_HINTS: usize = 16;
