@@ -3,6 +3,7 @@
 #![no_main]
 #![allow(
     dead_code,
+    clippy::duplicate_mod,
     reason = "the authority's private modules are compiled in whole"
 )]
 

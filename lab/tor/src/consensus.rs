@@ -148,6 +148,7 @@ impl Router {
         match words {
             ["a", address] => {
                 if let SocketAddr::V6(address) = address.parse()? {
+                    ensure!(address.scope_id() == 0, "the address has a zone");
                     self.ipv6.get_or_insert(address);
                 }
             }

@@ -20,3 +20,12 @@ fn a_date_that_no_key_is_certified_for_is_refused() {
         "line 2: `valid-after` is later than February 2106"
     );
 }
+
+#[test]
+fn an_address_with_a_zone_is_refused_since_no_document_can_hold_one() {
+    let text = "network-status-version 3 microdesc\n\
+                r one AQEBAQEBAQEBAQEBAQEBAQEBAQE 2038-01-01 00:00:00 192.0.2.1 9001 0\n\
+                a [2001:db8::%1]:443\n";
+    let error = Consensus::parse(text).err().unwrap();
+    assert_eq!(format!("{error:#}"), "line 3: the address has a zone");
+}

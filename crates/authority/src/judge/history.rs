@@ -71,14 +71,14 @@ impl History {
             self.last = period;
         }
         if self.last == period {
-            self.periods += 1;
+            self.periods = self.periods.saturating_add(1);
             let memory = if self.relays.len() > MAX_RELAYS {
                 0
             } else {
                 FORGET_PERIODS
             };
             self.relays
-                .retain(|_, uptime| period.0 - uptime.last.0 <= memory);
+                .retain(|_, uptime| period.0.saturating_sub(uptime.last.0) <= memory);
         }
     }
 
@@ -104,7 +104,7 @@ impl History {
             figure.periods_unlisted = if is_listed(identity) {
                 0
             } else {
-                figure.periods_unlisted + 1
+                figure.periods_unlisted.saturating_add(1)
             };
             u64::from(figure.periods_unlisted) <= Entry::IDLE_DOCUMENTS
         });
@@ -131,13 +131,13 @@ impl History {
 impl Uptime {
     fn record(&mut self, period: Period, up: bool) {
         self.last = period;
-        self.known_periods += 1;
+        self.known_periods = self.known_periods.saturating_add(1);
         self.weighted_known = self.weighted_known * DECAY + 1.0;
         self.weighted_up = self.weighted_up * DECAY + f32::from(up);
         self.weighted_run_periods *= DECAY;
         self.weighted_runs *= DECAY;
         if up {
-            self.run += 1;
+            self.run = self.run.saturating_add(1);
         } else if self.run > 0 {
             self.weighted_run_periods += std::mem::take(&mut self.run) as f32;
             self.weighted_runs += 1.0;
