@@ -1,6 +1,6 @@
 //! What an authority shows of itself: its health page, status, metrics and evidence.
 //!
-//! These routes are public. Each has an [`Allowance`], and all run on one thread of their own, so
+//! These routes are public. Each has an allowance, and all run on one thread of their own, so
 //! a flood of requests costs a bounded share of a core and of the link.
 
 mod alerts;
