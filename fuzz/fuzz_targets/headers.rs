@@ -3,8 +3,8 @@
 #![no_main]
 
 use http::{HeaderMap, HeaderValue, header::CONTENT_RANGE};
-use lanternway_client::{Endpoint, wire};
 use lanternway_format::{Digest, PublicKey, probe};
+use lanternway_net::{Endpoint, wire};
 
 fn run(input: &[u8]) {
     if let Ok(value) = HeaderValue::from_bytes(input) {

@@ -5,8 +5,8 @@
 use std::{net::SocketAddr, sync::LazyLock, time::Duration};
 
 use http::StatusCode;
-use lanternway_cache::{Archive, Limits, Server, text_reply};
 use lanternway_fuzz::{DOCUMENTS, OPEN, RUNTIME, exchange, scratch_file};
+use lanternway_server::{Archive, Limits, Server, text_reply};
 use tokio::{net::TcpStream, time::timeout};
 
 static SERVER: LazyLock<SocketAddr> = LazyLock::new(|| {

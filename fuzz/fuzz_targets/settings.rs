@@ -2,15 +2,16 @@
 
 #![no_main]
 
-use lanternway_format::{
-    Network, Period, config, founding,
+use lanternway_files::{
+    config, founding,
     keyring::{self, Keyring},
 };
+use lanternway_format::{Network, Period};
 use lanternway_fuzz::{GENESIS, OPEN, handover, scratch_file};
 
 fn run(input: &[u8]) {
     let path = &scratch_file("keys/signing-1.key", input);
-    if let Ok(network) = Network::load(path) {
+    if let Ok(network) = lanternway_files::read_network(path) {
         let again = config::parse_toml(&network.file().to_toml()).expect("it reads what it writes");
         assert_eq!(Network::new(again).as_ref(), Ok(&network));
         let schedule = network.schedule();

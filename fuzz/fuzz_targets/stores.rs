@@ -5,10 +5,10 @@
 use std::fs;
 
 use lanternway_authority::judge::History;
-use lanternway_cache::Archive;
 use lanternway_client::Client;
 use lanternway_format::{Digest, Period, PublicKey};
 use lanternway_fuzz::{DOCUMENTS, GENESIS, OPEN, scratch_file};
+use lanternway_server::Archive;
 
 /// Where an archive file has the digest of all that follows it.
 const CHECKSUM: std::ops::Range<usize> = 60..92;

@@ -10,9 +10,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use lanternway_cache::{Archive, Gate};
 use lanternway_format::{Document, Timestamp};
 use lanternway_protocol::{Action, Place};
+use lanternway_server::{Archive, Gate};
 use tokio_util::sync::CancellationToken;
 use tracing::{debug, warn};
 

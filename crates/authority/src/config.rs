@@ -9,12 +9,10 @@ use std::{
 };
 
 use ipnet::IpNet;
-use lanternway_client::Endpoint;
-use lanternway_format::{
-    FieldError, Profile, PublicKey, Word,
-    config::{self, FileError},
-};
+use lanternway_files::config::{self, FileError};
+use lanternway_format::{FieldError, Profile, PublicKey, Word};
 use lanternway_merge::Settings;
+use lanternway_net::Endpoint;
 use serde::{Deserialize, Serialize};
 
 /// The content of the configuration file. Paths in it are relative to the file.

@@ -6,12 +6,12 @@ use std::{
 };
 
 use futures_util::{StreamExt as _, stream};
-use lanternway_client::{
+use lanternway_format::{Document, Period, Timestamp, Trust};
+use lanternway_net::{
     Endpoint, Tcp,
     http::{self, StatusCode},
     wire,
 };
-use lanternway_format::{Document, Period, Timestamp, Trust};
 use lanternway_protocol::Input;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::debug;

@@ -11,7 +11,8 @@ use std::{
     time::Duration,
 };
 
-use lanternway_format::{Body, Handover, Timestamp, config::FileError, keyring::Keyring};
+use lanternway_files::{config::FileError, keyring::Keyring};
+use lanternway_format::{Body, Handover, Timestamp};
 use lanternway_protocol::Input;
 use tokio::sync::watch;
 use tracing::{info, warn};

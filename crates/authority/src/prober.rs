@@ -8,12 +8,12 @@ use std::{
     time::Duration,
 };
 
-use lanternway_client::{
+use lanternway_format::{Body, Digest, Network, PublicKey, Signature, admission, probe};
+use lanternway_net::{
     Tcp,
     http::{self, HeaderValue, HttpError, StatusCode},
     wire,
 };
-use lanternway_format::{Body, Digest, Network, PublicKey, Signature, admission, probe};
 use lanternway_protocol::Timing;
 use tokio::{
     sync::{Semaphore, watch},
@@ -261,7 +261,7 @@ mod tests {
                 .find(|(key, _)| key.public() == *identity)
                 .cloned()
         };
-        tokio::spawn(lanternway_relay::probe::serve(
+        tokio::spawn(lanternway_announce::probe::serve(
             listener,
             prober.network.clone(),
             lookup,
@@ -303,7 +303,7 @@ mod tests {
         let (silent, answering) = (silent.await.unwrap(), answering.await.unwrap());
         let (identity, address) = (key.public(), answering.local_addr().unwrap());
         let lookup = move |_: &PublicKey, _: Option<&str>| Some((key.clone(), address));
-        tokio::spawn(lanternway_relay::probe::serve(
+        tokio::spawn(lanternway_announce::probe::serve(
             answering,
             prober.network.clone(),
             lookup,

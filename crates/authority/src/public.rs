@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use http::{HeaderValue, Method, Request, Response, StatusCode, header};
-use lanternway_cache::text_reply;
-use lanternway_client::wire;
+use lanternway_net::wire;
+use lanternway_server::text_reply;
 
 use crate::{insight::Insight, uploads::Uploads};
 

@@ -7,10 +7,12 @@ use std::{
     sync::{Arc, mpsc},
 };
 
-use lanternway_cache::{Archive, ArchiveError, Limits, Server, fill_history, take_over};
-use lanternway_client::Endpoint;
-use lanternway_format::{Network, Signer, config::FileError, keyring::Keyring};
+use lanternway_files::take_over;
+use lanternway_files::{config::FileError, keyring::Keyring};
+use lanternway_format::{Network, Signer};
+use lanternway_net::Endpoint;
 use lanternway_protocol::{Authority, Node, Start, StartError};
+use lanternway_server::{Archive, ArchiveError, Limits, Server, fill_history};
 use tokio::net::lookup_host;
 use tokio_util::sync::CancellationToken;
 use tracing::info;
@@ -75,7 +77,7 @@ async fn serve(
 ) -> Result<(), Error> {
     let _halts_on_return = halt.clone().drop_guard();
     let config = Config::load(config_file)?;
-    let network = Arc::new(Network::load(&config.network)?);
+    let network = Arc::new(lanternway_files::read_network(&config.network)?);
     let signer = Keyring::new(&config.keys).signer()?;
     let (store, stored) = Store::open(&config, network.id(), signer.identity)?;
     let archive = Archive::open(&config.data_dir.join("documents"), &network)?;

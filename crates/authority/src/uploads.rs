@@ -12,10 +12,10 @@ use std::{
 
 use bytes::Bytes;
 use http::{HeaderValue, Request, Response, StatusCode, header};
-use lanternway_cache::text_reply;
-use lanternway_client::wire;
 use lanternway_format::{MAX_BATCH_DESCRIPTORS, Receipt, SignedDescriptor, admission::Crowding};
+use lanternway_net::wire;
 use lanternway_protocol::{Input, Timing, UploadError};
+use lanternway_server::text_reply;
 use tokio::{
     sync::{Semaphore, mpsc, oneshot},
     time::{Instant, timeout, timeout_at},

@@ -6,7 +6,8 @@ use lanternway_authority::{
     Config,
     judge::{BandwidthError, BandwidthFile},
 };
-use lanternway_format::{PublicKey, config::FileError};
+use lanternway_files::config::FileError;
+use lanternway_format::PublicKey;
 
 const A: PublicKey = PublicKey([1; 32]);
 const B: PublicKey = PublicKey([2; 32]);

@@ -3,16 +3,17 @@
 use std::{fs, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use lanternway_client::{
+use lanternway_announce::UploadError;
+use lanternway_files::config;
+use lanternway_format::{
+    Body, Document, Flags, KeyCertificate, SecretKey, SignedDescriptor, Signer, Timestamp, Trust,
+    UnverifiedDocument, testing,
+};
+use lanternway_net::{
     Tcp,
     http::{self, Response, StatusCode},
     wire,
 };
-use lanternway_format::{
-    Body, Document, Flags, KeyCertificate, SecretKey, SignedDescriptor, Signer, Timestamp, Trust,
-    UnverifiedDocument, config, testing,
-};
-use lanternway_relay::UploadError;
 use lanternway_testnet::{Node, Plan, Ports, Testnet};
 use tokio::{net::TcpListener, task::JoinHandle, time::sleep};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
@@ -116,9 +117,10 @@ impl Network {
         let mut descriptor = testing::descriptor(number, Timestamp::now());
         descriptor.profile.ipv4 = Some(address);
         let descriptor = descriptor.sign(network, &key);
-        let probes = lanternway_relay::probe::serve(listener, Arc::clone(network), move |_, _| {
-            Some((key.clone(), address.into()))
-        });
+        let probes =
+            lanternway_announce::probe::serve(listener, Arc::clone(network), move |_, _| {
+                Some((key.clone(), address.into()))
+            });
         (descriptor, AbortOnDropHandle::new(tokio::spawn(probes)))
     }
 
@@ -126,9 +128,9 @@ impl Network {
         &self,
         seat: usize,
         descriptor: &SignedDescriptor,
-    ) -> Result<lanternway_relay::Acknowledgement, UploadError> {
+    ) -> Result<lanternway_announce::Acknowledgement, UploadError> {
         let member = &self.testnet.network().founders().members()[seat];
-        lanternway_relay::upload(&Tcp, &self.trust(), member, descriptor, PATIENCE).await
+        lanternway_announce::upload(&Tcp, &self.trust(), member, descriptor, PATIENCE).await
     }
 }
 

@@ -3,9 +3,9 @@
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
-use lanternway_client::Endpoint;
+use lanternway_files::config::{self, FileError};
 use lanternway_format::Nickname;
-use lanternway_format::config::{self, FileError};
+use lanternway_net::Endpoint;
 use serde::{Deserialize, Deserializer, Serialize};
 
 /// What `lanternway cache --config` reads.

@@ -8,13 +8,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::{HeaderValue, Request, Response, StatusCode};
-use lanternway_client::Endpoint;
-use lanternway_format::config::{FileError, read_or_create_key};
-use lanternway_format::keyring::create_private_dir;
+use lanternway_files::config::{FileError, read_or_create_key};
+use lanternway_files::keyring::create_private_dir;
 use lanternway_format::{Network, SecretKey, Timestamp};
+use lanternway_net::Endpoint;
 
-use crate::follow::Follower;
-use crate::{Archive, ArchiveError, Config, Gate, Limits, Metrics, Server, text_reply};
+use crate::Config;
+use lanternway_server::Follower;
+use lanternway_server::{Archive, ArchiveError, Gate, Limits, Metrics, Server, text_reply};
 
 const KEY_FILE: &str = "identity.key";
 const DEFAULT_NICKNAME: &str = "cache";
@@ -41,7 +42,7 @@ pub enum CacheError {
 
 /// Runs a cache until the future is dropped.
 pub async fn run(config: Config) -> Result<Infallible, CacheError> {
-    let network = Arc::new(Network::load(&config.network)?);
+    let network = Arc::new(lanternway_files::read_network(&config.network)?);
     create_private_dir(&config.keys)?;
     let key = read_or_create_key(&config.keys.join(KEY_FILE))?;
     let archive = Archive::open(&config.data_dir, &network)?;
@@ -68,7 +69,7 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
             .nickname
             .unwrap_or_else(|| DEFAULT_NICKNAME.parse().expect("a nickname"));
         let (network, key, newest) = (network.clone(), key.clone(), || archive.newest());
-        lanternway_relay::announce_cache(
+        lanternway_announce::announce_cache(
             network,
             key,
             address,
@@ -131,13 +132,17 @@ impl Routes {
                 let mut reply = Response::new(self.metrics.render().into());
                 reply.headers_mut().insert(
                     CONTENT_TYPE,
-                    HeaderValue::from_static(prometheus::TEXT_FORMAT),
+                    HeaderValue::from_static(Metrics::CONTENT_TYPE),
                 );
                 reply
             }
             path => {
-                match lanternway_relay::probe::answer(&self.network, &self.key, self.address, path)
-                {
+                match lanternway_announce::probe::answer(
+                    &self.network,
+                    &self.key,
+                    self.address,
+                    path,
+                ) {
                     Some(signature) => Response::new(Bytes::copy_from_slice(&signature)),
                     None => text_reply(StatusCode::NOT_FOUND, "no such path on a directory cache"),
                 }

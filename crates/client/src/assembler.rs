@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use lanternway_format::{Document, Period, Trust};
 
+use crate::Via;
 use crate::download::{Receiver, Rejection, ReplyHead};
-use crate::{Endpoint, Via};
+use lanternway_net::Endpoint;
 
 pub(crate) struct Assembler<F> {
     trust: Trust,

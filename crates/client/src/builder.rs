@@ -3,13 +3,14 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use lanternway_format::config::FileError;
+use lanternway_files::config::FileError;
 use lanternway_format::{Document, Network, Timestamp, Trust};
 
+use crate::Client;
 use crate::clock::Clock;
 use crate::download::Policy;
 use crate::store::Store;
-use crate::{Client, Endpoint, Tcp, Transport};
+use lanternway_net::{Endpoint, Tcp, Transport};
 
 /// The choices for a [`Client`]. By default it connects directly and keeps its state in memory.
 #[must_use]

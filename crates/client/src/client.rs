@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use lanternway_format::config::FileError;
+use lanternway_files::config::FileError;
 use lanternway_format::{AgeError, Document, Network, Period, Schedule, Timestamp, Trust};
 use serde::Serialize;
 use tokio::sync::Notify;
@@ -12,7 +12,8 @@ use tokio::sync::Notify;
 use crate::assembler::Assembler;
 use crate::builder::{Builder, Settings};
 use crate::download::{self, Caches, Fault, Job, Offence, Policy, Report};
-use crate::{Directory, Endpoint, NoList, RefreshError, Unusable, WrongClock};
+use crate::{Directory, NoList, RefreshError, Unusable, WrongClock};
+use lanternway_net::Endpoint;
 
 /// How many caches that sent wrong bytes are remembered and avoided.
 const MAX_AVOIDED: usize = 32;

@@ -3,13 +3,13 @@
 use std::fmt;
 use std::io::ErrorKind;
 
-use lanternway_format::config::FileError;
+use lanternway_files::config::FileError;
 use lanternway_format::{AgeError, Timestamp, VerifyError};
 
 use crate::WrongClock;
 use crate::clock::Rough;
 use crate::download::{Fault, Offence};
-use crate::http::HttpError;
+use lanternway_net::http::HttpError;
 
 /// How many caches' faults an error spells out.
 const MAX_FAULTS_SHOWN: usize = 4;

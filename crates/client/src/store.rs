@@ -7,7 +7,7 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use lanternway_format::config::{self, FileError};
+use lanternway_files::config::{self, FileError};
 use lanternway_format::{
     Document, MAX_DOCUMENT_BYTES, Period, Timestamp, Trust, UnverifiedDocument, VerifyError,
 };

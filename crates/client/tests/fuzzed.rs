@@ -1,6 +1,6 @@
 //! Inputs that fuzzing found.
 
-use lanternway_client::Endpoint;
+use lanternway_net::Endpoint;
 
 #[test]
 fn a_bracket_inside_a_host_name_is_refused() {

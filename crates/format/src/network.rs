@@ -1,14 +1,12 @@
 //! The network file: all that a client starts with.
 
-use std::{fmt::Write as _, path::Path, time::Duration};
+use std::{fmt::Write as _, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Committee, CommitteeError, Digest, FieldError, Member, Period, Purpose, Schedule, Statement,
-    Timestamp, Word,
-    committee::check_url,
-    config::{self, FileError},
+    Timestamp, Word, committee::check_url,
 };
 
 /// A checked network file.
@@ -21,11 +19,6 @@ pub struct Network {
 }
 
 impl Network {
-    /// Reads and checks a network file.
-    pub fn load(path: &Path) -> Result<Self, FileError> {
-        Self::new(config::read_toml(path)?).map_err(|error| FileError::new(path, error))
-    }
-
     /// Checks a network file's content.
     pub fn new(file: NetworkFile) -> Result<Self, NetworkError> {
         if file.format != NetworkFile::FORMAT {
@@ -111,7 +104,7 @@ pub struct NetworkFile {
     #[serde(default)]
     pub test_network: bool,
     /// The start of period 1.
-    #[serde(with = "config::rfc3339")]
+    #[serde(with = "crate::rfc3339")]
     pub genesis: Timestamp,
     /// The length of a period.
     #[serde(with = "humantime_serde")]

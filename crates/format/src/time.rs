@@ -212,3 +212,24 @@ impl FromStr for Timestamp {
         Ok(SystemTime::from(time).into())
     }
 }
+
+/// For `#[serde(with)]`: a [`Timestamp`](crate::Timestamp) in TOML, with or without quotes.
+pub mod rfc3339 {
+    use serde::{Deserialize, Deserializer, Serializer, de::Error as _};
+
+    use crate::Timestamp;
+
+    /// Writes it as a string.
+    pub fn serialize<S: Serializer>(time: &Timestamp, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(time)
+    }
+
+    /// Reads a string or TOML's own date-time.
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Timestamp, D::Error> {
+        match toml::Value::deserialize(deserializer)? {
+            toml::Value::String(text) => text.parse(),
+            other => other.to_string().parse(),
+        }
+        .map_err(D::Error::custom)
+    }
+}

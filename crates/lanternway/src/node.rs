@@ -30,7 +30,7 @@ pub enum Command {
 }
 
 pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
-    lanternway_testnet::raise_open_files_limit();
+    lanternway_server::raise_open_files_limit();
     match command {
         Command::Authority { config } => {
             let (stop, stopped) = (CancellationToken::new(), signals::stopped()?);

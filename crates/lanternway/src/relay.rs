@@ -9,14 +9,15 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use clap::Args;
-use lanternway_client::{Client, Endpoint};
-use lanternway_format::config::{self, FileError};
-use lanternway_format::keyring::create_private_dir;
+use lanternway_announce::{Acknowledgement, Agent, Event, describe, probe};
+use lanternway_client::Client;
+use lanternway_files::config::{self, FileError};
+use lanternway_files::keyring::create_private_dir;
 use lanternway_format::{
     Descriptor, ExitPolicy, MAX_DESCRIPTOR_BYTES, Network, Nickname, PublicKey, Role, SecretKey,
     SignedDescriptor, Timestamp, Trust, Word, admission,
 };
-use lanternway_relay::{Acknowledgement, Agent, Event, describe, probe};
+use lanternway_net::Endpoint;
 use serde_json::json;
 use tokio::net::{TcpListener, lookup_host};
 
@@ -73,7 +74,7 @@ pub async fn run(options: Options, output: &Output) -> anyhow::Result<()> {
 
 impl Options {
     async fn run(&self, output: &Output) -> anyhow::Result<()> {
-        let network = Arc::new(Network::load(&self.network)?);
+        let network = Arc::new(lanternway_files::read_network(&self.network)?);
         let listener = TcpListener::bind(&self.listen)
             .await
             .with_context(|| format!("cannot listen on {}", self.listen))?;

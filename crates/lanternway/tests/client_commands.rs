@@ -7,10 +7,10 @@ use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 use std::time::Duration;
 
-use lanternway_cache::{Archive, Limits, Server, text_reply};
-use lanternway_client::http::StatusCode;
 use lanternway_format::testing::{TestNetwork, entry};
 use lanternway_format::{Document, Entry, Period, Role, Timestamp};
+use lanternway_net::http::StatusCode;
+use lanternway_server::{Archive, Limits, Server, text_reply};
 use serde_json::json;
 use support::{command, fail, succeed};
 use tempfile::TempDir;

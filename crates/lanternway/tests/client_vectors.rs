@@ -9,10 +9,11 @@ use std::process::Command;
 use std::time::Duration;
 
 use lanternway_client::Client;
+use lanternway_files::config;
 use lanternway_format::testing::{TestNetwork, entry, key, member, signer};
 use lanternway_format::{
-    Body, Document, Flags, Handover, KeyCertificate, Network, Period, PublicKey, Role, Seat,
-    Timestamp, UnverifiedDocument, config,
+    Body, Document, Flags, Handover, KeyCertificate, Period, PublicKey, Role, Seat, Timestamp,
+    UnverifiedDocument,
 };
 use serde::Deserialize;
 
@@ -86,7 +87,7 @@ fn a_state_folder_of_the_first_release_opens() {
         state.path().join("document-2"),
     )
     .unwrap();
-    let network = Network::load(&vector("network.toml")).unwrap();
+    let network = lanternway_files::read_network(&vector("network.toml")).unwrap();
     let now = network.schedule().valid_after(Period(2));
     let client = Client::builder(network)
         .state_dir(state.path())

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 use std::time::{Duration, Instant};
 
-use lanternway_format::config;
+use lanternway_files::config;
 use serde_json::json;
 
 use crate::{Error, Node, Ports, Process, Testnet};

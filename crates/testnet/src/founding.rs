@@ -8,9 +8,9 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use lanternway_format::config::{self, FileError};
-use lanternway_format::founding::usual_thresholds;
-use lanternway_format::keyring::{Keyring, check_format, create_private_dir};
+use lanternway_files::config::{self, FileError};
+use lanternway_files::founding::usual_thresholds;
+use lanternway_files::keyring::{Keyring, check_format, create_private_dir};
 use lanternway_format::{
     KeyCertificate, Member, Network, NetworkFile, SecretKey, Signer, Timestamp,
 };
@@ -105,7 +105,7 @@ impl Testnet {
             node.dir = dir.join(&node.name);
         }
         Ok(Some(Self {
-            network: Arc::new(Network::load(&dir.join(NETWORK_FILE))?),
+            network: Arc::new(lanternway_files::read_network(&dir.join(NETWORK_FILE))?),
             dir,
             nodes,
         }))

@@ -10,6 +10,7 @@ mod founding;
 mod plan;
 mod ports;
 mod process;
+pub mod swarm;
 
 use std::io;
 use std::net::SocketAddr;
@@ -17,11 +18,11 @@ use std::process::ExitStatus;
 
 pub use cluster::Cluster;
 pub use founding::{Node, Role, Testnet};
+use lanternway_files::config::FileError;
 use lanternway_format::NetworkError;
-use lanternway_format::config::FileError;
 pub use plan::{AuthorityPlan, CachePlan, Listener, Plan};
 pub use ports::Ports;
-pub use process::{Process, end_with_parent, raise_open_files_limit};
+pub use process::{Process, end_with_parent};
 
 /// Why a test network can't be founded or run.
 #[derive(Debug, thiserror::Error)]

@@ -9,7 +9,7 @@ use std::sync::{LazyLock, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
+use rustix::process::{Pid, Signal, kill_process};
 
 const PARENT_VARIABLE: &str = "LANTERNWAY_TEST_PARENT";
 const STOP_GRACE: Duration = Duration::from_secs(3);
@@ -126,18 +126,4 @@ pub fn end_with_parent() {
         eprintln!("error: process {parent}, named in {PARENT_VARIABLE}, is not the parent");
         std::process::exit(1);
     }
-}
-
-/// Raises this process's limit on open files as far as it may go, and returns it.
-pub fn raise_open_files_limit() -> u64 {
-    let limit = getrlimit(Resource::Nofile);
-    // Where that is refused the old limit stays, and the caller judges it.
-    let _ = setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: limit.maximum,
-            ..limit
-        },
-    );
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }

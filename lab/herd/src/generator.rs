@@ -77,7 +77,7 @@ impl Generator {
         }
         let setup = &self.setup;
         ensure!(!setup.caches.is_empty(), "clients need a cache to ask");
-        lanternway_testnet::raise_open_files_limit();
+        lanternway_server::raise_open_files_limit();
         let popularity = caches.popularity(setup.caches.len(), setup.seed);
         let visits = visit::draw(clients, &popularity, setup.shard, setup.seed, period.0)?;
 

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternway_client::download::{self, Job, Policy, Receiver, Rejection, ReplyHead};
-use lanternway_client::{Endpoint, pace};
+use lanternway_client::pace;
 use lanternway_format::Period;
+use lanternway_net::Endpoint;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::Instant;

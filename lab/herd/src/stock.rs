@@ -7,10 +7,10 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use lanternway_cache::{BEFORE_PREFIX, NOW_QUERY};
-use lanternway_client::http::{self, StatusCode};
-use lanternway_client::{Tcp, wire};
 use lanternway_format::Period;
+use lanternway_net::http::{self, StatusCode};
+use lanternway_net::wire::{BEFORE_PREFIX, NOW_QUERY};
+use lanternway_net::{Tcp, wire};
 use rand::seq::IndexedRandom;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;

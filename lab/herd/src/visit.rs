@@ -3,8 +3,8 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
-use lanternway_client::{Connecting, Endpoint, Tcp, Transport};
 use lanternway_format::Timestamp;
+use lanternway_net::{Connecting, Endpoint, Tcp, Transport};
 use rand::Rng;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;

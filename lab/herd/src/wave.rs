@@ -3,8 +3,9 @@
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use lanternway_client::{Endpoint, http, pace, wire};
+use lanternway_client::pace;
 use lanternway_format::{Period, Timestamp};
+use lanternway_net::{Endpoint, http, wire};
 use tokio::time::Instant;
 
 use crate::library::{Held, Library};

@@ -2,9 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use lanternway_client::Tcp;
 use lanternway_herd::link::{self, Link};
 use lanternway_herd::{Caches, Clients};
+use lanternway_net::Tcp;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 

@@ -4,14 +4,14 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternway_cache::{Archive, Limits, Server, text_reply};
-use lanternway_client::http::{Request, StatusCode};
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{Digest, Document, Period, Role, Timestamp};
 use lanternway_herd::{
     BadCache, Behind, Caches, Clients, Generator, Popularity, Setup, Shard, Via, WaveRecord,
     bad_cache,
 };
+use lanternway_net::http::{Request, StatusCode};
+use lanternway_server::{Archive, Limits, Server, text_reply};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
@@ -207,9 +207,9 @@ async fn assert_clients_get_past(how: BadCache, fault: &str) {
     rig.wave(&generator, &hasty).await;
     rig.first_cache.send_replace(Some(how));
     if how == BadCache::Stale {
-        let request = lanternway_client::http::get("/v1/update/0");
+        let request = lanternway_net::http::get("/v1/update/0");
         let cache = rig.setup.caches[0].into();
-        lanternway_client::http::send(&lanternway_client::Tcp, &cache, request)
+        lanternway_net::http::send(&lanternway_net::Tcp, &cache, request)
             .await
             .unwrap();
     }

@@ -9,7 +9,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
 use anyhow::{Context, ensure};
-use lanternway_format::{Digest, MAX_DOCUMENT_BYTES, Period, config};
+use lanternway_files::config;
+use lanternway_format::{Digest, MAX_DOCUMENT_BYTES, Period};
 
 use crate::record::Event;
 

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use anyhow::ensure;
 use lanternway_format::{Digest, Flags, PublicKey};
-use lanternway_swarm::{Churn, Population, Relay};
+use lanternway_testnet::swarm::{Churn, Population, Relay};
 use lanternway_tor::{Addresses, Consensus, Importer, Microdescriptors};
 
 use crate::layout;

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use lanternway_format::{Flags, Timestamp, config};
+use lanternway_files::config;
+use lanternway_format::{Flags, Timestamp};
 use lanternway_herd::link::Link;
 use lanternway_testnet::{Node, Ports};
 use tokio::signal::unix::{SignalKind, signal};

@@ -4,8 +4,8 @@ use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use lanternway_format::config::{self, FileError};
-use lanternway_swarm::Addressing;
+use lanternway_files::config::{self, FileError};
+use lanternway_testnet::swarm::Addressing;
 use lanternway_testnet::{AuthorityPlan, CachePlan, Listener, Plan, Ports, Testnet};
 use serde::{Deserialize, Serialize};
 

@@ -57,7 +57,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     lanternway_testnet::end_with_parent();
-    lanternway_testnet::raise_open_files_limit();
+    lanternway_server::raise_open_files_limit();
     let arguments = match Arguments::try_parse() {
         Ok(arguments) => arguments,
         Err(error) => return output::wrong_usage(&error),

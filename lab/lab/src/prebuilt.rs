@@ -2,13 +2,13 @@
 
 use std::path::Path;
 
-use lanternway_cache::Archive;
-use lanternway_format::config::{self, FileError};
+use lanternway_files::config::{self, FileError};
 use lanternway_format::testing::TestNetwork;
 use lanternway_format::{Document, Entry, Flags, Period, Role, SecretKey, Timestamp};
 use lanternway_merge::{position_weights, round_weight};
-use lanternway_swarm::{Relay, Scanner};
+use lanternway_server::Archive;
 use lanternway_testnet::Node;
+use lanternway_testnet::swarm::{Relay, Scanner};
 
 use crate::bodies::Bodies;
 use crate::cast::Cast;
@@ -109,7 +109,7 @@ fn cache_entries(stage: &Stage) -> anyhow::Result<Vec<Entry>> {
                 .caches
                 .advertised(index, caches.len(), stage.layout.seed);
         let address = layout::resolve(&cache.url)?.into();
-        let descriptor = lanternway_relay::describe(
+        let descriptor = lanternway_announce::describe(
             Role::Cache,
             cache_key(cache)?.public(),
             cache.name.parse()?,

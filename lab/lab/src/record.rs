@@ -7,7 +7,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
-use lanternway_format::{Digest, Period, PublicKey, Timestamp, config};
+use lanternway_files::config;
+use lanternway_format::{Digest, Period, PublicKey, Timestamp};
 use lanternway_herd::{Via, WaveRecord};
 use serde::{Deserialize, Serialize};
 

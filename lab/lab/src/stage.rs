@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternway_format::config::{self, FileError};
+use lanternway_files::config::{self, FileError};
 use lanternway_format::{Network, NetworkFile, Period, Schedule, Timestamp};
 use lanternway_testnet::{Node, Testnet};
 use serde::{Deserialize, Serialize};

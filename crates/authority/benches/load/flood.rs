@@ -8,12 +8,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use lanternway_client::{
+use lanternway_format::{Network, SecretKey, Timestamp, testing};
+use lanternway_net::{
     Endpoint, Tcp,
     http::{self, HttpError, Request},
     wire,
 };
-use lanternway_format::{Network, SecretKey, Timestamp, testing};
 use tokio::{runtime::Runtime, time::sleep};
 
 /// Clients of each kind at each authority.

@@ -16,13 +16,14 @@ use anyhow::{Context as _, Result, ensure};
 use bytes::Bytes;
 use clap::{Parser, Subcommand};
 use futures_util::{StreamExt as _, future::try_join_all, stream};
-use lanternway_client::{
+use lanternway_files::config;
+use lanternway_format::{Network, Period, Receipt, SignedDescriptor, Timestamp, Trust};
+use lanternway_net::{
     Endpoint, Tcp,
     http::{self, StatusCode},
     wire,
 };
-use lanternway_format::{Network, Period, Receipt, SignedDescriptor, Timestamp, Trust, config};
-use lanternway_swarm::{Addressing, Churn, Population, Responder, Scanner};
+use lanternway_testnet::swarm::{Addressing, Churn, Population, Responder, Scanner};
 use lanternway_testnet::{Cluster, Plan, Ports, Testnet};
 use tokio::time::sleep;
 
@@ -75,7 +76,7 @@ enum Role {
 
 fn main() -> Result<()> {
     lanternway_testnet::end_with_parent();
-    lanternway_testnet::raise_open_files_limit();
+    lanternway_server::raise_open_files_limit();
     let options = Options::parse();
     if let Some(Role::Authority { config }) = &options.role {
         tracing_subscriber::fmt::init();

@@ -3,9 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
-use lanternway_cache::NOW_QUERY;
-use lanternway_client::{Endpoint, Tcp, http, wire};
 use lanternway_format::{Body, Network, Period, Timestamp, admission};
+use lanternway_net::wire::NOW_QUERY;
+use lanternway_net::{Endpoint, Tcp, http, wire};
 use rand::seq::IteratorRandom as _;
 use tokio::time::{sleep, timeout};
 

@@ -8,10 +8,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use lanternway_format::{
-    Period, binary,
-    config::{self, FileError},
-};
+use lanternway_files::config::{self, FileError};
+use lanternway_format::{Period, binary};
 
 use super::MAX_EVIDENCE_BYTES;
 use crate::state::State;

@@ -20,8 +20,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use http::{HeaderValue, Response, StatusCode, Uri, header};
-use lanternway_cache::{Metrics, text_reply};
 use lanternway_format::{Digest, Period, Timestamp, binary};
+use lanternway_server::{Metrics, text_reply};
 use serde::Serialize;
 use tokio::runtime::Handle;
 

@@ -2,10 +2,8 @@
 
 use std::{collections::HashMap, path::Path, time::Duration};
 
-use lanternway_format::{
-    PublicKey, Timestamp,
-    config::{self, FileError},
-};
+use lanternway_files::config::{self, FileError};
+use lanternway_format::{PublicKey, Timestamp};
 
 /// The largest bandwidth file. A scanner writes about 700 bytes a relay.
 const MAX_FILE_BYTES: u64 = 256 << 20;

@@ -2,10 +2,8 @@
 
 use std::{collections::HashMap, path::Path};
 
-use lanternway_format::{
-    Descriptor, Entry, Period, PublicKey, binary,
-    config::{self, FileError},
-};
+use lanternway_files::config::{self, FileError};
+use lanternway_format::{Descriptor, Entry, Period, PublicKey, binary};
 use serde::{Deserialize, Serialize};
 
 /// What an observation still counts for one period later: 0.95 after twelve, as in Tor.

@@ -18,7 +18,7 @@ use std::{
 
 use bytes::Bytes;
 use futures_util::{StreamExt as _, stream::FuturesUnordered};
-use lanternway_client::{Endpoint, Stream, Tcp, Transport as _};
+use lanternway_net::{Endpoint, Stream, Tcp, Transport as _};
 use lanternway_protocol::{Input, Lane};
 use rustls::pki_types::ServerName;
 use tokio::{

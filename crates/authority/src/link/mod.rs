@@ -24,8 +24,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use lanternway_client::Endpoint;
 use lanternway_format::{Network, PublicKey, Signer, Trust, Word};
+use lanternway_net::Endpoint;
 use lanternway_protocol::Lane;
 use tokio::{
     net::TcpListener,

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use lanternway_client::Endpoint;
 use lanternway_format::{Member, PublicKey, Trust, Word};
+use lanternway_net::Endpoint;
 
 use super::tls::{Credential, Refusal};
 

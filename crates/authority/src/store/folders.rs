@@ -7,8 +7,9 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use lanternway_cache::take_over;
-use lanternway_format::{Digest, PublicKey, config::FileError};
+use lanternway_files::config::FileError;
+use lanternway_files::take_over;
+use lanternway_format::{Digest, PublicKey};
 
 /// Linux's numbers for tmpfs and ramfs.
 const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];

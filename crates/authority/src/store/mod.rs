@@ -13,10 +13,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use lanternway_format::{
-    Digest, PublicKey, Timestamp,
-    config::{self, FileError},
-};
+use lanternway_files::config::{self, FileError};
+use lanternway_format::{Digest, PublicKey, Timestamp};
 use lanternway_protocol::{Place, Stored};
 use tracing::{info, warn};
 

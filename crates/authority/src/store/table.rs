@@ -3,8 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use lanternway_cache::take_over;
-use lanternway_format::{Digest, PublicKey, Timestamp, binary, config::FileError};
+use lanternway_files::config::FileError;
+use lanternway_files::take_over;
+use lanternway_format::{Digest, PublicKey, Timestamp, binary};
 use redb::{
     Database, DatabaseError, ReadableDatabase as _, ReadableTable as _, TableDefinition, TableError,
 };

@@ -10,8 +10,8 @@ use http::response::Parts;
 use tokio::time::Instant;
 
 use super::Policy;
-use crate::http::{self as client, Body, HttpError};
-use crate::{Endpoint, Stream, Transport};
+use lanternway_net::http::{self as client, Body, HttpError};
+use lanternway_net::{Endpoint, Stream, Transport};
 
 /// Added to two round trips, for the time that a busy cache takes to answer.
 const ANSWER_TIME: Duration = Duration::from_millis(150);

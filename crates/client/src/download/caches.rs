@@ -6,7 +6,7 @@ use std::sync::Arc;
 use lanternway_format::{Body, Network, admission};
 use rand::Rng;
 
-use crate::Endpoint;
+use lanternway_net::Endpoint;
 
 /// Draws that may hit an unwanted server before the table is searched instead.
 const MAX_DRAWS: usize = 16;

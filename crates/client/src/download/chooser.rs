@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::{Caches, Job, Offence};
-use crate::{Endpoint, wire};
+use lanternway_net::{Endpoint, wire};
 
 /// After this many failures among listed caches the list may be out of date, so every second
 /// choice is a fallback.

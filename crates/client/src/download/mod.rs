@@ -25,7 +25,7 @@ use self::chooser::Chooser;
 pub use self::policy::Policy;
 pub use self::report::{Fault, Offence, Outcome, Rejection, Report};
 use self::transfer::{Ending, Transfer};
-use crate::{Endpoint, Transport};
+use lanternway_net::{Endpoint, Transport};
 
 /// What to download, and from where.
 #[derive(Clone, Debug)]

@@ -9,8 +9,8 @@ use tokio::time::Instant;
 use super::Policy;
 use super::attempt::{Attempt, Event};
 
-use crate::Endpoint;
-use crate::wire::FIRST_RANGE_BYTES;
+use lanternway_net::Endpoint;
+use lanternway_net::wire::FIRST_RANGE_BYTES;
 
 /// TCP's slow start delivers this much in four round trips.
 const RANGE_BYTES: u64 = 192 * 1024;

@@ -6,8 +6,8 @@ use std::time::{Duration, SystemTime};
 use http::StatusCode;
 use lanternway_format::Period;
 
-use crate::Endpoint;
-use crate::http::HttpError;
+use lanternway_net::Endpoint;
+use lanternway_net::http::HttpError;
 
 /// Why a [`Receiver`](super::Receiver) refuses an update.
 pub type Rejection = Box<dyn std::error::Error + Send + Sync>;

@@ -19,8 +19,8 @@ use super::attempt::{Attempt, Event, Reply};
 use super::inflow::Inflow;
 use super::piece::{Piece, later_ranges};
 use super::{Download, Offence, Receiver, ReplyHead};
-use crate::http::{HttpError, get};
-use crate::{Endpoint, wire};
+use lanternway_net::http::{HttpError, get};
+use lanternway_net::{Endpoint, wire};
 
 const MAX_OPEN_REQUESTS_PER_PIECE: usize = 3;
 const EXTRA_REQUESTS_PER_RANGE: u32 = 3;

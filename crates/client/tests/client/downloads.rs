@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternway_client::Endpoint;
 use lanternway_client::download::{
     self, Caches, Job, Offence, Outcome, Receiver, Rejection, ReplyHead, Report,
 };
 use lanternway_format::testing::TestNetwork;
 use lanternway_format::{Period, Timestamp};
+use lanternway_net::Endpoint;
 use tokio::time::Instant;
 
 use crate::mock::Conduct::{self, *};

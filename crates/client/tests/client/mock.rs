@@ -7,8 +7,8 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use lanternway_client::{Connecting, Endpoint, Stream, Transport, wire};
 use lanternway_format::Digest;
+use lanternway_net::{Connecting, Endpoint, Stream, Transport, wire};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
 use tokio::time::{Instant, sleep};

@@ -269,7 +269,7 @@ async fn a_false_range_is_pinned_on_its_sender_who_is_then_avoided() {
 async fn a_proxy_that_is_down_is_blamed_and_not_the_network_file() {
     let unheard = tokio::net::TcpSocket::new_v4().unwrap();
     unheard.bind(([127, 0, 0, 1], 0).into()).unwrap();
-    let proxy = lanternway_client::Socks5::new(unheard.local_addr().unwrap().into());
+    let proxy = lanternway_net::Socks5::new(unheard.local_addr().unwrap().into());
     let client = World::new([address(0)])
         .client()
         .transport(proxy)

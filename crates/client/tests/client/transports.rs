@@ -3,9 +3,9 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use lanternway_client::http::{self, HttpError};
-use lanternway_client::{Endpoint, Socks5, wire};
 use lanternway_format::Period;
+use lanternway_net::http::{self, HttpError};
+use lanternway_net::{Endpoint, Socks5, wire};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 

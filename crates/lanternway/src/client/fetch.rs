@@ -7,8 +7,9 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use clap::Args;
 use lanternway_client::download::Policy;
-use lanternway_client::{Client, Directory, Endpoint, Socks5, Via};
-use lanternway_format::{Network, config};
+use lanternway_client::{Client, Directory, Via};
+use lanternway_files::config;
+use lanternway_net::{Endpoint, Socks5};
 use serde::Serialize;
 
 use super::view::Summary;
@@ -96,7 +97,8 @@ async fn deliver_each(
 
 impl Options {
     fn client(&self) -> anyhow::Result<Client> {
-        let mut builder = Client::builder(Network::load(&self.network)?).state_dir(&self.state);
+        let mut builder =
+            Client::builder(lanternway_files::read_network(&self.network)?).state_dir(&self.state);
         if let Some(server) = &self.from {
             builder = builder.only(server.clone());
         }

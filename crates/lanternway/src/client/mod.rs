@@ -9,7 +9,8 @@ use std::path::Path;
 
 use anyhow::Context;
 use clap::Subcommand;
-use lanternway_format::{MAX_DOCUMENT_BYTES, UnverifiedDocument, config};
+use lanternway_files::config;
+use lanternway_format::{MAX_DOCUMENT_BYTES, UnverifiedDocument};
 
 use crate::output::Output;
 use crate::signals::until_stopped;

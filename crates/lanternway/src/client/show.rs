@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use clap::Args;
-use lanternway_format::{Network, Nickname, PublicKey, Trust, UnverifiedDocument};
+use lanternway_format::{Nickname, PublicKey, Trust, UnverifiedDocument};
 use serde::Serialize;
 use serde_json::{Map, Value};
 
@@ -79,7 +79,7 @@ pub fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
     let trust = options
         .network
         .as_deref()
-        .map(Network::load)
+        .map(lanternway_files::read_network)
         .transpose()?
         .map(Trust::new);
     let read = |path: &Path| {

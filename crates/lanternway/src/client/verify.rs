@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::Args;
-use lanternway_format::{Network, Timestamp, Trust};
+use lanternway_format::{Timestamp, Trust};
 
 use super::read_document;
 use super::view::Summary;
@@ -23,7 +23,7 @@ pub struct Options {
 }
 
 pub fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
-    let trust = Trust::new(Network::load(&options.network)?);
+    let trust = Trust::new(lanternway_files::read_network(&options.network)?);
     let refusal = || format!("a client would not use {}", options.file.display());
     let document = trust
         .verify(read_document(&options.file)?)

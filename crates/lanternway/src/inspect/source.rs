@@ -18,14 +18,15 @@ use futures_util::future::join_all;
 use lanternway_authority::insight::{
     EVIDENCE_PREFIX, MAX_EVIDENCE_BYTES, STATUS_PATH, Status, newest_period,
 };
-use lanternway_cache::{BEFORE_PREFIX, NOW_QUERY};
-use lanternway_client::{
+use lanternway_files::config;
+use lanternway_format::{
+    Committee, Document, MAX_DOCUMENT_BYTES, Network, Period, Trust, UnverifiedDocument,
+};
+use lanternway_net::wire::{BEFORE_PREFIX, NOW_QUERY};
+use lanternway_net::{
     Endpoint, Tcp,
     http::{self, StatusCode},
     wire,
-};
-use lanternway_format::{
-    Committee, Document, MAX_DOCUMENT_BYTES, Network, Period, Trust, UnverifiedDocument, config,
 };
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
@@ -74,7 +75,7 @@ pub struct Source<'a> {
 
 impl Servers {
     pub fn network(&self) -> anyhow::Result<Arc<Network>> {
-        Ok(Arc::new(Network::load(&self.network)?))
+        Ok(Arc::new(lanternway_files::read_network(&self.network)?))
     }
 
     /// The status of each authority, found by following hand-overs from the founders.

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, fmt};
 use anyhow::Context;
 use clap::Args;
 use lanternway_authority::insight::{Alert, Level, Outcome, Peer, Round, Span, Status};
-use lanternway_client::Endpoint;
 use lanternway_format::{Period, PublicKey, Trust, Word};
+use lanternway_net::Endpoint;
 use serde::Serialize;
 
 use super::{

@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
-use lanternway_format::config::{self, FileError};
-use lanternway_format::keyring::{Keyring, handover_text, read_handover};
+use lanternway_files::config::{self, FileError};
+use lanternway_files::founding;
+use lanternway_files::keyring::{Keyring, handover_text, read_handover};
 use lanternway_format::{
-    Handover, MAX_DOCUMENT_BYTES, Network, Period, Timestamp, Trust, UnverifiedDocument, Word,
-    founding,
+    Handover, MAX_DOCUMENT_BYTES, Period, Timestamp, Trust, UnverifiedDocument, Word,
 };
 use serde_json::json;
 
@@ -175,7 +175,7 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
 
 impl Current {
     fn load(&self) -> anyhow::Result<Trust> {
-        let mut trust = Trust::new(Network::load(&self.network)?);
+        let mut trust = Trust::new(lanternway_files::read_network(&self.network)?);
         let text = config::read_bytes(&self.document, MAX_DOCUMENT_BYTES as u64)?;
         let name = || self.document.display().to_string();
         let document = trust

@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
-use lanternway_client::Endpoint;
-use lanternway_format::keyring::{Keyring, create_private_dir};
-use lanternway_format::{
-    Committee, KeyCertificate, Member, SecretKey, Signer, Timestamp, Word, config, founding,
-};
+use lanternway_files::keyring::{Keyring, create_private_dir};
+use lanternway_files::{config, founding};
+use lanternway_format::{Committee, KeyCertificate, Member, SecretKey, Signer, Timestamp, Word};
+use lanternway_net::Endpoint;
 use serde_json::json;
 
 use super::check_absent;

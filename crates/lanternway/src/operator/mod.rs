@@ -7,7 +7,7 @@ mod network;
 use std::path::Path;
 
 use clap::Subcommand;
-use lanternway_format::config::FileError;
+use lanternway_files::config::FileError;
 
 use crate::output::Output;
 

@@ -5,8 +5,9 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::{Args, Subcommand};
-use lanternway_client::Endpoint;
-use lanternway_format::{Network, NetworkFile, Timestamp, Word, config, founding};
+use lanternway_files::{config, founding};
+use lanternway_format::{Network, NetworkFile, Timestamp, Word};
+use lanternway_net::Endpoint;
 use serde_json::json;
 
 use super::check_absent;
@@ -58,7 +59,7 @@ pub struct Assemble {
 pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     let network = match command {
         Command::Assemble(assemble) => assemble.run()?,
-        Command::Fingerprint { file } => Network::load(&file)?,
+        Command::Fingerprint { file } => lanternway_files::read_network(&file)?,
     };
     let NetworkFile {
         name,

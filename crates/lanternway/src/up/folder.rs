@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use humantime::format_duration;
-use lanternway_format::config::{self, FileError};
-use lanternway_format::keyring::check_format;
+use lanternway_files::config::{self, FileError};
+use lanternway_files::keyring::check_format;
 use lanternway_testnet::{Plan, Ports, Testnet};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;

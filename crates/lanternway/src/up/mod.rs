@@ -13,8 +13,9 @@ use clap::Args;
 use clap::builder::RangedU64ValueParser;
 use lanternway_client::Client;
 use lanternway_format::{Schedule, Timestamp};
-use lanternway_swarm::{Progress, Swarm};
-use lanternway_testnet::{Cluster, Node, Ports, raise_open_files_limit};
+use lanternway_server::raise_open_files_limit;
+use lanternway_testnet::swarm::{Progress, Swarm};
+use lanternway_testnet::{Cluster, Node, Ports};
 use serde_json::json;
 use tokio_util::task::AbortOnDropHandle;
 

@@ -4,9 +4,10 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures_util::future::select_all;
-use lanternway_client::http::{self, StatusCode};
-use lanternway_client::{Client, Endpoint, Tcp, wire};
+use lanternway_client::Client;
 use lanternway_format::{Document, Period, Schedule, Timestamp, Trust};
+use lanternway_net::http::{self, StatusCode};
+use lanternway_net::{Endpoint, Tcp, wire};
 use lanternway_testnet::Testnet;
 use tokio::task::JoinSet;
 

@@ -3,8 +3,9 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use lanternway_format::keyring::Keyring;
-use lanternway_format::{Network, Trust, config, founding};
+use lanternway_files::keyring::Keyring;
+use lanternway_files::{config, founding};
+use lanternway_format::Trust;
 
 use crate::support::{fail, succeed};
 
@@ -17,7 +18,7 @@ fn fixture(name: &str) -> PathBuf {
 #[test]
 fn an_operators_files_of_format_1_open() {
     let dir = fixture("operator-v1");
-    let network = Network::load(&dir.join("network.toml")).unwrap();
+    let network = lanternway_files::read_network(&dir.join("network.toml")).unwrap();
     let member = founding::read_public(&dir.join("a.toml")).unwrap();
     assert_eq!(network.founders().members(), std::slice::from_ref(&member));
     assert_eq!(

@@ -2,8 +2,8 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use lanternway_format::keyring::Keyring;
-use lanternway_format::{Network, founding};
+use lanternway_files::founding;
+use lanternway_files::keyring::Keyring;
 use tempfile::tempdir;
 
 use crate::support::{fail, run, succeed};
@@ -34,7 +34,7 @@ pub fn found(dir: &Path) -> String {
 fn founders_get_one_fingerprint_whoever_assembles() {
     let dir = tempdir().unwrap();
     let fingerprint = found(dir.path());
-    let network = Network::load(&dir.path().join("network.toml")).unwrap();
+    let network = lanternway_files::read_network(&dir.path().join("network.toml")).unwrap();
     assert_eq!(
         (network.founders().quorum(), network.founders().liars()),
         (6, 2)

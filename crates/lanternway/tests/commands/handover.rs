@@ -1,9 +1,10 @@
 use std::fs;
 use std::path::Path;
 
-use lanternway_format::keyring::Keyring;
+use lanternway_files::config;
+use lanternway_files::keyring::Keyring;
 use lanternway_format::testing::TestNetwork;
-use lanternway_format::{Network, Period, Trust, config};
+use lanternway_format::{Period, Trust};
 use tempfile::{TempDir, tempdir};
 
 use crate::founding::{NAMES, found, init};
@@ -17,7 +18,9 @@ fn drafted() -> TempDir {
     let dir = folder.path();
     found(dir);
     let network = TestNetwork {
-        network: Network::load(&dir.join("network.toml")).unwrap().into(),
+        network: lanternway_files::read_network(&dir.join("network.toml"))
+            .unwrap()
+            .into(),
         identities: NAMES
             .map(|name| config::read_key(&dir.join(name).join("offline/identity.key")).unwrap())
             .into(),
@@ -76,7 +79,7 @@ fn six_approvals_make_a_handover() {
         &format!("handover install {CURRENT} --keys a/keys done"),
     );
 
-    let network = Network::load(&dir.join("network.toml")).unwrap();
+    let network = lanternway_files::read_network(&dir.join("network.toml")).unwrap();
     let installed = Keyring::new(dir.join("a/keys"))
         .handovers(&network)
         .unwrap();

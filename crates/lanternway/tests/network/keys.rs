@@ -1,8 +1,9 @@
 use std::fs;
 use std::path::Path;
 
-use lanternway_format::keyring::Keyring;
-use lanternway_format::{Document, KeyCertificate, Network, Period, Seat, Timestamp, founding};
+use lanternway_files::founding;
+use lanternway_files::keyring::Keyring;
+use lanternway_format::{Document, KeyCertificate, Period, Seat, Timestamp};
 use lanternway_testnet::{AuthorityPlan, Node, Ports, Process};
 
 use crate::net::{Net, await_document, relay_command, sleep_until};
@@ -68,7 +69,7 @@ fn operators_found_a_network_with_three_commands_each() {
         .unwrap()
         .parse()
         .unwrap();
-    let network = Network::load(&dir.join("network.toml")).unwrap();
+    let network = lanternway_files::read_network(&dir.join("network.toml")).unwrap();
     let document = await_document(
         &network,
         &network.founders().members()[0].url,

@@ -6,11 +6,11 @@ use std::sync::LazyLock;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use lanternway_client::Tcp;
-use lanternway_client::http::{self, Request, Response};
 use lanternway_format::{
     Document, Network, Period, PublicKey, Schedule, Timestamp, Trust, UnverifiedDocument,
 };
+use lanternway_net::Tcp;
+use lanternway_net::http::{self, Request, Response};
 use lanternway_testnet::{Cluster, Node, Plan, Ports, Process, Testnet};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;

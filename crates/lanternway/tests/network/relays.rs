@@ -1,8 +1,9 @@
 use std::fs;
 
 use bytes::Bytes;
-use lanternway_client::http::{self, StatusCode};
-use lanternway_format::{Document, Entry, Flags, Network, NetworkFile, Timestamp, config, testing};
+use lanternway_files::config;
+use lanternway_format::{Document, Entry, Flags, Network, NetworkFile, Timestamp, testing};
+use lanternway_net::http::{self, StatusCode};
 use lanternway_testnet::{Listener, Plan, Ports};
 
 use crate::net::{Net, PERIOD, relay_command, request, sleep_until};

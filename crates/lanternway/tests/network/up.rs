@@ -38,7 +38,7 @@ fn start(dir: &Path) -> (Process, Vec<Listed>, Network) {
     (
         process,
         serde_json::from_slice(&nodes).unwrap(),
-        Network::load(&dir.join("net/network.toml")).unwrap(),
+        lanternway_files::read_network(&dir.join("net/network.toml")).unwrap(),
     )
 }
 

@@ -44,7 +44,7 @@ pub(super) struct Outage {
 
 impl Bench {
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let bench: Self = lanternway_format::config::read_toml(path)?;
+        let bench: Self = lanternway_files::config::read_toml(path)?;
         bench.check().with_context(|| path.display().to_string())?;
         Ok(bench)
     }

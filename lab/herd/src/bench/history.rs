@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{Digest, Document, Entry, Network, Period, Role, Timestamp};
-use lanternway_swarm::{Addressing, Churn, Population};
+use lanternway_testnet::swarm::{Addressing, Churn, Population};
 
 use super::file::Bench;
 use super::servers::ORIGIN;

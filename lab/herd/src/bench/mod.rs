@@ -16,7 +16,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures_util::future::try_join_all;
-use lanternway_format::{Network, Period, config};
+use lanternway_files::config;
+use lanternway_format::Period;
 use lanternway_testnet::Process;
 use serde::{Deserialize, Serialize};
 
@@ -168,7 +169,9 @@ async fn await_shard(plan: &Plan, index: usize) -> anyhow::Result<WaveRecord> {
 async fn shard(folder: &Path, index: usize) -> anyhow::Result<()> {
     let plan: Plan = serde_json::from_slice(&std::fs::read(folder.join("plan.json"))?)?;
     let setup = Setup {
-        network: Arc::new(Network::load(&folder.join("network.toml"))?),
+        network: Arc::new(lanternway_files::read_network(
+            &folder.join("network.toml"),
+        )?),
         caches: plan.addresses,
         authorities: vec![servers::ORIGIN],
         seed: plan.seed,

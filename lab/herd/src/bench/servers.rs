@@ -7,10 +7,11 @@ use std::time::Duration;
 use anyhow::Context;
 use bytes::Bytes;
 use futures_util::future::join_all;
-use lanternway_cache::{Archive, Config, Limits, Server};
-use lanternway_client::http::{self, Request, StatusCode};
-use lanternway_client::{Tcp, wire};
+use lanternway_cache::Config;
 use lanternway_format::Timestamp;
+use lanternway_net::http::{self, Request, StatusCode};
+use lanternway_net::{Tcp, wire};
+use lanternway_server::{Archive, Limits, Server};
 use lanternway_testnet::Process;
 use serde::{Deserialize, Serialize};
 
@@ -134,7 +135,7 @@ async fn publish(plan: &Plan, history: &History) -> anyhow::Result<()> {
     let server = Server::bind(ORIGIN, archive, limits)?;
     server.gate().open();
     let refuse = |_: Request<Bytes>| async {
-        lanternway_cache::text_reply(StatusCode::SERVICE_UNAVAILABLE, "a bench takes no uploads")
+        lanternway_server::text_reply(StatusCode::SERVICE_UNAVAILABLE, "a bench takes no uploads")
     };
     tokio::spawn(server.serve(refuse));
     Ok(())

@@ -7,8 +7,8 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::ensure;
-use lanternway_client::http;
 use lanternway_format::Period;
+use lanternway_net::http;
 use rand::RngCore;
 
 use crate::visit::{self, Visit};

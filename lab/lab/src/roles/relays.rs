@@ -5,12 +5,12 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternway_client::http::{self, StatusCode};
-use lanternway_client::{Tcp, wire};
 use lanternway_format::{
     MAX_DESCRIPTOR_BYTES, Network, PublicKey, Receipt, SignedDescriptor, Timestamp, Trust,
 };
-use lanternway_swarm::{Relay, Responder, Uploader};
+use lanternway_net::http::{self, StatusCode};
+use lanternway_net::{Tcp, wire};
+use lanternway_testnet::swarm::{Relay, Responder, Uploader};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -60,7 +60,7 @@ pub async fn run(stage: &Stage, shard: usize) -> anyhow::Result<()> {
         uploader: Uploader::new(
             Trust::new(stage.network.clone()),
             MAX_OPEN_UPLOADS,
-            lanternway_relay::PATIENCE,
+            lanternway_announce::PATIENCE,
         ),
         recorder: Recorder::open(&stage.launch.records, &Role::Relays(shard).name())?,
         newest: Mutex::default(),
@@ -168,7 +168,7 @@ impl Relays {
         );
         let mut is_reported = false;
         // Through an outage a relay fails again and again, and the first time says it all.
-        let failed = |failure: &lanternway_relay::NoReceipt| {
+        let failed = |failure: &lanternway_announce::NoReceipt| {
             if !std::mem::replace(&mut is_reported, true) {
                 self.recorder.record(Event::Refusal {
                     relay,

@@ -7,9 +7,10 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use lanternway_format::{Committee, MAX_ENTRIES, config};
+use lanternway_files::config;
+use lanternway_format::{Committee, MAX_ENTRIES};
 use lanternway_herd::{Caches, Clients};
-use lanternway_swarm::{Churn, Scanner};
+use lanternway_testnet::swarm::{Churn, Scanner};
 use serde::Deserialize;
 use toml::{Table, Value};
 

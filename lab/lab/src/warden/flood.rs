@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use lanternway_client::{http, wire};
+use lanternway_net::{http, wire};
 use rand::Rng;
 use tokio::net::TcpSocket;
 use tokio::task::JoinSet;

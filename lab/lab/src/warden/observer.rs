@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternway_client::http::{self, StatusCode};
-use lanternway_client::{Endpoint, Tcp, wire};
 use lanternway_format::{Digest, MAX_DOCUMENT_BYTES, Period, Timestamp, UnverifiedDocument};
+use lanternway_net::http::{self, StatusCode};
+use lanternway_net::{Endpoint, Tcp, wire};
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use lanternway_format::{KeyCertificate, SecretKey, Signer, Timestamp, config};
+use lanternway_files::config;
+use lanternway_format::{KeyCertificate, SecretKey, Signer, Timestamp};
 use lanternway_herd::link::Link as ClientLink;
 use lanternway_herd::{BadCache, bad_cache};
 use lanternway_testnet::{Node, Ports};

@@ -6,9 +6,9 @@ use anyhow::{Context, bail};
 use clap::Args;
 use futures_util::future::join_all;
 use lanternway_authority::insight::{GROUNDS_PREFIX, Grounds, search};
-use lanternway_client::Endpoint;
 use lanternway_format::{Entry, Flags, Member, Nickname, Period, Profile, PublicKey, Word};
 use lanternway_merge::{Opinion, continues};
+use lanternway_net::Endpoint;
 use serde::Serialize;
 
 use super::{

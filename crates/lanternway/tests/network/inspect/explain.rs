@@ -1,6 +1,7 @@
 use std::fs;
 
-use lanternway_format::{Flags, PublicKey, Timestamp, config};
+use lanternway_files::config;
+use lanternway_format::{Flags, PublicKey, Timestamp};
 use serde_json::Value;
 
 use super::{NETWORK, assert_has, items};

@@ -5,8 +5,9 @@ mod browser;
 mod explain;
 mod status;
 
-use lanternway_client::http;
-use lanternway_format::{Handover, Period, Seat, config};
+use lanternway_files::config;
+use lanternway_format::{Handover, Period, Seat};
+use lanternway_net::http;
 use lanternway_testnet::Node;
 use serde_json::Value;
 

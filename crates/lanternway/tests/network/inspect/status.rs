@@ -3,7 +3,8 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::time::Duration;
 
-use lanternway_format::{KeyCertificate, Period, SecretKey, Signer, Timestamp, config};
+use lanternway_files::config;
+use lanternway_format::{KeyCertificate, Period, SecretKey, Signer, Timestamp};
 use serde_json::{Value, json};
 
 use super::{NETWORK, assert_has, await_alert, await_status, get, items, move_authority5};

@@ -1,0 +1,197 @@
+//! One descriptor's way to a verified receipt.
+
+use std::fmt;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use lanternway_format::{Member, Period, Receipt, ReceiptError, SignedDescriptor, Trust, Word};
+use lanternway_net::http::{self, HttpError, StatusCode};
+use lanternway_net::{EndpointError, Transport, wire};
+
+/// How long [`upload_to_any`] waits for one authority at all.
+const TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_CAUSE_CHARS: usize = 300;
+
+/// A verified receipt.
+#[derive(Clone, Debug)]
+pub struct Acknowledgement {
+    /// The authority that took the upload.
+    pub authority: Word,
+    /// Every document from this period on shows the descriptor, or a newer one.
+    pub listed_from: Period,
+    /// The proof of that promise.
+    pub receipt: Receipt,
+}
+
+/// Uploads to these authorities in turn until one gives a good receipt.
+///
+/// One that is silent for `patience` stays in the race while the next is asked. A caller with many
+/// uploads open needs much of it, or it multiplies the load just when the authorities are slow.
+/// The search ends early when more authorities than can lie report an [`UploadError::Conflict`].
+pub async fn upload_to_any(
+    transport: &dyn Transport,
+    trust: &Trust,
+    authorities: &[&Member],
+    descriptor: &SignedDescriptor,
+    patience: Duration,
+) -> Result<Acknowledgement, NoReceipt> {
+    let mut untried = authorities.iter();
+    let mut pending = FuturesUnordered::new();
+    let mut failures = Vec::new();
+    loop {
+        if let Some(&authority) = untried.next() {
+            pending.push(async move {
+                (
+                    authority,
+                    upload(transport, trust, authority, descriptor, TIMEOUT).await,
+                )
+            });
+        }
+        match tokio::time::timeout(patience, pending.next()).await {
+            Ok(Some((_, Ok(acknowledgement)))) => return Ok(acknowledgement),
+            Ok(Some((authority, Err(error)))) => {
+                tracing::debug!(authority = %authority.name, %error, "no receipt");
+                failures.push((authority.name.clone(), error));
+            }
+            Ok(None) => break,
+            Err(_slow) => {}
+        }
+        // One authority's word is not enough to stop, or a liar could end every search.
+        let conflicts = failures
+            .iter()
+            .filter(|(_, error)| error.conflict().is_some());
+        if conflicts.count() > trust.committee().liars() {
+            break;
+        }
+    }
+    Err(NoReceipt { failures })
+}
+
+/// Uploads to one authority, and verifies its receipt.
+pub async fn upload(
+    transport: &dyn Transport,
+    trust: &Trust,
+    authority: &Member,
+    descriptor: &SignedDescriptor,
+    timeout: Duration,
+) -> Result<Acknowledgement, UploadError> {
+    let request = http::post(wire::UPLOAD_PATH, descriptor.bytes().clone());
+    let server = authority.url.parse()?;
+    let reply = http::exchange(transport, &server, request, Receipt::MAX_BYTES, timeout).await?;
+    let cause = || printable(reply.body());
+    match (
+        reply.status(),
+        wire::number(reply.headers(), &wire::REVISION),
+    ) {
+        (StatusCode::OK, _) => {
+            let receipt = Receipt::parse(reply.body())?;
+            let listed_from = receipt.verify(trust, descriptor.digest())?;
+            Ok(Acknowledgement {
+                authority: authority.name.clone(),
+                listed_from,
+                receipt,
+            })
+        }
+        (StatusCode::CONFLICT, Some(revision)) => Err(UploadError::Conflict {
+            revision: revision.try_into().unwrap_or(u32::MAX),
+        }),
+        (StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS, _) => {
+            Err(UploadError::Unavailable(cause()))
+        }
+        (status, _) if status.is_client_error() => Err(UploadError::Refused(cause())),
+        _ => Err(UploadError::Unavailable(cause())),
+    }
+}
+
+/// A server's words, made safe for a terminal or a log.
+fn printable(body: &[u8]) -> String {
+    let text = String::from_utf8_lossy(body);
+    let plain = |c: char| if c.is_ascii_graphic() { c } else { ' ' };
+    text.trim()
+        .chars()
+        .take(MAX_CAUSE_CHARS)
+        .map(plain)
+        .collect()
+}
+
+/// Why one authority gave no good receipt.
+#[derive(Debug, thiserror::Error)]
+pub enum UploadError {
+    /// It says that it has another descriptor of this revision or a later one.
+    #[error("it already has revision {revision}")]
+    Conflict {
+        /// The revision to exceed.
+        revision: u32,
+    },
+    /// It finds fault with the descriptor.
+    #[error("refused: {0}")]
+    Refused(String),
+    /// It is busy, catching up, or without a quorum.
+    #[error("unavailable: {0}")]
+    Unavailable(String),
+    /// No whole reply came.
+    #[error(transparent)]
+    Http(#[from] HttpError),
+    /// What it sent promises nothing.
+    #[error(transparent)]
+    Receipt(#[from] ReceiptError),
+    /// Its URL names no server.
+    #[error(transparent)]
+    Url(#[from] EndpointError),
+}
+
+impl UploadError {
+    fn conflict(&self) -> Option<u32> {
+        match self {
+            Self::Conflict { revision } => Some(*revision),
+            _ => None,
+        }
+    }
+}
+
+/// Why no authority gave a good receipt.
+#[derive(Debug, thiserror::Error)]
+pub struct NoReceipt {
+    /// Each authority that failed, and how.
+    pub failures: Vec<(Word, UploadError)>,
+}
+
+impl NoReceipt {
+    /// The revisions that authorities say must be exceeded, highest first.
+    pub fn conflicts(&self) -> Vec<u32> {
+        let mut revisions: Vec<u32> = self
+            .failures
+            .iter()
+            .filter_map(|(_, error)| error.conflict())
+            .collect();
+        revisions.sort_by(|a, b| b.cmp(a));
+        revisions
+    }
+
+    /// Whether so many refused the descriptor that the rest are no quorum.
+    pub fn is_refusal(&self, trust: &Trust) -> bool {
+        let committee = trust.committee();
+        let refusals = self
+            .failures
+            .iter()
+            .filter(|(_, error)| matches!(error, UploadError::Refused(_)));
+        refusals.count() > committee.members().len() - committee.quorum()
+    }
+}
+
+impl fmt::Display for NoReceipt {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut failures: Vec<_> = self
+            .failures
+            .iter()
+            .map(|(name, error)| (error.to_string(), name.as_str()))
+            .collect();
+        failures.sort();
+        f.write_str("no authority gave a receipt")?;
+        failures.chunk_by(|a, b| a.0 == b.0).try_for_each(|alike| {
+            let names: Vec<_> = alike.iter().map(|(_, name)| *name).collect();
+            write!(f, "; {}: {}", names.join(", "), alike[0].0)
+        })
+    }
+}

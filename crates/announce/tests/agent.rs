@@ -1,0 +1,233 @@
+//! The agent against scripted authorities, in virtual time.
+
+use std::convert::Infallible;
+use std::ops::ControlFlow;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Request, Response, body::Incoming};
+use hyper_util::rt::TokioIo;
+use lanternway_announce::{Agent, Event};
+use lanternway_format::testing::{self, TestNetwork};
+use lanternway_format::{
+    BatchHeader, Digest, Document, Period, Receipt, Seat, SignedDescriptor, Stamp, Timestamp,
+};
+use lanternway_net::{Connecting, Endpoint, Stream, Transport, wire};
+
+const LISTED_FROM: Period = Period(5);
+
+#[derive(Clone, Copy)]
+enum Answer {
+    Receipt { stamps: u8 },
+    ReceiptForAnother,
+    Conflict(u32),
+    Status(u16, &'static str),
+    Silence,
+}
+
+const GOOD: Answer = Answer::Receipt { stamps: 6 };
+
+/// Authority `n` is at port `n + 1`, and answers as the script says for its seat and the revision.
+#[derive(Clone)]
+struct Authorities {
+    network: TestNetwork,
+    script: fn(u16, u32) -> Answer,
+}
+
+impl Authorities {
+    fn new(script: fn(u16, u32) -> Answer) -> Self {
+        let network = TestNetwork::with(Timestamp::now(), Duration::from_secs(60), |file| {
+            for (port, member) in (1..).zip(&mut file.authorities) {
+                member.url = format!("http://127.0.0.1:{port}");
+            }
+        });
+        Self { network, script }
+    }
+
+    /// Relay 0's agent, which tries seat 0 first.
+    fn agent(&self) -> Agent {
+        Agent::new(
+            self.network.network.clone(),
+            testing::key("relay", 0),
+            testing::descriptor(0, Timestamp::now()),
+        )
+        .prefer("authority0".parse().ok())
+        .through(Arc::new(self.clone()))
+    }
+
+    /// Who gave the first receipt and for which revision, or the first failure.
+    async fn first_outcome(&self) -> Result<(String, u32), (String, bool)> {
+        let report = |event: Event<'_>| {
+            ControlFlow::Break(match event {
+                Event::Acknowledged(signed, receipt) => {
+                    Ok((receipt.authority.to_string(), signed.profile().revision))
+                }
+                Event::Failed { error, is_refusal } => Err((error.to_string(), is_refusal)),
+                other => panic!("{other:?}"),
+            })
+        };
+        self.agent().run(|| None, report).await
+    }
+
+    async fn reply(
+        self,
+        seat: u16,
+        request: Request<Incoming>,
+    ) -> Result<Response<Full<Bytes>>, Infallible> {
+        let upload = SignedDescriptor::parse(request.collect().await.unwrap().to_bytes()).unwrap();
+        let reply = Response::builder();
+        let reply = match (self.script)(seat, upload.profile().revision) {
+            Answer::Receipt { stamps } => reply.body(self.receipt(upload.digest(), stamps)),
+            Answer::ReceiptForAnother => reply.body(self.receipt(Digest::default(), 6)),
+            Answer::Conflict(revision) => reply
+                .status(409)
+                .header(wire::REVISION, revision)
+                .body(Full::default()),
+            Answer::Status(status, cause) => reply.status(status).body(cause.into()),
+            Answer::Silence => std::future::pending().await,
+        };
+        Ok(reply.unwrap())
+    }
+
+    fn receipt(&self, descriptor: Digest, stamps: u8) -> Full<Bytes> {
+        let batch = BatchHeader {
+            epoch: 0,
+            origin: Seat(0),
+            period: LISTED_FROM,
+            height: 4,
+            descriptors: vec![descriptor],
+        };
+        let statement = Stamp::statement(
+            &self.network.network,
+            BatchHeader::selection(batch.digest(), 1),
+            LISTED_FROM,
+        );
+        let stamp = |seat| Stamp {
+            from: LISTED_FROM,
+            endorsement: self.network.signers[usize::from(seat)].endorse(Seat(seat), &statement),
+        };
+        Receipt {
+            batch,
+            mask: 1,
+            stamps: (0..stamps).map(stamp).collect(),
+        }
+        .to_bytes()
+        .into()
+    }
+}
+
+impl Transport for Authorities {
+    fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let (authorities, seat) = (self.clone(), server.port - 1);
+        let service = service_fn(move |request| authorities.clone().reply(seat, request));
+        tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(far), service));
+        Box::pin(async { Ok(Box::new(near) as Box<dyn Stream>) })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_preferred_authority_is_asked_first() {
+    assert_eq!(
+        Authorities::new(|_, _| GOOD).first_outcome().await,
+        Ok(("authority0".into(), 1))
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_good_authority_among_silent_busy_and_lying_ones_is_found() {
+    let authorities = Authorities::new(|seat, _| match seat {
+        0..3 => Answer::Silence,
+        3 => Answer::Receipt { stamps: 5 },
+        4 => Answer::ReceiptForAnother,
+        5 => Answer::Status(400, "no"),
+        6 => Answer::Status(503, "busy"),
+        7 => Answer::Conflict(9),
+        _ => GOOD,
+    });
+    let start = tokio::time::Instant::now();
+    assert_eq!(
+        authorities.first_outcome().await,
+        Ok(("authority8".into(), 1))
+    );
+    assert!(
+        start.elapsed() < Duration::from_secs(7),
+        "each silent one costs two seconds"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn five_stamps_are_no_receipt() {
+    let (cause, is_refusal) = Authorities::new(|_, _| Answer::Receipt { stamps: 5 })
+        .first_outcome()
+        .await
+        .unwrap_err();
+    assert!(
+        cause.contains("needs signatures of 6 different authorities") && !is_refusal,
+        "{cause}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_liars_cannot_use_up_the_revisions() {
+    let authorities = Authorities::new(|seat, revision| match (seat, revision) {
+        (0 | 1, _) => Answer::Conflict(u32::MAX - 1),
+        (_, ..=40) => Answer::Conflict(40),
+        _ => GOOD,
+    });
+    assert_eq!(authorities.first_outcome().await.unwrap().1, 41);
+}
+
+#[tokio::test(start_paused = true)]
+async fn four_refusals_are_final_and_three_are_not() {
+    const REFUSAL: Answer = Answer::Status(403, "rejected\n\x1b[2Jforged line");
+    const BUSY: Answer = Answer::Status(503, "busy");
+    let three = Authorities::new(|seat, _| if seat < 3 { REFUSAL } else { BUSY });
+    assert!(!three.first_outcome().await.unwrap_err().1);
+    let four = Authorities::new(|seat, _| if seat < 4 { REFUSAL } else { BUSY });
+    let (cause, is_refusal) = four.first_outcome().await.unwrap_err();
+    assert!(
+        is_refusal && cause.contains("authority2, authority3: refused: rejected  [2Jforged line"),
+        "{cause}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_drops_out_of_the_list_uploads_again() {
+    let authorities = Authorities::new(|_, _| GOOD);
+    let network = &authorities.network;
+    let newest = Mutex::new(None::<Document>);
+    let publish = |period, entries| {
+        *newest.lock().unwrap() = Some(network.sign(network.body(period, None, entries)));
+        ControlFlow::Continue(())
+    };
+    let _ = publish(LISTED_FROM.previous(), Vec::new());
+    let mut events = Vec::new();
+    let report = |event: Event<'_>| match event {
+        Event::Acknowledged(signed, _) if signed.profile().revision == 1 => {
+            publish(LISTED_FROM, vec![testing::entry(0)])
+        }
+        Event::Listed(period, _) => {
+            events.push(("listed", period));
+            publish(period.next(), Vec::new())
+        }
+        Event::Missing(period) => {
+            events.push(("missing", period));
+            ControlFlow::Continue(())
+        }
+        Event::Acknowledged(signed, _) => ControlFlow::Break(signed.profile().revision),
+        Event::Failed { error, .. } => panic!("{error}"),
+    };
+    assert_eq!(
+        authorities
+            .agent()
+            .run(|| newest.lock().unwrap().clone(), report)
+            .await,
+        2
+    );
+    assert_eq!(events, [("listed", Period(5)), ("missing", Period(6))]);
+}

@@ -1,0 +1,271 @@
+use std::fs;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use http::StatusCode;
+use lanternway_cache::{CacheError, Config};
+use lanternway_files::config::read_key;
+use lanternway_format::testing::TestNetwork;
+use lanternway_format::{Document, Period, probe};
+use lanternway_net::http::get;
+use lanternway_server::{Archive, Limits};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+
+#[allow(dead_code, reason = "the server's own tests use the rest")]
+#[path = "../../server/tests/api/support.rs"]
+mod support;
+
+use support::*;
+
+/// A network whose authorities are all at one address.
+fn network(current: u32, authority: SocketAddr, fallbacks: &[SocketAddr]) -> TestNetwork {
+    network_at(current, |file| {
+        file.fallbacks = fallbacks
+            .iter()
+            .map(|address| format!("http://{address}"))
+            .collect();
+        for member in &mut file.authorities {
+            member.url = format!("http://{authority}");
+        }
+    })
+}
+
+fn authority(address: SocketAddr, test: &TestNetwork, documents: &[Document]) -> Host {
+    let host = Host::closed(address, test, documents, Limits::default());
+    host.gate.open();
+    host
+}
+
+struct Cache {
+    address: SocketAddr,
+    folder: TempDir,
+    _task: JoinSet<()>,
+}
+
+impl Cache {
+    fn start(test: &TestNetwork, on_disk: &[Document]) -> Self {
+        let (address, folder) = (free_address(), TempDir::new().unwrap());
+        let config = configure(&folder, test, address);
+        let archive = Archive::open(&config.data_dir, &test.network).unwrap();
+        for document in on_disk {
+            archive.insert(document.clone()).unwrap();
+        }
+        let mut task = JoinSet::new();
+        task.spawn(async { panic!("{}", lanternway_cache::run(config).await.unwrap_err()) });
+        Self {
+            address,
+            folder,
+            _task: task,
+        }
+    }
+
+    /// The first reply to `path` that isn't a refusal.
+    async fn first_answer(&self, path: &str) -> http::Response<bytes::Bytes> {
+        let mut answer = None;
+        eventually(path, async || {
+            answer = try_ask(self.address, get(path))
+                .await
+                .filter(|reply| reply.status().is_success());
+            answer.is_some()
+        })
+        .await;
+        answer.unwrap()
+    }
+}
+
+fn configure(folder: &TempDir, test: &TestNetwork, address: SocketAddr) -> Config {
+    fs::write(
+        folder.path().join("network.toml"),
+        test.network.file().to_toml(),
+    )
+    .unwrap();
+    let text = format!(
+        "\u{feff}network = 'network.toml'\r\nkeys = 'keys'\r\ndata_dir = 'data'\r\nlisten = '{address}'\r\n"
+    );
+    fs::write(folder.path().join("cache.toml"), text).unwrap();
+    Config::load(&folder.path().join("cache.toml")).unwrap()
+}
+
+/// A source that gives every request this body; also counts the requests.
+async fn canned(tasks: &mut JoinSet<()>, listener: TcpListener, body: Vec<u8>) -> Arc<AtomicUsize> {
+    let asked = Arc::new(AtomicUsize::new(0));
+    let count = asked.clone();
+    tasks.spawn(async move {
+        while let Ok((mut stream, _)) = listener.accept().await {
+            let head = format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n", body.len());
+            let _ = stream.read(&mut [0; 4096]).await;
+            let _ = stream.write_all(&[head.as_bytes(), &body].concat()).await;
+            count.fetch_add(1, Ordering::Relaxed);
+        }
+    });
+    asked
+}
+
+#[tokio::test]
+async fn an_empty_cache_fetches_the_history_and_then_follows() {
+    let address = free_address();
+    let test = network(40, address, &[]);
+    let documents = chain(&test, (1..=20).chain(25..=41), relays(20));
+    let [.., older, in_use, next] = &documents[..] else {
+        panic!()
+    };
+    let authority = authority(address, &test, &documents[..documents.len() - 1]);
+    let cache = Cache::start(&test, &[]);
+    assert_rebuilds(
+        &cache.first_answer("/v1/update/39").await,
+        Some(older),
+        in_use,
+    );
+    assert_eq!(
+        cache.first_answer("/v1/document/1").await.body(),
+        documents[0].text()
+    );
+
+    authority.archive.insert(next.clone()).unwrap();
+    assert_eq!(
+        cache.first_answer("/v1/document/41").await.body(),
+        next.text()
+    );
+    assert_eq!(
+        fetch(cache.address, "/v1/document").await.body(),
+        in_use.text()
+    );
+}
+
+#[tokio::test]
+async fn a_cache_with_an_old_disk_answers_no_client_until_it_has_caught_up() {
+    let address = free_address();
+    let test = network(10, address, &[]);
+    let documents = chain(&test, 1..=11, relays(20));
+    let cache = Cache::start(&test, &documents[..8]);
+    cache.first_answer("/metrics").await;
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    for path in ["/v1/document", "/v1/update/7", "/health"] {
+        assert_eq!(
+            fetch(cache.address, path).await.status(),
+            StatusCode::SERVICE_UNAVAILABLE
+        );
+    }
+    let _authority = authority(address, &test, &documents);
+    assert_eq!(
+        cache.first_answer("/v1/document").await.body(),
+        documents[9].text()
+    );
+    assert_eq!(
+        fetch(cache.address, "/health").await.body(),
+        "serving period 10\n"
+    );
+}
+
+#[tokio::test]
+async fn with_the_authorities_down_a_cache_serves_the_last_document_that_any_cache_has() {
+    let (ahead, behind) = (free_address(), free_address());
+    let test = network(10, "127.0.0.1:1".parse().unwrap(), &[ahead, behind]);
+    let documents = chain(&test, 1..=8, relays(20));
+    let _others = [
+        authority(ahead, &test, &documents),
+        authority(behind, &test, &documents[..5]),
+    ];
+    let cache = Cache::start(&test, &documents[..2]);
+    assert_eq!(
+        cache.first_answer("/v1/document").await.body(),
+        documents[7].text()
+    );
+    assert_eq!(
+        fetch(cache.address, "/health").await.body(),
+        "serving period 8, stale in period 10\n"
+    );
+}
+
+#[tokio::test]
+async fn bad_sources_are_passed_over() {
+    let mut listeners = Vec::new();
+    for _ in 0..4 {
+        listeners.push(TcpListener::bind("127.0.0.1:0").await.unwrap());
+    }
+    let fallbacks: Vec<_> = listeners
+        .iter()
+        .map(|listener| listener.local_addr().unwrap())
+        .collect();
+    let address = free_address();
+    let test = network(3, address, &fallbacks);
+    let documents = chain(&test, 1..=3, relays(20));
+    let forged = test.sign_by(test.body(Period(3), Some(&documents[1]), relays(1)), 0..5);
+    let good = lanternway_codec::encode(None, &documents[2]);
+    let bodies = [
+        lanternway_codec::encode(None, &forged),
+        lanternway_codec::encode(None, &documents[0]),
+        good[..good.len() / 2].to_vec(),
+        b"junk".to_vec(),
+    ];
+    let (mut tasks, mut counts) = (JoinSet::new(), Vec::new());
+    for (listener, body) in listeners.into_iter().zip(bodies) {
+        counts.push(canned(&mut tasks, listener, body).await);
+    }
+    let cache = Cache::start(&test, &documents[..2]);
+    eventually("each is asked", async || {
+        counts.iter().all(|count| count.load(Ordering::Relaxed) > 0)
+    })
+    .await;
+    assert_eq!(
+        fetch(cache.address, "/v1/document").await.status(),
+        StatusCode::SERVICE_UNAVAILABLE
+    );
+    let _authority = authority(address, &test, &documents);
+    assert_eq!(
+        cache.first_answer("/v1/document").await.body(),
+        documents[2].text()
+    );
+}
+
+#[tokio::test]
+async fn a_cache_proves_that_it_is_at_its_address() {
+    let test = network(1, "127.0.0.1:1".parse().unwrap(), &[]);
+    let cache = Cache::start(&test, &[]);
+    cache.first_answer("/metrics").await;
+    let identity = read_key(&cache.folder.path().join("keys/identity.key"))
+        .unwrap()
+        .public();
+    let nonce = Default::default();
+    let reply = fetch(cache.address, &probe::path(&identity, &nonce)).await;
+    let signature = lanternway_format::Signature(reply.body()[..].try_into().unwrap());
+    assert!(identity.verify(
+        &probe::statement(&test.network, cache.address, &nonce),
+        &signature
+    ));
+}
+
+#[tokio::test]
+async fn a_port_in_use_is_named() {
+    let taken = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (folder, address) = (TempDir::new().unwrap(), taken.local_addr().unwrap());
+    let refused = lanternway_cache::run(configure(&folder, &network_at(1, |_| {}), address)).await;
+    assert!(matches!(refused, Err(CacheError::Listen { address: named, .. }) if named == address));
+}
+
+#[test]
+fn a_mistake_in_the_configuration_names_its_line_and_key() {
+    let folder = TempDir::new().unwrap();
+    let path = folder.path().join("cache.toml");
+    for (line, key) in [
+        ("capacity = 0", "capacity"),
+        ("address = 'nowhere'", "address"),
+        ("capcity = 1", "capcity"),
+    ] {
+        fs::write(
+            &path,
+            format!("network = 'n'\nkeys = 'k'\ndata_dir = 'd'\nlisten = '[::]:80'\n{line}\n"),
+        )
+        .unwrap();
+        let error = Config::load(&path).unwrap_err().to_string();
+        assert!(
+            error.contains("cache.toml: line 5") && error.contains(key),
+            "{error}"
+        );
+    }
+}

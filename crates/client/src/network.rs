@@ -1,0 +1,33 @@
+//! The network file, as a program that embeds the client loads it.
+
+use std::ops::Deref;
+use std::path::Path;
+use std::sync::Arc;
+
+use lanternway_files::config::FileError;
+use lanternway_format as format;
+
+/// A checked network file: all that a client starts with.
+#[derive(Clone, Debug)]
+pub struct Network(Arc<format::Network>);
+
+impl Network {
+    /// Reads and checks a network file.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        Ok(Self(Arc::new(lanternway_files::read_network(path)?)))
+    }
+}
+
+impl Deref for Network {
+    type Target = format::Network;
+
+    fn deref(&self) -> &format::Network {
+        &self.0
+    }
+}
+
+impl From<Network> for Arc<format::Network> {
+    fn from(network: Network) -> Self {
+        network.0
+    }
+}

@@ -1,0 +1,195 @@
+//! An authority's key folder: its signing keys, and the hand-overs that its operator installed.
+//!
+//! Operators add files while the authority runs, and it reads the folder again unasked.
+
+use std::{
+    fs,
+    os::unix::fs::DirBuilderExt as _,
+    path::{Path, PathBuf},
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::config::{self, FileError, MAX_TOML_BYTES};
+use lanternway_format::{Digest, Handover, KeyCertificate, Network, PublicKey, SecretKey, Signer};
+
+const FORMAT: u32 = 1;
+
+/// A folder of `signing-SERIAL.key` and `handover-EPOCH.toml` files. Others are ignored.
+#[derive(Clone, Debug)]
+pub struct Keyring {
+    dir: PathBuf,
+}
+
+impl Keyring {
+    /// The keyring in this folder, which is made when something is first added.
+    pub fn new(dir: impl Into<PathBuf>) -> Self {
+        Self { dir: dir.into() }
+    }
+
+    /// The signing key with the highest serial.
+    pub fn signer(&self) -> Result<Signer, FileError> {
+        let cause = "holds no signing key (signing-SERIAL.key); `lanternway keys` makes one";
+        self.find_signer()?
+            .ok_or_else(|| FileError::new(&self.dir, cause))
+    }
+
+    /// The signing key with the highest serial, if there is any.
+    pub fn find_signer(&self) -> Result<Option<Signer>, FileError> {
+        self.numbered("signing-", ".key")?
+            .last()
+            .map(|path| read_signer(path))
+            .transpose()
+    }
+
+    /// Adds a signing key, and returns its file.
+    pub fn add_signer(&self, signer: &Signer) -> Result<PathBuf, FileError> {
+        let file = SignerFile {
+            format: FORMAT,
+            identity: signer.identity,
+            secret: hex::encode(signer.key.expose_seed()),
+            certificate: signer.certificate,
+        };
+        create_private_dir(&self.dir)?;
+        let path = self
+            .dir
+            .join(format!("signing-{}.key", signer.certificate.serial));
+        let text = toml::to_string(&file).expect("a key file has only TOML's types");
+        config::create_secret(&path, text.as_bytes())?;
+        Ok(path)
+    }
+
+    /// The hand-overs, in order of epoch. Their approvals are not checked.
+    pub fn handovers(&self, network: &Network) -> Result<Vec<Handover>, FileError> {
+        let paths = self.numbered("handover-", ".toml")?;
+        paths
+            .iter()
+            .map(|path| read_handover(path, network))
+            .collect()
+    }
+
+    /// Adds a hand-over, and returns its file. Never replaces one.
+    pub fn add_handover(
+        &self,
+        network: &Network,
+        handover: &Handover,
+    ) -> Result<PathBuf, FileError> {
+        let path = self.dir.join(format!("handover-{}.toml", handover.epoch));
+        if !path.exists() {
+            config::create_secret(&path, handover_text(network, handover).as_bytes())?;
+        } else if read_handover(&path, network)?.digest() != handover.digest() {
+            return Err(FileError::new(
+                &path,
+                "is another hand-over for the same epoch",
+            ));
+        }
+        Ok(path)
+    }
+
+    fn numbered(&self, prefix: &str, suffix: &str) -> Result<Vec<PathBuf>, FileError> {
+        if !self
+            .dir
+            .try_exists()
+            .map_err(|error| FileError::new(&self.dir, error))?
+        {
+            return Ok(Vec::new());
+        }
+        let number = |path: &Path| -> Option<u32> {
+            path.file_name()?
+                .to_str()?
+                .strip_prefix(prefix)?
+                .strip_suffix(suffix)?
+                .parse()
+                .ok()
+        };
+        let mut paths: Vec<PathBuf> = fs::read_dir(&self.dir)
+            .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
+            .map_err(|error| FileError::new(&self.dir, error))?;
+        paths.retain(|path| number(path).is_some());
+        paths.sort_by_key(|path| number(path));
+        Ok(paths)
+    }
+}
+
+/// Makes a folder, and any above it that are missing, that only its owner can enter.
+pub fn create_private_dir(dir: &Path) -> Result<(), FileError> {
+    let created = fs::DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(dir);
+    created.map_err(|error| FileError::new(dir, error))
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SignerFile {
+    format: u32,
+    identity: PublicKey,
+    secret: String,
+    certificate: KeyCertificate,
+}
+
+/// No error quotes the file.
+fn read_signer(path: &Path) -> Result<Signer, FileError> {
+    let parse = |text: &str| {
+        let file = toml::from_str::<SignerFile>(text)
+            .ok()
+            .filter(|file| file.format == FORMAT)?;
+        let key = SecretKey::from_seed(hex::decode(file.secret).ok()?.try_into().ok()?);
+        Some(Signer {
+            identity: file.identity,
+            key,
+            certificate: file.certificate,
+        })
+    };
+    let signer = parse(&config::read_text(path, MAX_TOML_BYTES)?).ok_or_else(|| {
+        FileError::new(path, format!("not a signing key file of format {FORMAT}"))
+    })?;
+    if signer.certificate.key != signer.key.public()
+        || !signer.certificate.is_from(&signer.identity)
+    {
+        return Err(FileError::new(
+            path,
+            "its certificate is not its identity's for this key",
+        ));
+    }
+    Ok(signer)
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct HandoverFile {
+    format: u32,
+    network: Digest,
+    handover: Handover,
+}
+
+/// The text of a hand-over's file, be it a draft or approved.
+pub fn handover_text(network: &Network, handover: &Handover) -> String {
+    let file = HandoverFile {
+        format: FORMAT,
+        network: network.id(),
+        handover: handover.clone(),
+    };
+    toml::to_string(&file).expect("a hand-over has only TOML's types")
+}
+
+/// Reads what [`handover_text`] wrote. Its approvals are not checked.
+pub fn read_handover(path: &Path, network: &Network) -> Result<Handover, FileError> {
+    let file: HandoverFile = config::read_toml(path)?;
+    check_format(path, file.format, FORMAT)?;
+    if file.network != network.id() {
+        return Err(FileError::new(path, "is a hand-over of another network"));
+    }
+    Ok(file.handover)
+}
+
+/// Refuses a file whose `format` key is not the one that this release reads.
+pub fn check_format(path: &Path, found: u32, known: u32) -> Result<(), FileError> {
+    let cause = || format!("`format` is {found}, and this release reads format {known}");
+    if found == known {
+        Ok(())
+    } else {
+        Err(FileError::new(path, cause()))
+    }
+}

@@ -1,0 +1,14 @@
+//! How the roles of the Lanternway directory reach each other.
+//!
+//! An [`Endpoint`] names a server, a [`Transport`] opens a stream to it, and [`http`] makes a
+//! request on that stream. [`wire`] is the one home of every path and header.
+
+#![warn(missing_docs)]
+
+mod endpoint;
+pub mod http;
+mod transport;
+pub mod wire;
+
+pub use endpoint::{Endpoint, EndpointError, Host};
+pub use transport::{Connecting, Socks5, Stream, Tcp, Transport};

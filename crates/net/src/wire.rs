@@ -1,0 +1,94 @@
+//! The names in the public HTTP interface, shared by its clients and servers.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::time::Duration;
+
+use http::{HeaderMap, HeaderName};
+
+/// The document in use as text; with `/N`, that of period N.
+pub const DOCUMENT_PATH: &str = "/v1/document";
+/// Followed by the period held, or 0: the document in use as a delta from it, else the next one.
+pub const UPDATE_PREFIX: &str = "/v1/update/";
+/// Followed by the period held, or 0: waits for a newer document, and gives the newest as a delta.
+pub const NEXT_PREFIX: &str = "/v1/next/";
+/// Followed by a period: that document's parent, as a delta from it.
+pub const BEFORE_PREFIX: &str = "/v1/before/";
+/// The query that turns a long poll into a plain question.
+pub const NOW_QUERY: &str = "now";
+/// Where a relay posts its descriptor.
+pub const UPLOAD_PATH: &str = "/v1/upload";
+
+/// The period of the document that a reply rebuilds; on a 204, the newest that the server has.
+pub const PERIOD: HeaderName = HeaderName::from_static("lanternway-period");
+/// Other caches to try, as socket addresses with commas between them.
+pub const CACHES: HeaderName = HeaderName::from_static("lanternway-caches");
+/// How many milliseconds the server expects to pass before it starts on this reply's body.
+pub const WAIT: HeaderName = HeaderName::from_static("lanternway-wait");
+/// On a 409 to an upload, the revision that the next descriptor must exceed.
+pub const REVISION: HeaderName = HeaderName::from_static("lanternway-revision");
+/// On a probe, the name of the authority that sends it.
+pub const PROBER: HeaderName = HeaderName::from_static(lanternway_format::probe::PROBER_HEADER);
+
+/// The most addresses that are read from one [`CACHES`] header.
+pub const MAX_HINTS: usize = 16;
+/// The longest delta or snapshot that a client reads.
+pub const MAX_UPDATE_BYTES: usize = lanternway_codec::MAX_DELTA_BYTES;
+/// What a cold client asks for first. With its head, it fits TCP's initial window.
+pub const FIRST_RANGE_BYTES: u64 = 12 * 1024;
+/// The longest that a server holds a request for [`NEXT_PREFIX`] before it answers 204.
+pub const LONG_POLL: Duration = Duration::from_secs(20);
+
+/// The path that asks for an update from period `held`, or from nothing if it is 0.
+pub fn update_path(held: u64) -> String {
+    format!("{UPDATE_PREFIX}{held}")
+}
+
+/// The path that waits for a document after period `held`, or for any if it is 0.
+pub fn next_path(held: u64) -> String {
+    format!("{NEXT_PREFIX}{held}")
+}
+
+/// The path of one period's document as text.
+pub fn document_path(period: u64) -> String {
+    format!("{DOCUMENT_PATH}/{period}")
+}
+
+/// The value of a header that holds one number, such as [`PERIOD`], [`WAIT`] or [`REVISION`].
+pub fn number(headers: &HeaderMap, name: &HeaderName) -> Option<u64> {
+    headers.get(name)?.to_str().ok()?.parse().ok()
+}
+
+/// The value for a [`CACHES`] header.
+pub fn format_hints(caches: impl IntoIterator<Item = SocketAddr>) -> String {
+    let caches = caches.into_iter().take(MAX_HINTS);
+    caches
+        .map(|cache| cache.to_string())
+        .collect::<Vec<_>>()
+        .join(",")
+}
+
+/// The well-formed addresses among the first [`MAX_HINTS`] of a [`CACHES`] header.
+pub fn hints(headers: &HeaderMap) -> impl Iterator<Item = SocketAddr> {
+    let value = headers
+        .get(CACHES)
+        .and_then(|value| value.to_str().ok())
+        .unwrap_or("");
+    value
+        .split(',')
+        .take(MAX_HINTS)
+        .filter_map(|hint| hint.trim().parse().ok())
+}
+
+/// The bytes that a 206 reply carries, and the length of the whole.
+pub fn content_range(headers: &HeaderMap) -> Option<(Range<u64>, u64)> {
+    let value = headers.get(http::header::CONTENT_RANGE)?.to_str().ok()?;
+    let (span, total) = value.strip_prefix("bytes ")?.split_once('/')?;
+    let (first, last) = span.split_once('-')?;
+    let (first, last, total) = (
+        first.parse().ok()?,
+        last.parse::<u64>().ok()?,
+        total.parse().ok()?,
+    );
+    (first <= last && last < total).then(|| (first..last + 1, total))
+}

@@ -1,0 +1,64 @@
+//! Hosts an [`Archive`] and a [`Server`] in place of all nine authorities, for benchmarks.
+//!
+//! `origin FOLDER ADDRESS LAST` writes `FOLDER/network.toml` for an hourly network that is now in
+//! period `LAST`. Each `POST /publish` adds the next document: 8,000 relays with real churn.
+
+use std::error::Error;
+use std::future::ready;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::{Request, StatusCode};
+use lanternway_format::testing::TestNetwork;
+use lanternway_format::{Period, Timestamp};
+use lanternway_server::{Archive, Limits, Server, text_reply};
+use lanternway_testnet::swarm::{Addressing, Churn, Population};
+
+const HOUR: Duration = Duration::from_secs(3600);
+const RELAYS: usize = 8000;
+
+#[tokio::main]
+async fn main() -> Result<(), Box<dyn Error>> {
+    let arguments: Vec<String> = std::env::args().skip(1).collect();
+    let [folder, address, last] = &arguments[..] else {
+        return Err("usage: origin FOLDER ADDRESS LAST".into());
+    };
+    let (folder, address) = (PathBuf::from(folder), address.parse::<SocketAddr>()?);
+    let genesis = Timestamp::now() - HOUR * last.parse::<u32>()?.saturating_sub(1);
+    let test = TestNetwork::with(genesis, HOUR, |file| {
+        for member in &mut file.authorities {
+            member.url = format!("http://{address}");
+        }
+    });
+    let archive = Archive::open(&folder.join("origin"), &test.network)?;
+    std::fs::write(folder.join("network.toml"), test.network.file().to_toml())?;
+
+    let server = Server::bind(address, archive.clone(), Limits::default())?;
+    server.gate().open();
+    let population = Mutex::new(Population::new(RELAYS, [1; 32], Addressing::unserved()));
+    let routes = move |request: Request<Bytes>| {
+        if request.uri().path() != "/publish" {
+            return ready(text_reply(
+                StatusCode::SERVICE_UNAVAILABLE,
+                "this origin only publishes",
+            ));
+        }
+        let mut population = population.lock().expect("no panic under the lock");
+        population.step(&Churn::default());
+        let parent = archive.newest();
+        let period = parent
+            .as_ref()
+            .map_or(Period(1), |parent| parent.period().next());
+        let document = test.sign(test.body(period, parent.as_ref(), population.entries()));
+        ready(
+            match tokio::task::block_in_place(|| archive.insert(document)) {
+                Ok(_) => text_reply(StatusCode::OK, period),
+                Err(error) => text_reply(StatusCode::INTERNAL_SERVER_ERROR, error),
+            },
+        )
+    };
+    match server.serve(routes).await {}
+}

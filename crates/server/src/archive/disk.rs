@@ -1,0 +1,144 @@
+//! The archive's folder: for each document, a file with a header and its snapshot.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use bytes::{Buf, BufMut, Bytes};
+use lanternway_files::config::{self, FileError};
+use lanternway_format::{Digest, MAX_DOCUMENT_BYTES, Period};
+
+use super::ArchiveError;
+
+const MAGIC: &[u8] = b"lanternway archive\n";
+const FORMAT: u8 = 1;
+/// The magic, the format, the network, the parent's period and the snapshot's digest.
+const HEADER_BYTES: usize = MAGIC.len() + 1 + 32 + 8 + 32;
+const EXTENSION: &str = ".snapshot";
+
+pub(super) struct Disk {
+    folder: PathBuf,
+    network: Digest,
+}
+
+struct Header {
+    parent: Period,
+    snapshot: Digest,
+}
+
+impl Disk {
+    /// Also returns each stored period with its parent. Damaged files are left out.
+    pub(super) fn open(
+        folder: &Path,
+        network: Digest,
+    ) -> Result<(Self, BTreeMap<Period, Period>), ArchiveError> {
+        let disk = Self {
+            folder: folder.into(),
+            network,
+        };
+        let failed = |error| FileError::new(folder, error);
+        fs::create_dir_all(folder).map_err(failed)?;
+        let mut parents = BTreeMap::new();
+        for entry in fs::read_dir(folder).map_err(failed)? {
+            let entry = entry.map_err(failed)?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if name.starts_with('.') && name.contains(EXTENSION) {
+                // A write that a kill cut short.
+                fs::remove_file(entry.path()).map_err(failed)?;
+            } else if let Some(Ok(period)) = name.strip_suffix(EXTENSION).map(str::parse) {
+                match disk.read_header(Period(period)) {
+                    Ok(header) => drop(parents.insert(Period(period), header.parent)),
+                    Err(error @ ArchiveError::Damaged { .. }) => tracing::warn!("{error}"),
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok((disk, parents))
+    }
+
+    pub(super) fn write(
+        &self,
+        period: Period,
+        parent: Period,
+        snapshot: &[u8],
+    ) -> Result<(), ArchiveError> {
+        let mut content = Vec::with_capacity(HEADER_BYTES + snapshot.len());
+        content.put_slice(MAGIC);
+        content.put_u8(FORMAT);
+        content.put_slice(&self.network.0);
+        content.put_u64(parent.0);
+        content.put_slice(&Digest::of(snapshot).0);
+        content.put_slice(snapshot);
+        Ok(config::write_atomically(&self.path(period), &content)?)
+    }
+
+    pub(super) fn read(&self, period: Period) -> Result<Bytes, ArchiveError> {
+        let content = config::read_bytes(&self.path(period), MAX_DOCUMENT_BYTES as u64)?;
+        let header = self.parse_header(period, &content)?;
+        let snapshot = Bytes::from(content).slice(HEADER_BYTES..);
+        if Digest::of(&snapshot) != header.snapshot {
+            return Err(self.damaged(period, "its checksum is wrong"));
+        }
+        Ok(snapshot)
+    }
+
+    pub(super) fn remove(&self, period: Period) {
+        let path = self.path(period);
+        if let Err(error) = fs::remove_file(&path)
+            && error.kind() != std::io::ErrorKind::NotFound
+        {
+            tracing::warn!("can't remove {}: {error}", path.display());
+        }
+    }
+
+    pub(super) fn damaged(&self, period: Period, cause: impl ToString) -> ArchiveError {
+        ArchiveError::Damaged {
+            path: self.path(period),
+            cause: cause.to_string(),
+        }
+    }
+
+    fn read_header(&self, period: Period) -> Result<Header, ArchiveError> {
+        let path = self.path(period);
+        let mut header = Vec::new();
+        File::open(&path)
+            .and_then(|file| file.take(HEADER_BYTES as u64).read_to_end(&mut header))
+            .map_err(|error| FileError::new(&path, error))?;
+        self.parse_header(period, &header)
+    }
+
+    fn parse_header(&self, period: Period, content: &[u8]) -> Result<Header, ArchiveError> {
+        let Some(mut fields) = content
+            .get(..HEADER_BYTES)
+            .and_then(|header| header.strip_prefix(MAGIC))
+        else {
+            return Err(self.damaged(period, "it has no header"));
+        };
+        let digest = |fields: &mut &[u8]| {
+            let mut digest = Digest::default();
+            fields.copy_to_slice(&mut digest.0);
+            digest
+        };
+        let format = fields.get_u8();
+        if format != FORMAT {
+            return Err(ArchiveError::Format {
+                path: self.path(period),
+                format,
+            });
+        }
+        if digest(&mut fields) != self.network {
+            return Err(ArchiveError::OtherNetwork {
+                path: self.path(period),
+            });
+        }
+        Ok(Header {
+            parent: Period(fields.get_u64()),
+            snapshot: digest(&mut fields),
+        })
+    }
+
+    fn path(&self, period: Period) -> PathBuf {
+        self.folder.join(format!("{period}{EXTENSION}"))
+    }
+}

@@ -1,0 +1,358 @@
+//! Verified documents on disk, and the replies made from them in memory.
+//!
+//! Only the newest two documents, the one in use and the next, stay in memory. One thread builds
+//! each delta once: when it is first asked for, or in a cache the common ones ahead. So whatever
+//! is requested, a period costs at most one build for each document held.
+
+mod disk;
+mod hints;
+mod replies;
+mod shared;
+
+use std::ops::Bound::{Excluded, Unbounded};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, Mutex};
+
+use lanternway_files::config::FileError;
+use lanternway_format::{Document, Network, Period, Schedule, Trust};
+use tokio::sync::{oneshot, watch};
+
+use disk::Disk;
+pub(crate) use hints::Hints;
+pub(crate) use replies::{Finished, Form, Item};
+use shared::{DOCUMENTS_IN_MEMORY, Index, Job, Shared};
+
+/// How many documents are kept: a week, at hourly periods.
+pub const HISTORY_DOCUMENTS: usize = 168;
+/// Nearly every client that isn't cold is at most this many documents behind.
+pub(crate) const COMMON_LAG: usize = 12;
+
+/// A history of documents in one folder. Cloning is cheap, and clones share everything.
+#[derive(Clone)]
+pub struct Archive {
+    shared: Arc<Shared>,
+    /// `None` only wakes the worker, which ends when the last of these is dropped.
+    jobs: Sender<Option<Job>>,
+}
+
+/// Why an archive can't be opened, read or written.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message names its fields")]
+pub enum ArchiveError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error("{} is damaged, and is not served: {cause}", path.display())]
+    Damaged { path: PathBuf, cause: String },
+    #[error("{} has format {format}, which this release doesn't read", path.display())]
+    Format { path: PathBuf, format: u8 },
+    #[error("{} belongs to another network; give each network its own data folder", path.display())]
+    OtherNetwork { path: PathBuf },
+}
+
+impl Archive {
+    /// Opens or creates the archive in `folder`. A damaged document is logged and left out.
+    pub fn open(folder: &Path, network: &Network) -> Result<Self, ArchiveError> {
+        let (disk, parents) = Disk::open(folder, network.id())?;
+        let shared = Arc::new(Shared {
+            disk,
+            trust: Trust::new(network.clone()),
+            index: Mutex::new(Index {
+                parents,
+                ..Index::default()
+            }),
+            unwritten: Mutex::default(),
+            newest: watch::Sender::new(None),
+        });
+        let (jobs, queue) = mpsc::channel();
+        let archive = Self {
+            shared: shared.clone(),
+            jobs,
+        };
+        for period in archive.periods().into_iter().rev() {
+            match archive.load(period) {
+                Ok(Some(document)) => shared.index().remember(document),
+                Ok(None) | Err(ArchiveError::Damaged { .. }) => {}
+                Err(error) => return Err(error),
+            }
+            if shared.index().recent.len() == DOCUMENTS_IN_MEMORY {
+                break;
+            }
+        }
+        shared
+            .newest
+            .send_replace(archive.newest().map(|newest| newest.period()));
+        std::thread::Builder::new()
+            .name("archive".into())
+            .spawn(move || shared.work_until_dropped(&queue))
+            .map_err(|error| FileError::new(folder, error))?;
+        Ok(archive)
+    }
+
+    /// Adds a document, and returns whether it was new. The first copy of a period stays.
+    ///
+    /// Blocks until the document is durable. It is served before that, even if the write fails,
+    /// in which case inserting it again repeats the write.
+    pub fn insert(&self, document: Document) -> Result<bool, ArchiveError> {
+        let mut unwritten = self
+            .shared
+            .unwritten
+            .lock()
+            .expect("no panic under the lock");
+        let period = document.period();
+        let parent = document
+            .body()
+            .parent
+            .map_or(Period(0), |parent| parent.period);
+        let write = |snapshot: &[u8]| self.shared.disk.write(period, parent, snapshot);
+        unwritten.retain(|period| self.holds(*period));
+        if unwritten.contains(&period) {
+            let first_copy = self.shared.index().recent.get(&period).cloned();
+            write(&lanternway_codec::encode(
+                None,
+                &first_copy.unwrap_or(document),
+            ))?;
+            unwritten.remove(&period);
+            return Ok(false);
+        }
+        let (later, is_held) = {
+            let index = self.shared.index();
+            (
+                index.parents.range(period..).count(),
+                index.parents.contains_key(&period),
+            )
+        };
+        if is_held || later >= HISTORY_DOCUMENTS {
+            return Ok(false);
+        }
+        let written = if later < DOCUMENTS_IN_MEMORY {
+            write(&self.publish(document, parent).bytes)
+        } else {
+            // An old document is served from the disk, so it must be there first.
+            write(&lanternway_codec::encode(None, &document))?;
+            self.shared.index().parents.insert(period, parent);
+            Ok(())
+        };
+        if written.is_err() {
+            unwritten.insert(period);
+        }
+        self.tidy();
+        written.map(|()| true)
+    }
+
+    /// The document of the latest period held.
+    pub fn newest(&self) -> Option<Document> {
+        self.shared.index().recent.values().next_back().cloned()
+    }
+
+    /// The document of this period, if it is held. Blocks while an older one is read.
+    pub fn load(&self, period: Period) -> Result<Option<Document>, ArchiveError> {
+        let Some(document) = self.shared.read(period)? else {
+            return Ok(None);
+        };
+        let verified = self.shared.trust.verify(document);
+        verified.map(Some).map_err(|error| {
+            self.shared
+                .forget(period, self.shared.disk.damaged(period, error))
+        })
+    }
+
+    /// The periods held, oldest first.
+    pub fn periods(&self) -> Vec<Period> {
+        self.shared.index().parents.keys().copied().collect()
+    }
+
+    /// Follows the latest period held.
+    pub fn subscribe(&self) -> watch::Receiver<Option<Period>> {
+        self.shared.newest.subscribe()
+    }
+
+    /// From now on builds the common deltas unasked. An authority, which few clients ask, doesn't.
+    pub fn build_ahead(&self) {
+        self.shared.index().builds_ahead = true;
+        self.order_common();
+    }
+
+    /// When the network's periods are.
+    pub fn schedule(&self) -> &Schedule {
+        self.shared.trust.network().schedule()
+    }
+
+    pub(crate) fn newest_period(&self) -> Option<Period> {
+        *self.shared.newest.borrow()
+    }
+
+    /// The latest period held that isn't after `current`.
+    pub fn in_use(&self, current: Period) -> Option<Period> {
+        self.shared.index().in_use(current)
+    }
+
+    /// What a client that holds `held` is sent during `current`: the document in use, else the next.
+    pub(crate) fn update(&self, held: Period, current: Period) -> Option<Item> {
+        let index = self.shared.index();
+        let after = || {
+            index
+                .parents
+                .range((Excluded(held), Unbounded))
+                .next()
+                .map(|(period, _)| *period)
+        };
+        let target = index
+            .in_use(current)
+            .filter(|in_use| held < *in_use)
+            .or_else(after)?;
+        Some(index.item(held, target))
+    }
+
+    /// The newest document, if it is later than `held`.
+    pub(crate) fn after(&self, held: Period) -> Option<Item> {
+        let index = self.shared.index();
+        let (&newest, _) = index
+            .recent
+            .last_key_value()
+            .filter(|(newest, _)| held < **newest)?;
+        Some(index.item(held, newest))
+    }
+
+    /// The parent of `child` as a delta from it, if both are held.
+    pub(crate) fn before(&self, child: Period) -> Option<Item> {
+        let index = self.shared.index();
+        let parent = index
+            .parents
+            .get(&child)
+            .filter(|parent| index.parents.contains_key(parent))?;
+        Some(index.item(child, *parent))
+    }
+
+    /// The latest of the newest `depth` documents whose parent should be held, and isn't.
+    pub(crate) fn orphan(&self, depth: usize) -> Option<Period> {
+        let index = self.shared.index();
+        let mut newest = index
+            .parents
+            .iter()
+            .rev()
+            .take(depth.min(HISTORY_DOCUMENTS - 1));
+        let lacks = |parent: &Period| parent.0 != 0 && !index.parents.contains_key(parent);
+        newest
+            .find(|(_, parent)| lacks(parent))
+            .map(|(child, _)| *child)
+    }
+
+    pub(crate) fn holds(&self, period: Period) -> bool {
+        self.shared.index().parents.contains_key(&period)
+    }
+
+    pub(crate) fn is_in_memory(&self, period: Period) -> bool {
+        self.shared.index().recent.contains_key(&period)
+    }
+
+    pub(crate) fn hints(&self) -> Option<Arc<Hints>> {
+        self.shared.index().hints.clone()
+    }
+
+    pub(crate) fn reply_bytes(&self) -> usize {
+        self.shared.index().replies.bytes()
+    }
+
+    /// The item's bytes, once built. `None` if a document that it needs is lost.
+    pub(crate) async fn finished(&self, item: Item) -> Option<Arc<Finished>> {
+        let mut built = {
+            let replies = &mut self.shared.index().replies;
+            if let Some(finished) = replies.get(item) {
+                return Some(finished);
+            }
+            replies.request(item)
+        };
+        self.send(None);
+        built.wait_for(Option::is_some).await.ok()?.clone()
+    }
+
+    /// Runs blocking work on the archive's thread, unless the caller has gone by then.
+    ///
+    /// Every thread that handles a whole document keeps megabytes of heap afterwards, so one does all.
+    pub(crate) async fn work<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let (archive, (sender, result)) = (self.clone(), oneshot::channel());
+        self.send(Some(Box::new(move || {
+            if !sender.is_closed() {
+                let _gone_meanwhile = sender.send(work(&archive));
+            }
+        })));
+        result.await.expect("the worker doesn't panic")
+    }
+
+    fn send(&self, job: Option<Job>) {
+        self.jobs.send(job).expect("the worker doesn't panic");
+    }
+
+    /// Starts serving a document from memory, and returns its snapshot.
+    fn publish(&self, document: Document, parent: Period) -> Arc<Finished> {
+        let target = document.period();
+        let snapshot = Item {
+            target,
+            form: Form::Snapshot,
+        };
+        let previous = self.newest_period().filter(|newest| *newest < target);
+        let step = previous.map(|base| Item {
+            target,
+            form: Form::DeltaFrom(base),
+        });
+        let mut index = self.shared.index();
+        index.parents.insert(target, parent);
+        index.remember(document.clone());
+        step.into_iter()
+            .chain([snapshot])
+            .for_each(|item| index.replies.reserve(item));
+        drop(index);
+        self.shared
+            .newest
+            .send_modify(|newest| *newest = Some(target).max(*newest));
+        // Followers are waiting for this delta, so nothing goes before it.
+        if let Some(step) = step {
+            self.shared.build(step);
+        }
+        let finished = Finished::new(target, lanternway_codec::encode(None, &document).into());
+        self.shared
+            .index()
+            .replies
+            .finish(snapshot, Some(finished.clone()));
+        finished
+    }
+
+    fn tidy(&self) {
+        let mut index = self.shared.index();
+        let excess = index.parents.len().saturating_sub(HISTORY_DOCUMENTS);
+        let dropped: Vec<_> = (0..excess)
+            .filter_map(|_| index.parents.pop_first())
+            .collect();
+        drop(index);
+        self.shared.drop_unwanted_replies();
+        for (period, _) in dropped {
+            self.shared.disk.remove(period);
+        }
+        self.order_common();
+    }
+
+    fn order_common(&self) {
+        let Index {
+            parents,
+            recent,
+            replies,
+            builds_ahead,
+            ..
+        } = &mut *self.shared.index();
+        let Some((&target, _)) = recent.last_key_value().filter(|_| *builds_ahead) else {
+            return;
+        };
+        let bases = parents.range(..target).rev().take(COMMON_LAG);
+        for form in bases
+            .map(|(base, _)| Form::DeltaFrom(*base))
+            .chain([Form::Snapshot])
+        {
+            replies.expect(Item { target, form });
+        }
+        self.send(None);
+    }
+}

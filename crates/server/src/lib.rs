@@ -1,0 +1,20 @@
+//! Keeps the Lanternway directory's documents, and serves them. Authorities and caches share it.
+//!
+//! An [`Archive`] holds verified documents and the replies made from them. A [`Server`] answers
+//! downloads from an archive, and hands other requests to its host. A [`Follower`] fills an
+//! archive from other servers.
+
+#![warn(missing_docs)]
+
+mod archive;
+mod follow;
+mod metrics;
+mod open_files;
+mod server;
+
+pub use archive::{Archive, ArchiveError, HISTORY_DOCUMENTS};
+pub use follow::sources::{FOLLOWERS_PER_AUTHORITY, Kind, Sources, search_step};
+pub use follow::{Follower, fill_history};
+pub use metrics::Metrics;
+pub use open_files::raise_open_files_limit;
+pub use server::{Gate, Limits, MAX_HEAD_BYTES, Server, text_reply};

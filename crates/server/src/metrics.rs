@@ -1,0 +1,89 @@
+//! Counts of what a server does. None depends on who asked.
+
+use prometheus::core::Collector;
+use prometheus::{IntCounter, IntCounterVec, IntGauge, Opts, Registry, TextEncoder};
+
+/// A download server's counters and gauges.
+pub struct Metrics {
+    registry: Registry,
+    pub(crate) deltas: IntCounter,
+    pub(crate) snapshots: IntCounter,
+    pub(crate) texts: IntCounter,
+    pub(crate) unchanged: IntCounter,
+    pub(crate) shed: IntCounter,
+    pub(crate) refused: IntCounter,
+    pub(crate) sent_bytes: IntCounter,
+    pub(crate) timed_out: IntCounter,
+    pub(crate) evicted: IntCounter,
+    pub(crate) connections: IntGauge,
+    pub(crate) followers: IntGauge,
+    pub(crate) backlog_bytes: IntGauge,
+    pub(crate) reply_bytes: IntGauge,
+    pub(crate) documents: IntGauge,
+    pub(crate) newest_period: IntGauge,
+    pub(crate) periods_behind: IntGauge,
+}
+
+impl Metrics {
+    /// The media type of what [`Self::render`] gives.
+    pub const CONTENT_TYPE: &str = prometheus::TEXT_FORMAT;
+
+    pub(crate) fn new() -> Self {
+        let registry =
+            Registry::new_custom(Some("lanternway".into()), None).expect("a valid prefix");
+        let gauge = |name, help| register(&registry, IntGauge::new(name, help));
+        let counters = |name, help, label| {
+            register(
+                &registry,
+                IntCounterVec::new(Opts::new(name, help), &[label]),
+            )
+        };
+        let replies = counters("downloads_total", "Replies to downloads.", "result");
+        let dropped = counters(
+            "connections_dropped_total",
+            "Connections that the server cut.",
+            "cause",
+        );
+        let sent = IntCounter::new("download_bytes_total", "Body bytes handed to the kernel.");
+        Self {
+            deltas: replies.with_label_values(&["delta"]),
+            snapshots: replies.with_label_values(&["snapshot"]),
+            texts: replies.with_label_values(&["text"]),
+            unchanged: replies.with_label_values(&["unchanged"]),
+            shed: replies.with_label_values(&["shed"]),
+            refused: replies.with_label_values(&["refused"]),
+            sent_bytes: register(&registry, sent),
+            timed_out: dropped.with_label_values(&["timeout"]),
+            evicted: dropped.with_label_values(&["room"]),
+            connections: gauge("connections", "Open connections on the public port."),
+            followers: gauge("followers", "Requests that wait for the next document."),
+            backlog_bytes: gauge("backlog_bytes", "Reply bytes that wait for the link."),
+            reply_bytes: gauge("archive_reply_bytes", "Finished replies held in memory."),
+            documents: gauge("archive_documents", "Documents held."),
+            newest_period: gauge("archive_newest_period", "The latest period held."),
+            periods_behind: gauge(
+                "archive_periods_behind",
+                "How far that is behind the clock.",
+            ),
+            registry,
+        }
+    }
+
+    /// All of them in Prometheus's text format. Gauges are at most a second old.
+    pub fn render(&self) -> String {
+        TextEncoder::new()
+            .encode_to_string(&self.registry.gather())
+            .expect("named, non-empty families")
+    }
+}
+
+fn register<M: Collector + Clone + 'static>(
+    registry: &Registry,
+    metric: prometheus::Result<M>,
+) -> M {
+    let metric = metric.expect("a valid name");
+    registry
+        .register(Box::new(metric.clone()))
+        .expect("a new name");
+    metric
+}

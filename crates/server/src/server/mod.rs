@@ -1,0 +1,355 @@
+//! The public HTTP port of a cache or an authority.
+
+mod body;
+mod connections;
+mod downloads;
+mod socket;
+mod uplink;
+
+use std::convert::Infallible;
+use std::fmt::Display;
+use std::future::poll_fn;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::header::{CONNECTION, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use http::{HeaderValue, Request, Response, StatusCode, Version};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use hyper::body::{Body, Incoming};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use lanternway_format::Timestamp;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use socket2::{Domain, SockRef, Type};
+use tokio::io::Interest;
+use tokio::net::TcpStream;
+
+use crate::{Archive, Metrics};
+use body::Paced;
+use connections::{Connections, Progress};
+use downloads::{Download, Downloads};
+use socket::Socket;
+use uplink::{SMALL_BYTES, Uplink};
+
+/// The longest request line and headers.
+pub const MAX_HEAD_BYTES: usize = 16 * 1024;
+
+const PLAIN_TEXT: HeaderValue = HeaderValue::from_static("text/plain; charset=utf-8");
+/// The kernel lowers this to `net.core.somaxconn`.
+const BACKLOG: i32 = 65_535;
+/// The status line, and the date and length that hyper adds.
+const FIXED_HEAD_BYTES: usize = 100;
+/// How many connections are accepted before those already open get a turn.
+const ACCEPTS_IN_A_ROW: usize = 32;
+const NO_ROOM_PAUSE: Duration = Duration::from_millis(5);
+
+/// What a server allows.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The rate that replies are paced to, in kB/s, packet headers included.
+    pub capacity_kb_s: u32,
+    /// Open connections. It is lowered to half of the process's limit on open files.
+    pub max_connections: usize,
+    /// The longest request body.
+    pub max_body_bytes: usize,
+    /// How long a peer may take over a whole request, stay idle, or read nothing.
+    pub patience: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            capacity_kb_s: 12_500,
+            max_connections: 4096,
+            max_body_bytes: 16 * 1024,
+            patience: Duration::from_secs(10),
+        }
+    }
+}
+
+/// Keeps clients' downloads out until the host has caught up. It starts closed.
+#[derive(Clone, Debug, Default)]
+pub struct Gate(Arc<AtomicBool>);
+
+impl Gate {
+    /// Lets downloads in, for good.
+    pub fn open(&self) {
+        self.0.store(true, Ordering::Release);
+    }
+
+    /// Whether [`open`](Self::open) has been called.
+    pub fn is_open(&self) -> bool {
+        self.0.load(Ordering::Acquire)
+    }
+}
+
+/// A reply whose body is one line of text, such as the cause of a refusal.
+pub fn text_reply(status: StatusCode, text: impl Display) -> Response<Bytes> {
+    let mut reply = Response::new(format!("{text}\n").into());
+    *reply.status_mut() = status;
+    reply.headers_mut().insert(CONTENT_TYPE, PLAIN_TEXT);
+    reply
+        .headers_mut()
+        .insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    reply
+}
+
+/// A listening port that serves an archive's documents, and its host's own routes.
+pub struct Server {
+    listener: socket2::Socket,
+    address: SocketAddr,
+    downloads: Downloads,
+    limits: Limits,
+}
+
+struct Service<R> {
+    downloads: Downloads,
+    routes: R,
+    limits: Limits,
+    http: http1::Builder,
+}
+
+impl Server {
+    /// Starts listening, and raises the process's limit on open files as far as it may go.
+    pub fn bind(address: SocketAddr, archive: Archive, mut limits: Limits) -> io::Result<Self> {
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        setrlimit(
+            Resource::Nofile,
+            Rlimit {
+                current: maximum,
+                maximum,
+            },
+        )?;
+        let half = maximum.map_or(usize::MAX, |files| files as usize / 2);
+        limits.max_connections = limits.max_connections.min(half);
+
+        let uplink = Uplink::new(limits.capacity_kb_s, limits.max_connections / 4);
+        let listener = socket2::Socket::new(
+            Domain::for_address(address),
+            Type::STREAM.nonblocking(),
+            None,
+        )?;
+        listener.set_reuse_address(true)?;
+        // Accepted sockets inherit these three. The last frees a closed one that isn't being read.
+        listener.set_tcp_nodelay(true)?;
+        listener.set_tcp_notsent_lowat(u32::try_from(uplink.chunk_bytes()).unwrap_or(u32::MAX))?;
+        listener.set_tcp_user_timeout(Some(limits.patience * 2))?;
+        lanternway_files::take_over(
+            || listener.bind(&address.into()),
+            |error| error.kind() == io::ErrorKind::AddrInUse,
+        )?;
+        listener.listen(BACKLOG)?;
+        Ok(Self {
+            address: listener.local_addr()?.as_socket().unwrap_or(address),
+            listener,
+            downloads: Downloads::new(archive, uplink, limits.max_followers()),
+            limits,
+        })
+    }
+
+    /// Where it listens.
+    pub fn local_addr(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// The gate, which the host must open.
+    pub fn gate(&self) -> Gate {
+        self.downloads.gate.clone()
+    }
+
+    /// Its metrics, for the host to publish.
+    pub fn metrics(&self) -> Arc<Metrics> {
+        self.downloads.metrics.clone()
+    }
+
+    /// Serves for ever. Dropping the future closes the port and every connection.
+    ///
+    /// `routes` gets each request that isn't a download, with its whole body, and the peer's
+    /// [`SocketAddr`] among its extensions. Its small replies are never queued or shed.
+    pub async fn serve<R, F>(self, routes: R) -> Infallible
+    where
+        R: Fn(Request<Bytes>) -> F + Send + Sync + 'static,
+        F: Future<Output = Response<Bytes>> + Send + 'static,
+    {
+        let mut http = http1::Builder::new();
+        http.max_buf_size(MAX_HEAD_BYTES).header_read_timeout(None);
+        let service = Arc::new(Service {
+            downloads: self.downloads,
+            routes,
+            limits: self.limits,
+            http,
+        });
+        // Only for its readiness: tokio's own listener would register every socket that it accepts.
+        let listener =
+            TcpStream::from_std(self.listener.into()).expect("the runtime takes a socket");
+        tokio::select! {
+            never = service.downloads.uplink.run() => never,
+            never = service.accept(&listener) => never,
+        }
+    }
+}
+
+impl Limits {
+    fn max_followers(&self) -> usize {
+        self.max_connections / 4
+    }
+}
+
+impl<R, F> Service<R>
+where
+    R: Fn(Request<Bytes>) -> F + Send + Sync + 'static,
+    F: Future<Output = Response<Bytes>> + Send + 'static,
+{
+    async fn accept(self: &Arc<Self>, listener: &TcpStream) -> Infallible {
+        let metrics = &self.downloads.metrics;
+        let mut connections = Connections::new();
+        let mut sweeps =
+            tokio::time::interval((self.limits.patience / 4).min(Duration::from_secs(1)));
+        let accept = || SockRef::from(listener).accept4(libc::SOCK_NONBLOCK | libc::SOCK_CLOEXEC);
+        let mut accepted_count = 0_usize;
+        loop {
+            let accepted = tokio::select! {
+                biased;
+                _ = sweeps.tick() => {
+                    metrics.timed_out.inc_by(connections.expire(self.limits.patience) as u64);
+                    self.update_gauges(connections.count());
+                    continue;
+                }
+                accepted = listener.async_io(Interest::READABLE, accept) => accepted,
+            };
+            let mut is_full = accepted
+                .as_ref()
+                .is_err_and(|error| error.kind() != io::ErrorKind::ConnectionAborted);
+            if let Ok((socket, peer)) = accepted {
+                let progress = Progress::new();
+                let socket = Socket::new(socket, progress.clone());
+                connections.start(
+                    progress.clone(),
+                    self.clone().converse(socket, peer.as_socket(), progress),
+                );
+            }
+            while is_full || connections.count() > self.limits.max_connections {
+                is_full = false;
+                match connections.evict() {
+                    0 => tokio::time::sleep(NO_ROOM_PAUSE).await,
+                    evicted => metrics.evicted.inc_by(evicted as u64),
+                }
+                tokio::task::yield_now().await;
+            }
+            accepted_count += 1;
+            if accepted_count.is_multiple_of(ACCEPTS_IN_A_ROW) {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    async fn converse(
+        self: Arc<Self>,
+        mut socket: Socket,
+        peer: Option<SocketAddr>,
+        progress: Arc<Progress>,
+    ) {
+        if !matches!(poll_fn(|context| socket.poll_fill(context)).await, Ok(true)) {
+            return;
+        }
+        let service = service_fn(|request| async {
+            let mut reply = self.reply(request, peer, &progress).await;
+            let headers = reply
+                .headers()
+                .iter()
+                .map(|(name, value)| name.as_str().len() + value.len() + 4);
+            self.downloads
+                .uplink
+                .charge(FIXED_HEAD_BYTES + headers.sum::<usize>() + reply.body().unpaced_bytes());
+            progress.set_snapshot(reply.extensions_mut().remove());
+            reply.body_mut().report_to(progress.clone());
+            Ok::<_, Infallible>(reply)
+        });
+        // Boxed apart, so that a connection that has sent nothing stays small.
+        let _peers_fault = Box::pin(self.http.serve_connection(socket, service)).await;
+    }
+
+    async fn reply(
+        &self,
+        request: Request<Incoming>,
+        peer: Option<SocketAddr>,
+        progress: &Progress,
+    ) -> Response<Paced> {
+        let (mut head, body) = request.into_parts();
+        let is_last = match head.headers.get(CONNECTION) {
+            Some(value) => value.as_bytes().eq_ignore_ascii_case(b"close"),
+            None => head.version == Version::HTTP_10,
+        };
+        if let Some(download) = Download::parse(&head.uri) {
+            progress.begin_reply(is_last && body.is_end_stream());
+            return self.downloads.reply(download, &head).await;
+        }
+
+        let body = match self.read(body).await {
+            Ok(body) => body,
+            Err(refusal) => return refusal,
+        };
+        progress.begin_reply(is_last);
+        if progress.is_first_try() {
+            // The host's work, such as checking a signature, must not hold up accepting.
+            tokio::task::yield_now().await;
+        }
+        peer.map(|peer| head.extensions.insert(peer));
+        let reply = (self.routes)(Request::from_parts(head, body)).await;
+        if reply.body().len() <= SMALL_BYTES {
+            return reply.map(Paced::at_once);
+        }
+        let sent_bytes = self.downloads.metrics.sent_bytes.clone();
+        match self.downloads.uplink.admit(reply.body().len()) {
+            Some(transfer) => reply.map(|bytes| Paced::new(bytes, Some(transfer), sent_bytes)),
+            None => self.downloads.shed("busy", false),
+        }
+    }
+
+    async fn read(&self, body: Incoming) -> Result<Bytes, Response<Paced>> {
+        let limit = self.limits.max_body_bytes;
+        let too_large = || {
+            let cause = format!("the request's body is longer than the limit of {limit} bytes");
+            self.downloads.refuse(StatusCode::PAYLOAD_TOO_LARGE, &cause)
+        };
+        if body.size_hint().lower() > limit as u64 {
+            return Err(too_large());
+        }
+        match Limited::new(body, limit).collect().await {
+            Ok(body) => Ok(body.to_bytes()),
+            Err(error) if error.is::<LengthLimitError>() => Err(too_large()),
+            Err(_) => Err(self.downloads.refuse(
+                StatusCode::BAD_REQUEST,
+                "the request's body is cut short or malformed",
+            )),
+        }
+    }
+
+    fn update_gauges(&self, connections: usize) {
+        let Downloads {
+            archive,
+            uplink,
+            metrics,
+            followers,
+            ..
+        } = &self.downloads;
+        let newest = archive.newest_period().unwrap_or_default();
+        let current = archive.schedule().period_at(Timestamp::now());
+        let (small, large) = uplink.backlog_bytes();
+        metrics.connections.set(connections as i64);
+        metrics
+            .followers
+            .set((self.limits.max_followers() - followers.available_permits()) as i64);
+        metrics.backlog_bytes.set((small + large) as i64);
+        metrics.reply_bytes.set(archive.reply_bytes() as i64);
+        metrics.documents.set(archive.periods().len() as i64);
+        metrics.newest_period.set(newest.0 as i64);
+        metrics
+            .periods_behind
+            .set(current.0.saturating_sub(newest.0) as i64);
+    }
+}

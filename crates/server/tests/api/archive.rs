@@ -1,0 +1,151 @@
+use std::fs;
+
+use lanternway_format::testing::TestNetwork;
+use lanternway_format::{Document, Period, Timestamp};
+use lanternway_server::{Archive, ArchiveError, HISTORY_DOCUMENTS};
+use tempfile::TempDir;
+
+use crate::support::{HOUR, chain, relays};
+
+fn network() -> TestNetwork {
+    TestNetwork::new(Timestamp::from_secs(1_800_000_000), HOUR)
+}
+
+fn stored(periods: impl IntoIterator<Item = u64>) -> (TempDir, Vec<Document>) {
+    let folder = TempDir::new().unwrap();
+    let documents = chain(&network(), periods, relays(3));
+    let archive = open(&folder).unwrap();
+    for document in &documents {
+        assert!(archive.insert(document.clone()).unwrap());
+    }
+    (folder, documents)
+}
+
+fn open(folder: &TempDir) -> Result<Archive, ArchiveError> {
+    Archive::open(folder.path(), &network().network)
+}
+
+#[test]
+fn documents_survive_a_restart() {
+    let (folder, documents) = stored([1, 2, 5, 6]);
+    let archive = open(&folder).unwrap();
+    assert_eq!(archive.periods(), [1, 2, 5, 6].map(Period));
+    assert_eq!(archive.newest().as_ref(), documents.last());
+    assert_eq!(*archive.subscribe().borrow(), Some(Period(6)));
+    assert_eq!(
+        archive.load(Period(1)).unwrap().unwrap().text(),
+        documents[0].text()
+    );
+    assert_eq!(archive.load(Period(3)).unwrap(), None);
+}
+
+#[test]
+fn a_week_is_kept_and_no_more() {
+    let (folder, documents) = stored(1..=HISTORY_DOCUMENTS as u64 + 2);
+    assert_eq!(
+        fs::read_dir(folder.path()).unwrap().count(),
+        HISTORY_DOCUMENTS
+    );
+    let archive = open(&folder).unwrap();
+    assert_eq!(archive.periods()[0], Period(3));
+    assert!(!archive.insert(documents[1].clone()).unwrap());
+}
+
+#[test]
+fn the_first_copy_of_a_period_stays() {
+    let (folder, documents) = stored([1]);
+    let test = network();
+    let fewer = test.sign_by((**documents[0].body()).clone(), 0..6);
+    let archive = open(&folder).unwrap();
+    assert!(!archive.insert(test.trust().verify(fewer).unwrap()).unwrap());
+    assert_eq!(archive.newest().unwrap().signatures().len(), 9);
+}
+
+#[test]
+fn a_damaged_file_is_left_out_until_it_is_stored_again() {
+    let (folder, documents) = stored(1..=5);
+    let path = |period: u64| folder.path().join(format!("{period}.snapshot"));
+    for period in [1, 5] {
+        let mut bytes = fs::read(path(period)).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(path(period), bytes).unwrap();
+    }
+    fs::write(path(2), b"").unwrap();
+
+    let archive = open(&folder).unwrap();
+    assert_eq!(archive.newest().unwrap().period(), Period(4));
+    assert!(matches!(
+        archive.load(Period(1)),
+        Err(ArchiveError::Damaged { .. })
+    ));
+    assert_eq!(archive.periods(), [3, 4].map(Period));
+    for document in &documents {
+        archive.insert(document.clone()).unwrap();
+    }
+    let archive = open(&folder).unwrap();
+    for document in &documents {
+        assert_eq!(
+            archive.load(document.period()).unwrap().as_ref(),
+            Some(document)
+        );
+    }
+}
+
+#[test]
+fn a_write_that_was_cut_short_is_cleared_away() {
+    let (folder, _) = stored([1]);
+    let (partial, other) = (
+        folder.path().join(".2.snapshot.aB3xYz"),
+        folder.path().join("notes"),
+    );
+    fs::write(&partial, b"lanternway arch").unwrap();
+    fs::write(&other, b"the operator's").unwrap();
+    assert_eq!(open(&folder).unwrap().periods(), [Period(1)]);
+    assert!(!partial.exists() && other.exists());
+}
+
+#[test]
+fn a_document_that_cannot_be_written_is_served_and_written_on_a_later_try() {
+    let (folder, _) = stored([]);
+    let archive = open(&folder).unwrap();
+    fs::remove_dir(folder.path()).unwrap();
+    let document = chain(&network(), [1], relays(3)).remove(0);
+    assert!(matches!(
+        archive.insert(document.clone()),
+        Err(ArchiveError::File(_))
+    ));
+    assert_eq!(archive.newest().as_ref(), Some(&document));
+    assert!(archive.insert(document.clone()).is_err());
+    fs::create_dir(folder.path()).unwrap();
+    archive.insert(document.clone()).unwrap();
+    assert_eq!(open(&folder).unwrap().newest(), Some(document));
+}
+
+#[test]
+fn another_networks_folder_is_refused() {
+    let (folder, _) = stored([1]);
+    let other = TestNetwork::new(Timestamp::from_secs(1_700_000_000), HOUR);
+    let refused = Archive::open(folder.path(), &other.network);
+    assert!(matches!(refused, Err(ArchiveError::OtherNetwork { .. })));
+}
+
+#[test]
+fn a_later_format_is_refused() {
+    let (folder, _) = stored([1]);
+    let path = folder.path().join("1.snapshot");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[b"lanternway archive\n".len()] = 2;
+    fs::write(&path, bytes).unwrap();
+    assert!(matches!(
+        open(&folder),
+        Err(ArchiveError::Format { format: 2, .. })
+    ));
+}
+
+#[test]
+fn a_folder_of_format_1_opens() {
+    let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/archive-1");
+    let archive = Archive::open(fixture.as_ref(), &network().network).unwrap();
+    assert_eq!(archive.periods(), [1, 2].map(Period));
+    assert_eq!(archive.newest(), chain(&network(), 1..=2, relays(3)).pop());
+}

@@ -1,0 +1,156 @@
+//! One document spreads through simulated caches that choose their sources with the real code.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use lanternway_server::{FOLLOWERS_PER_AUTHORITY, Sources, search_step};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+const AUTHORITIES: usize = 9;
+const PERIOD: Duration = Duration::from_secs(60);
+/// Decoding, verifying and encoding at one cache.
+const HOP_MS: u64 = 30;
+/// From publication to the deadline, when a search starts.
+const OVERDUE_MS: u64 = 14_000;
+/// Long enough for a whole search.
+const HORIZON_MS: u64 = OVERDUE_MS + 10_000;
+
+struct Outcome {
+    /// When each good cache first serves the document, in order.
+    served_ms: Vec<u64>,
+    /// How many copies the busiest authority sends.
+    most_copies: usize,
+}
+
+impl Outcome {
+    fn percentile_ms(&self, percent: usize) -> u64 {
+        self.served_ms[(self.served_ms.len() * percent).div_ceil(100) - 1]
+    }
+}
+
+/// Nodes are spread over three sites.
+fn round_trip_ms(a: usize, b: usize) -> u64 {
+    [[40, 100, 180], [100, 40, 280], [180, 280, 40]][a % 3][b % 3]
+}
+
+/// Bad caches and silent authorities hold every request and never answer, which is the worst that
+/// they can do: a wrong answer only makes the asker move on.
+fn spread(seed: u64, caches: usize, bad_share: f64, silent_authorities: usize) -> Outcome {
+    #[derive(PartialEq, Eq, PartialOrd, Ord)]
+    enum Event {
+        Serves,
+        Asks { source: usize },
+    }
+    let mut random = StdRng::seed_from_u64(seed);
+    let nodes = AUTHORITIES + caches;
+    let sources = Sources {
+        authorities: (0..AUTHORITIES).collect(),
+        caches: (AUTHORITIES..nodes).collect(),
+    };
+    let good: Vec<_> = (AUTHORITIES..nodes)
+        .filter(|_| !random.random_bool(bad_share))
+        .collect();
+    let step_ms = search_step(PERIOD).as_millis() as u64;
+
+    let mut followers = vec![Vec::new(); nodes];
+    let mut events: BinaryHeap<_> = (silent_authorities..AUTHORITIES)
+        .map(|node| Reverse((0, node, Event::Serves)))
+        .collect();
+    for &cache in &good {
+        for kind in sources.waits(true, &mut random) {
+            followers[*sources.pick(kind, &mut random).unwrap()].push(cache);
+        }
+        for (turn, source) in (1..).zip(sources.search(&mut random)) {
+            events.push(Reverse((
+                OVERDUE_MS + turn * step_ms,
+                cache,
+                Event::Asks { source },
+            )));
+        }
+    }
+
+    let (mut served_ms, mut copies) = (vec![None; nodes], vec![0; nodes]);
+    while let Some(Reverse((now, node, event))) = events.pop() {
+        match event {
+            _ if served_ms[node].is_some() => {}
+            Event::Serves => {
+                served_ms[node] = Some(now);
+                copies[node] += followers[node].len();
+                for &follower in &followers[node] {
+                    events.push(Reverse((
+                        now + round_trip_ms(node, follower) / 2 + HOP_MS,
+                        follower,
+                        Event::Serves,
+                    )));
+                }
+            }
+            Event::Asks { source } if served_ms[source].is_some() => {
+                copies[source] += 1;
+                events.push(Reverse((
+                    now + 2 * round_trip_ms(node, source) + HOP_MS,
+                    node,
+                    Event::Serves,
+                )));
+            }
+            Event::Asks { .. } => {}
+        }
+    }
+    let mut served_ms: Vec<_> = good
+        .iter()
+        .map(|cache| served_ms[*cache].unwrap_or(u64::MAX))
+        .collect();
+    served_ms.sort_unstable();
+    Outcome {
+        served_ms,
+        most_copies: copies[..AUTHORITIES].iter().copied().max().unwrap(),
+    }
+}
+
+/// The worst 99th percentile, last cache and busiest authority over twenty seeds.
+fn worst(caches: usize, bad_share: f64, silent_authorities: usize) -> (u64, u64, usize) {
+    let outcomes: Vec<_> = (0..20)
+        .map(|seed| spread(seed, caches, bad_share, silent_authorities))
+        .collect();
+    let percentile = |percent| {
+        outcomes
+            .iter()
+            .map(|outcome| outcome.percentile_ms(percent))
+            .max()
+            .unwrap()
+    };
+    let copies = outcomes
+        .iter()
+        .map(|outcome| outcome.most_copies)
+        .max()
+        .unwrap();
+    let (p99, last) = (percentile(99), percentile(100));
+    println!(
+        "{caches} caches, {bad_share} bad, {silent_authorities} authorities silent: p99 {p99} ms, last {last} ms, {copies} copies"
+    );
+    (p99, last, copies)
+}
+
+#[test]
+fn four_hundred_caches_serve_it_within_a_second() {
+    for (bad_share, silent_authorities) in [(0.0, 0), (0.05, 3)] {
+        assert!(worst(400, bad_share, silent_authorities).0 < 1000);
+    }
+}
+
+#[test]
+fn an_authority_sends_no_more_copies_to_ten_times_the_caches() {
+    for caches in [400, 4000] {
+        let (p99, _, copies) = worst(caches, 0.0, 0);
+        assert!(p99 < 1000 && copies < FOLLOWERS_PER_AUTHORITY * 3 / 2);
+    }
+}
+
+#[test]
+fn bad_caches_cannot_keep_it_from_good_ones() {
+    for bad_share in [0.2, 0.5, 0.9, 0.99] {
+        let (_, last, copies) = worst(4000, bad_share, 3);
+        assert!(last < HORIZON_MS && copies < FOLLOWERS_PER_AUTHORITY * 3);
+    }
+}

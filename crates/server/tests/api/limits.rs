@@ -1,0 +1,251 @@
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use http::StatusCode;
+use lanternway_format::{Document, Role};
+use lanternway_net::http::{get, post, send};
+use lanternway_net::{Tcp, wire};
+use lanternway_server::{Limits, MAX_HEAD_BYTES};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::task::JoinSet;
+
+use crate::support::*;
+
+const TEXT_REQUEST: &[u8] = b"GET /v1/document HTTP/1.1\r\n\r\n";
+
+fn host(limits: Limits) -> (Host, Vec<Document>) {
+    let test = network_at(2, |_| {});
+    let mut entries = relays(2000);
+    entries[0].profile.role = Role::Cache;
+    let documents = chain(&test, 1..=2, entries);
+    (Host::open(&test, &documents, limits), documents)
+}
+
+/// Sends `bytes` and reads nothing, with as little room for a reply as the kernel allows.
+async fn stall(address: SocketAddr, bytes: &[u8]) -> TcpStream {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(1).unwrap();
+    let mut stream = socket.connect(address).await.unwrap();
+    let _maybe_evicted = stream.write_all(bytes).await;
+    stream
+}
+
+async fn raw(address: SocketAddr, request: &[u8]) -> String {
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    stream.write_all(request).await.unwrap();
+    let mut reply = String::new();
+    stream.read_to_string(&mut reply).await.unwrap();
+    reply
+}
+
+#[tokio::test]
+async fn a_body_at_the_limit_is_taken_and_a_longer_one_refused() {
+    let (host, _) = host(Limits::default());
+    let limit = Limits::default().max_body_bytes;
+    let upload = async |bytes| ask(host.address, post("/echo", vec![7; bytes].into())).await;
+    assert_eq!(upload(limit).await.body().len(), limit);
+    for bytes in [limit + 1, 2_000_000] {
+        let reply = upload(bytes).await;
+        assert_eq!(reply.status(), StatusCode::PAYLOAD_TOO_LARGE);
+        assert_eq!(
+            reply.body(),
+            "the request's body is longer than the limit of 16384 bytes\n"
+        );
+    }
+    let chunk = "x".repeat(limit + 1);
+    let chunked = format!(
+        "POST /echo HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n{:x}\r\n{chunk}\r\n",
+        chunk.len()
+    );
+    assert!(
+        raw(host.address, chunked.as_bytes())
+            .await
+            .starts_with("HTTP/1.1 413")
+    );
+}
+
+#[tokio::test]
+async fn a_head_at_the_limit_is_taken_and_a_longer_one_refused() {
+    let (host, _) = host(Limits::default());
+    let head = |bytes: usize| {
+        let start = "GET /v1/update/2 HTTP/1.1\r\nconnection: close\r\npadding: ";
+        format!("{start}{}\r\n\r\n", "x".repeat(bytes - start.len() - 4))
+    };
+    assert!(
+        raw(host.address, head(MAX_HEAD_BYTES).as_bytes())
+            .await
+            .starts_with("HTTP/1.1 204")
+    );
+    assert!(
+        raw(host.address, head(MAX_HEAD_BYTES + 1).as_bytes())
+            .await
+            .starts_with("HTTP/1.1 431")
+    );
+    assert!(
+        raw(host.address, b"\x16\x03\x01 not HTTP\r\n\r\n")
+            .await
+            .starts_with("HTTP/1.1 400")
+    );
+}
+
+#[tokio::test]
+async fn peers_that_stall_are_dropped_and_a_slow_handler_is_not() {
+    let (host, _) = host(Limits {
+        patience: Duration::from_millis(400),
+        ..Limits::default()
+    });
+    let stalls: [&[u8]; 5] = [
+        b"",
+        b"GET /v1/upd",
+        b"POST /echo HTTP/1.1\r\ncontent-length: 9\r\n\r\nhalf",
+        b"GET /v1/update/2 HTTP/1.1\r\n\r\n",
+        TEXT_REQUEST,
+    ];
+    let mut streams = Vec::new();
+    for bytes in stalls {
+        streams.push(stall(host.address, bytes).await);
+    }
+    assert_eq!(
+        ask(host.address, post("/slow", "kept".into())).await.body(),
+        "kept"
+    );
+    eventually("all are dropped", async || host.metric("connections") == 0).await;
+    assert!(host.metric("connections_dropped_total{cause=\"timeout\"}") >= 4);
+}
+
+#[tokio::test]
+async fn a_request_sent_a_byte_at_a_time_gets_no_longer() {
+    let (host, _) = host(Limits {
+        patience: Duration::from_millis(300),
+        ..Limits::default()
+    });
+    let mut stream = stall(host.address, b"GET /").await;
+    eventually("it is dropped", async || {
+        stream.write_all(b"x").await.is_err()
+    })
+    .await;
+    assert_eq!(
+        host.metric("connections_dropped_total{cause=\"timeout\"}"),
+        1
+    );
+}
+
+#[tokio::test]
+async fn replies_go_no_faster_than_the_capacity() {
+    let (host, documents) = host(Limits {
+        capacity_kb_s: 1000,
+        ..Limits::default()
+    });
+    let start = Instant::now();
+    assert_eq!(
+        fetch(host.address, "/v1/document").await.body(),
+        documents[1].text()
+    );
+    let paced_bytes = documents[1].text().len() as u64 - 30_000;
+    assert!(start.elapsed() > Duration::from_micros(paced_bytes));
+}
+
+#[tokio::test]
+async fn a_swamped_server_passes_cold_clients_on_and_still_serves_warm_ones() {
+    let (host, documents) = host(Limits {
+        capacity_kb_s: 200,
+        ..Limits::default()
+    });
+    let mut queued = Vec::new();
+    let refusal = loop {
+        let reply = send(&Tcp, &host.address.into(), get("/v1/update/0"))
+            .await
+            .unwrap();
+        if reply.status() != StatusCode::OK {
+            break reply;
+        }
+        queued.push(reply);
+        assert!(queued.len() < 100, "nothing was shed");
+    };
+    assert_eq!(refusal.status(), StatusCode::SERVICE_UNAVAILABLE);
+    assert_eq!(wire::hints(refusal.headers()).count(), 1);
+    assert!(wire::number(queued.last().unwrap().headers(), &wire::WAIT).unwrap() > 1000);
+    assert_rebuilds(
+        &fetch(host.address, "/v1/update/1").await,
+        Some(&documents[0]),
+        &documents[1],
+    );
+
+    drop(queued);
+    eventually("hanging up frees the queue", async || {
+        host.metric("backlog_bytes") == 0
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn slow_readers_take_no_turns_from_others() {
+    let (host, documents) = host(Limits {
+        capacity_kb_s: 2000,
+        patience: PATIENCE,
+        ..Limits::default()
+    });
+    // Together they ask for far more than the backlog that is allowed.
+    let mut readers = Vec::new();
+    for _ in 0..60 {
+        let mut reader = stall(host.address, TEXT_REQUEST).await;
+        let mut status = [0; 12];
+        reader.read_exact(&mut status).await.unwrap();
+        assert_eq!(&status, b"HTTP/1.1 200");
+        readers.push(reader);
+        tokio::time::sleep(Duration::from_millis(30)).await;
+    }
+    assert_eq!(
+        fetch(host.address, "/v1/document").await.body(),
+        documents[1].text()
+    );
+}
+
+#[tokio::test]
+async fn uploads_get_through_a_port_that_is_saturated() {
+    let limits = Limits {
+        capacity_kb_s: 2000,
+        max_connections: 128,
+        patience: PATIENCE,
+        ..Limits::default()
+    };
+    let (host, _) = host(limits);
+    let address = host.address;
+    let mut crowd = JoinSet::new();
+    for _ in 0..64 {
+        crowd.spawn(async move {
+            for _ in 0..2000 {
+                try_ask(address, get("/v1/document")).await;
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+        });
+    }
+    let stalls: [&[u8]; 5] = [
+        b"",
+        b"junk\r\n\r\n",
+        b"POST /echo HTTP/1.1\r\ncontent-length: 9\r\n\r\n",
+        b"GET /v1/next/2 HTTP/1.1\r\n\r\n",
+        TEXT_REQUEST,
+    ];
+    let (mut stalled, mut uploads) = (Vec::new(), JoinSet::new());
+    for round in 0..20 {
+        for bytes in stalls.repeat(8) {
+            stalled.push(stall(address, bytes).await);
+        }
+        uploads.spawn(async move {
+            let descriptor = format!("descriptor {round}");
+            assert_eq!(
+                ask(address, post("/slow", descriptor.clone().into()))
+                    .await
+                    .body(),
+                &descriptor
+            );
+        });
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    assert_eq!(uploads.join_all().await.len(), 20);
+    assert!(host.metric("connections_dropped_total{cause=\"room\"}") > 400);
+    assert!(host.metric("downloads_total{result=\"shed\"}") > 0);
+    assert!(host.metric("connections") <= 128);
+}

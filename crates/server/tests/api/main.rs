@@ -1,0 +1,8 @@
+//! The archive and the server, through their public interfaces and real sockets.
+
+mod archive;
+mod downloads;
+mod fan_out;
+mod limits;
+mod nginx;
+mod support;

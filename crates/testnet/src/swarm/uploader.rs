@@ -1,0 +1,69 @@
+//! Uploads, as a relay makes them, with a bound on how many are open at once.
+
+use std::sync::{Arc, RwLock};
+use std::time::Duration;
+
+use lanternway_announce::{Acknowledgement, NoReceipt, upload_to_any};
+use lanternway_format::{Member, SignedDescriptor, Trust};
+use lanternway_net::Tcp;
+use rand::Rng;
+use tokio::sync::Semaphore;
+
+const FIRST_RETRY: Duration = Duration::from_millis(250);
+
+/// Uploads descriptors through the authorities' public ports, and verifies the receipts.
+pub struct Uploader {
+    trust: RwLock<Arc<Trust>>,
+    open: Semaphore,
+    patience: Duration,
+}
+
+impl Uploader {
+    /// At most `max_open` uploads wait on an authority at once, and the rest wait their turn.
+    /// An authority has `patience` to answer before the next is asked as well.
+    pub fn new(trust: Trust, max_open: usize, patience: Duration) -> Self {
+        Self {
+            trust: RwLock::new(trust.into()),
+            open: Semaphore::new(max_open),
+            patience,
+        }
+    }
+
+    /// Takes up a hand-over.
+    pub fn set_trust(&self, trust: Trust) {
+        *self.trust.write().expect("no holder panics") = trust.into();
+    }
+
+    /// Asks the authorities in turn, from seat `first` on, and again after a pause until one gives
+    /// a receipt. `failed` hears of each turn that ends without one.
+    ///
+    /// Gives up, with `None`, when the descriptor is refused or a newer one has overtaken it.
+    pub async fn deliver(
+        &self,
+        descriptor: &SignedDescriptor,
+        first: usize,
+        mut failed: impl FnMut(&NoReceipt),
+    ) -> Option<Acknowledgement> {
+        let mut pause = FIRST_RETRY;
+        loop {
+            let turn = self.open.acquire().await.expect("never closed");
+            let trust = self.trust.read().expect("no holder panics").clone();
+            let mut authorities: Vec<&Member> = trust.committee().members().iter().collect();
+            let seats = authorities.len();
+            authorities.rotate_left(first % seats);
+            let failure =
+                match upload_to_any(&Tcp, &trust, &authorities, descriptor, self.patience).await {
+                    Ok(acknowledgement) => return Some(acknowledgement),
+                    Err(failure) => failure,
+                };
+            drop(turn);
+            failed(&failure);
+            if failure.conflicts().len() > trust.committee().liars() || failure.is_refusal(&trust) {
+                return None;
+            }
+            let jittered = pause.mul_f64(rand::rng().random_range(0.5..1.5));
+            tokio::time::sleep(jittered).await;
+            pause = (pause * 2).min(trust.network().schedule().length / 4);
+        }
+    }
+}
