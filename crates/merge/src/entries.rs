@@ -19,6 +19,7 @@ pub(crate) fn merge<'a>(
     let uploads = winners(old, uploads);
     let mut merger = Merger {
         height: header.height,
+        majority_of_seats: tally::majority_of_seats(network),
         ballots,
         opinions: Vec::new(),
         scratch: Vec::new(),
@@ -104,6 +105,7 @@ fn limit_addresses(mut crowding: Crowding, entries: &mut [Entry], incumbent: &[b
 
 struct Merger<'a> {
     height: u64,
+    majority_of_seats: usize,
     ballots: &'a [Ballot<'a>],
     opinions: Vec<Opinion>,
     scratch: Vec<u32>,
@@ -123,7 +125,9 @@ impl Merger<'_> {
             Some((_, entry)) if entry.profile.role == profile.role => {
                 (entry.flags - Flags::RUNNING, entry.weight)
             }
-            _ => (Flags::empty(), 0),
+            // Sanctions belong to the key, or a spell as a cache would lift them.
+            Some((_, entry)) => (entry.flags & (Flags::BAD_EXIT | Flags::VALID), 0),
+            None => (Flags::empty(), 0),
         };
         self.opinions.clear();
         self.opinions.extend(self.ballots.iter().map(|ballot| {
@@ -131,7 +135,11 @@ impl Merger<'_> {
                 .vote
                 .opinion(continued.map(|(index, _)| index), profile)
         }));
-        let flags = tally::flags(flags, &self.opinions);
+        let flags = tally::flags(
+            parent.map(|_| flags),
+            &self.opinions,
+            self.majority_of_seats,
+        );
         let weight = tally::number(
             weight,
             self.opinions.iter().map(|opinion| opinion.weight),

@@ -12,6 +12,7 @@ pub(crate) fn merge(network: &Network, period: Period, old: &Body, ballots: &[Ba
         .iter()
         .find_map(|ballot| ballot.vote.handover.as_ref());
     let digests: Vec<Digest> = ballots.iter().map(|ballot| ballot.digest).collect();
+    let needed = tally::majority_of_seats(network);
     Body {
         network: network.id(),
         period,
@@ -21,15 +22,15 @@ pub(crate) fn merge(network: &Network, period: Period, old: &Body, ballots: &[Ba
         merge_version: MERGE_VERSION,
         voters: ballots.iter().map(|ballot| ballot.seat).collect(),
         votes: Digest::of_value(&digests),
-        params: params(old, ballots),
-        recommended_versions: versions(old, ballots),
+        params: params(old, ballots, needed),
+        recommended_versions: versions(old, ballots, needed),
         handovers: old.handovers.iter().chain(handover).cloned().collect(),
         keys: keys(network, old, handover, ballots),
         ..Body::default()
     }
 }
 
-fn params(old: &Body, ballots: &[Ballot<'_>]) -> BTreeMap<Word, u32> {
+fn params(old: &Body, ballots: &[Ballot<'_>], needed: usize) -> BTreeMap<Word, u32> {
     let opinions = || ballots.iter().map(|ballot| &ballot.vote.settings.params);
     let names: BTreeSet<&Word> = opinions()
         .chain([&old.params])
@@ -37,9 +38,10 @@ fn params(old: &Body, ballots: &[Ballot<'_>]) -> BTreeMap<Word, u32> {
         .collect();
     let tally = |name: &Word| {
         let parent = old.params.get(name).copied().unwrap_or(0);
-        let value = tally::number(
+        let value = tally::number_by(
             parent,
             opinions().map(|params| params.get(name).copied()),
+            needed,
             &mut Vec::new(),
         );
         (value != 0).then(|| (name.clone(), value))
@@ -47,7 +49,7 @@ fn params(old: &Body, ballots: &[Ballot<'_>]) -> BTreeMap<Word, u32> {
     names.into_iter().filter_map(tally).collect()
 }
 
-fn versions(old: &Body, ballots: &[Ballot<'_>]) -> BTreeSet<Word> {
+fn versions(old: &Body, ballots: &[Ballot<'_>], needed: usize) -> BTreeSet<Word> {
     let opinions = || {
         ballots
             .iter()
@@ -60,7 +62,7 @@ fn versions(old: &Body, ballots: &[Ballot<'_>]) -> BTreeSet<Word> {
         .collect();
     let recommended = |version: &&Word| {
         let votes = opinions().map(|versions| Some(versions?.contains(*version)));
-        tally::choice(old.recommended_versions.contains(*version), votes)
+        tally::choice(old.recommended_versions.contains(*version), votes, needed)
     };
     named.into_iter().filter(recommended).cloned().collect()
 }

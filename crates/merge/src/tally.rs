@@ -1,44 +1,81 @@
-//! The two rules by which votes move a value away from the parent's.
+//! The rules by which votes move a value away from the parent's.
+//!
+//! What authorities measure moves on a majority of the merged votes, so that it keeps moving with
+//! three of them down. What operators decide moves only on a majority of all seats: a lying leader
+//! chooses which six votes are merged, and could otherwise overrule five operators with two liars
+//! and two who disagree.
 
-use lanternway_format::Flags;
+use lanternway_format::{Flags, Network};
 
 use crate::Opinion;
 
-/// A yes or no keeps its value unless a majority votes to change it. Otherwise two liars and one
-/// honest dissenter, picked by a lying leader, could empty the list.
-pub(crate) fn choice(parent: bool, votes: impl ExactSizeIterator<Item = Option<bool>>) -> bool {
-    let voters = votes.len();
-    parent ^ (votes.filter(|vote| *vote == Some(!parent)).count() > voters / 2)
+/// More than half of the seats, however many voted: five of nine.
+pub(crate) fn majority_of_seats(network: &Network) -> usize {
+    network.founders().members().len() / 2 + 1
 }
 
-pub(crate) fn flags(parent: Flags, opinions: &[Opinion]) -> Flags {
+/// A yes or no keeps its value unless `needed` votes change it. Otherwise two liars and one honest
+/// dissenter, picked by a lying leader, could empty the list.
+pub(crate) fn choice(
+    parent: bool,
+    votes: impl Iterator<Item = Option<bool>>,
+    needed: usize,
+) -> bool {
+    parent ^ (votes.filter(|vote| *vote == Some(!parent)).count() >= needed)
+}
+
+/// The flags of an entry that had `parent`, or of a new one.
+///
+/// Lifting a sanction takes `majority_of_seats` votes. Imposing one takes only a majority of those
+/// merged, since a relay that is wrongly shunned for a period endangers nobody.
+pub(crate) fn flags(
+    parent: Option<Flags>,
+    opinions: &[Opinion],
+    majority_of_seats: usize,
+) -> Flags {
+    let sanctions = parent.map_or(Flags::empty(), |flags| {
+        (flags & Flags::BAD_EXIT) | (!flags & Flags::VALID)
+    });
+    let parent = parent.unwrap_or_default();
     let disputed = opinions.iter().fold(Flags::empty(), |all, opinion| {
         all | (opinion.set ^ parent) & opinion.known
     });
     disputed.iter().fold(parent, |mut flags, flag| {
-        flags.set(
-            flag,
-            choice(
-                parent.contains(flag),
-                opinions.iter().map(|opinion| opinion.on(flag)),
-            ),
-        );
+        let needed = if sanctions.contains(flag) {
+            majority_of_seats
+        } else {
+            opinions.len() / 2 + 1
+        };
+        let votes = opinions.iter().map(|opinion| opinion.on(flag));
+        flags.set(flag, choice(parent.contains(flag), votes, needed));
         flags
     })
 }
 
-/// A number keeps its value, clamped between the lower and upper median. Both lie in the honest
-/// range. `scratch` saves an allocation for each relay.
-pub(crate) fn number(
+/// A number keeps its value unless `needed` votes lie on one side of it, and then moves as far as
+/// that many go. `needed` is more than half of the votes and more than the liars, so the result
+/// lies in the honest range. `scratch` saves an allocation for each relay.
+pub(crate) fn number_by(
     parent: u32,
     votes: impl Iterator<Item = Option<u32>>,
+    needed: usize,
     scratch: &mut Vec<u32>,
 ) -> u32 {
     scratch.clear();
     scratch.extend(votes.map(|vote| vote.unwrap_or(parent)));
     scratch.sort_unstable();
-    match scratch.len() {
-        0 => parent,
-        count => parent.clamp(scratch[(count - 1) / 2], scratch[count / 2]),
+    match scratch.len().checked_sub(needed) {
+        Some(spare) => parent.clamp(scratch[spare], scratch[needed - 1]),
+        None => parent,
     }
+}
+
+/// A measured number keeps its value, clamped between the lower and the upper median.
+pub(crate) fn number(
+    parent: u32,
+    votes: impl ExactSizeIterator<Item = Option<u32>>,
+    scratch: &mut Vec<u32>,
+) -> u32 {
+    let majority = votes.len() / 2 + 1;
+    number_by(parent, votes, majority, scratch)
 }

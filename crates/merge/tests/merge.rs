@@ -287,3 +287,72 @@ fn a_majority_sets_and_unsets_a_parameter() {
         assert_eq!(world.parent.unverified_body().param("x"), expected);
     }
 }
+
+/// Six merged votes, of which `count` are changed by `edit` and the rest abstain.
+fn six_votes(world: &World, count: usize, edit: impl Fn(&mut Vote)) -> Vec<Vote> {
+    let mut votes = vec![world.vote(vec![Opinion::default(); world.entries().len()]); 6];
+    votes[..count].iter_mut().for_each(edit);
+    votes
+}
+
+#[test]
+fn four_of_six_votes_do_not_lift_a_sanction_and_five_do() {
+    let flags = Flags::RUNNING | Flags::BAD_EXIT;
+    let world = World::new([Entry {
+        flags,
+        ..testing::entry(0)
+    }]);
+    for (count, expected) in [(4, flags), (5, UP.set)] {
+        let votes = six_votes(&world, count, |vote| vote.listed[0] = UP);
+        assert_eq!(world.merge(&votes, &[]).entries[0].flags, expected);
+    }
+}
+
+#[test]
+fn four_of_six_votes_impose_a_sanction_and_move_a_measured_flag() {
+    let world = World::new([Entry {
+        flags: UP.set,
+        ..testing::entry(0)
+    }]);
+    let set = Flags::BAD_EXIT | Flags::FAST;
+    let votes = six_votes(&world, 4, |vote| vote.listed[0] = Opinion { set, ..UP });
+    assert_eq!(world.merge(&votes, &[]).entries[0].flags, set);
+}
+
+#[test]
+fn a_relay_does_not_shed_a_sanction_by_becoming_a_cache() {
+    let world = World::new([Entry {
+        flags: Flags::BAD_EXIT,
+        ..testing::entry(0)
+    }]);
+    let cache = world.upload(0, |profile| {
+        profile.revision = 2;
+        profile.role = lanternway_format::Role::Cache;
+    });
+    let votes = six_votes(&world, 4, |vote| vote.newcomers.push(newcomer(&cache)));
+    let merged = world.merge(&votes, &[(1, &cache)]);
+    assert_eq!(merged.entries[0].flags, Flags::RUNNING | Flags::BAD_EXIT);
+}
+
+#[test]
+fn four_of_six_votes_do_not_change_a_setting_and_five_do() {
+    let mut world = World::new([]);
+    for (count, value, expected) in [
+        (4, 7, None),
+        (5, 7, Some(7)),
+        (4, 3, Some(7)),
+        (5, 3, Some(3)),
+    ] {
+        let version = |value: u32| value.to_string().parse().unwrap();
+        world.advance(&six_votes(&world, count, |vote| {
+            vote.settings.params = BTreeMap::from([("x".parse().unwrap(), value)]);
+            vote.settings.recommended_versions = Some([version(value)].into());
+        }));
+        let body = world.parent.unverified_body();
+        assert_eq!(body.param("x"), expected);
+        assert_eq!(
+            body.recommended_versions,
+            expected.map(version).into_iter().collect()
+        );
+    }
+}
