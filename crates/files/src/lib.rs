@@ -2,6 +2,7 @@
 
 #![warn(missing_docs)]
 
+pub mod checked;
 pub mod config;
 pub mod founding;
 pub mod keyring;

@@ -6,15 +6,21 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use bytes::{Buf, BufMut, Bytes};
+use lanternway_files::checked;
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{Digest, MAX_DOCUMENT_BYTES, Period};
 
 use super::ArchiveError;
 
 const MAGIC: &[u8] = b"lanternway archive\n";
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
+/// Its header has no checksum.
+const FORMAT_1: u8 = 1;
 /// The magic, the format, the network, the parent's period and the snapshot's digest.
-const HEADER_BYTES: usize = MAGIC.len() + 1 + 32 + 8 + 32;
+const FIELDS_BYTES: usize = MAGIC.len() + 1 + 32 + 8 + 32;
+/// The fields and their checksum. Every later format must keep the checksum in this place: it is
+/// what tells a damaged file from a newer release's or another network's.
+const HEADER_BYTES: usize = FIELDS_BYTES + 32;
 const EXTENSION: &str = ".snapshot";
 
 pub(super) struct Disk {
@@ -25,10 +31,11 @@ pub(super) struct Disk {
 struct Header {
     parent: Period,
     snapshot: Digest,
+    bytes: usize,
 }
 
 impl Disk {
-    /// Also returns each stored period with its parent. Damaged files are left out.
+    /// Also returns each stored period with its parent. Damaged files are set aside.
     pub(super) fn open(
         folder: &Path,
         network: Digest,
@@ -49,7 +56,10 @@ impl Disk {
             } else if let Some(Ok(period)) = name.strip_suffix(EXTENSION).map(str::parse) {
                 match disk.read_header(Period(period)) {
                     Ok(header) => drop(parents.insert(Period(period), header.parent)),
-                    Err(error @ ArchiveError::Damaged { .. }) => tracing::warn!("{error}"),
+                    Err(error @ ArchiveError::Damaged { .. }) => {
+                        tracing::warn!("{error}");
+                        disk.set_aside(Period(period));
+                    }
                     Err(error) => return Err(error),
                 }
             }
@@ -69,6 +79,7 @@ impl Disk {
         content.put_slice(&self.network.0);
         content.put_u64(parent.0);
         content.put_slice(&Digest::of(snapshot).0);
+        content.put_slice(&Digest::of(&content).0);
         content.put_slice(snapshot);
         Ok(config::write_atomically(&self.path(period), &content)?)
     }
@@ -76,7 +87,7 @@ impl Disk {
     pub(super) fn read(&self, period: Period) -> Result<Bytes, ArchiveError> {
         let content = config::read_bytes(&self.path(period), MAX_DOCUMENT_BYTES as u64)?;
         let header = self.parse_header(period, &content)?;
-        let snapshot = Bytes::from(content).slice(HEADER_BYTES..);
+        let snapshot = Bytes::from(content).slice(header.bytes..);
         if Digest::of(&snapshot) != header.snapshot {
             return Err(self.damaged(period, "its checksum is wrong"));
         }
@@ -84,11 +95,19 @@ impl Disk {
     }
 
     pub(super) fn remove(&self, period: Period) {
-        let path = self.path(period);
-        if let Err(error) = fs::remove_file(&path)
-            && error.kind() != std::io::ErrorKind::NotFound
-        {
-            tracing::warn!("can't remove {}: {error}", path.display());
+        for path in [self.path(period), checked::aside_path(&self.path(period))] {
+            if let Err(error) = fs::remove_file(&path)
+                && error.kind() != std::io::ErrorKind::NotFound
+            {
+                tracing::warn!("can't remove {}: {error}", path.display());
+            }
+        }
+    }
+
+    /// Keeps a damaged file for the operator to look at, until its period leaves the archive.
+    pub(super) fn set_aside(&self, period: Period) {
+        if let Err(error) = checked::set_aside(&self.path(period)) {
+            tracing::warn!("{error}");
         }
     }
 
@@ -110,7 +129,7 @@ impl Disk {
 
     fn parse_header(&self, period: Period, content: &[u8]) -> Result<Header, ArchiveError> {
         let Some(mut fields) = content
-            .get(..HEADER_BYTES)
+            .get(..FIELDS_BYTES)
             .and_then(|header| header.strip_prefix(MAGIC))
         else {
             return Err(self.damaged(period, "it has no header"));
@@ -120,14 +139,22 @@ impl Disk {
             fields.copy_to_slice(&mut digest.0);
             digest
         };
-        let format = fields.get_u8();
-        if format != FORMAT {
+        let (format, network) = (fields.get_u8(), digest(&mut fields));
+        let checksum = Digest::of(&content[..FIELDS_BYTES]);
+        let bytes = if content[FIELDS_BYTES..].starts_with(&checksum.0) {
+            HEADER_BYTES
+        } else if format == FORMAT_1 && !is_damaged_copy(&network, &self.network) {
+            FIELDS_BYTES
+        } else {
+            return Err(self.damaged(period, "its header's checksum is wrong"));
+        };
+        if format != FORMAT && format != FORMAT_1 {
             return Err(ArchiveError::Format {
                 path: self.path(period),
                 format,
             });
         }
-        if digest(&mut fields) != self.network {
+        if network != self.network {
             return Err(ArchiveError::OtherNetwork {
                 path: self.path(period),
             });
@@ -135,10 +162,17 @@ impl Disk {
         Ok(Header {
             parent: Period(fields.get_u64()),
             snapshot: digest(&mut fields),
+            bytes,
         })
     }
 
     fn path(&self, period: Period) -> PathBuf {
         self.folder.join(format!("{period}{EXTENSION}"))
     }
+}
+
+/// Two networks' digests have hardly a byte in common, while damage leaves most of them alone.
+fn is_damaged_copy(found: &Digest, own: &Digest) -> bool {
+    let equal = found.0.iter().zip(own.0).filter(|(a, b)| **a == *b).count();
+    (own.0.len() / 4..own.0.len()).contains(&equal)
 }

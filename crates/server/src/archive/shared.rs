@@ -98,11 +98,18 @@ impl Shared {
         if let Some(document) = index.recent.get(&period) {
             return Ok(Some(UnverifiedDocument::clone(document)));
         }
-        if !index.parents.contains_key(&period) {
+        let Some(&parent) = index.parents.get(&period) else {
             return Ok(None);
-        }
+        };
         drop(index);
+        let has_parent = |document: &UnverifiedDocument| {
+            let named = document.unverified_body().parent;
+            named.map_or(Period(0), |named| named.period) == parent
+        };
         let decode = |snapshot: bytes::Bytes| match lanternway_codec::decode(None, &snapshot) {
+            Ok(document) if !has_parent(&document) => {
+                Err(self.disk.damaged(period, "its header names another parent"))
+            }
             Ok(document) if document.period() == period => Ok(document),
             Ok(other) => Err(self
                 .disk
@@ -119,6 +126,9 @@ impl Shared {
     /// Stops offering a document that can't be read, so that it can be fetched again.
     pub(super) fn forget(&self, period: Period, error: ArchiveError) -> ArchiveError {
         tracing::warn!("{error}");
+        if matches!(error, ArchiveError::Damaged { .. }) {
+            self.disk.set_aside(period);
+        }
         self.index().parents.remove(&period);
         error
     }

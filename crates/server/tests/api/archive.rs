@@ -1,11 +1,14 @@
 use std::fs;
 
 use lanternway_format::testing::TestNetwork;
-use lanternway_format::{Document, Period, Timestamp};
+use lanternway_format::{Digest, Document, Period, Timestamp};
 use lanternway_server::{Archive, ArchiveError, HISTORY_DOCUMENTS};
 use tempfile::TempDir;
 
 use crate::support::{HOUR, chain, relays};
+
+/// A file's header, without its checksum.
+const FIELDS_BYTES: usize = 92;
 
 fn network() -> TestNetwork {
     TestNetwork::new(Timestamp::from_secs(1_800_000_000), HOUR)
@@ -134,12 +137,48 @@ fn a_later_format_is_refused() {
     let (folder, _) = stored([1]);
     let path = folder.path().join("1.snapshot");
     let mut bytes = fs::read(&path).unwrap();
-    bytes[b"lanternway archive\n".len()] = 2;
+    bytes[b"lanternway archive\n".len()] = 3;
+    let checksum = Digest::of(&bytes[..FIELDS_BYTES]);
+    bytes[FIELDS_BYTES..][..32].copy_from_slice(&checksum.0);
     fs::write(&path, bytes).unwrap();
     assert!(matches!(
         open(&folder),
-        Err(ArchiveError::Format { format: 2, .. })
+        Err(ArchiveError::Format { format: 3, .. })
     ));
+}
+
+/// Flips each bit of period 1's header in turn, and one in each later byte.
+fn assert_every_flip_is_set_aside(folder: &TempDir) {
+    let path = folder.path().join("1.snapshot");
+    let whole = fs::read(&path).unwrap();
+    let in_header = 0..(FIELDS_BYTES + 32) * 8;
+    for bit in in_header
+        .clone()
+        .chain((in_header.end..whole.len() * 8).step_by(9))
+    {
+        let mut flipped = whole.clone();
+        flipped[bit / 8] ^= 1 << (bit % 8);
+        fs::write(&path, &flipped).unwrap();
+        let archive = open(folder).unwrap_or_else(|error| panic!("bit {bit}: {error}"));
+        assert_eq!(archive.periods(), [Period(2)], "bit {bit}");
+        let aside = fs::read(folder.path().join("1.snapshot.damaged")).unwrap();
+        assert_eq!(aside, flipped, "bit {bit}");
+    }
+}
+
+#[test]
+fn a_flipped_bit_anywhere_costs_only_its_file() {
+    assert_every_flip_is_set_aside(&stored([1, 2]).0);
+}
+
+#[test]
+fn a_flipped_bit_in_a_file_of_format_1_costs_only_that_file() {
+    let folder = TempDir::new().unwrap();
+    let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/archive-1");
+    for file in fs::read_dir(fixture).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), folder.path().join(file.file_name())).unwrap();
+    }
+    assert_every_flip_is_set_aside(&folder);
 }
 
 #[test]
