@@ -1,42 +1,25 @@
 //! One shard of the load: sets its clients up with old documents, then lets each wave go.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
-use lanternway_format::{Network, Period};
+use lanternway_format::Period;
 
 use crate::library::Library;
-use crate::stock::Stock;
-use crate::wave::{Wave, instant};
-use crate::{Caches, Clients, Shard, WaveRecord, visit};
+use crate::preload::Preloader;
+use crate::visit::instant;
+use crate::wave::Wave;
+use crate::{Caches, Clients, Setup, WaveRecord, visit};
 
 const NAP: Duration = Duration::from_millis(1);
-
-/// What a shard needs to know of a run.
-#[derive(Clone, Debug)]
-pub struct Setup {
-    /// The network file.
-    pub network: Arc<Network>,
-    /// Every cache, in the same order for every shard.
-    pub caches: Vec<SocketAddr>,
-    /// The authorities' public addresses.
-    pub authorities: Vec<SocketAddr>,
-    /// The run's seed.
-    pub seed: u64,
-    /// Which of the clients are this process's.
-    pub shard: Shard,
-    /// Whether clients go through a [`Link`](crate::link::Link) on this machine.
-    pub shaped: bool,
-}
 
 /// An open-loop load generator. Clones share their documents.
 #[derive(Clone)]
 pub struct Generator {
     setup: Arc<Setup>,
     library: Arc<Library>,
-    stock: Arc<Stock>,
+    preloader: Arc<Preloader>,
 }
 
 impl Generator {
@@ -54,7 +37,7 @@ impl Generator {
     pub fn new(setup: Setup) -> Self {
         let library = Arc::new(Library::new(setup.network.clone()));
         Self {
-            stock: Arc::new(Stock::new(library.clone(), setup.caches.clone())),
+            preloader: Arc::new(Preloader::new(library.clone(), setup.caches.clone())),
             library,
             setup: Arc::new(setup),
         }
@@ -85,8 +68,8 @@ impl Generator {
         tokio::time::sleep_until(instant(schedule.deadline(period.previous()))).await;
         let oldest = Period(period.0.saturating_sub(clients.most_behind()).max(1));
         self.library.forget(oldest.previous(), period.previous());
-        let stock = self.stock.clone();
-        stock.fill(oldest, period).await?;
+        let preloader = self.preloader.clone();
+        preloader.fill(oldest, period).await?;
 
         let wave = Wave {
             setup: setup.clone(),
@@ -98,7 +81,7 @@ impl Generator {
         let cut = instant(schedule.cut(period));
         let rehearsal = tokio::spawn(async move {
             tokio::time::sleep_until(cut).await;
-            stock.rehearse(oldest, period).await
+            preloader.rehearse(oldest, period).await
         });
         let record = wave.run(visits).await;
         rehearsal.abort();

@@ -3,6 +3,7 @@
 //! A scenario's [`Clients`] and [`Caches`] sections describe one period's load. A [`Generator`]
 //! makes it, the [`link`] gives it round trips and queues on one machine, and a [`WaveRecord`] holds what the clients saw.
 
+mod assignment;
 pub mod bad_cache;
 mod bench;
 mod caches;
@@ -12,9 +13,10 @@ mod histogram;
 mod library;
 mod light;
 pub mod link;
+mod preload;
 mod real;
 mod record;
-mod stock;
+mod setup;
 mod tally;
 mod visit;
 mod wave;
@@ -23,9 +25,10 @@ pub use bad_cache::BadCache;
 pub use bench::{Command, run};
 pub use caches::{Caches, Popularity};
 pub use clients::{Arrival, Behind, Clients, Speed};
-pub use generator::{Generator, Setup};
+pub use generator::Generator;
 pub use histogram::Histogram;
 pub use record::{Class, Refreshes, Via, WaveRecord};
+pub use setup::Setup;
 pub use visit::Shard;
 
 use rand::SeedableRng;

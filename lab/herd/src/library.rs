@@ -17,11 +17,11 @@ pub(crate) struct Library {
     pub network: Arc<Network>,
     /// What a client without a document knows of caches.
     pub fallbacks: Caches,
-    shelves: Mutex<Shelves>,
+    contents: Mutex<Contents>,
 }
 
 #[derive(Default)]
-struct Shelves {
+struct Contents {
     documents: BTreeMap<Period, Arc<Held>>,
     updates: Vec<Arc<Update>>,
     /// Why each reply was refused, by the period held and the reply's digest.
@@ -48,15 +48,15 @@ impl Library {
         Self {
             fallbacks: Caches::new(&network, None),
             network,
-            shelves: Mutex::default(),
+            contents: Mutex::default(),
         }
     }
 
     /// Verifies a document and keeps it, unless one of its period is kept already.
     pub fn add(&self, document: UnverifiedDocument) -> anyhow::Result<Arc<Held>> {
         let document = Trust::new(self.network.clone()).verify(document)?;
-        let mut shelves = self.shelves();
-        let held = shelves
+        let mut contents = self.contents();
+        let held = contents
             .documents
             .entry(document.period())
             .or_insert_with(|| {
@@ -68,8 +68,8 @@ impl Library {
 
     /// The newest document of `period` or before.
     pub fn at_or_before(&self, period: Period) -> Option<Arc<Held>> {
-        let shelves = self.shelves();
-        let newest = shelves.documents.range(..=period).next_back();
+        let contents = self.contents();
+        let newest = contents.documents.range(..=period).next_back();
         newest.map(|(_, held)| held.clone())
     }
 
@@ -78,20 +78,20 @@ impl Library {
     }
 
     pub fn oldest(&self) -> Option<Arc<Held>> {
-        self.shelves().documents.values().next().cloned()
+        self.contents().documents.values().next().cloned()
     }
 
     /// Forgets the documents that no client of `oldest` or later holds, and replies before `wanted`.
     pub fn forget(&self, oldest: Period, wanted: Period) {
         let oldest = self.at_or_before(oldest).map(|held| held.period());
-        let mut shelves = self.shelves();
-        shelves
+        let mut contents = self.contents();
+        contents
             .documents
             .retain(|period, _| Some(*period) >= oldest);
-        shelves
+        contents
             .updates
             .retain(|update| update.target.period() >= wanted);
-        shelves.refused.clear();
+        contents.refused.clear();
     }
 
     /// A verified reply that a client holding `held` can use, and that `fits`.
@@ -100,9 +100,9 @@ impl Library {
         held: Option<Period>,
         fits: impl Fn(&Update) -> bool,
     ) -> Option<Arc<Update>> {
-        let shelves = self.shelves();
+        let contents = self.contents();
         let usable = |update: &&Arc<Update>| update.base.is_none() || update.base == held;
-        let mut updates = shelves.updates.iter().filter(usable);
+        let mut updates = contents.updates.iter().filter(usable);
         updates.find(|update| fits(update)).cloned()
     }
 
@@ -113,13 +113,13 @@ impl Library {
             return Ok(update);
         }
         let key = (held, Digest::of(&bytes));
-        if let Some(cause) = self.shelves().refused.get(&key) {
+        if let Some(cause) = self.contents().refused.get(&key) {
             return Err(cause.clone());
         }
         let update = self.rebuild(base, bytes).map_err(|error| error.to_string());
         match &update {
-            Ok(update) => self.shelves().updates.push(update.clone()),
-            Err(cause) => drop(self.shelves().refused.insert(key, cause.clone())),
+            Ok(update) => self.contents().updates.push(update.clone()),
+            Err(cause) => drop(self.contents().refused.insert(key, cause.clone())),
         }
         update
     }
@@ -135,8 +135,8 @@ impl Library {
         }))
     }
 
-    fn shelves(&self) -> MutexGuard<'_, Shelves> {
-        self.shelves.lock().expect("no holder panics")
+    fn contents(&self) -> MutexGuard<'_, Contents> {
+        self.contents.lock().expect("no holder panics")
     }
 }
 

@@ -12,24 +12,24 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::Instant;
 
+use crate::assignment::Assignment;
 use crate::library::{Held, Library, Update};
 use crate::tally::{Effort, Ending};
-use crate::wave::Errand;
 
-/// Downloads, and backs off between failures, until the errand's period or a later one is held.
-pub(crate) async fn run(errand: &Errand, library: &Library, effort: &mut Effort) -> Ending {
+/// Downloads, and backs off between failures, until the assignment's period or a later one is held.
+pub(crate) async fn run(assignment: &Assignment, library: &Library, effort: &mut Effort) -> Ending {
     let schedule = library.network.schedule();
-    let mut rng = SmallRng::seed_from_u64(errand.visit.seed);
+    let mut rng = SmallRng::seed_from_u64(assignment.visit.seed);
     let mut comparer = Comparer {
         library,
-        held: errand.held.clone(),
+        held: assignment.held.clone(),
         ending: None,
     };
-    let mut first = errand.first.clone();
+    let mut first = assignment.first.clone();
     for failures in 0.. {
         let held = comparer.held.clone();
         let newest = held.as_deref().map(Held::period);
-        let now = errand.visit.clock();
+        let now = assignment.visit.clock();
         let (wanted, policy) =
             pace::next_download(schedule, newest, now, failures, &Policy::DIRECT);
         let caches = held
@@ -44,15 +44,15 @@ pub(crate) async fn run(errand: &Errand, library: &Library, effort: &mut Effort)
             policy: &policy,
             seed: rng.random(),
         };
-        effort.add(&download::run(job, &errand.path, &mut comparer).await);
+        effort.add(&download::run(job, &assignment.path, &mut comparer).await);
         if let Some(ending) = comparer
             .ending
-            .take_if(|ending| ending.period >= errand.period)
+            .take_if(|ending| ending.period >= assignment.period)
         {
             return ending;
         }
 
-        let now = errand.visit.clock();
+        let now = assignment.visit.clock();
         let newest = comparer.held.as_deref().map(Held::period);
         let usable = newest.is_some_and(|newest| schedule.check_usable(newest, now).is_ok());
         let retry = pace::retry_at(schedule, wanted, now, failures + 1, usable, rng.random());

@@ -5,20 +5,20 @@ use lanternway_format::Digest;
 use tokio::time::Instant;
 
 use crate::Via;
+use crate::assignment::Assignment;
 use crate::library::Library;
 use crate::tally::{Effort, Ending};
-use crate::wave::Errand;
 
-/// Follows the directory until a list of the errand's period or a later one is in use.
-pub(crate) async fn run(errand: &Errand, library: &Library, effort: &mut Effort) -> Ending {
-    let visit = errand.visit;
+/// Follows the directory until a list of the assignment's period or a later one is in use.
+pub(crate) async fn run(assignment: &Assignment, library: &Library, effort: &mut Effort) -> Ending {
+    let visit = assignment.visit;
     let mut builder = Client::builder(library.network.clone())
-        .transport(errand.path)
+        .transport(assignment.path)
         .clock(move || visit.clock());
-    if let Some(held) = &errand.held {
+    if let Some(held) = &assignment.held {
         builder = builder.holding(held.document.clone());
     }
-    if let Some(first) = &errand.first {
+    if let Some(first) = &assignment.first {
         builder = builder.first_choice(first.clone());
     }
     let client = builder.build().expect("there is no state folder to fail");
@@ -40,7 +40,7 @@ pub(crate) async fn run(errand: &Errand, library: &Library, effort: &mut Effort)
     let directory = tokio::select! {
         biased;
         never = client.clone().follow_with(observe) => match never {},
-        directory = client.directory_after(Some(errand.period.previous())) => directory,
+        directory = client.directory_after(Some(assignment.period.previous())) => directory,
     };
     let document = directory.document().expect("it came into use just now");
     Ending {

@@ -9,8 +9,8 @@ use lanternway_format::{Digest, Period};
 
 use tokio::time::Instant;
 
+use crate::assignment::Assignment;
 use crate::visit::Kind;
-use crate::wave::Errand;
 use crate::{Refreshes, Via, WaveRecord};
 
 /// The document that a client ended with.
@@ -80,16 +80,16 @@ pub(crate) struct Finish {
 }
 
 impl Tally {
-    pub fn add(&mut self, errand: &Errand, effort: Effort, finish: Option<Finish>) {
+    pub fn add(&mut self, assignment: &Assignment, effort: Effort, finish: Option<Finish>) {
         let record = &mut self.record;
-        let class = match errand.held {
+        let class = match assignment.held {
             None => &mut record.cold,
-            Some(_) if errand.ahead => &mut record.ahead,
+            Some(_) if assignment.ahead => &mut record.ahead,
             Some(_) => &mut record.warm,
         };
         let wait = finish.as_ref().map(|finish| finish.wait);
         class.waits.record(wait);
-        if errand.visit.kind == Kind::Real {
+        if assignment.visit.kind == Kind::Real {
             class.real_waits.record(wait);
         }
         class.requests += effort.requests;

@@ -1,7 +1,7 @@
 //! One shard's clients, drawn from the scenario and started on time whatever the servers do.
 
 use std::net::IpAddr;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use lanternway_format::Timestamp;
 use lanternway_net::{Connecting, Endpoint, Tcp, Transport};
@@ -38,7 +38,7 @@ pub(crate) struct Visit {
     /// Seeds the choices that the client's own code makes.
     pub seed: u64,
     /// From 0 to 1: its place among the clients that fetch ahead.
-    pub luck: f64,
+    pub ahead_fraction: f64,
 }
 
 impl Visit {
@@ -99,7 +99,7 @@ pub(crate) fn draw(
                 false => FirstChoice::Cache(caches.sample(rng)),
             },
             seed: rng.random(),
-            luck: rng.random(),
+            ahead_fraction: rng.random(),
         }
     };
     let numbers = (shard.index as u64..clients.count).step_by(shard.count);
@@ -185,6 +185,14 @@ impl Transport for Path {
             Some(address) => Box::pin(Tcp::connect_from(self.0, address)),
             None => Tcp.connect(server),
         }
+    }
+}
+
+/// The instant at which the system's clock reads `time`.
+pub(crate) fn instant(time: Timestamp) -> Instant {
+    match (UNIX_EPOCH + Duration::from_millis(time.0)).duration_since(SystemTime::now()) {
+        Ok(ahead) => Instant::now() + ahead,
+        Err(behind) => Instant::now() - behind.duration(),
     }
 }
 

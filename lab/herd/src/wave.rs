@@ -1,16 +1,17 @@
 //! One period's clients in one shard: each started at its instant, and counted when it ends.
 
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use lanternway_client::pace;
-use lanternway_format::{Period, Timestamp};
+use lanternway_format::Period;
 use lanternway_net::{Endpoint, http, wire};
 use tokio::time::Instant;
 
-use crate::library::{Held, Library};
+use crate::assignment::Assignment;
+use crate::library::Library;
 use crate::tally::{Effort, Finish, Tally};
-use crate::visit::{self, FirstChoice, Kind, Path, Visit};
+use crate::visit::{self, FirstChoice, Kind, Path, Visit, instant};
 use crate::{Clients, Setup, WaveRecord, light, real};
 
 /// Past this many caches only real clients name their source, or records would grow too large.
@@ -24,18 +25,6 @@ pub(crate) struct Wave {
     pub clients: Clients,
     pub period: Period,
     pub tally: Mutex<Tally>,
-}
-
-/// What one client sets out with.
-pub(crate) struct Errand {
-    pub visit: Visit,
-    /// The period that it must reach.
-    pub period: Period,
-    pub held: Option<Arc<Held>>,
-    /// Whether it asks before the top.
-    pub ahead: bool,
-    pub first: Option<Endpoint>,
-    pub path: Path,
 }
 
 impl Wave {
@@ -76,26 +65,28 @@ impl Wave {
             return instant(visit.true_time(schedule.valid_after(self.period))) + visit.after_top;
         }
         // The real client draws its own instant, so it only has to be running by then.
-        let luck = if visit.kind == Kind::Real {
+        let ahead_fraction = if visit.kind == Kind::Real {
             0.0
         } else {
-            visit.luck
+            visit.ahead_fraction
         };
-        instant(visit.true_time(pace::fetch_ahead_at(schedule, self.period, luck)))
+        instant(visit.true_time(pace::fetch_ahead_at(schedule, self.period, ahead_fraction)))
     }
 
     async fn visit(self: Arc<Self>, due: Instant, visit: Visit) {
         let schedule = self.library.network.schedule();
         let give_up = due + schedule.length.mul_f64(self.clients.patience_periods);
         let mut effort = Effort::default();
-        let errand = self.errand(visit, &mut effort);
+        let assignment = self.assignment(visit, &mut effort);
         let work = async {
             match visit.kind {
-                Kind::Light => Some(light::run(&errand, &self.library, &mut effort).await),
-                Kind::Real => Some(Box::pin(real::run(&errand, &self.library, &mut effort)).await),
+                Kind::Light => Some(light::run(&assignment, &self.library, &mut effort).await),
+                Kind::Real => {
+                    Some(Box::pin(real::run(&assignment, &self.library, &mut effort)).await)
+                }
                 Kind::Aborts | Kind::ReadsSlowly => {
                     // A refusal or a lost connection ends a nuisance, and isn't counted.
-                    let _ = Box::pin(self.be_a_nuisance(&errand)).await;
+                    let _ = Box::pin(self.be_a_nuisance(&assignment)).await;
                     None
                 }
             }
@@ -106,7 +97,7 @@ impl Wave {
         let finish = ending.map(|mut ending| {
             let named = visit.kind == Kind::Real || self.setup.caches.len() <= MAX_NAMED_SOURCES;
             ending.source = ending.source.filter(|_| named);
-            let since = if errand.ahead {
+            let since = if assignment.ahead {
                 instant(visit.true_time(top))
             } else {
                 due
@@ -119,12 +110,12 @@ impl Wave {
         });
         let mut tally = self.tally.lock().expect("no holder panics");
         match visit.kind {
-            Kind::Light | Kind::Real => tally.add(&errand, effort, finish),
+            Kind::Light | Kind::Real => tally.add(&assignment, effort, finish),
             Kind::Aborts | Kind::ReadsSlowly => tally.record.nuisances += 1,
         }
     }
 
-    fn errand(&self, visit: Visit, effort: &mut Effort) -> Errand {
+    fn assignment(&self, visit: Visit, effort: &mut Effort) -> Assignment {
         let held = visit.behind.and_then(|behind| {
             let period = Period(self.period.0.saturating_sub(behind));
             self.library.at_or_before(period).or_else(|| {
@@ -142,7 +133,7 @@ impl Wave {
             FirstChoice::Cache(index) if held.is_some() => Some(self.setup.caches[index]),
             _ => None,
         };
-        Errand {
+        Assignment {
             visit,
             period: self.period,
             held,
@@ -152,23 +143,15 @@ impl Wave {
         }
     }
 
-    async fn be_a_nuisance(&self, errand: &Errand) -> Result<(), http::HttpError> {
+    async fn be_a_nuisance(&self, assignment: &Assignment) -> Result<(), http::HttpError> {
         let caches = &self.setup.caches;
-        let any = caches[errand.visit.seed as usize % caches.len()].into();
-        let server = errand.first.as_ref().unwrap_or(&any);
-        let reply = http::send(&errand.path, server, http::get(&wire::update_path(0)));
+        let any = caches[assignment.visit.seed as usize % caches.len()].into();
+        let server = assignment.first.as_ref().unwrap_or(&any);
+        let reply = http::send(&assignment.path, server, http::get(&wire::update_path(0)));
         let mut body = reply.await?.into_body();
-        while body.chunk().await?.is_some() && errand.visit.kind == Kind::ReadsSlowly {
+        while body.chunk().await?.is_some() && assignment.visit.kind == Kind::ReadsSlowly {
             tokio::time::sleep(SLOW_READ_INTERVAL).await;
         }
         Ok(())
-    }
-}
-
-/// The instant at which the system's clock reads `time`.
-pub(crate) fn instant(time: Timestamp) -> Instant {
-    match (UNIX_EPOCH + Duration::from_millis(time.0)).duration_since(SystemTime::now()) {
-        Ok(ahead) => Instant::now() + ahead,
-        Err(behind) => Instant::now() - behind.duration(),
     }
 }

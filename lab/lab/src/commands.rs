@@ -10,7 +10,7 @@ use lanternway_testnet::Ports;
 use serde_json::json;
 
 use crate::host::Host;
-use crate::layout::{Layout, Order, Place};
+use crate::layout::{Deployment, Layout, Order};
 use crate::output::Output;
 use crate::record::Recorder;
 use crate::report::Report;
@@ -159,7 +159,7 @@ impl Command {
                 Layout::prepare(
                     &dir,
                     &what.order(),
-                    Place::Hosts {
+                    Deployment::Hosts {
                         list: &hosts,
                         first_port,
                     },
@@ -248,7 +248,7 @@ fn run(what: &What, out: Option<PathBuf>, checker: &Path, output: &Output) -> an
     let [prepared, data, records, history] =
         ["prepared", "data", "records", "history"].map(|name| dir.join(name));
     let mut ports = Ports::default();
-    Layout::prepare(&prepared, &what.order(), Place::Loopback(&mut ports))?;
+    Layout::prepare(&prepared, &what.order(), Deployment::Loopback(&mut ports))?;
     let set_up = |lead: Duration| {
         let start = Timestamp::from_secs((Timestamp::now() + lead).as_secs() + 1);
         Host::set_up(

@@ -16,12 +16,12 @@ use tokio_util::sync::CancellationToken;
 use toml::Table;
 
 use crate::bodies::Bodies;
-use crate::cast::Cast;
 use crate::layout::Role;
 use crate::plan::Episode;
 use crate::record::{Event, Recorder};
+use crate::relay_model::RelayModel;
 use crate::stage::{self, LAUNCH_FILE, Launch, Stage, sleep_until};
-use crate::warden::{Site, Usage, Warden};
+use crate::supervisor::{HostShared, Supervisor, Usage};
 use crate::{files, plan, prebuilt};
 
 const HEARTBEAT: Duration = Duration::from_millis(100);
@@ -59,7 +59,7 @@ impl Host {
             claim_records(&stage.launch, &heartbeat_file(&stage.launch.records, index))?;
         let bodies = Arc::new(Bodies::new(&stage.launch.records)?);
         if last_seen.is_none() {
-            furnish(&stage, &hosts[index].roles, &bodies)?;
+            install_nodes(&stage, &hosts[index].roles, &bodies)?;
         }
         Ok(Self {
             stage,
@@ -105,19 +105,19 @@ impl Host {
             .is_shaped()
             .then(|| Link::start(stage.layout.seed).map(Arc::new))
             .transpose()?;
-        let site = Site {
+        let shared = HostShared {
             stage: stage.clone(),
             bodies,
             client_link,
         };
         let mut ports = Ports::default();
-        let wardens = roles.iter().map(|role| {
+        let supervisors = roles.iter().map(|role| {
             Ok((
                 *role,
-                Warden::new(&site, *role, &plan, last_seen, &mut ports)?,
+                Supervisor::new(&shared, *role, &plan, last_seen, &mut ports)?,
             ))
         });
-        let wardens = wardens.collect::<anyhow::Result<Vec<_>>>()?;
+        let supervisors = supervisors.collect::<anyhow::Result<Vec<_>>>()?;
         let authorities = roles
             .iter()
             .filter(|role| matches!(role, Role::Authority(_)))
@@ -128,7 +128,7 @@ impl Host {
         chores.spawn(beat(heartbeat, recorder.clone()));
         chores.spawn(keep_time(
             stage.clone(),
-            site.client_link.clone(),
+            shared.client_link.clone(),
             recorder.clone(),
         ));
         let (mut terminate, mut interrupt) = (
@@ -136,14 +136,14 @@ impl Host {
             signal(SignalKind::interrupt())?,
         );
         tokio::select! {
-            result = supervise(&stage, wardens) => result?,
+            result = supervise(&stage, supervisors) => result?,
             Err(error) = scan(&stage, &authorities) => return Err(error),
             Some(Ok(Err(error))) = chores.join_next() => return Err(error),
             _ = terminate.recv() => bail!("stopped by a signal"),
             _ = interrupt.recv() => bail!("stopped by a signal"),
         }
         chores.shutdown().await;
-        if let Some(link) = site.client_link.and_then(Arc::into_inner) {
+        if let Some(link) = shared.client_link.and_then(Arc::into_inner) {
             let late = link.finish()?.lateness;
             let what = format!(
                 "the clients' link delivered late by {:.3} s at p99, {:.3} s at most",
@@ -186,7 +186,7 @@ fn claim_records(launch: &Launch, heartbeat: &Path) -> anyhow::Result<Option<Tim
 }
 
 /// Puts this host's nodes in its data folder, with their keys and the history.
-fn furnish(stage: &Stage, roles: &[Role], bodies: &Bodies) -> anyhow::Result<()> {
+fn install_nodes(stage: &Stage, roles: &[Role], bodies: &Bodies) -> anyhow::Result<()> {
     let (prepared, dir) = (stage.prepared.dir(), stage.network_dir());
     files::remove(&dir)?;
     std::fs::create_dir_all(&dir).with_context(|| dir.display().to_string())?;
@@ -230,16 +230,16 @@ fn furnish(stage: &Stage, roles: &[Role], bodies: &Bodies) -> anyhow::Result<()>
     Ok(())
 }
 
-async fn supervise(stage: &Stage, wardens: Vec<(Role, Warden)>) -> anyhow::Result<()> {
+async fn supervise(stage: &Stage, supervisors: Vec<(Role, Supervisor)>) -> anyhow::Result<()> {
     let (stop, mut generators, mut others) =
         (CancellationToken::new(), JoinSet::new(), JoinSet::new());
-    for (role, warden) in wardens {
+    for (role, supervisor) in supervisors {
         let set = if matches!(role, Role::Clients(_)) {
             &mut generators
         } else {
             &mut others
         };
-        set.spawn(warden.run(stop.clone()));
+        set.spawn(supervisor.run(stop.clone()));
     }
     let until_the_end = async {
         // A host can't see whether another's clients have finished, so it waits as long as they may take.
@@ -277,16 +277,16 @@ async fn scan(stage: &Stage, authorities: &[Node]) -> anyhow::Result<()> {
     if authorities.is_empty() {
         return Ok(());
     }
-    let mut cast = Cast::new(stage, |_| Ok(()))?;
+    let mut model = RelayModel::new(stage, |_| Ok(()))?;
     for round in 0..=stage.scenario.run.periods {
         if round > 0 {
-            cast.advance(round)?;
+            model.advance(round)?;
             sleep_until(stage.relays_change(round)).await;
             if Timestamp::now() > stage.begin(round + 1) {
                 continue;
             }
         }
-        let (relays, scanners) = (cast.listed(), prebuilt::scanners(stage, round));
+        let (relays, scanners) = (model.listed(), prebuilt::scanners(stage, round));
         let bad_exits = relays
             .iter()
             .filter(|relay| relay.earned.contains(Flags::BAD_EXIT));

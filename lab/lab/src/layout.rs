@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use lanternway_files::config::{self, FileError};
+use lanternway_format::SecretKey;
 use lanternway_testnet::swarm::Addressing;
-use lanternway_testnet::{AuthorityPlan, CachePlan, Listener, Plan, Ports, Testnet};
+use lanternway_testnet::{AuthorityPlan, CachePlan, Listener, Node, Plan, Ports, Testnet};
 use serde::{Deserialize, Serialize};
 
 use crate::scenario::Scenario;
@@ -70,7 +71,7 @@ pub struct Order<'a> {
 }
 
 /// Where it will run.
-pub enum Place<'a> {
+pub enum Deployment<'a> {
     /// On free ports, which stay claimed.
     Loopback(&'a mut Ports),
     Hosts {
@@ -94,7 +95,7 @@ impl Layout {
     }
 
     /// Writes the keys, the scenario and the layout to `dir`. No time is fixed yet.
-    pub fn prepare(dir: &Path, order: &Order, mut place: Place) -> anyhow::Result<()> {
+    pub fn prepare(dir: &Path, order: &Order, mut deployment: Deployment) -> anyhow::Result<()> {
         let scenario = Scenario::load(order.scenario_file)?;
         let run = &scenario.run;
         let wanted = if run.replay { run.periods as usize } else { 0 };
@@ -104,15 +105,15 @@ impl Layout {
             order.consensuses.len()
         );
         let seed = order.seed.unwrap_or(run.seed);
-        let (hosts, relay_ports) = match &mut place {
-            Place::Loopback(ports) => {
+        let (hosts, relay_ports) = match &mut deployment {
+            Deployment::Loopback(ports) => {
                 let free = (0..Addressing::PORTS).map(|_| Ok(ports.free()?.port()));
                 (
                     vec![one_host(&scenario)],
                     free.collect::<anyhow::Result<_>>()?,
                 )
             }
-            Place::Hosts { list, first_port } => {
+            Deployment::Hosts { list, first_port } => {
                 let text = config::read_text(list, config::MAX_TOML_BYTES)?;
                 let hosts =
                     parse_hosts(&text, &scenario).with_context(|| list.display().to_string())?;
@@ -140,9 +141,9 @@ impl Layout {
         };
         for host in &hosts {
             let mut taken = RELAY_PORTS_ON_A_HOST;
-            let mut listener = || match &mut place {
-                Place::Loopback(ports) => ports.free().map(Listener::from),
-                Place::Hosts { first_port, .. } => {
+            let mut listener = || match &mut deployment {
+                Deployment::Loopback(ports) => ports.free().map(Listener::from),
+                Deployment::Hosts { first_port, .. } => {
                     let port = *first_port + taken;
                     taken += 1;
                     Ok(Listener {
@@ -172,7 +173,7 @@ impl Layout {
             }
         }
         for cache in Testnet::found(dir, &plan)?.caches() {
-            crate::prebuilt::cache_key(cache)?;
+            cache_key(cache)?;
         }
         for (round, consensus) in (1..).zip(order.consensuses) {
             std::fs::copy(consensus, consensus_file(dir, round))
@@ -189,7 +190,7 @@ impl Layout {
             format: FORMAT,
             scenario: name,
             seed,
-            local: matches!(place, Place::Loopback(_)),
+            local: matches!(deployment, Deployment::Loopback(_)),
             hosts,
             relay_ports,
         };
@@ -230,6 +231,11 @@ impl Layout {
             ports: self.relay_ports.clone(),
         })
     }
+}
+
+/// The key that a cache is listed under. It is made beforehand, because the history lists it.
+pub fn cache_key(cache: &Node) -> Result<SecretKey, FileError> {
+    config::read_or_create_key(&cache.keys_dir().join("identity.key"))
 }
 
 pub fn consensus_file(dir: &Path, round: u32) -> PathBuf {

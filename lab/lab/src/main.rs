@@ -4,17 +4,17 @@
 //! |---|---|
 //! | [`scenario`] | Reads what is to happen |
 //! | [`layout`] | Prepares keys, and says which host runs which role |
-//! | [`stage`], [`plan`], [`cast`] | What every host works out alike: times, faults, relays |
-//! | [`host`], [`warden`] | Start one host's processes, cause their faults, keep their records |
+//! | [`stage`], [`plan`], [`relay_model`] | What every host works out alike: times, faults, relays |
+//! | [`host`], [`supervisor`] | Start one host's processes, cause their faults, keep their records |
 //! | [`roles`] | What runs in those processes |
 //! | [`report`] | Merges the records, and has them judged |
 
 mod bodies;
-mod cast;
 mod commands;
 mod files;
 mod host;
 mod layout;
+mod relay_model;
 // The product's own, so that both programs print and log alike.
 #[path = "../../../crates/lanternway/src/logging.rs"]
 mod logging;
@@ -28,7 +28,7 @@ mod report;
 mod roles;
 mod scenario;
 mod stage;
-mod warden;
+mod supervisor;
 
 use std::process::ExitCode;
 

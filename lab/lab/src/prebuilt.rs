@@ -2,24 +2,18 @@
 
 use std::path::Path;
 
-use lanternway_files::config::{self, FileError};
 use lanternway_format::testing::TestNetwork;
-use lanternway_format::{Document, Entry, Flags, Period, Role, SecretKey, Timestamp};
+use lanternway_format::{Document, Entry, Flags, Period, Role, Timestamp};
 use lanternway_merge::{position_weights, round_weight};
 use lanternway_server::Archive;
 use lanternway_testnet::Node;
 use lanternway_testnet::swarm::{Relay, Scanner};
 
 use crate::bodies::Bodies;
-use crate::cast::Cast;
 use crate::layout;
 use crate::record::Recorder;
+use crate::relay_model::RelayModel;
 use crate::stage::Stage;
-
-/// The key that a cache is listed under. It is made beforehand, because the history lists it.
-pub fn cache_key(cache: &Node) -> Result<SecretKey, FileError> {
-    config::read_or_create_key(&cache.keys_dir().join("identity.key"))
-}
 
 /// One for each authority that has a bandwidth file in this round.
 pub fn scanners(stage: &Stage, round: u32) -> Vec<Scanner> {
@@ -58,7 +52,7 @@ pub fn build(
     let archive = Archive::open(archive, &stage.network)?;
     let mut period = Period(stage.period(1).0 - u64::from(stage.scenario.run.history));
     let mut parent: Option<Document> = None;
-    Cast::new(stage, |population| {
+    RelayModel::new(stage, |population| {
         let relays = population.listed().map(|relay| Entry {
             weight: voted_weight(relay, &scanners),
             ..relay.entry()
@@ -111,7 +105,7 @@ fn cache_entries(stage: &Stage) -> anyhow::Result<Vec<Entry>> {
         let address = layout::resolve(&cache.url)?.into();
         let descriptor = lanternway_announce::describe(
             Role::Cache,
-            cache_key(cache)?.public(),
+            layout::cache_key(cache)?.public(),
             cache.name.parse()?,
             &[address],
             capacity,

@@ -26,7 +26,7 @@ use self::history::History;
 use self::outcome::Outcome;
 use self::servers::Servers;
 use crate::link::{self, Link};
-use crate::wave::instant;
+use crate::visit::instant;
 use crate::{Generator, Setup, Shard, WaveRecord};
 
 /// Measures one wave of clients on shaped links.

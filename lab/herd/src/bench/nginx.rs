@@ -1,4 +1,4 @@
-//! Stock nginx in a cache's place: one worker, serving the files of a folder.
+//! Preloader nginx in a cache's place: one worker, serving the files of a folder.
 
 use std::net::SocketAddr;
 use std::path::Path;

@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 
 use super::history::History;
 use super::{Plan, nginx, own_command, tor_sizes};
-use crate::stock::before_path;
-use crate::wave::instant;
+use crate::preload::before_path;
+use crate::visit::instant;
 
 /// Where the history is published, in place of all nine authorities. The namespace is the run's
 /// own, so its ports are free.
@@ -31,9 +31,9 @@ const FIRST_CACHE: Ipv4Addr = Ipv4Addr::new(127, 0, 1, 1);
 pub enum Servers {
     /// Real caches
     Caches,
-    /// Stock nginx, with the same replies as files and a fixed list of hints
+    /// Preloader nginx, with the same replies as files and a fixed list of hints
     Nginx,
-    /// Stock nginx with files of Tor's sizes, and the load spread evenly
+    /// Preloader nginx with files of Tor's sizes, and the load spread evenly
     TorSizes,
 }
 

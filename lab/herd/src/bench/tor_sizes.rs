@@ -11,8 +11,8 @@ use lanternway_format::Period;
 use lanternway_net::http;
 use rand::RngCore;
 
+use crate::visit::instant;
 use crate::visit::{self, Visit};
-use crate::wave::instant;
 use crate::{Clients, Draw, Setup, WaveRecord};
 
 /// Tor's diff with its new microdescriptors, one period behind and several, and its cold start.

@@ -11,7 +11,7 @@ use serde_json::json;
 use crate::record::{self, Event, Line, Recorder};
 use crate::scenario::Kind;
 use crate::stage::{LAUNCH_FILE, Launch, Stage};
-use crate::{bodies, files, host, plan, warden};
+use crate::{bodies, files, host, plan, supervisor};
 
 const VERSION: u32 = 1;
 
@@ -154,7 +154,7 @@ impl History {
                     Some(time_ms) => self.lines.push(Line {
                         time_ms,
                         node,
-                        event: Event::fault(warden::unplanned_id(time_ms), "power", json!({})),
+                        event: Event::fault(supervisor::unplanned_id(time_ms), "power", json!({})),
                     }),
                     None => self.missing.push(node),
                 }
@@ -213,7 +213,7 @@ impl History {
     }
 }
 
-/// A warden that loses power never records the end of the faults then in force. Left open, they
+/// A supervisor that loses power never records the end of the faults then in force. Left open, they
 /// would excuse its node for the rest of the run.
 fn end_faults_at_relaunches(lines: Vec<Line>) -> Vec<Line> {
     let mut open = BTreeMap::<String, BTreeMap<usize, bool>>::new();

@@ -7,8 +7,8 @@ use lanternway_merge::round_weight;
 use serde::Serialize;
 
 use super::history::History;
-use crate::cast::Cast;
 use crate::record::Event;
+use crate::relay_model::RelayModel;
 
 /// One period's list against its consensus. Flags other than `Running` and `Valid` come from the
 /// authorities' own history of the relays, so they aren't compared.
@@ -36,9 +36,9 @@ pub fn compare(history: &History) -> anyhow::Result<Vec<Comparison>> {
     if !stage.scenario.run.replay {
         return Ok(Vec::new());
     }
-    let mut cast = Cast::new(stage, |_| Ok(()))?;
+    let mut model = RelayModel::new(stage, |_| Ok(()))?;
     let compare = |round| {
-        cast.advance(round)?;
+        model.advance(round)?;
         let digest = history.lines.iter().find_map(|line| match line.event {
             Event::Served { period, digest, .. }
                 if period == stage.period(round) && line.node.starts_with("authority") =>
@@ -60,10 +60,10 @@ pub fn compare(history: &History) -> anyhow::Result<Vec<Comparison>> {
             .collect();
         let mut comparison = Comparison {
             round,
-            relays: cast.listed().len(),
+            relays: model.listed().len(),
             ..Comparison::default()
         };
-        for relay in cast.listed() {
+        for relay in model.listed() {
             match listed.remove(&relay.profile.identity) {
                 None => comparison.missing += 1,
                 Some(entry) => {

@@ -14,9 +14,9 @@ use lanternway_testnet::swarm::{Relay, Responder, Uploader};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::cast::{Cast, Upload};
 use crate::layout::Role;
 use crate::record::{BadUpload, Event, Recorder};
+use crate::relay_model::{RelayModel, Upload};
 use crate::stage::{Stage, sleep_until};
 
 const MAX_OPEN_UPLOADS: usize = 4096;
@@ -35,7 +35,7 @@ struct Relays {
 }
 
 /// When and how one descriptor goes out.
-struct Errand {
+struct ScheduledUpload {
     upload: Upload,
     at: Timestamp,
     seat: usize,
@@ -67,12 +67,12 @@ pub async fn run(stage: &Stage, shard: usize) -> anyhow::Result<()> {
         acknowledged: Mutex::default(),
     });
     let mut rng = StdRng::seed_from_u64(stage.layout.seed.wrapping_add(shard as u64));
-    let mut cast = Cast::new(stage, |_| Ok(()))?;
+    let mut model = RelayModel::new(stage, |_| Ok(()))?;
     for round in 0..=stage.scenario.run.periods {
         let settings = stage.scenario.settings(round);
         let uploads = match round {
             0 if stage.scenario.run.history > 0 => Vec::new(),
-            0 => cast
+            0 => model
                 .listed()
                 .into_iter()
                 .map(|relay| Upload {
@@ -81,13 +81,13 @@ pub async fn run(stage: &Stage, shard: usize) -> anyhow::Result<()> {
                     in_burst: false,
                 })
                 .collect(),
-            _ => cast.advance(round)?,
+            _ => model.advance(round)?,
         };
         if round > 0 {
             sleep_until(stage.relays_change(round)).await;
         }
         responder.update(
-            cast.listed().into_iter().filter(|relay| is_here(relay)),
+            model.listed().into_iter().filter(|relay| is_here(relay)),
             settings.authorities.out_of_reach,
         );
         // This host was without power then.
@@ -110,7 +110,7 @@ pub async fn run(stage: &Stage, shard: usize) -> anyhow::Result<()> {
                 (BadUpload::Invalid, settings.invalid),
                 (BadUpload::Replayed, settings.replayed),
             ];
-            let errand = Errand {
+            let scheduled = ScheduledUpload {
                 upload,
                 at: from + over.mul_f64(rng.random()),
                 seat: rng.random_range(0..stage.scenario.run.authorities),
@@ -121,21 +121,21 @@ pub async fn run(stage: &Stage, shard: usize) -> anyhow::Result<()> {
                     .map(|(kind, _)| kind)
                     .collect(),
             };
-            tokio::spawn(relays.clone().run(errand));
+            tokio::spawn(relays.clone().run(scheduled));
         }
     }
     std::future::pending().await
 }
 
 impl Relays {
-    async fn run(self: Arc<Self>, errand: Errand) {
-        let Errand {
+    async fn run(self: Arc<Self>, scheduled: ScheduledUpload) {
+        let ScheduledUpload {
             upload,
             at,
             seat,
             fan_out,
             bad,
-        } = errand;
+        } = scheduled;
         sleep_until(at - SIGNED_AHEAD).await;
         let descriptor = upload.relay.descriptor(&self.network, at);
         sleep_until(at).await;

@@ -1,6 +1,6 @@
 //! What an authority's process has in the lab and not in the product: a tap round its protocol.
 //!
-//! The tap reports to the warden over the process's standard output, which is a socket. So its
+//! The tap reports to the supervisor over the process's standard output, which is a socket. So its
 //! reports outlive a kill and a full disk, and it can wait at a step for a fault to begin.
 
 use std::collections::{BTreeMap, HashSet};
@@ -32,7 +32,7 @@ use crate::stage::Stage;
 /// A liar can cause any number of refusals.
 const MAX_REFUSALS_A_ROUND: usize = 20;
 
-/// From the tap to the warden.
+/// From the tap to the supervisor.
 #[derive(Serialize, Deserialize)]
 pub enum Report {
     Event(Timestamp, Event),
@@ -40,7 +40,7 @@ pub enum Report {
     Step(Period, Step),
 }
 
-/// From the warden to the tap.
+/// From the supervisor to the tap.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Order {
     /// Also given once at the start, after the clock.
@@ -74,7 +74,7 @@ pub fn wrap(
             _ => {}
         }
     }
-    let (warden, seed) = (Warden::connect()?, stage.layout.seed);
+    let (supervisor, seed) = (Supervisor::connect()?, stage.layout.seed);
     Ok(move |authority, context: &Context| -> Box<dyn Node> {
         let mut node: Box<dyn Node> = Box::new(authority);
         if !lies.is_empty() {
@@ -98,7 +98,7 @@ pub fn wrap(
         }
         Box::new(Tap {
             node,
-            warden,
+            supervisor,
             network: context.network.clone(),
             seat: Seat(seat as u8),
             armed,
@@ -109,13 +109,13 @@ pub fn wrap(
     })
 }
 
-struct Warden {
+struct Supervisor {
     socket: UnixStream,
     go: mpsc::Receiver<()>,
     clock_offset_ms: Arc<AtomicI64>,
 }
 
-impl Warden {
+impl Supervisor {
     fn connect() -> anyhow::Result<Self> {
         let socket = UnixStream::from(io::stdout().as_fd().try_clone_to_owned()?);
         let (orders, clock_offset_ms) = (
@@ -143,7 +143,7 @@ impl Warden {
     }
 
     fn report(&self, report: &Report) {
-        // With the warden gone, nothing that this authority does would be on the record.
+        // With the supervisor gone, nothing that this authority does would be on the record.
         if record::write_line(&self.socket, report).is_err() {
             std::process::exit(1);
         }
@@ -156,7 +156,7 @@ impl Warden {
 
 struct Tap {
     node: Box<dyn Node>,
-    warden: Warden,
+    supervisor: Supervisor,
     network: Arc<Network>,
     seat: Seat,
     /// The steps at which a fault is due.
@@ -192,7 +192,7 @@ impl Node for Tap {
         let wall = Timestamp(
             now.wall
                 .0
-                .saturating_add_signed(self.warden.clock_offset_ms.load(Ordering::Relaxed)),
+                .saturating_add_signed(self.supervisor.clock_offset_ms.load(Ordering::Relaxed)),
         );
         self.node.handle(input, Now { wall, ..now });
     }
@@ -216,7 +216,7 @@ impl Node for Tap {
                     .signatures()
                     .iter()
                     .for_each(|each| self.signature(document.id(), each));
-                self.warden.record(Event::Published {
+                self.supervisor.record(Event::Published {
                     period: document.period(),
                     signatures: document.signatures().len(),
                 });
@@ -249,7 +249,7 @@ impl Tap {
                 .founders()
                 .seat_of(&peer)
                 .map_or_else(|| peer.to_string(), name);
-            self.warden.record(Event::Traffic {
+            self.supervisor.record(Event::Traffic {
                 period: self.round.period,
                 peer,
                 class,
@@ -289,7 +289,7 @@ impl Tap {
         }
         match step {
             Step::Vote if is_own && self.round.votes.insert(period) => {
-                self.warden.record(Event::Vote { period })
+                self.supervisor.record(Event::Vote { period })
             }
             Step::Sign => self.signature(
                 DocumentId {
@@ -304,8 +304,8 @@ impl Tap {
 
     fn reach(&mut self, period: Period, step: Step) {
         if self.armed.remove(&(period, step)) {
-            self.warden.report(&Report::Step(period, step));
-            let _ = self.warden.go.recv();
+            self.supervisor.report(&Report::Step(period, step));
+            let _ = self.supervisor.go.recv();
         }
     }
 
@@ -317,7 +317,7 @@ impl Tap {
                 .last()
                 .unwrap_or_default()
                 .to_owned();
-            self.warden.record(Event::Signature {
+            self.supervisor.record(Event::Signature {
                 period: id.period,
                 digest: id.digest,
                 line,
@@ -331,12 +331,12 @@ impl Tap {
             Clock { .. } | Evidence(_) | Signed { .. } => return,
             Step { seat, .. } if *seat != self.seat => return,
             Equivocation(proof) => {
-                return self.warden.record(Event::Accused {
+                return self.supervisor.record(Event::Accused {
                     authority: name(proof.first.seat()),
                 });
             }
             Decided { period, view, .. } => {
-                return self.warden.record(Event::Decided {
+                return self.supervisor.record(Event::Decided {
                     period: *period,
                     view: *view,
                 });
@@ -356,7 +356,7 @@ impl Tap {
             }
             other => format!("{other:?}"),
         };
-        self.warden.record(Event::Protocol { what });
+        self.supervisor.record(Event::Protocol { what });
     }
 }
 

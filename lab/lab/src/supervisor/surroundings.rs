@@ -32,13 +32,13 @@ const BACKLOG: u32 = 4096;
 const MEASURED_CACHES: usize = 2;
 
 /// What the nodes of one host share.
-pub struct Site {
+pub struct HostShared {
     pub stage: Arc<Stage>,
     pub bodies: Arc<Bodies>,
     pub client_link: Option<Arc<ClientLink>>,
 }
 
-pub struct Station {
+pub struct Surroundings {
     pub node: Node,
     stage: Arc<Stage>,
     recorder: Recorder,
@@ -63,16 +63,16 @@ enum Front {
     },
 }
 
-impl Station {
+impl Surroundings {
     /// Starts the proxies and the observer, and points the node's configuration at them.
     pub fn open(
-        site: &Site,
+        shared: &HostShared,
         role: Role,
         episodes: &[Episode],
         recorder: Recorder,
         ports: &mut Ports,
     ) -> anyhow::Result<Self> {
-        let (stage, mut tasks) = (site.stage.clone(), JoinSet::new());
+        let (stage, mut tasks) = (shared.stage.clone(), JoinSet::new());
         let node = stage.placed(role)?;
         let mut public = Observer::endpoint(node.listens[0]);
         let front = match role {
@@ -124,7 +124,7 @@ impl Station {
                     index,
                     how,
                     capacity: None,
-                    link: site.client_link.clone(),
+                    link: shared.client_link.clone(),
                 }
             }
             _ => unreachable!("only nodes are placed"),
@@ -133,7 +133,7 @@ impl Station {
             stage: stage.clone(),
             recorder: recorder.clone(),
             server: public.into(),
-            bodies: matches!(role, Role::Authority(_)).then(|| site.bodies.clone()),
+            bodies: matches!(role, Role::Authority(_)).then(|| shared.bodies.clone()),
             measures_sizes: matches!(role, Role::Cache(..MEASURED_CACHES)),
         };
         tasks.spawn(observer.run());

@@ -27,14 +27,14 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most deltas that are verified before the wave. Others are verified when they first come.
 const MAX_REHEARSED: usize = 24;
 
-pub(crate) struct Stock {
+pub(crate) struct Preloader {
     library: Arc<Library>,
     caches: Vec<SocketAddr>,
     /// The cache that gave the last document. It is asked until it fails, since others may be bad.
     helpful: Mutex<Option<SocketAddr>>,
 }
 
-impl Stock {
+impl Preloader {
     pub fn new(library: Arc<Library>, caches: Vec<SocketAddr>) -> Self {
         Self {
             library,
@@ -107,7 +107,7 @@ impl Stock {
         None
     }
 
-    /// Asks a cache, over a path that isn't shaped, and shelves what it sends.
+    /// Asks a cache, over a path that isn't shaped, and keeps what it sends.
     async fn fetch(
         &self,
         path: &str,

@@ -13,7 +13,7 @@ use crate::stage::Stage;
 /// Steps before a history, so that its first list already has its share of stopped relays.
 const STEPS_BEFORE_HISTORY: u32 = 30;
 
-pub struct Cast<'a> {
+pub struct RelayModel<'a> {
     stage: &'a Stage,
     source: Source,
 }
@@ -33,7 +33,7 @@ pub struct Upload {
     pub in_burst: bool,
 }
 
-impl<'a> Cast<'a> {
+impl<'a> RelayModel<'a> {
     /// The relays as they are in the warm-up. `history` sees them at each document built
     /// beforehand, the oldest first.
     pub fn new(
@@ -48,15 +48,15 @@ impl<'a> Cast<'a> {
             };
             let importer =
                 Importer::new(stage.layout.seed, addresses, Microdescriptors::default()).into();
-            let mut cast = Self {
+            let mut model = Self {
                 stage,
                 source: Source::Replay {
                     importer,
                     running: Vec::new(),
                 },
             };
-            cast.step(1)?;
-            return Ok(cast);
+            model.step(1)?;
+            return Ok(model);
         }
         let mut population = Population::new(
             run.relays,

@@ -1,13 +1,13 @@
-//! A warden runs one role's process on its host, causes its faults, and keeps its record.
+//! A supervisor runs one role's process on its host, causes its faults, and keeps its record.
 //!
-//! Wardens never talk to each other. Each follows the same [`plan`](crate::plan) by its own clock,
+//! Supervisors never talk to each other. Each follows the same [`plan`](crate::plan) by its own clock,
 //! so a run needs no coordinator, on one machine or on a thousand.
 
 mod child;
 mod flood;
 mod links;
 mod observer;
-mod station;
+mod surroundings;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,8 +22,8 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::child::Usage;
 use self::child::{Child, Condition};
-pub use self::station::Site;
-use self::station::Station;
+pub use self::surroundings::HostShared;
+use self::surroundings::Surroundings;
 use crate::files;
 use crate::layout::Role;
 use crate::plan::{Episode, Start};
@@ -32,19 +32,19 @@ use crate::roles::tap::Order;
 use crate::scenario::{Kind, Step};
 use crate::stage::{Stage, sleep_until};
 
-/// How often a warden looks whether its process still lives.
+/// How often a supervisor looks whether its process still lives.
 const PULSE: Duration = Duration::from_millis(200);
 /// How long a process that crashed stays down.
 const CRASH_PAUSE: Duration = Duration::from_secs(1);
 /// Usage and backups are taken this long before a cut.
 const BEFORE_CUT: Duration = Duration::from_millis(100);
 
-pub struct Warden {
+pub struct Supervisor {
     stage: Arc<Stage>,
     role: Role,
     recorder: Recorder,
     child: Child,
-    station: Option<Station>,
+    surroundings: Option<Surroundings>,
     steps: mpsc::UnboundedReceiver<(Period, Step)>,
     pending: Vec<Episode>,
     /// Each with the time at which it ends.
@@ -58,16 +58,16 @@ pub struct Warden {
     next_cut: Period,
 }
 
-impl Warden {
+impl Supervisor {
     /// `last_seen` is when the host last ran, if it has lost power since.
     pub fn new(
-        site: &Site,
+        shared: &HostShared,
         role: Role,
         plan: &[Episode],
         last_seen: Option<Timestamp>,
         ports: &mut Ports,
     ) -> anyhow::Result<Self> {
-        let (stage, now) = (site.stage.clone(), Timestamp::now());
+        let (stage, now) = (shared.stage.clone(), Timestamp::now());
         let recorder = Recorder::open(&stage.launch.records, &role.name())?;
         let mut pending: Vec<Episode> = plan
             .iter()
@@ -75,8 +75,8 @@ impl Warden {
             .cloned()
             .collect();
         let is_node = matches!(role, Role::Authority(_) | Role::Cache(_));
-        let station = is_node
-            .then(|| Station::open(site, role, &pending, recorder.clone(), ports))
+        let surroundings = is_node
+            .then(|| Surroundings::open(shared, role, &pending, recorder.clone(), ports))
             .transpose()?;
         if let Some(last_seen) = last_seen {
             let id = unplanned_id(last_seen);
@@ -90,7 +90,7 @@ impl Warden {
         } else {
             now
         };
-        let warden = Self {
+        let supervisor = Self {
             child: Child::new(&stage, role, recorder.clone(), step_sender),
             next_cut: stage.schedule().round_at(now + BEFORE_CUT).next(),
             may_start: (start, None),
@@ -107,18 +107,18 @@ impl Warden {
             stage,
             role,
             recorder,
-            station,
+            surroundings,
             steps,
             pending,
         };
-        warden
-            .station
+        supervisor
+            .surroundings
             .iter()
-            .for_each(|station| station.node.clear_runtime_dir());
-        if last_seen.is_none() && warden.next_expiry().is_some() {
-            warden.renew_key(false)?;
+            .for_each(|surroundings| surroundings.node.clear_runtime_dir());
+        if last_seen.is_none() && supervisor.next_expiry().is_some() {
+            supervisor.renew_key(false)?;
         }
-        Ok(warden)
+        Ok(supervisor)
     }
 
     /// Returns at `stop`, or once a load generator has run all its waves.
@@ -131,14 +131,14 @@ impl Warden {
                 () = stop.cancelled() => {}
             }
             if let Some(ended) = self
-                .station
+                .surroundings
                 .as_mut()
-                .and_then(|station| station.tasks.try_join_next())
+                .and_then(|surroundings| surroundings.tasks.try_join_next())
             {
                 ended??;
             }
         }
-        if self.station.is_none() {
+        if self.surroundings.is_none() {
             self.child.record_usage(0);
         }
         self.recorder.record(Event::Finished);
@@ -246,13 +246,13 @@ impl Warden {
     fn before_cut(&mut self) -> anyhow::Result<()> {
         let period = self.next_cut;
         self.next_cut = period.next();
-        let Some(station) = &self.station else {
+        let Some(surroundings) = &self.surroundings else {
             self.child.record_usage(0);
             return Ok(());
         };
         self.child
-            .record_usage(files::size(&station.node.data_dir()));
-        station.record_traffic(period.previous());
+            .record_usage(files::size(&surroundings.node.data_dir()));
+        surroundings.record_traffic(period.previous());
         for episode in &self.pending {
             if matches!(episode.kind, Kind::OldDisk { age, .. } if self.stage.period(episode.round - age) == period)
             {
@@ -262,7 +262,10 @@ impl Warden {
                     ..self.condition()
                 });
                 std::thread::sleep(Duration::from_millis(5));
-                files::copy(&station.node.data_dir(), &station.backup_dir(episode))?;
+                files::copy(
+                    &surroundings.node.data_dir(),
+                    &surroundings.backup_dir(episode),
+                )?;
             }
         }
         Ok(())
@@ -270,31 +273,33 @@ impl Warden {
 
     /// What happens once, as a fault begins.
     fn begin(&mut self, episode: &Episode) -> anyhow::Result<()> {
-        let Some(station) = &self.station else {
+        let Some(surroundings) = &self.surroundings else {
             return Ok(());
         };
         if episode.kind.kills() {
             self.child.kill();
         }
         if episode.kind.loses_journal() {
-            station.node.clear_runtime_dir();
+            surroundings.node.clear_runtime_dir();
             self.finds.0 = Journal::Lost;
         }
         match episode.kind {
             Kind::EmptyDisk { .. } => {
-                files::remove(&station.node.data_dir())?;
+                files::remove(&surroundings.node.data_dir())?;
                 self.finds.1 = Disk::Empty;
             }
             Kind::OldDisk { .. } => {
-                files::remove(&station.node.data_dir())?;
-                std::fs::rename(station.backup_dir(episode), station.node.data_dir()).map_err(
-                    |error| {
-                        anyhow::anyhow!(
-                            "{} has no backup from before this fault; raise its `age`: {error}",
-                            self.role.name()
-                        )
-                    },
-                )?;
+                files::remove(&surroundings.node.data_dir())?;
+                std::fs::rename(
+                    surroundings.backup_dir(episode),
+                    surroundings.node.data_dir(),
+                )
+                .map_err(|error| {
+                    anyhow::anyhow!(
+                        "{} has no backup from before this fault; raise its `age`: {error}",
+                        self.role.name()
+                    )
+                })?;
                 self.finds.1 = Disk::Old;
             }
             Kind::RenewKey { revoke } => self.renew_key(revoke)?,
@@ -305,9 +310,9 @@ impl Warden {
 
     /// The new key lasts until the next `expired-key` fault.
     fn renew_key(&self, revoke: bool) -> anyhow::Result<()> {
-        self.station
+        self.surroundings
             .iter()
-            .try_for_each(|station| station.renew_key(revoke, self.next_expiry()))
+            .try_for_each(|surroundings| surroundings.renew_key(revoke, self.next_expiry()))
     }
 
     fn next_expiry(&self) -> Option<Timestamp> {
@@ -338,9 +343,9 @@ impl Warden {
                 Kind::Pause {} => condition.paused = true,
                 Kind::Silence {} => {
                     condition.paused |= self
-                        .station
+                        .surroundings
                         .as_ref()
-                        .is_some_and(Station::pauses_for_silence)
+                        .is_some_and(Surroundings::pauses_for_silence)
                 }
                 Kind::FullDisk {} => condition.disk_is_full = true,
                 Kind::Clock { by } => condition.clock_offset_ms += self.stage.millis(by),
@@ -353,8 +358,8 @@ impl Warden {
     /// Makes the process and its surroundings what the faults in force say.
     fn reconcile(&mut self, now: Timestamp) -> anyhow::Result<()> {
         let in_force: Vec<Episode> = self.in_force().cloned().collect();
-        if let Some(station) = &mut self.station
-            && station.apply(&in_force, now)?
+        if let Some(surroundings) = &mut self.surroundings
+            && surroundings.apply(&in_force, now)?
         {
             self.child.kill();
         }
@@ -375,12 +380,12 @@ impl Warden {
     }
 }
 
-impl Drop for Warden {
+impl Drop for Supervisor {
     fn drop(&mut self) {
         self.child.kill();
-        self.station
+        self.surroundings
             .iter()
-            .for_each(|station| station.node.clear_runtime_dir());
+            .for_each(|surroundings| surroundings.node.clear_runtime_dir());
     }
 }
 
