@@ -7,8 +7,10 @@
 
 mod endpoint;
 pub mod http;
+mod socks;
 mod transport;
 pub mod wire;
 
 pub use endpoint::{Endpoint, EndpointError, Host};
-pub use transport::{Connecting, Socks5, Stream, Tcp, Transport};
+pub use socks::{ProxyError, Socks5};
+pub use transport::{Connecting, Stream, Tcp, Transport};

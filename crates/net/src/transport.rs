@@ -1,4 +1,4 @@
-//! How connections are opened: directly, through a SOCKS5 proxy, or by the caller's own means.
+//! How connections are opened: directly, or by the caller's own means.
 
 use std::future::Future;
 use std::io;
@@ -7,8 +7,6 @@ use std::pin::Pin;
 
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpSocket, lookup_host};
-use tokio_socks::TargetAddr;
-use tokio_socks::tcp::Socks5Stream;
 
 use crate::{Endpoint, Host};
 
@@ -69,42 +67,6 @@ impl Transport for Tcp {
                 }
             }
             result
-        })
-    }
-}
-
-/// Connections through a SOCKS5 proxy. The proxy resolves names, so no lookup leaks.
-#[derive(Clone, Debug)]
-pub struct Socks5 {
-    proxy: Endpoint,
-}
-
-impl Socks5 {
-    /// Sends every connection through the proxy that listens at `proxy`.
-    pub fn new(proxy: Endpoint) -> Self {
-        Self { proxy }
-    }
-}
-
-impl Transport for Socks5 {
-    fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
-        let blame = |kind, cause: &dyn std::error::Error| {
-            io::Error::new(kind, format!("SOCKS5 proxy {}: {cause}", self.proxy))
-        };
-        Box::pin(async move {
-            let target = match &server.host {
-                Host::Ip(ip) => TargetAddr::Ip(SocketAddr::new(*ip, server.port)),
-                Host::Name(name) => TargetAddr::Domain((&**name).into(), server.port),
-            };
-            let socket = Tcp
-                .connect(&self.proxy)
-                .await
-                .map_err(|error| blame(io::ErrorKind::NotConnected, &error))?;
-            let stream = Socks5Stream::connect_with_socket(socket, target).await;
-            Ok(
-                Box::new(stream.map_err(|error| blame(io::ErrorKind::Other, &error))?)
-                    as Box<dyn Stream>,
-            )
         })
     }
 }

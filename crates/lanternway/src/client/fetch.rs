@@ -29,9 +29,10 @@ pub struct Options {
     /// Write the document in use to this file
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
-    /// Connect through this SOCKS5 proxy, which also resolves host names
-    #[arg(long, value_name = "HOST:PORT")]
-    socks5: Option<Endpoint>,
+    /// Connect through this SOCKS5 proxy, which also resolves host names: HOST:PORT, or
+    /// socks5h://USER:PASSWORD@HOST:PORT
+    #[arg(long, value_name = "PROXY")]
+    socks5: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -104,7 +105,7 @@ impl Options {
         }
         if let Some(proxy) = &self.socks5 {
             builder = builder
-                .transport(Socks5::new(proxy.clone()))
+                .transport(proxy.parse::<Socks5>().context("--socks5")?)
                 .policy(Policy::TUNNELLED);
         }
         Ok(builder.build()?)
