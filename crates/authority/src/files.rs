@@ -2,6 +2,8 @@
 //!
 //! A file that can't be read is named in the log and the status, and its last good content stays.
 
+mod scanner;
+
 use std::{
     collections::HashSet,
     fs,
@@ -17,10 +19,11 @@ use lanternway_protocol::Input;
 use tokio::sync::watch;
 use tracing::{info, warn};
 
+use self::scanner::Scanner;
 use crate::{
     Config,
     inbox::Source,
-    judge::{BandwidthFile, History, Policy},
+    judge::{History, Policy},
     link::Links,
     state::State,
 };
@@ -33,7 +36,7 @@ pub struct Files {
     config_file: PathBuf,
     started_with: Config,
     config_version: Option<Version>,
-    bandwidth_version: Option<Version>,
+    scanner: Scanner,
     handovers_given: HashSet<String>,
     list: watch::Receiver<Option<Arc<Body>>>,
 }
@@ -58,7 +61,7 @@ impl Files {
             config_file: config_file.into(),
             started_with,
             config_version: None,
-            bandwidth_version: None,
+            scanner: Scanner::default(),
             handovers_given: HashSet::new(),
         };
         files.poll();
@@ -107,32 +110,11 @@ impl Files {
     }
 
     fn poll_bandwidth(&mut self, policy: &mut Policy) -> bool {
-        const PART: &str = "bandwidth file";
         let path = policy.config.bandwidth_file.as_deref();
-        let version = path.and_then(version);
-        let changed = version != std::mem::replace(&mut self.bandwidth_version, version);
-        let outcome = match path {
-            None => Ok(None),
-            Some(path) if version.is_none() => Err(FileError::new(path, "there is no such file")),
-            Some(path) if changed => BandwidthFile::load(path).map(|file| Some(Arc::new(file))),
-            Some(path)
-                if policy
-                    .measurements
-                    .as_ref()
-                    .is_some_and(|file| !file.is_fresh(Timestamp::now())) =>
-            {
-                Err(FileError::new(
-                    path,
-                    "its last good measurements are more than three days old, and are not used",
-                ))
-            }
-            Some(_) => return false,
-        };
-        let loaded = self.state.record().note(PART, outcome);
-        if loaded.is_some() || version.is_none() {
-            policy.measurements = loaded.flatten();
-        }
-        changed
+        let outcome = self.scanner.poll(path, Timestamp::now());
+        self.state.record().note("bandwidth file", outcome);
+        let before = std::mem::replace(&mut policy.measurements, self.scanner.measurements());
+        before.as_ref().map(Arc::as_ptr) != policy.measurements.as_ref().map(Arc::as_ptr)
     }
 
     fn poll_keys(&mut self) -> Result<(), FileError> {

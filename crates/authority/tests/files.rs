@@ -35,6 +35,7 @@ fn every_version_of_the_bandwidth_file_reads_alike() {
         let clean = format!("1523911758\n{header}{relays}");
         for text in [
             clean.clone(),
+            format!("@type bandwidth-file 1.0\n{clean}"),
             format!("\u{feff}{}", clean.replace('\n', "\r\n")),
         ] {
             let file = load(&text, BandwidthFile::load).unwrap();
@@ -47,23 +48,37 @@ fn every_version_of_the_bandwidth_file_reads_alike() {
 fn a_bad_bandwidth_file_is_refused_with_its_line() {
     let good = format!("bw=10 master_key_ed25519={A}\n");
     let cases = [
-        (String::new(), BandwidthError::NoTimestamp),
-        (good.clone(), BandwidthError::NoTimestamp),
-        ("1\n=====\n".into(), BandwidthError::NoRelays),
+        (String::new(), BandwidthError::NoTimestamp(1)),
+        (format!("@type x\n{good}"), BandwidthError::NoTimestamp(2)),
         (format!("1\n{}", good.trim_end()), BandwidthError::CutShort),
         (
-            format!("1\n{good}bw=-1 master_key_ed25519={B}\n"),
-            BandwidthError::Bandwidth(3),
-        ),
-        (
-            format!("1\n{good}bw=1 master_key_ed25519=short\n"),
-            BandwidthError::Key(3),
+            format!("1\nbw=-1 master_key_ed25519={B}\n"),
+            BandwidthError::Bandwidth(2),
         ),
         ("1\nnode_id=$AA bw=1\n".into(), BandwidthError::Key(2)),
-        (format!("1\n{good}{good}"), BandwidthError::Repeated(3)),
     ];
     for (text, error) in cases {
         assert_eq!(BandwidthFile::parse(&text), Err(error), "{text}");
+    }
+}
+
+#[test]
+fn a_bad_line_of_a_bandwidth_file_costs_only_its_relay() {
+    let line = |bandwidth: &str| format!("bw={bandwidth} master_key_ed25519={B}\n");
+    for (bad, error) in [
+        (line("-1"), BandwidthError::Bandwidth(3)),
+        (line("1.5"), BandwidthError::Bandwidth(3)),
+        (
+            "bw=1 master_key_ed25519=short\n".into(),
+            BandwidthError::Key(3),
+        ),
+        ("junk\n".into(), BandwidthError::Key(3)),
+        (line("1") + &line("2"), BandwidthError::Repeated(4)),
+    ] {
+        let text = format!("1\n=====\n{bad}bw=10 master_key_ed25519={A}\n");
+        let file = BandwidthFile::parse(&text).unwrap();
+        assert_eq!((file.get(&A), file.get(&B)), (Some(10), None), "{bad}");
+        assert_eq!(file.skipped(), Some((error, 1)));
     }
 }
 

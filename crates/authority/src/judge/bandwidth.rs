@@ -1,6 +1,10 @@
-//! Tor's bandwidth file format, versions 1.0 to 1.6.
+//! Tor's bandwidth file format, from version 1.1, which names relays by their Ed25519 keys.
 
-use std::{collections::HashMap, path::Path, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    path::Path,
+    time::Duration,
+};
 
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{PublicKey, Timestamp};
@@ -8,7 +12,7 @@ use lanternway_format::{PublicKey, Timestamp};
 /// The largest bandwidth file. A scanner writes about 700 bytes a relay.
 const MAX_FILE_BYTES: u64 = 256 << 20;
 
-/// How old a file's newest measurement may be.
+/// How far a file's newest measurement may be from the present.
 const MAX_AGE: Duration = Duration::from_secs(3 * 24 * 3600);
 
 /// A scanner's measurements.
@@ -16,56 +20,64 @@ const MAX_AGE: Duration = Duration::from_secs(3 * 24 * 3600);
 pub struct BandwidthFile {
     measured_at: Timestamp,
     kilobytes_per_second: HashMap<PublicKey, u32>,
+    skipped: Option<(BandwidthError, usize)>,
 }
 
 impl BandwidthFile {
     /// Reads a file. An error names it and the line.
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        Self::parse(&config::read_text(path, MAX_FILE_BYTES)?)
-            .map_err(|error| FileError::new(path, error))
+        let bytes = config::read_bytes(path, MAX_FILE_BYTES)?;
+        // A stray byte spoils its own line at most.
+        Self::parse(&String::from_utf8_lossy(&bytes)).map_err(|error| FileError::new(path, error))
     }
 
-    /// Reads a file's text. Unknown keys are ignored, as the format requires.
+    /// Reads a file's text. Unknown keys are ignored, as the format requires, and bad lines are
+    /// [skipped](Self::skipped), unless there are no others.
     pub fn parse(text: &str) -> Result<Self, BandwidthError> {
-        let mut lines = (1..).zip(text.lines());
-        let seconds = lines.next().and_then(|(_, line)| line.trim().parse().ok());
-        let measured_at = Timestamp::from_secs(seconds.ok_or(BandwidthError::NoTimestamp)?);
-        if !text.ends_with('\n') {
+        let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines());
+        let mut lines = lines.filter(|(_, line)| !is_blank_or_annotation(line));
+        let (number, first) = lines.next().unwrap_or((1, ""));
+        let seconds = first.trim().parse();
+        let seconds = seconds.map_err(|_| BandwidthError::NoTimestamp(number))?;
+        // Some scanners write in place, and half a file would leave half the relays unmeasured.
+        if !text.trim_end_matches([' ', '\t']).ends_with('\n') {
             return Err(BandwidthError::CutShort);
         }
 
-        let mut relays = HashMap::new();
-        // Version 1.0 has no terminator, so its header ends at the first relay.
+        let (mut relays, mut repeated) = (HashMap::new(), HashSet::new());
+        let (mut skipped, mut any_good) = (None, false);
+        // The terminator is optional, so the header also ends at the first relay.
         let mut in_header = true;
-        let mut first_keyless = None;
         for (number, line) in lines {
             let fields = RelayLine::split(line);
-            if in_header && (fields.bw.is_none() || !fields.names_a_relay) {
-                in_header = !matches!(line, "=====" | "====");
+            if in_header && !fields.names_a_relay {
+                in_header = !matches!(line.trim(), "=====" | "====");
                 continue;
             }
             in_header = false;
-            if line.trim().is_empty() {
-                continue;
-            }
-            let bandwidth = fields.bw.and_then(|bw| bw.parse::<u64>().ok());
-            let bandwidth = bandwidth.ok_or(BandwidthError::Bandwidth(number))?;
-            let Some(key) = fields.key else {
-                first_keyless.get_or_insert(number);
-                continue;
-            };
-            let key: PublicKey = key.parse().map_err(|_| BandwidthError::Key(number))?;
-            let bandwidth = u32::try_from(bandwidth).unwrap_or(u32::MAX);
-            if !fields.abstains && relays.insert(key, bandwidth).is_some() {
-                return Err(BandwidthError::Repeated(number));
+            let outcome = fields.measurement(number).and_then(|measurement| {
+                match measurement
+                    .filter(|(key, bandwidth)| relays.insert(*key, *bandwidth).is_some())
+                {
+                    Some((key, _)) => {
+                        repeated.insert(key);
+                        Err(BandwidthError::Repeated(number))
+                    }
+                    None => Ok(()),
+                }
+            });
+            match outcome {
+                Ok(()) => any_good = true,
+                Err(error) => skipped.get_or_insert((error, 0)).1 += 1,
             }
         }
-        match first_keyless {
-            Some(number) if relays.is_empty() => Err(BandwidthError::Key(number)),
-            _ if relays.is_empty() => Err(BandwidthError::NoRelays),
+        relays.retain(|key, _| !repeated.contains(key));
+        match skipped {
+            Some((error, _)) if !any_good => Err(error),
             _ => Ok(Self {
-                measured_at,
+                measured_at: Timestamp::from_secs(seconds),
                 kilobytes_per_second: relays,
+                skipped,
             }),
         }
     }
@@ -75,10 +87,26 @@ impl BandwidthFile {
         self.kilobytes_per_second.get(relay).copied()
     }
 
-    /// Whether its newest measurement is at most three days old.
-    pub fn is_fresh(&self, now: Timestamp) -> bool {
-        now.since(self.measured_at) <= MAX_AGE
+    /// Whether it measures no relay, which is how a scanner says that it has too few results.
+    pub fn is_empty(&self) -> bool {
+        self.kilobytes_per_second.is_empty()
     }
+
+    /// What is wrong with the first bad line, and how many there are.
+    pub fn skipped(&self) -> Option<(BandwidthError, usize)> {
+        self.skipped
+    }
+
+    /// Whether its newest measurement is within three days of now. A date in the far future, such
+    /// as one in milliseconds, would otherwise never grow old.
+    pub fn is_fresh(&self, now: Timestamp) -> bool {
+        now.since(self.measured_at).max(self.measured_at.since(now)) <= MAX_AGE
+    }
+}
+
+/// Tor's archives put lines such as `@type bandwidth-file 1.0` above each file.
+fn is_blank_or_annotation(line: &str) -> bool {
+    matches!(line.trim_start().chars().next(), None | Some('@'))
 }
 
 #[derive(Default)]
@@ -92,34 +120,48 @@ struct RelayLine<'a> {
 impl<'a> RelayLine<'a> {
     fn split(line: &'a str) -> Self {
         let mut fields = Self::default();
-        let pairs = line.split_ascii_whitespace();
-        for (key, value) in pairs.filter_map(|pair| pair.split_once('=')) {
-            match key {
-                "master_key_ed25519" => (fields.key, fields.names_a_relay) = (Some(value), true),
-                "node_id" => fields.names_a_relay = true,
-                "bw" => fields.bw = Some(value),
-                "vote" => fields.abstains = value == "0",
+        let pairs = line.split_whitespace();
+        for pair in pairs.filter_map(|pair| pair.split_once('=')) {
+            match pair {
+                ("master_key_ed25519", key) => {
+                    (fields.key, fields.names_a_relay) = (Some(key), true)
+                }
+                ("node_id", _) => fields.names_a_relay = true,
+                ("bw", bandwidth) => fields.bw = Some(bandwidth),
+                ("vote", "0") | ("unmeasured", "1") => fields.abstains = true,
                 _ => {}
             }
         }
         fields
     }
+
+    /// `None` for a line that is there only for diagnosis.
+    fn measurement(&self, number: usize) -> Result<Option<(PublicKey, u32)>, BandwidthError> {
+        if self.abstains {
+            return Ok(None);
+        }
+        let key = self
+            .key
+            .and_then(|key| key.trim_end_matches('=').parse().ok());
+        let bandwidth = self.bw.and_then(|bw| bw.parse::<u64>().ok());
+        let key = key.ok_or(BandwidthError::Key(number))?;
+        let bandwidth = bandwidth.ok_or(BandwidthError::Bandwidth(number))?;
+        Ok(Some((key, u32::try_from(bandwidth).unwrap_or(u32::MAX))))
+    }
 }
 
-/// Why text is not a bandwidth file.
+/// What is wrong with a bandwidth file, or with one line of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message names its fields")]
 pub enum BandwidthError {
-    #[error("line 1: expected a timestamp in seconds since 1970")]
-    NoTimestamp,
+    #[error("line {0}: expected a timestamp in seconds since 1970, as ASCII text")]
+    NoTimestamp(usize),
     #[error("the last line has no line break, so the file may be cut short")]
     CutShort,
     #[error("line {0}: expected `bw=` and a whole number of kB/s")]
     Bandwidth(usize),
     #[error("line {0}: expected `master_key_ed25519=` and 43 base64 characters")]
     Key(usize),
-    #[error("line {0}: this relay already has a line")]
+    #[error("line {0}: this relay already has a line, so neither counts")]
     Repeated(usize),
-    #[error("it measures no relay")]
-    NoRelays,
 }
