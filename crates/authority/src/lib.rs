@@ -7,20 +7,22 @@
 //! | `links` | TLS to and from the other authorities |
 //! | `prober` | Probes relays, and fetches documents from other nodes' public ports |
 //! | `files` | Takes up changes to the configuration, keys and bandwidth file |
-//! | `insight` | Makes the health page, status and metrics |
+//! | `monitor` | Makes the health page, status and metrics |
 //! | the caller's runtime | The public port, and nothing that a round waits for |
 
 #![warn(missing_docs)]
 
+mod cache_reading;
 mod committer;
 mod config;
 mod driver;
+mod error;
 mod fallbacks;
 mod files;
 mod inbox;
-pub mod insight;
 pub mod judge;
 mod link;
+pub mod monitoring;
 mod overdue;
 mod prober;
 mod public;
@@ -32,4 +34,5 @@ mod threads;
 mod uploads;
 
 pub use config::{Config, Pattern};
-pub use start::{Context, Error, honest, run};
+pub use error::Error;
+pub use start::{Context, honest, run};

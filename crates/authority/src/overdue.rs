@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use lanternway_format::{Period, Timestamp};
 use tracing::warn;
 
-use crate::{insight::rounds, state::State};
+use crate::{monitoring::rounds, state::State};
 
 pub async fn watch(state: Arc<State>) {
     let schedule = *state.network.schedule();

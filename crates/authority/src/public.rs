@@ -7,11 +7,11 @@ use http::{HeaderValue, Method, Request, Response, StatusCode, header};
 use lanternway_net::wire;
 use lanternway_server::text_reply;
 
-use crate::{insight::Insight, uploads::Uploads};
+use crate::{monitoring::Monitor, uploads::Uploads};
 
 pub struct Routes {
     pub uploads: Arc<Uploads>,
-    pub insight: Arc<Insight>,
+    pub monitor: Arc<Monitor>,
 }
 
 impl Routes {
@@ -26,7 +26,7 @@ impl Routes {
                 reply
             }
             (&Method::GET | &Method::HEAD, _) => self
-                .insight
+                .monitor
                 .reply(request.uri())
                 .await
                 .unwrap_or_else(not_found),
@@ -37,7 +37,7 @@ impl Routes {
     async fn upload(&self, request: &Request<Bytes>) -> Response<Bytes> {
         let reply = self.uploads.reply(request).await;
         if reply.status().is_client_error() {
-            self.insight
+            self.monitor
                 .refused_uploads
                 .add(request.body(), reply.body());
         }

@@ -11,7 +11,7 @@ use lanternway_format::{Digest, Document, Network, Period, PublicKey, Seat, Time
 use lanternway_protocol::{Equivocation, Event, Evidence};
 use tracing::{debug, error, info, warn};
 
-use crate::{insight::CacheReading, judge::Thresholds};
+use crate::cache_reading::CacheReading;
 
 pub(crate) const MAX_PERIODS: usize = 72;
 
@@ -45,8 +45,6 @@ pub struct Record {
     pub refusals: VecDeque<(Timestamp, Option<PublicKey>, String)>,
     /// What an operator should mend, by the part that is at fault.
     pub problems: BTreeMap<&'static str, String>,
-    /// The thresholds behind its latest vote.
-    pub thresholds: Thresholds,
     /// The votes and uploads behind the latest documents, until they are on the disk.
     pub unsaved_evidence: BTreeMap<Period, Arc<Evidence>>,
     /// What the caches said when last asked.
@@ -97,7 +95,6 @@ impl Record {
     pub(crate) fn new(network: Arc<Network>, identity: PublicKey) -> Self {
         Self {
             identity,
-            thresholds: Thresholds::ENOUGH,
             unsaved_evidence: BTreeMap::new(),
             caches: Vec::new(),
             trust: Trust::new(network),
@@ -210,11 +207,6 @@ impl Record {
             "published"
         );
         self.period(period).published = Some(publication);
-    }
-
-    pub(crate) fn set_thresholds(&mut self, period: Period, thresholds: Thresholds) {
-        debug!(%period, ?thresholds);
-        self.thresholds = thresholds;
     }
 
     /// Notes that a part works or doesn't, and logs each change.

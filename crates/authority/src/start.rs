@@ -7,25 +7,25 @@ use std::{
     sync::{Arc, mpsc},
 };
 
+use lanternway_files::keyring::Keyring;
 use lanternway_files::take_over;
-use lanternway_files::{config::FileError, keyring::Keyring};
 use lanternway_format::{Network, Signer};
 use lanternway_net::Endpoint;
-use lanternway_protocol::{Authority, Node, Start, StartError};
-use lanternway_server::{Archive, ArchiveError, Limits, Server, fill_history};
+use lanternway_protocol::{Authority, Node, Start};
+use lanternway_server::{Archive, Limits, Server, fill_history};
 use tokio::net::lookup_host;
 use tokio_util::sync::CancellationToken;
 use tracing::info;
 
 use crate::{
-    Config,
+    Config, Error,
     committer::{Committer, MAX_WAITING_TURNS},
     driver::{Clock, Driver},
     fallbacks,
     files::Files,
-    insight::{self, Insight, evidence::Shelf},
     judge::Judge,
     link::Links,
+    monitoring::{self, Monitor, evidence::EvidenceFolder},
     overdue,
     prober::Prober,
     public::Routes,
@@ -100,7 +100,7 @@ async fn serve(
     .await?;
     info!(public = %config.listen, peers = %config.peer_listen, identity = %signer.identity, "listening");
 
-    let shelf = Shelf::new(&config.data_dir);
+    let evidence_folder = EvidenceFolder::new(&config.data_dir);
     let state = State::new(network.clone(), signer.clone(), config);
     state
         .list
@@ -140,14 +140,17 @@ async fn serve(
     let filling = fill_history(network.clone(), archive.clone());
     threads.keep(&prober_runtime, async { match filling.await {} });
 
-    threads.keep(&files_runtime, shelf.clone().stock(state.clone()));
-    threads.keep(&prober_runtime, insight::caches::watch(state.clone()));
-    let insight = Arc::new(Insight {
+    threads.keep(
+        &files_runtime,
+        evidence_folder.clone().save_each(state.clone()),
+    );
+    threads.keep(&prober_runtime, monitoring::caches::watch(state.clone()));
+    let monitor = Arc::new(Monitor {
         state: state.clone(),
         links: links.clone(),
         downloads: server.metrics(),
-        shelf,
-        runtime: threads.runtime("insight")?,
+        evidence_folder,
+        runtime: threads.runtime("monitor")?,
         allowances: Default::default(),
         refused_uploads: Default::default(),
     });
@@ -168,7 +171,7 @@ async fn serve(
     let authority = Authority::new(Start {
         network: network.clone(),
         signer: signer.clone(),
-        judge: Box::new(Judge::new(state.clone())),
+        judge: Box::new(Judge::new(state.knowledge.clone())),
         stored,
         document: newest.map(|newest| (*newest).clone()),
         seed: rand::random(),
@@ -185,7 +188,7 @@ async fn serve(
     };
     threads.spawn("protocol", move || driver.run())?;
 
-    let routes = Arc::new(Routes { uploads, insight });
+    let routes = Arc::new(Routes { uploads, monitor });
     halt.run_until_cancelled(server.serve(move |request| routes.clone().reply(request)))
         .await;
     Ok(())
@@ -204,22 +207,4 @@ async fn listen<T>(
         .map_err(failed)?
         .min_by_key(SocketAddr::is_ipv6);
     bind(address.ok_or_else(|| failed(io::ErrorKind::NotFound.into()))?).map_err(failed)
-}
-
-/// Why an authority didn't start, or stopped unasked.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "each message names its fields")]
-pub enum Error {
-    #[error(transparent)]
-    File(#[from] FileError),
-    #[error(transparent)]
-    Archive(#[from] ArchiveError),
-    #[error(transparent)]
-    Protocol(#[from] StartError),
-    #[error("can't listen on {address}: {cause}")]
-    Listen { address: Endpoint, cause: io::Error },
-    #[error("the system refused a thread or a socket: {0}")]
-    System(#[from] io::Error),
-    #[error("a part of the authority failed; its message is above")]
-    Crashed,
 }

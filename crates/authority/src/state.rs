@@ -8,7 +8,7 @@ use tokio::sync::watch;
 use crate::{
     Config,
     inbox::Inbox,
-    judge::{History, Policy},
+    judge::{History, Knowledge, Policy},
     prober::Findings,
     record::Record,
 };
@@ -22,30 +22,28 @@ pub struct State {
     pub list: watch::Sender<Option<Arc<Body>>>,
     pub inbox: Arc<Inbox>,
     pub findings: Arc<Findings>,
-    history: Mutex<History>,
+    /// The judge's view, which shares `policy`, `list` and `findings`.
+    pub knowledge: Arc<Knowledge>,
     record: Mutex<Record>,
 }
 
 impl State {
     pub fn new(network: Arc<Network>, signer: Signer, config: Config) -> Arc<Self> {
-        let policy = Policy {
-            config,
-            measurements: None,
-        };
+        let knowledge = Knowledge::new(network.clone(), config);
         Arc::new(Self {
             record: Mutex::new(Record::new(network.clone(), signer.identity)),
             network,
             signer: watch::Sender::new(signer),
-            policy: watch::Sender::new(Arc::new(policy)),
-            list: watch::Sender::new(None),
+            policy: knowledge.policy.clone(),
+            list: knowledge.list.clone(),
             inbox: Arc::default(),
-            findings: Arc::default(),
-            history: Mutex::default(),
+            findings: knowledge.findings.clone(),
+            knowledge,
         })
     }
 
     pub fn history(&self) -> MutexGuard<'_, History> {
-        self.history.lock().expect("no holder panics")
+        self.knowledge.history()
     }
 
     /// The protocol waits for this lock, so copy what is needed and let go.

@@ -2,6 +2,7 @@
 
 mod bandwidth;
 mod history;
+mod knowledge;
 mod rules;
 #[cfg(test)]
 mod tests;
@@ -11,13 +12,14 @@ use std::sync::Arc;
 use lanternway_format::{Descriptor, Entry, Flags, Period, Profile, Role, Timestamp};
 use lanternway_merge::{Opinion, Settings, round_weight};
 use lanternway_protocol::{Now, Subject};
-use tracing::warn;
+use tracing::{debug, warn};
 
 pub use bandwidth::{BandwidthError, BandwidthFile};
 pub use history::{History, Uptime};
+pub(crate) use knowledge::Knowledge;
 pub use rules::{MAX_CACHE_CAPACITY, MAX_UNMEASURED_WEIGHT, Standing, Thresholds, is_exit};
 
-use crate::{Config, Pattern, state::State};
+use crate::{Config, Pattern};
 
 /// With less history than this, an authority leaves `Stable` and `Guard` to the others, unless
 /// the network is so young that they know no more.
@@ -38,23 +40,23 @@ pub(crate) struct Policy {
 }
 
 pub(crate) struct Judge {
-    state: Arc<State>,
+    knowledge: Arc<Knowledge>,
     doubting_since: Option<Period>,
 }
 
 impl Judge {
-    pub fn new(state: Arc<State>) -> Self {
+    pub fn new(knowledge: Arc<Knowledge>) -> Self {
         Self {
-            state,
+            knowledge,
             doubting_since: None,
         }
     }
 
     /// Whether each subject is running, where this authority can tell.
     fn reachability(&mut self, subjects: &[Subject<'_>], period: Period) -> Vec<Option<bool>> {
-        let State {
+        let Knowledge {
             findings, network, ..
-        } = &*self.state;
+        } = &*self.knowledge;
         let mut running: Vec<_> = findings.fresh(network, subjects.len(), |answered| {
             let of = |profile: &Profile| answered(profile.identity, profile.address()?);
             subjects.iter().map(|subject| of(subject.profile)).collect()
@@ -89,17 +91,17 @@ impl Judge {
 
 impl lanternway_protocol::Judge for Judge {
     fn opinions(&mut self, subjects: &[Subject<'_>], now: Now) -> Vec<Opinion> {
-        let period = self.state.network.schedule().round_at(now.wall);
+        let period = self.knowledge.network.schedule().round_at(now.wall);
         let running = self.reachability(subjects, period);
-        let policy = self.state.policy.borrow().clone();
+        let policy = self.knowledge.policy.borrow().clone();
         let height = self
-            .state
+            .knowledge
             .list
             .borrow()
             .as_ref()
             .map_or(0, |body| body.height);
 
-        let mut history = self.state.history();
+        let mut history = self.knowledge.history();
         let seen = subjects.iter().zip(&running);
         history.record(
             period,
@@ -134,20 +136,21 @@ impl lanternway_protocol::Judge for Judge {
             opinions[index].known |= earned;
             opinions[index].set |= earned & thresholds.flags(standing);
         }
-        self.state.record().set_thresholds(period, thresholds);
+        debug!(%period, ?thresholds);
+        self.knowledge.thresholds.send_replace(thresholds);
         opinions
     }
 
     fn settings(&mut self) -> Settings {
-        self.state.policy.borrow().config.settings()
+        self.knowledge.policy.borrow().config.settings()
     }
 
     fn rejects(&mut self, profile: &Profile) -> bool {
-        names(&self.state.policy.borrow().config.reject, profile)
+        names(&self.knowledge.policy.borrow().config.reject, profile)
     }
 
     fn certified(&mut self, descriptor: &Descriptor) {
-        self.state.history().record_descriptor(descriptor);
+        self.knowledge.history().record_descriptor(descriptor);
     }
 }
 

@@ -26,7 +26,7 @@ impl Court {
             unused,
             unused,
         );
-        let mut judge = Judge::new(State::new(net.network, net.signers[0].clone(), config));
+        let mut judge = Judge::new(Knowledge::new(net.network, config));
         (0..relays).for_each(|number| judge.certified(&testing::descriptor(number, Timestamp(0))));
         Self {
             judge,
@@ -46,7 +46,7 @@ impl Court {
 
     fn set(&self, change: impl FnOnce(&mut Policy)) {
         self.judge
-            .state
+            .knowledge
             .policy
             .send_modify(|policy| change(Arc::make_mut(policy)));
     }
@@ -67,7 +67,7 @@ impl Court {
         self.period = self.period.next();
         for (index, Entry { profile, .. }) in self.entries.iter().enumerate() {
             if let Some(answered) = answers(index) {
-                self.judge.state.findings.record(
+                self.judge.knowledge.findings.record(
                     profile.identity,
                     profile.address().unwrap(),
                     answered,
@@ -82,7 +82,7 @@ impl Court {
                 listed: Some(entry),
             })
             .collect();
-        let wall = self.judge.state.network.schedule().cut(self.period);
+        let wall = self.judge.knowledge.network.schedule().cut(self.period);
         self.judge.opinions(
             &subjects,
             Now {
@@ -154,7 +154,7 @@ fn an_authority_new_to_an_old_network_abstains_on_uptime_for_24_periods() {
         height: 1000,
         ..Body::default()
     };
-    court.judge.state.list.send_replace(Some(Arc::new(old)));
+    court.judge.knowledge.list.send_replace(Some(Arc::new(old)));
     for _ in 0..23 {
         let opinion = court.vote(|_| Some(true))[0];
         assert_eq!(

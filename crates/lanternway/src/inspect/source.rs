@@ -15,7 +15,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use clap::Args;
 use futures_util::future::join_all;
-use lanternway_authority::insight::{
+use lanternway_authority::monitoring::{
     EVIDENCE_PREFIX, MAX_EVIDENCE_BYTES, STATUS_PATH, Status, newest_period,
 };
 use lanternway_files::config;

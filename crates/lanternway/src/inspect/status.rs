@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fmt};
 
 use anyhow::Context;
 use clap::Args;
-use lanternway_authority::insight::{Alert, Level, Outcome, Peer, Round, Span, Status};
+use lanternway_authority::monitoring::{Alert, Level, Outcome, Peer, Round, Span, Status};
 use lanternway_format::{Period, PublicKey, Trust, Word};
 use lanternway_net::Endpoint;
 use serde::Serialize;

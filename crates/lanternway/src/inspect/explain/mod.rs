@@ -5,7 +5,7 @@ mod text;
 use anyhow::{Context, bail};
 use clap::Args;
 use futures_util::future::join_all;
-use lanternway_authority::insight::{GROUNDS_PREFIX, Grounds, search};
+use lanternway_authority::monitoring::{ASSESSMENT_PREFIX, Assessment, search};
 use lanternway_format::{Entry, Flags, Member, Nickname, Period, Profile, PublicKey, Word};
 use lanternway_merge::{Opinion, continues};
 use lanternway_net::Endpoint;
@@ -43,7 +43,8 @@ struct Explanation {
     weight: Option<WeightTally>,
     votes: Vec<Ballot>,
     /// What each authority that answered says now. Unlike the rest, this is unsigned.
-    grounds: Vec<Witness>,
+    #[serde(rename = "grounds")]
+    assessments: Vec<Witness>,
     faults: Vec<String>,
 }
 
@@ -78,7 +79,7 @@ struct Ballot {
 struct Witness {
     authority: Word,
     #[serde(flatten)]
-    grounds: Grounds,
+    assessment: Assessment,
 }
 
 pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
@@ -91,18 +92,18 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
         .members()
         .iter()
         .map(|member| ask(&source, member, id));
-    explanation.grounds = join_all(witnesses).await.into_iter().flatten().collect();
+    explanation.assessments = join_all(witnesses).await.into_iter().flatten().collect();
     explanation.faults = source.faults();
     output.report(&explanation, &explanation)
 }
 
 async fn ask(source: &Source<'_>, member: &Member, id: PublicKey) -> Option<Witness> {
     let server: Endpoint = member.url.parse().ok()?;
-    let path = format!("{GROUNDS_PREFIX}{id}");
+    let path = format!("{ASSESSMENT_PREFIX}{id}");
     source.has_answered(&server).then_some(())?;
     Some(Witness {
         authority: member.name.clone(),
-        grounds: source::report(&server, &path).await.ok()?,
+        assessment: source::report(&server, &path).await.ok()?,
     })
 }
 
@@ -174,7 +175,7 @@ impl<'a> Trace<'a> {
             flags: flags.filter_map(tally).collect(),
             weight: self.after.map(|entry| self.weight(entry, &opinions)),
             votes,
-            grounds: Vec::new(),
+            assessments: Vec::new(),
             faults: Vec::new(),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use lanternway_authority::insight::Grounds;
+use lanternway_authority::monitoring::Assessment;
 use lanternway_format::Flags;
 
 use super::{Ballot, Explanation, Witness};
@@ -37,16 +37,16 @@ impl fmt::Display for Explanation {
             let heads = [&["Signed vote"][..], &Flags::NAMES, &["Weight"]].concat();
             write!(f, "\n\n{}", table(&heads, self.votes.iter().map(ballot)))?;
         }
-        self.write_grounds(f)
+        self.write_assessments(f)
     }
 }
 
 impl Explanation {
-    fn write_grounds(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+    fn write_assessments(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let knows = |witness: &&Witness| {
-            witness.grounds.known_periods > 0 || witness.grounds.own_figure.is_some()
+            witness.assessment.known_periods > 0 || witness.assessment.own_figure.is_some()
         };
-        if self.grounds.iter().any(|witness| knows(&witness)) {
+        if self.assessments.iter().any(|witness| knows(&witness)) {
             let heads = [
                 "Authority",
                 "Weight rests on",
@@ -61,11 +61,15 @@ impl Explanation {
             )?;
             f.write_str(&table(
                 &heads,
-                self.grounds.iter().filter(knows).map(witness),
+                self.assessments.iter().filter(knows).map(witness),
             ))?;
         }
-        for Witness { authority, grounds } in &self.grounds {
-            if let Some(refused) = &grounds.refused_upload {
+        for Witness {
+            authority,
+            assessment,
+        } in &self.assessments
+        {
+            if let Some(refused) = &assessment.refused_upload {
                 let (revision, at, cause) =
                     (refused.revision, refused.at, printable(&refused.cause));
                 write!(
@@ -92,33 +96,38 @@ fn ballot(vote: &Ballot) -> Vec<String> {
     .concat()
 }
 
-fn witness(Witness { authority, grounds }: &Witness) -> Vec<String> {
+fn witness(
+    Witness {
+        authority,
+        assessment,
+    }: &Witness,
+) -> Vec<String> {
     let percent = |permille: u32| f64::from(permille) / 10.0;
     vec![
         authority.to_string(),
-        weight_source(grounds),
-        format!("{}/{}", grounds.fast_weight, grounds.guard_weight),
+        weight_source(assessment),
+        format!("{}/{}", assessment.fast_weight, assessment.guard_weight),
         format!(
             "{} ({})",
-            grounds.mean_run_periods, grounds.stable_run_periods
+            assessment.mean_run_periods, assessment.stable_run_periods
         ),
         format!(
             "{} ({})",
-            grounds.known_periods, grounds.guard_known_periods
+            assessment.known_periods, assessment.guard_known_periods
         ),
         format!(
             "{} ({})",
-            percent(grounds.up_permille),
-            percent(grounds.guard_up_permille)
+            percent(assessment.up_permille),
+            percent(assessment.guard_up_permille)
         ),
     ]
 }
 
-fn weight_source(grounds: &Grounds) -> String {
-    let (own, cap) = (or_dash(grounds.own_figure), grounds.cap);
-    match grounds.measured {
+fn weight_source(assessment: &Assessment) -> String {
+    let (own, cap) = (or_dash(assessment.own_figure), assessment.cap);
+    match assessment.measured {
         Some(measured) => format!("measured {measured}"),
-        None if grounds.measures => format!("not measured; own figure {own}, cap {cap}"),
+        None if assessment.measures => format!("not measured; own figure {own}, cap {cap}"),
         None => format!("no bandwidth file; own figure {own}, cap {cap} or as listed"),
     }
 }

@@ -5,15 +5,15 @@
 
 mod alerts;
 mod allowance;
+mod assessment;
 pub(crate) mod caches;
 pub(crate) mod evidence;
-mod grounds;
+mod gather;
 mod metrics;
 mod page;
 mod plot;
 pub(crate) mod rounds;
 mod search;
-mod snapshot;
 mod status;
 
 use std::sync::Arc;
@@ -27,10 +27,10 @@ use tokio::runtime::Handle;
 
 use crate::{link::Links, state::State};
 use allowance::Allowance;
+pub(crate) use assessment::RefusedUploads;
+pub use assessment::{Assessment, RefusedUpload};
 pub use caches::newest_period;
-use evidence::Shelf;
-pub(crate) use grounds::RefusedUploads;
-pub use grounds::{Grounds, RefusedUpload};
+use evidence::EvidenceFolder;
 pub use search::search;
 pub use status::*;
 
@@ -40,8 +40,8 @@ pub const STATUS_PATH: &str = "/v1/status";
 pub const EVIDENCE_PREFIX: &str = "/v1/evidence/";
 /// Followed by a [`Proof`]'s id: the sealed [`Equivocation`](lanternway_protocol::Equivocation).
 pub const PROOF_PREFIX: &str = "/v1/proof/";
-/// Followed by a relay's identity: this authority's [`Grounds`], as JSON.
-pub const GROUNDS_PREFIX: &str = "/v1/relay/";
+/// Followed by a relay's identity: this authority's [`Assessment`], as JSON.
+pub const ASSESSMENT_PREFIX: &str = "/v1/relay/";
 
 /// The most evidence that is kept, in all, and so the most for one period.
 pub const MAX_EVIDENCE_BYTES: usize = 256 << 20;
@@ -51,11 +51,11 @@ const BINARY: &str = "application/octet-stream";
 const POLICY: &str = "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'; \
                       base-uri 'none'; frame-ancestors 'none'";
 
-pub(crate) struct Insight {
+pub(crate) struct Monitor {
     pub state: Arc<State>,
     pub links: Arc<Links>,
     pub downloads: Arc<Metrics>,
-    pub shelf: Arc<Shelf>,
+    pub evidence_folder: Arc<EvidenceFolder>,
     pub runtime: Handle,
     pub allowances: Allowances,
     pub refused_uploads: RefusedUploads,
@@ -70,7 +70,7 @@ pub(crate) struct Allowances {
     audits: Allowance,
 }
 
-impl Insight {
+impl Monitor {
     /// The reply to a `GET`, or `None` if the path is not one of these routes.
     pub async fn reply(self: &Arc<Self>, uri: &Uri) -> Option<Response<Bytes>> {
         let path = uri.path();
@@ -83,7 +83,7 @@ impl Insight {
             _ => match path.split_at(path.match_indices('/').nth(2)?.0 + 1) {
                 (EVIDENCE_PREFIX, period) => Route::Evidence(Period(period.parse().ok()?)),
                 (PROOF_PREFIX, id) => Route::Proof(id.parse().ok()?),
-                (GROUNDS_PREFIX, identity) => Route::Grounds(identity.parse().ok()?),
+                (ASSESSMENT_PREFIX, identity) => Route::Assessment(identity.parse().ok()?),
                 _ => return None,
             },
         };
@@ -91,8 +91,8 @@ impl Insight {
         if !self.allowance(&route).admit() {
             return Some(busy());
         }
-        let insight = self.clone();
-        let work = async move { insight.allowance(&route).charge(|| insight.answer(&route)) };
+        let monitor = self.clone();
+        let work = async move { monitor.allowance(&route).charge(|| monitor.answer(&route)) };
         Some(self.runtime.spawn(work).await.unwrap_or_else(|_| busy()))
     }
 
@@ -101,12 +101,12 @@ impl Insight {
             Route::Page(_) | Route::Style => &self.allowances.page,
             Route::Status => &self.allowances.status,
             Route::Metrics => &self.allowances.metrics,
-            Route::Evidence(_) | Route::Proof(_) | Route::Grounds(_) => &self.allowances.audits,
+            Route::Evidence(_) | Route::Proof(_) | Route::Assessment(_) => &self.allowances.audits,
         }
     }
 
     fn answer(&self, route: &Route) -> Response<Bytes> {
-        let status = || snapshot::take(&self.state, &self.links, Timestamp::now());
+        let status = || gather::status(&self.state, &self.links, Timestamp::now());
         match route {
             Route::Style => reply("text/css", include_str!("style.css")),
             Route::Page(query) => {
@@ -119,7 +119,7 @@ impl Insight {
                 prometheus::TEXT_FORMAT,
                 metrics::render(&status(), &self.links) + &self.downloads.render(),
             ),
-            Route::Evidence(period) => match self.shelf.get(&self.state, *period) {
+            Route::Evidence(period) => match self.evidence_folder.get(&self.state, *period) {
                 Some(evidence) => reply(BINARY, evidence),
                 None => text_reply(StatusCode::NOT_FOUND, "no evidence for that period here"),
             },
@@ -130,9 +130,11 @@ impl Insight {
                     None => text_reply(StatusCode::NOT_FOUND, "no such proof here"),
                 }
             }
-            Route::Grounds(identity) => {
-                json(&grounds::of(&self.state, &self.refused_uploads, identity))
-            }
+            Route::Assessment(identity) => json(&assessment::of(
+                &self.state,
+                &self.refused_uploads,
+                identity,
+            )),
         }
     }
 
@@ -151,7 +153,7 @@ enum Route {
     Metrics,
     Evidence(Period),
     Proof(Digest),
-    Grounds(lanternway_format::PublicKey),
+    Assessment(lanternway_format::PublicKey),
 }
 
 fn json(value: &impl Serialize) -> Response<Bytes> {

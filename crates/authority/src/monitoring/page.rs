@@ -286,7 +286,7 @@ mod tests {
     use lanternway_format::{Digest, Period, PublicKey};
 
     use super::*;
-    use crate::insight::{Alert, CacheReading, Refusal};
+    use crate::monitoring::{Alert, CacheReading, Refusal};
 
     #[test]
     fn what_others_say_stays_text() {

@@ -18,7 +18,7 @@ const KEY_NOTICE: Duration = Duration::from_secs(30 * 86_400);
 /// After this many unanswered comparisons, a peer's clock is unknown.
 const STALE_PINGS: u32 = 4;
 
-pub fn take(state: &State, links: &Links, now: Timestamp) -> Status {
+pub fn status(state: &State, links: &Links, now: Timestamp) -> Status {
     let record = state.record().clone();
     let list = state.list.borrow().clone();
     let schedule = state.network.schedule();

@@ -1,4 +1,4 @@
-//! What one authority knows of one relay: the grounds for its vote.
+//! What one authority knows of one relay: what its vote on it rests on.
 
 use std::{
     collections::VecDeque,
@@ -18,7 +18,7 @@ const MAX_REFUSED_UPLOADS: usize = 512;
 
 /// An authority's present knowledge of a relay, on its own word. Weights are in kB/s.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Grounds {
+pub struct Assessment {
     /// Whether it has a bandwidth file that is recent enough to use.
     pub measures: bool,
     /// That file's figure for the relay.
@@ -92,7 +92,7 @@ impl RefusedUploads {
     }
 }
 
-pub fn of(state: &State, refused: &RefusedUploads, identity: &PublicKey) -> Grounds {
+pub fn of(state: &State, refused: &RefusedUploads, identity: &PublicKey) -> Assessment {
     let policy = state.policy.borrow().clone();
     let list = state.list.borrow().clone();
     let entry = list.as_ref().and_then(|list| list.entry(identity));
@@ -104,12 +104,12 @@ pub fn of(state: &State, refused: &RefusedUploads, identity: &PublicKey) -> Grou
     };
     let file = policy.measurements.as_ref();
     let file = file.filter(|file| !is_cache && file.is_fresh(Timestamp::now()));
-    let thresholds = state.record().thresholds;
+    let thresholds = *state.knowledge.thresholds.borrow();
     let (uptime, own_figure) = {
         let history = state.history();
         (history.of(identity), history.own_figure(identity))
     };
-    Grounds {
+    Assessment {
         measures: file.is_some(),
         measured: file.and_then(|file| file.get(identity)),
         own_figure,

@@ -17,13 +17,13 @@ use crate::state::State;
 /// Two days, at hourly periods.
 const KEPT_PERIODS: usize = 48;
 
-pub struct Shelf {
+pub struct EvidenceFolder {
     folder: PathBuf,
-    /// Readers of one period share its bytes, so slow ones hold no more memory than the shelf's size.
+    /// Readers of one period share its bytes, so slow ones hold no more memory than the folder does.
     being_sent: Mutex<BTreeMap<Period, Weak<[u8]>>>,
 }
 
-impl Shelf {
+impl EvidenceFolder {
     pub fn new(data_dir: &Path) -> Arc<Self> {
         Arc::new(Self {
             folder: data_dir.join("evidence"),
@@ -32,7 +32,7 @@ impl Shelf {
     }
 
     /// Saves the evidence for each new document. Blocks its thread while it writes.
-    pub async fn stock(self: Arc<Self>, state: Arc<State>) {
+    pub async fn save_each(self: Arc<Self>, state: Arc<State>) {
         let mut list = state.list.subscribe();
         while list.changed().await.is_ok() {
             let unsaved = state.record().unsaved_evidence.clone();
@@ -99,18 +99,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_shelf_keeps_the_newest_periods_that_fit() {
+    fn the_folder_keeps_the_newest_periods_that_fit() {
         let data_dir = tempfile::tempdir().unwrap();
-        let shelf = Shelf::new(data_dir.path());
-        let kept = || (1..=60).filter(|period| shelf.path(Period(*period)).exists());
+        let evidence_folder = EvidenceFolder::new(data_dir.path());
+        let kept = || (1..=60).filter(|period| evidence_folder.path(Period(*period)).exists());
         for period in 1..=50 {
-            shelf.save(Period(period), b"votes").unwrap();
+            evidence_folder.save(Period(period), b"votes").unwrap();
         }
         assert!(kept().eq(3..=50));
 
-        let large = fs::File::create(shelf.path(Period(51))).unwrap();
+        let large = fs::File::create(evidence_folder.path(Period(51))).unwrap();
         large.set_len(MAX_EVIDENCE_BYTES as u64 - 10).unwrap();
-        shelf.save(Period(52), b"votes").unwrap();
+        evidence_folder.save(Period(52), b"votes").unwrap();
         assert!(kept().eq(50..=52));
     }
 }

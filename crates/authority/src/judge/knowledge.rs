@@ -1,0 +1,41 @@
+//! What opinions are formed from. Other threads keep it current.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use lanternway_format::{Body, Network};
+use tokio::sync::watch;
+
+use super::{History, Policy, Thresholds};
+use crate::{Config, prober::Findings};
+
+pub(crate) struct Knowledge {
+    pub network: Arc<Network>,
+    pub policy: watch::Sender<Arc<Policy>>,
+    /// The body of the newest document.
+    pub list: watch::Sender<Option<Arc<Body>>>,
+    pub findings: Arc<Findings>,
+    /// The thresholds behind the latest vote.
+    pub thresholds: watch::Sender<Thresholds>,
+    history: Mutex<History>,
+}
+
+impl Knowledge {
+    pub fn new(network: Arc<Network>, config: Config) -> Arc<Self> {
+        let policy = Policy {
+            config,
+            measurements: None,
+        };
+        Arc::new(Self {
+            network,
+            policy: watch::Sender::new(Arc::new(policy)),
+            list: watch::Sender::new(None),
+            findings: Arc::default(),
+            thresholds: watch::Sender::new(Thresholds::ENOUGH),
+            history: Mutex::default(),
+        })
+    }
+
+    pub fn history(&self) -> MutexGuard<'_, History> {
+        self.history.lock().expect("no holder panics")
+    }
+}
