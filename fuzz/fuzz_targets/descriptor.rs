@@ -14,10 +14,8 @@ fn run(input: &[u8]) {
         && admission::check(signed.descriptor(), &OPEN.network, GENESIS).is_ok()
     {
         let entry = Entry {
-            profile: signed.profile().clone(),
             flags: Flags::all(),
-            weight: signed.descriptor().bandwidth,
-            idle_since: None,
+            weight: signed.descriptor().bandwidth, ..Entry::new(signed.profile().clone())
         };
         check_document(&OPEN.sign(OPEN.body(Period(1), None, vec![entry])));
     }

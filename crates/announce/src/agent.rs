@@ -9,7 +9,7 @@ use std::time::Duration;
 use lanternway_format::admission::MAX_DATE_ERROR;
 use lanternway_format::{
     Descriptor, Document, Entry, ExitPolicy, Network, Nickname, Period, Profile, PublicKey, Role,
-    SecretKey, SignedDescriptor, Timestamp, Trust, Word,
+    SecretKey, SignedDescriptor, Standing, Timestamp, Trust, Word,
 };
 use lanternway_net::{Tcp, Transport};
 use rand::Rng;
@@ -218,6 +218,9 @@ pub fn describe(
             .expect("a version is a word"),
         policy: ExitPolicy::reject_all(),
         family: None,
+        probe_port: None,
+        contact: None,
+        standing: Standing::Active,
     };
     for address in addresses {
         match *address {

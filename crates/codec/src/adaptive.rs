@@ -120,7 +120,8 @@ impl Distribution for Nibble {
 
     #[inline]
     fn symbol_at(&self, quantile: u16) -> u16 {
-        let before = i16x16::from_array(self.last) - i16x16::splat(quantile as i16);
+        // Only a comparison's result may be given to `to_bitmask`: on ARM it reads more than the signs.
+        let before = i16x16::from_array(self.last).simd_lt(i16x16::splat(quantile as i16));
         before.to_bitmask().trailing_ones() as u16
     }
 }

@@ -1,8 +1,10 @@
 //! Why a delta is refused.
 
-use lanternway_format::{FieldError, MAX_DOCUMENT_BYTES, MAX_ENTRIES, Period};
+use lanternway_format::{
+    FieldError, MAX_DOCUMENT_BYTES, MAX_ENTRIES, Period, limits::MAX_DELTA_BYTES,
+};
 
-use crate::frame::{MAX_DELTA_BYTES, VERSION};
+use crate::frame::VERSION;
 
 /// Why bytes don't rebuild a document.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -2,6 +2,7 @@
 
 use lanternway_format::{
     Body, Endorsement, KeyCertificate, Period, Seat, UnverifiedDocument, binary,
+    limits::MAX_DELTA_BYTES,
 };
 use serde::Deserialize;
 
@@ -9,9 +10,6 @@ use crate::DecodeError;
 
 /// The format's version, and a delta's first byte.
 pub(crate) const VERSION: u8 = 1;
-
-/// The largest delta or snapshot. The snapshot of the most entries that a document may have takes about 19 MiB.
-pub const MAX_DELTA_BYTES: usize = 64 << 20;
 
 const MAX_SIGNATURES: usize = 255;
 

@@ -35,8 +35,9 @@ use crate::{
 };
 pub use crate::{
     error::DecodeError,
-    frame::{MAX_DELTA_BYTES, Summary, peek},
+    frame::{Summary, peek},
 };
+pub use lanternway_format::limits::MAX_DELTA_BYTES;
 
 /// The delta from `base` to `target`, or without a base its snapshot.
 ///
@@ -48,6 +49,18 @@ pub fn encode(base: Option<&Body>, target: &UnverifiedDocument) -> Vec<u8> {
     // Only a body that has no text of its own can fail here, and then `decode` refuses what is written.
     let _ = header::code(&mut encoder, old, body.period, body)
         .and_then(|_| entries::encode(&mut encoder, old, body));
+    for (entry, index) in body.entries.iter().zip(0u32..) {
+        let additions = entry.additions();
+        if additions
+            != old
+                .entry(&entry.profile.identity)
+                .and_then(|old| old.additions())
+        {
+            for byte in lanternway_format::binary::encode(&(index, additions.unwrap_or_default())) {
+                coder::Coder::raw(&mut encoder, &[byte]);
+            }
+        }
+    }
     let (coded, raw) = encoder.finish();
     let summary = Summary {
         period: body.period,
@@ -87,6 +100,27 @@ fn rebuild(
     let signatures = frame.signatures(&body)?;
     header::check_spelling(&body, &signatures)?;
     body.entries = entries::decode(&mut decoder, old, body.height)?;
+    let damaged = || DecodeError::Invalid("addition");
+    for entry in &mut body.entries {
+        let additions = old
+            .entry(&entry.profile.identity)
+            .and_then(|old| old.additions());
+        entry
+            .set_additions(&additions.unwrap_or_default())
+            .ok_or_else(damaged)?;
+    }
+    let rest: Vec<u8> = (0..decoder.raw_left())
+        .map(|_| coder::Coder::raw(&mut decoder, &[0])[0])
+        .collect();
+    let mut rest = &rest[..];
+    while !rest.is_empty() {
+        let (index, additions): (usize, Vec<u8>);
+        ((index, additions), rest) = postcard::take_from_bytes(rest).map_err(|_| damaged())?;
+        body.entries
+            .get_mut(index)
+            .and_then(|entry| entry.set_additions(&additions))
+            .ok_or_else(damaged)?;
+    }
     decoder.finish()?;
 
     let document = write(body, signatures);

@@ -5,7 +5,7 @@
 
 use std::net::SocketAddrV6;
 
-use lanternway_format::{Entry, ExitPolicy, Flags, Nickname, Profile, PublicKey, Role};
+use lanternway_format::{Entry, ExitPolicy, Flags, Nickname, Profile, PublicKey, Role, Standing};
 
 use crate::{
     DecodeError,
@@ -201,12 +201,15 @@ impl<'a> Newcomers<'a> {
             version,
             policy,
             family,
+            probe_port: None,
+            contact: None,
+            standing: Standing::Active,
         };
         self.coded.push(Entry {
-            profile,
             flags,
             weight,
             idle_since,
+            ..Entry::new(profile)
         });
         Ok(())
     }
@@ -263,12 +266,14 @@ fn blank() -> Entry {
         version: "0".parse().expect("a word"),
         policy: ExitPolicy::reject_all(),
         family: None,
+        probe_port: None,
+        contact: None,
+        standing: Standing::Active,
     };
     Entry {
-        profile,
         flags: Flags::empty(),
         weight: 0,
-        idle_since: None,
+        ..Entry::new(profile)
     }
 }
 

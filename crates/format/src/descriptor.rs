@@ -1,17 +1,18 @@
 //! What a relay or cache uploads.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Digest, Network, Period, Profile, PublicKey, Purpose, SecretKey, Signature, Statement,
-    Timestamp,
+    Digest, MAX_DESCRIPTOR_BYTES, Network, Period, Profile, PublicKey, Purpose, SecretKey,
+    Signature, Statement, Timestamp,
     binary::{self, BinaryError},
+    descriptor_v1::DescriptorV1,
     verify_all,
 };
 
-/// The largest signed descriptor.
-pub const MAX_DESCRIPTOR_BYTES: usize = 2048;
+/// A signed descriptor's first byte.
+const VERSION: u8 = 2;
 
 /// A relay's or cache's account of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +36,7 @@ impl Descriptor {
 
     /// Signs it with the key of `profile.identity`.
     pub fn sign(self, network: &Network, identity: &SecretKey) -> SignedDescriptor {
-        let content = binary::seal(&self);
+        let content = binary::encode(&(VERSION, &self));
         let digest = Digest::of(&content);
         let signature = identity.sign(&network.statement(Purpose::Descriptor, Period(0), digest));
         SignedDescriptor {
@@ -69,10 +70,12 @@ impl SignedDescriptor {
         let (content, signature) = bytes
             .split_last_chunk()
             .ok_or(DescriptorError::TooShort(bytes.len()))?;
-        let descriptor: Descriptor = binary::open(content)?;
-        if binary::seal(&descriptor) != content {
-            return Err(DescriptorError::Spelling);
-        }
+        let descriptor = match content {
+            [] => return Err(DescriptorError::TooShort(bytes.len())),
+            [VERSION, rest @ ..] => decode_exactly(rest)?,
+            [1, rest @ ..] => decode_exactly::<DescriptorV1>(rest)?.into(),
+            [version, ..] => return Err(DescriptorError::Version(*version)),
+        };
         Ok(Self {
             descriptor,
             digest: Digest::of(content),
@@ -150,6 +153,14 @@ impl SignedDescriptor {
     }
 }
 
+fn decode_exactly<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, DescriptorError> {
+    let value = binary::decode(bytes)?;
+    if binary::encode(&value) != bytes {
+        return Err(DescriptorError::Spelling);
+    }
+    Ok(value)
+}
+
 /// Why bytes are not a signed descriptor.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message names its fields")]
@@ -158,6 +169,8 @@ pub enum DescriptorError {
     TooLarge(usize),
     #[error("the descriptor has {0} bytes, too few to hold a signature")]
     TooShort(usize),
+    #[error("the descriptor has format version {0}, and this release reads 1 and {VERSION}")]
+    Version(u8),
     #[error("the descriptor can't be read: {0}")]
     Malformed(#[from] BinaryError),
     #[error("the descriptor is not in its one allowed encoding")]

@@ -11,15 +11,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Endorsement, Entry, Flags, Handover, KeyRecord, ParseError, Period, PublicKey, Role,
-    Seat, Timestamp, Word, text,
+    Digest, Endorsement, Entry, Fingerprint, Flags, Handover, KeyRecord, ParseError, Period,
+    PublicKey, Role, Seat, Timestamp, Word, text,
 };
-
-/// The most relays and caches in a document.
-pub const MAX_ENTRIES: usize = 250_000;
-
-/// The longest document text.
-pub const MAX_DOCUMENT_BYTES: usize = 96 << 20;
 
 /// A document with a quorum of good signatures. Only [`Trust::verify`](crate::Trust::verify) makes
 /// one. Its age is not checked: see [`Schedule::check_usable`](crate::Schedule::check_usable).
@@ -201,6 +195,8 @@ pub struct Body {
     pub handovers: Vec<Handover>,
     /// The authorities' signing keys, in order of seat.
     pub keys: Vec<KeyRecord>,
+    /// Keys that are retired for good, each with its age then, in documents. Only the annex has them.
+    pub retired: BTreeMap<Fingerprint, u32>,
     /// Relays and caches, in order of identity bytes.
     pub entries: Vec<Entry>,
 }
@@ -211,10 +207,11 @@ impl Body {
         self.index_of(identity).map(|index| &self.entries[index])
     }
 
-    /// Where in `entries` this identity is.
+    /// Where in `entries` this identity is. Keys with one [`Fingerprint`] are
+    /// one relay.
     pub fn index_of(&self, identity: &PublicKey) -> Option<usize> {
         self.entries
-            .binary_search_by(|entry| entry.profile.identity.cmp(identity))
+            .binary_search_by_key(&identity.id(), Entry::id)
             .ok()
     }
 

@@ -8,7 +8,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ExitPolicy, FieldError, Nickname, PublicKey, Word};
+use crate::{Contact, ExitPolicy, FieldError, Fingerprint, Nickname, PublicKey, Word};
 
 /// What a relay says of itself, and what the authorities say of it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,11 +19,101 @@ pub struct Entry {
     pub flags: Flags,
     /// A relay's share of paths, or a cache's capacity, in kB/s with three significant digits.
     pub weight: u32,
-    /// For an entry that isn't `Running`: the height at which it stopped, or later uploaded.
+    /// For an entry that isn't usable: the height at which it stopped, or later uploaded.
     pub idle_since: Option<u64>,
+    /// The height from which its age counts. It is 0 for an entry that format 1 listed.
+    pub listed_since: u64,
+    /// What its descriptor claims, in kB/s. It is 0 for an entry that format 1 listed.
+    pub bandwidth: u32,
+    /// What its own changes have cost clients lately.
+    pub allowance: Allowance,
+    /// Whether [`Profile::second_address`] has answered. Clients learn of it only then.
+    pub second_confirmed: bool,
+}
+
+/// Bytes that an entry's uploads have added to deltas.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Allowance {
+    /// How many.
+    pub spent_bytes: u32,
+    /// The height from which they are counted.
+    pub since: u64,
+}
+
+/// Whether an entry's operator means to go on.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+#[serde(rename_all = "lowercase")]
+pub enum Standing {
+    /// It wants to be used.
+    #[default]
+    Active,
+    /// It has stopped, and may return with a higher revision.
+    Leaving,
+    /// Its key is never to be used again.
+    Retired,
 }
 
 impl Entry {
+    /// An entry with no flags, weight or past, whose second address is taken on trust.
+    pub fn new(profile: Profile) -> Self {
+        Self {
+            second_confirmed: profile.second_address().is_some(),
+            profile,
+            flags: Flags::empty(),
+            weight: 0,
+            idle_since: None,
+            listed_since: 0,
+            bandwidth: 0,
+            allowance: Allowance::default(),
+        }
+    }
+
+    /// Its name in the document.
+    pub fn id(&self) -> Fingerprint {
+        self.profile.identity.id()
+    }
+
+    /// The fields that format 1 lacks, if any is set, until the annex carries them.
+    #[doc(hidden)]
+    pub fn additions(&self) -> Option<Vec<u8>> {
+        let profile = &self.profile;
+        let unusual = self.second_confirmed != profile.second_address().is_some();
+        let fields = (
+            profile.probe_port,
+            profile.contact.clone(),
+            profile.standing,
+            self.listed_since,
+            self.bandwidth,
+            self.allowance,
+            unusual,
+        );
+        (fields != Default::default()).then(|| crate::binary::encode(&fields))
+    }
+
+    /// Reads what `additions` wrote.
+    #[doc(hidden)]
+    pub fn set_additions(&mut self, bytes: &[u8]) -> Option<()> {
+        let (profile, unusual): (_, bool);
+        profile = &mut self.profile;
+        (
+            profile.probe_port,
+            profile.contact,
+            profile.standing,
+            self.listed_since,
+            self.bandwidth,
+            self.allowance,
+            unusual,
+        ) = if bytes.is_empty() {
+            Default::default()
+        } else {
+            crate::binary::decode(bytes).ok()?
+        };
+        self.second_confirmed = unusual != profile.second_address().is_some();
+        Some(())
+    }
+
     /// How many documents list an entry after it last ran or uploaded.
     pub const IDLE_DOCUMENTS: u64 = 24;
 
@@ -33,7 +123,7 @@ impl Entry {
     }
 }
 
-/// The part of a descriptor that the document shows.
+/// The part of a descriptor that the document and its annex show.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Profile {
     /// Relay or cache.
@@ -44,7 +134,8 @@ pub struct Profile {
     pub revision: u32,
     /// For people.
     pub nickname: Nickname,
-    /// The X25519 key that clients build circuits with. All zeros for a cache.
+    /// The X25519 key that clients build circuits with, or seal requests to a cache with. All
+    /// zeros if a cache has none.
     pub onion_key: PublicKey,
     /// It has this address, the next, or both.
     pub ipv4: Option<SocketAddrV4>,
@@ -56,9 +147,20 @@ pub struct Profile {
     pub policy: ExitPolicy,
     /// Relays with one family key have one operator, so a path has at most one of them.
     pub family: Option<PublicKey>,
+    /// Where it answers probes, if not on the port of its address.
+    pub probe_port: Option<u16>,
+    /// How to reach its operator.
+    pub contact: Option<Contact>,
+    /// Whether it stays.
+    pub standing: Standing,
 }
 
 impl Profile {
+    /// Its IPv6 address, if it also has an IPv4 one.
+    pub fn second_address(&self) -> Option<SocketAddrV6> {
+        self.ipv4.and(self.ipv6)
+    }
+
     /// The address that authorities probe: the IPv4 one if there is one.
     pub fn address(&self) -> Option<SocketAddr> {
         self.addresses().next()

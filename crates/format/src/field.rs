@@ -1,4 +1,4 @@
-//! The free-form fields of a document. None can hold a space, a line break or markup.
+//! The free-form fields of a document. Only a contact can hold a space or markup.
 
 use std::{fmt, ops::RangeInclusive, str::FromStr};
 
@@ -98,6 +98,40 @@ impl FromStr for Word {
     }
 }
 
+/// How to reach a relay's operator: up to 256 bytes of text on one line. It is the operator's own
+/// text, so a page that shows it must escape it.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Contact(SmolStr);
+
+impl Contact {
+    /// The longest contact.
+    pub const MAX_BYTES: usize = 256;
+
+    /// Its text.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl FromStr for Contact {
+    type Err = FieldError;
+
+    fn from_str(text: &str) -> Result<Self, FieldError> {
+        // Line separators and changes of direction would disturb the text that is printed around it.
+        let disturbs = |c: char| {
+            c.is_control() || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+        };
+        if (1..=Self::MAX_BYTES).contains(&text.len()) && !text.contains(disturbs) {
+            Ok(Self(text.into()))
+        } else {
+            Err(FieldError::new(
+                "a contact of 1 to 256 bytes, with no control characters",
+                text,
+            ))
+        }
+    }
+}
+
 /// The ports that a relay connects to for clients: `accept:80,443` or `reject:25,135-139`.
 /// Ranges ascend and don't overlap.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -185,4 +219,4 @@ macro_rules! textual {
     )*};
 }
 
-textual!(Nickname, Word, ExitPolicy);
+textual!(Contact, Nickname, Word, ExitPolicy);

@@ -3,7 +3,7 @@
 //! Verification follows ZIP 215, so that checking one signature and checking a batch accept
 //! exactly the same signatures.
 
-use std::{fmt, str::FromStr};
+use std::{cmp::Ordering, fmt, str::FromStr};
 
 use base64_simd::STANDARD_NO_PAD as BASE64;
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
@@ -145,12 +145,39 @@ impl fmt::Debug for SecretKey {
 pub struct PublicKey(pub [u8; 32]);
 
 impl PublicKey {
+    /// The name that documents give this key.
+    pub fn id(&self) -> Fingerprint {
+        Fingerprint(std::array::from_fn(|index| self.0[index]))
+    }
+
     /// Whether this key signed the statement.
     #[must_use]
     pub fn verify(&self, statement: &Statement, signature: &Signature) -> bool {
         VerificationKey::try_from(self.0)
             .and_then(|key| key.verify(&signature.0.into(), &statement.to_bytes()))
             .is_ok()
+    }
+}
+
+/// The first 16 bytes of a key, spelled in unpadded base64. Keys and fingerprints sort alike.
+///
+/// To sign under another's fingerprint takes about 2^128 tries. A key's own maker can easily make a
+/// second with its fingerprint (the negated key), so whatever counts relays must count fingerprints.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct Fingerprint(pub [u8; 16]);
+
+impl Ord for Fingerprint {
+    /// The order of the bytes, without a call for each comparison.
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        u128::from_be_bytes(self.0).cmp(&u128::from_be_bytes(other.0))
+    }
+}
+
+impl PartialOrd for Fingerprint {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 
@@ -241,6 +268,12 @@ macro_rules! spelled {
 spelled!(
     PublicKey,
     "a key (43 base64 characters)",
+    |b| BASE64.encode_to_string(b),
+    |t| BASE64.decode_to_vec(t)
+);
+spelled!(
+    Fingerprint,
+    "an id (22 base64 characters)",
     |b| BASE64.encode_to_string(b),
     |t| BASE64.decode_to_vec(t)
 );

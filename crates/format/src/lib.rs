@@ -11,10 +11,12 @@ pub mod binary;
 mod certificate;
 mod committee;
 mod descriptor;
+mod descriptor_v1;
 mod document;
 mod entry;
 mod field;
 mod keys;
+pub mod limits;
 mod network;
 pub mod probe;
 mod receipt;
@@ -26,14 +28,14 @@ mod trust;
 
 pub use certificate::{Endorsement, KeyCertificate, KeyRecord, Signer};
 pub use committee::{Committee, CommitteeError, Handover, HandoverError, Member, Seat};
-pub use descriptor::{Descriptor, DescriptorError, MAX_DESCRIPTOR_BYTES, SignedDescriptor};
-pub use document::{
-    Body, Document, DocumentId, MAX_DOCUMENT_BYTES, MAX_ENTRIES, Position, PositionWeights,
-    UnverifiedDocument,
+pub use descriptor::{Descriptor, DescriptorError, SignedDescriptor};
+pub use document::{Body, Document, DocumentId, Position, PositionWeights, UnverifiedDocument};
+pub use entry::{Allowance, Entry, Flags, Profile, Role, Standing};
+pub use field::{Contact, ExitPolicy, FieldError, Nickname, Word};
+pub use keys::{
+    Digest, Fingerprint, PublicKey, Purpose, SecretKey, Signature, Statement, verify_all,
 };
-pub use entry::{Entry, Flags, Profile, Role};
-pub use field::{ExitPolicy, FieldError, Nickname, Word};
-pub use keys::{Digest, PublicKey, Purpose, SecretKey, Signature, Statement, verify_all};
+pub use limits::{MAX_DESCRIPTOR_BYTES, MAX_DOCUMENT_BYTES, MAX_ENTRIES};
 pub use network::{Network, NetworkError, NetworkFile};
 pub use receipt::{BatchHeader, MAX_BATCH_DESCRIPTORS, Receipt, ReceiptError, Stamp};
 pub use text::ParseError;

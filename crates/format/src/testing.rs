@@ -9,7 +9,7 @@ use std::{
 use crate::{
     Body, Descriptor, Digest, Document, Entry, ExitPolicy, Flags, KeyCertificate, KeyRecord,
     Member, Network, NetworkFile, Period, PositionWeights, Profile, PublicKey, Purpose, Role, Seat,
-    SecretKey, Signer, Timestamp, Trust, UnverifiedDocument,
+    SecretKey, Signer, Standing, Timestamp, Trust, UnverifiedDocument,
 };
 
 /// The key for a label and a number.
@@ -55,6 +55,9 @@ pub fn descriptor(number: u32, published: Timestamp) -> Descriptor {
         version: "0.1.0".parse().expect("a word"),
         policy: ExitPolicy::reject_all(),
         family: None,
+        probe_port: None,
+        contact: None,
+        standing: Standing::Active,
     };
     Descriptor {
         profile,
@@ -68,10 +71,9 @@ pub fn descriptor(number: u32, published: Timestamp) -> Descriptor {
 pub fn entry(number: u32) -> Entry {
     let profile = descriptor(number, Timestamp(0)).profile;
     Entry {
-        profile,
         flags: Flags::RUNNING | Flags::VALID,
         weight: 1000,
-        idle_since: None,
+        ..Entry::new(profile)
     }
 }
 

@@ -15,13 +15,10 @@ use std::{
 use crate::{
     Body, Committee, DocumentId, Endorsement, Entry, FieldError, Handover, KeyCertificate,
     KeyRecord, MAX_DOCUMENT_BYTES, MAX_ENTRIES, Period, PositionWeights, Profile, Role, Seat,
-    UnverifiedDocument,
+    UnverifiedDocument, limits::MAX_OTHER_LINES,
 };
 
 const FIRST_LINE: &str = "lanternway-directory 1";
-
-/// Lines other than entries: keys, signatures, hand-overs, parameters and versions.
-const MAX_OTHER_LINES: usize = 4096;
 
 /// Why text is not a document.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -252,13 +249,24 @@ fn read_entry(role: Role, fields: &mut Fields<'_>) -> Result<Entry, FieldError> 
         version,
         policy,
         family,
+        probe_port: None,
+        contact: None,
+        standing: crate::Standing::Active,
     };
-    Ok(Entry {
-        profile,
+    let mut entry = Entry {
         flags,
         weight,
         idle_since,
-    })
+        ..Entry::new(profile)
+    };
+    if !fields.is_done() {
+        let word = fields.word();
+        hex::decode(word)
+            .ok()
+            .and_then(|bytes| entry.set_additions(&bytes))
+            .ok_or_else(|| FieldError::new("the end of the line", word))?;
+    }
+    Ok(entry)
 }
 
 /// The space-separated fields of a line.

@@ -13,6 +13,10 @@ fn network() -> TestNetwork {
     TestNetwork::new(GENESIS, Duration::from_secs(60))
 }
 
+fn read(text: &str) -> Vec<u8> {
+    hex::decode(text.split_whitespace().collect::<String>()).unwrap()
+}
+
 fn descriptor(test: &TestNetwork) -> SignedDescriptor {
     testing::descriptor(1, GENESIS).sign(&test.network, &testing::key("relay", 1))
 }
@@ -47,7 +51,6 @@ fn receipt(test: &TestNetwork, stamps: u8) -> Receipt {
 #[test]
 fn the_committed_vectors_are_what_we_write_and_still_verify() {
     let test = network();
-    let read = |text: &str| hex::decode(text.split_whitespace().collect::<String>()).unwrap();
     let (upload, reply) = (
         read(include_str!("vectors/descriptor.hex")),
         read(include_str!("vectors/receipt.hex")),
@@ -154,4 +157,18 @@ fn only_a_test_network_admits_private_addresses() {
             "{public}"
         );
     }
+}
+
+#[test]
+fn a_stored_descriptor_and_receipt_of_version_1_still_verify() {
+    let test = network();
+    let upload = SignedDescriptor::parse(read(include_str!("vectors/descriptor-v1.hex")).into());
+    let upload = upload.unwrap();
+    assert_eq!(upload.verify(&test.network), Ok(()));
+    assert_eq!(upload.descriptor(), descriptor(&test).descriptor());
+    let receipt = Receipt::parse(&read(include_str!("vectors/receipt-v1.hex"))).unwrap();
+    assert_eq!(
+        receipt.verify(&test.trust(), upload.digest()),
+        Ok(Period(3))
+    );
 }

@@ -153,10 +153,10 @@ impl Merger<'_> {
         let dropped = idle_since
             .is_some_and(|since| self.height.saturating_sub(since) >= Entry::IDLE_DOCUMENTS);
         (!dropped).then(|| Entry {
-            profile: profile.clone(),
             flags,
             weight,
             idle_since,
+            ..Entry::new(profile.clone())
         })
     }
 }

@@ -111,10 +111,9 @@ fn cache_entries(stage: &Stage) -> anyhow::Result<Vec<Entry>> {
             capacity,
         );
         Ok(Entry {
-            profile: descriptor.profile,
             flags: Flags::RUNNING | Flags::VALID,
             weight: round_weight(capacity),
-            idle_since: None,
+            ..Entry::new(descriptor.profile)
         })
     };
     caches.iter().enumerate().map(entry).collect()

@@ -8,7 +8,7 @@ use std::{
 
 use lanternway_format::{
     Descriptor, Digest, Entry, ExitPolicy, Flags, Network, Profile, PublicKey, Role, SecretKey,
-    Timestamp,
+    Standing, Timestamp,
 };
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
@@ -146,6 +146,9 @@ impl Importer {
                 .cloned()
                 .unwrap_or_else(|| policy_for(router.flags)),
             family: family.as_ref().map(|family| family.public()),
+            probe_port: None,
+            contact: None,
+            standing: Standing::Active,
         };
         let uploads = match (&before, self.last) {
             (None, None) => rng.random_range(1..=MOST_EARLIER_UPLOADS),
@@ -174,10 +177,9 @@ impl Importer {
             key,
             family,
             entry: Entry {
-                profile,
                 flags: router.flags,
                 weight: router.weight,
-                idle_since: None,
+                ..Entry::new(profile)
             },
             uploads: uploads > 0,
         }

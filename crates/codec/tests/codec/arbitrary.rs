@@ -9,7 +9,7 @@ use std::{
 use lanternway_format::{
     Body, Digest, DocumentId, Endorsement, Entry, ExitPolicy, Flags, Handover, KeyCertificate,
     KeyRecord, Member, Period, PositionWeights, Profile, PublicKey, Role, Seat, Signature,
-    Timestamp, UnverifiedDocument, Word,
+    Standing, Timestamp, UnverifiedDocument, Word,
 };
 use proptest::{
     collection::{btree_map, btree_set, vec},
@@ -76,12 +76,15 @@ fn blend(old: &Entry, new: &Entry, changed: u16) -> Entry {
         version: from(6).profile.version.clone(),
         policy: from(7).profile.policy.clone(),
         family: from(8).profile.family,
+        probe_port: None,
+        contact: None,
+        standing: Standing::Active,
     };
     Entry {
-        profile,
         flags: from(9).flags,
         weight: from(10).weight,
         idle_since: from(11).idle_since,
+        ..Entry::new(profile)
     }
 }
 
@@ -156,6 +159,7 @@ fn body() -> impl Strategy<Value = Body> {
                 },
                 handovers,
                 keys,
+                retired: BTreeMap::new(),
                 entries: entries.into_values().collect(),
             }
         },
@@ -231,12 +235,15 @@ fn entry() -> impl Strategy<Value = Entry> {
                 version,
                 policy,
                 family,
+                probe_port: None,
+                contact: None,
+                standing: Standing::Active,
             };
             Entry {
-                profile,
                 flags: Flags::from_bits_truncate(flags),
                 weight,
                 idle_since,
+                ..Entry::new(profile)
             }
         })
 }
@@ -321,7 +328,7 @@ fn signature() -> impl Strategy<Value = Signature> {
 
 fn key() -> impl Strategy<Value = PublicKey> {
     let differing_last =
-        (0..30u8).prop_map(|last| std::array::from_fn(|index| if index == 31 { last } else { 0 }));
+        (0..30u8).prop_map(|last| std::array::from_fn(|index| if index == 15 { last } else { 0 }));
     prop_oneof![3 => differing_last, 1 => any::<[u8; 32]>()].prop_map(PublicKey)
 }
 

@@ -27,6 +27,7 @@ pub(super) fn write(entry: &Entry, out: &mut Vec<u8>) {
         version,
         policy,
         family,
+        ..
     } = &entry.profile;
     out.extend_from_slice(role.keyword().as_bytes());
     let mut line = Line(out);
@@ -42,6 +43,9 @@ pub(super) fn write(entry: &Entry, out: &mut Vec<u8>) {
     line.optional(family.as_ref(), Line::key);
     line.number(b' ', *revision);
     line.optional(entry.idle_since, |line, height| line.number(b' ', height));
+    if let Some(additions) = entry.additions() {
+        line.text(hex::encode(additions).as_bytes());
+    }
     out.push(b'\n');
 }
 

@@ -6,7 +6,9 @@ use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddrV4, SocketAddrV6};
 use std::sync::Arc;
 
-use lanternway_format::{ExitPolicy, Nickname, Profile, PublicKey, Role, SecretKey, Word};
+use lanternway_format::{
+    ExitPolicy, Nickname, Profile, PublicKey, Role, SecretKey, Standing, Word,
+};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -156,6 +158,9 @@ impl Operator {
             },
             policy: self.policy.clone(),
             family: self.family.as_ref().map(|family| family.public()),
+            probe_port: None,
+            contact: None,
+            standing: Standing::Active,
         }
     }
 }

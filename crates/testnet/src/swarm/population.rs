@@ -130,10 +130,10 @@ impl Relay {
             self.profile.policy.allows(80) && self.profile.policy.allows(443),
         );
         Entry {
-            profile: self.profile.clone(),
             flags,
             weight: self.weight,
             idle_since: self.stopped_at,
+            ..Entry::new(self.profile.clone())
         }
     }
 }
