@@ -9,6 +9,7 @@
 mod entries;
 mod header;
 mod position;
+mod quiet;
 mod tally;
 mod vote;
 mod weight;
@@ -18,6 +19,7 @@ use lanternway_format::{
 };
 
 pub use position::position_weights;
+pub use quiet::QuietVotes;
 pub use vote::{Newcomer, Opinion, Settings, Vote, VoteError, continues};
 pub use weight::round_weight;
 
