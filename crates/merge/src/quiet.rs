@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use lanternway_format::PublicKey;
+use lanternway_format::{Period, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::round_weight;
@@ -18,46 +18,41 @@ pub struct QuietVotes(HashMap<PublicKey, Memory>);
 struct Memory {
     /// The measurement that the listed weight has already taken in.
     settled: u32,
-    /// At the last vote: the parent's height, its weight, and the measurement.
-    height: u64,
+    /// At the last vote: its period, the listed weight, and the measurement.
+    period: Period,
     listed: u32,
     measured: u32,
 }
 
 impl QuietVotes {
-    /// The weight to vote for a relay that the parent of this height lists with weight `listed`.
-    pub fn vote(&mut self, relay: PublicKey, height: u64, listed: u32, measured: u32) -> u32 {
+    /// The weight to vote for a relay that the parent lists with weight `listed`.
+    pub fn vote(&mut self, relay: PublicKey, period: Period, listed: u32, measured: u32) -> u32 {
         let measured = round_weight(measured);
         let settled = match self.0.get(&relay) {
             Some(last) if last.listed == listed => last.settled,
-            Some(last) if last.height + 1 == height => last.measured,
+            Some(last) if period <= last.period.next() => last.measured,
             // It moved while we were away, so the others have probably told our news.
             _ => measured,
         };
         let memory = Memory {
             settled,
-            height,
+            period,
             listed,
             measured,
         };
         self.0.insert(relay, memory);
-        static V: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("V").unwrap());
-        let m = f64::from(measured); let l = f64::from(listed);
-        let r = (m / l).max(l / m);
-        let fresh = settled != measured;
-        let edge = |t: f64| round_weight(l.clamp(m / t, m * t) as u32);
-        match V.as_str() {
-            "design" => if fresh || r > 1.25 { measured } else { listed },
-            "edge" => if fresh || r > 2.0 { measured } else { edge(1.25) },
-            "half" => if fresh || r > 1.5 { measured } else { listed },
-            "double" => if fresh || r > 2.0 { measured } else { listed },
-            "dir" => if fresh && (measured > settled) == (measured > listed) || r > 1.5 { measured } else { listed },
-            _ => measured,
+        // An old measurement is still voted against a weight that is far off, so that neither
+        // liars nor a lost memory can keep it there.
+        let (low, high) = (listed.min(measured), listed.max(measured));
+        if settled != measured || high - low > low / 4 {
+            measured
+        } else {
+            listed
         }
     }
 
-    /// Forgets the relays that weren't voted on at this height.
-    pub fn keep_only(&mut self, height: u64) {
-        self.0.retain(|_, memory| memory.height == height);
+    /// Forgets the relays that weren't voted on in this period.
+    pub fn keep_only(&mut self, period: Period) {
+        self.0.retain(|_, memory| memory.period == period);
     }
 }

@@ -107,7 +107,7 @@ fn run(trouble: Trouble, notice: f64, quiet: bool) -> Figures {
                     (true, 0) => entry.weight * 3,
                     (true, _) => entry.weight / 3,
                     _ if quiet && voting.contains(&seat) => {
-                        (authority.quiet).vote(identity, height, entry.weight, known.1)
+                        (authority.quiet).vote(identity, Period(height), entry.weight, known.1)
                     }
                     _ => known.1,
                 };
@@ -135,7 +135,9 @@ fn run(trouble: Trouble, notice: f64, quiet: bool) -> Figures {
             let signed = test.sign_by(body.clone(), 0..9);
             delta_bytes += lanternway_codec::encode(last.as_ref(), &signed).len() as f64;
             let distances = relays.iter().zip(&body.entries).map(|(relay, entry)| {
-                (f64::from(entry.weight.max(1)) / f64::from(relay.weight)).ln().abs()
+                (f64::from(entry.weight.max(1)) / f64::from(relay.weight))
+                    .ln()
+                    .abs()
             });
             error += distances.sum::<f64>() / relays.len() as f64;
         }
@@ -176,7 +178,20 @@ fn table(notice: f64, quiet: bool) -> [Figures; 5] {
 }
 
 #[test]
-fn liars_and_absences_add_at_most_a_fifth_to_a_delta() {
-    table(1.0, true);
-    table(0.25, true);
+fn liars_and_absences_add_at_most_a_fifth_to_a_delta_and_calm_weights_lose_nothing() {
+    let (plain, quiet) = (table(1.0, false), table(1.0, true));
+    assert!(plain[2].delta_bytes > 3.0 * plain[0].delta_bytes);
+    for figures in quiet {
+        assert!(figures.delta_bytes <= 1.2 * quiet[0].delta_bytes);
+    }
+    assert!(quiet[0].error <= plain[0].error + 0.001);
+}
+
+#[test]
+fn scanners_that_lag_leave_liars_little_more() {
+    let (plain, quiet) = (table(0.25, false), table(0.25, true));
+    for figures in quiet {
+        assert!(figures.delta_bytes <= 1.3 * quiet[0].delta_bytes);
+    }
+    assert!(quiet[0].error <= plain[0].error + 0.005);
 }

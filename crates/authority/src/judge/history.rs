@@ -2,8 +2,9 @@
 
 use std::{collections::HashMap, path::Path};
 
-use lanternway_files::config::{self, FileError};
+use lanternway_files::{checked, config::FileError};
 use lanternway_format::{Descriptor, Entry, Period, PublicKey, binary};
+use lanternway_merge::QuietVotes;
 use serde::{Deserialize, Serialize};
 
 /// What an observation still counts for one period later: 0.95 after twelve, as in Tor.
@@ -12,10 +13,13 @@ const DECAY: f32 = 0.995_73;
 /// A relay that has not been listed for this many periods is forgotten.
 const FORGET_PERIODS: u64 = 30 * 24;
 
+/// A last recorded period further ahead than this came from a wrong clock.
+const MAX_PERIODS_AHEAD: u64 = 3;
+
 /// Beyond this many relays, the unlisted are forgotten at once.
 const MAX_RELAYS: usize = 2 * lanternway_format::MAX_ENTRIES;
 
-const MAX_FILE_BYTES: u64 = 128 * MAX_RELAYS as u64;
+const MAX_FILE_BYTES: u64 = 192 * MAX_RELAYS as u64;
 
 /// Every known relay's uptime.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -25,6 +29,8 @@ pub struct History {
     relays: HashMap<PublicKey, Uptime>,
     /// Documents don't show what a relay says of its bandwidth, and its descriptor is soon dropped.
     own_figures: HashMap<PublicKey, OwnFigure>,
+    /// Which measurements the listed weights have taken in.
+    pub quiet: QuietVotes,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -50,18 +56,22 @@ pub struct Uptime {
 impl History {
     /// Reads what [`save`](Self::save) wrote.
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        binary::open(&config::read_bytes(path, MAX_FILE_BYTES)?)
+        let bytes = checked::read(path, MAX_FILE_BYTES)?;
+        binary::open(&bytes)
+            // Release 0.1's file lacks the last field, and an empty map is one zero byte.
+            .or_else(|_| binary::open(&[&bytes[..], &[0]].concat()))
             .map_err(|error| FileError::new(path, error))
     }
 
     /// Replaces the file durably.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
-        config::write_atomically(path, &binary::seal(self))
+        checked::write(path, &binary::seal(self))
     }
 
     /// Records which relays were up in a period. A period is recorded at most once.
     pub fn record(&mut self, period: Period, seen: impl IntoIterator<Item = (PublicKey, bool)>) {
-        if period <= self.last {
+        // A period stored under a wrong clock must not hold up all those before it.
+        if (period.0..=period.0 + MAX_PERIODS_AHEAD).contains(&self.last.0) {
             return;
         }
         for (identity, up) in seen {
@@ -76,7 +86,7 @@ impl History {
                 FORGET_PERIODS
             };
             self.relays
-                .retain(|_, uptime| period.0.saturating_sub(uptime.last.0) <= memory);
+                .retain(|_, uptime| period.0.abs_diff(uptime.last.0) <= memory);
         }
     }
 

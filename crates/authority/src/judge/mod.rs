@@ -112,7 +112,16 @@ impl lanternway_protocol::Judge for Judge {
         let (mut candidates, mut standings) = (Vec::new(), Vec::new());
         for (subject, running) in subjects.iter().zip(running) {
             let identity = &subject.profile.identity;
-            let opinion = policy.opinion(subject, running, history.own_figure(identity), now.wall);
+            let own_figure = history.own_figure(identity);
+            let mut opinion = policy.opinion(subject, running, own_figure, now.wall);
+            let file = policy.measurements.as_ref();
+            let file = file.filter(|file| file.is_fresh(now.wall));
+            if let Some(measured) = file.and_then(|file| file.get(identity))
+                && let Some(Entry { weight, .. }) = subject.listed
+                && subject.profile.role == Role::Relay
+            {
+                opinion.weight = Some(history.quiet.vote(*identity, period, *weight, measured));
+            }
             let weight = opinion.weight.or(subject.listed.map(|entry| entry.weight));
             let usable = opinion.set.contains(Flags::RUNNING | Flags::VALID);
             if let Some(weight) = weight.filter(|_| usable && subject.profile.role == Role::Relay) {
@@ -124,6 +133,8 @@ impl lanternway_protocol::Judge for Judge {
             }
             opinions.push(opinion);
         }
+
+        history.quiet.keep_only(period);
 
         let thresholds = Thresholds::among(&standings);
         let experienced = u64::from(history.periods()) >= MIN_HISTORY_PERIODS.min(height / 2);

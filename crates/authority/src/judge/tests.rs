@@ -223,6 +223,31 @@ fn an_authority_without_measurements_leaves_a_measured_weight_alone() {
 }
 
 #[test]
+fn a_measurement_is_voted_only_while_it_is_news_or_a_quarter_off() {
+    let mut court = Court::new(1);
+    let mut vote = |listed, measured| {
+        court.entries[0].weight = listed;
+        court.measure(Timestamp::from_secs(1_000_000), 0, measured);
+        court.weights()[0].unwrap()
+    };
+    assert_eq!(vote(1000, 1100), 1000);
+    assert_eq!([vote(1000, 1120), vote(1000, 1120)], [1120; 2]);
+    assert_eq!([vote(1050, 1120), vote(1050, 1120)], [1050; 2]);
+    assert_eq!(vote(1060, 1130), 1130, "news that came with a move");
+    assert_eq!([vote(904, 1130), vote(903, 1130)], [904, 1130]);
+}
+
+#[test]
+fn history_goes_on_after_a_period_from_a_wrong_clock() {
+    let relay = PublicKey([1; 32]);
+    let mut history = History::default();
+    for period in [1, 9000, 2, 3] {
+        history.record(Period(period), [(relay, true)]);
+    }
+    assert_eq!(history.of(&relay).known_periods(), 4);
+}
+
+#[test]
 fn history_counts_a_period_once_and_forgets_the_long_absent() {
     let (stays, leaves) = (PublicKey([1; 32]), PublicKey([2; 32]));
     let mut history = History::default();
