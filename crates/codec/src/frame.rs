@@ -30,6 +30,11 @@ pub fn peek(mut bytes: &[u8]) -> Result<Summary, DecodeError> {
     take_summary(&mut bytes)
 }
 
+/// Where the signatures of a whole delta start. Every source of one body sends the same bytes up to there.
+pub fn signatures_offset(bytes: &[u8]) -> Result<usize, DecodeError> {
+    Ok(bytes.len() - Frame::read(bytes)?.signatures.len())
+}
+
 pub(crate) fn write(
     summary: Summary,
     coded: &[u8],

@@ -35,7 +35,7 @@ use crate::{
 };
 pub use crate::{
     error::DecodeError,
-    frame::{Summary, peek},
+    frame::{Summary, peek, signatures_offset},
 };
 pub use lanternway_format::limits::MAX_DELTA_BYTES;
 

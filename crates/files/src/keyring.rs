@@ -15,7 +15,7 @@ use lanternway_format::{Digest, Handover, KeyCertificate, Network, PublicKey, Se
 
 const FORMAT: u32 = 1;
 
-/// A folder of `signing-SERIAL.key` and `handover-EPOCH.toml` files. Others are ignored.
+/// A folder of `signing-SERIAL.key`, `handover-EPOCH.toml` and `sealing.key` files. Others are ignored.
 #[derive(Clone, Debug)]
 pub struct Keyring {
     dir: PathBuf,
@@ -40,6 +40,12 @@ impl Keyring {
             .last()
             .map(|path| read_signer(path))
             .transpose()
+    }
+
+    /// The X25519 secret that clients' requests are sealed to. It is made if there is none.
+    pub fn sealing_secret(&self) -> Result<[u8; 32], FileError> {
+        create_private_dir(&self.dir)?;
+        Ok(config::read_or_create_key(&self.dir.join("sealing.key"))?.expose_seed())
     }
 
     /// Adds a signing key, and returns its file.

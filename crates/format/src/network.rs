@@ -1,12 +1,12 @@
 //! The network file: all that a client starts with.
 
-use std::{fmt::Write as _, time::Duration};
+use std::{collections::BTreeMap, fmt::Write as _, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Committee, CommitteeError, Digest, FieldError, Member, Period, Purpose, Schedule, Statement,
-    Timestamp, Word, committee::check_url,
+    Committee, CommitteeError, Digest, FieldError, Member, Period, PublicKey, Purpose, Schedule,
+    Statement, Timestamp, Word, committee::check_url,
 };
 
 /// A checked network file.
@@ -34,6 +34,13 @@ impl Network {
             .iter()
             .try_for_each(|url| check_url(url))
             .map_err(NetworkError::Fallback)?;
+        let authorities = file.authorities.iter().map(|member| &member.url);
+        let servers = authorities.chain(&file.fallbacks);
+        // A misspelt URL would leave its server's clients asking in plain text.
+        let is_stray = |url: &&String| !servers.clone().any(|server| same_url(server, url));
+        if let Some(url) = file.sealing_keys.keys().find(is_stray) {
+            return Err(NetworkError::StrayKey(url.clone()));
+        }
         Ok(Self {
             id: Digest::of(file.identity_text().as_bytes()),
             schedule: Schedule {
@@ -51,9 +58,14 @@ impl Network {
         self.id
     }
 
-    /// What founders compare. Unlike the identity, it also covers addresses and fallbacks.
+    /// What founders compare. Unlike the identity, it also covers addresses, fallbacks and sealing keys.
     pub fn fingerprint(&self) -> Digest {
-        Digest::of_value(&(self.id, &self.file.authorities, &self.file.fallbacks))
+        let servers = (self.id, &self.file.authorities, &self.file.fallbacks);
+        if self.file.sealing_keys.is_empty() {
+            Digest::of_value(&servers)
+        } else {
+            Digest::of_value(&(servers, &self.file.sealing_keys))
+        }
     }
 
     /// A statement within this network.
@@ -81,6 +93,12 @@ impl Network {
         &self.file.fallbacks
     }
 
+    /// The key to seal requests to, for the authority or fallback at `url`, if the file has one.
+    pub fn sealing_key(&self, url: &str) -> Option<PublicKey> {
+        let mut keys = self.file.sealing_keys.iter();
+        keys.find_map(|(server, key)| same_url(server, url).then_some(*key))
+    }
+
     /// Whether private addresses are allowed, and the limits on an address lifted.
     pub fn is_test(&self) -> bool {
         self.file.test_network
@@ -90,6 +108,11 @@ impl Network {
     pub fn file(&self) -> &NetworkFile {
         &self.file
     }
+}
+
+fn same_url(a: &str, b: &str) -> bool {
+    a.trim_end_matches('/')
+        .eq_ignore_ascii_case(b.trim_end_matches('/'))
 }
 
 /// The content of a network file.
@@ -116,6 +139,9 @@ pub struct NetworkFile {
     /// See [`Network::fallbacks`].
     #[serde(default)]
     pub fallbacks: Vec<String>,
+    /// See [`Network::sealing_key`].
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub sealing_keys: BTreeMap<String, PublicKey>,
     /// The founders, by seat.
     #[serde(rename = "authority")]
     pub authorities: Vec<Member>,
@@ -162,6 +188,8 @@ pub enum NetworkError {
     Genesis(Timestamp),
     #[error("`fallbacks`: {0}")]
     Fallback(FieldError),
+    #[error("`sealing_keys` has a key for {0:?}, which is the URL of no authority or fallback")]
+    StrayKey(String),
     #[error(transparent)]
     Committee(#[from] CommitteeError),
 }

@@ -1,12 +1,15 @@
 //! How the roles of the Lanternway directory reach each other.
 //!
 //! An [`Endpoint`] names a server, a [`Transport`] opens a stream to it, and [`http`] makes a
-//! request on that stream. [`wire`] is the one home of every path and header.
+//! request on that stream. [`wire`] is the one home of every path and header. [`seal`] hides a
+//! request from the path, on a stream or in a [`datagram`].
 
 #![warn(missing_docs)]
 
+pub mod datagram;
 mod endpoint;
 pub mod http;
+pub mod seal;
 mod socks;
 mod transport;
 pub mod wire;

@@ -16,6 +16,10 @@ pub const NEXT_PREFIX: &str = "/v1/next/";
 pub const BEFORE_PREFIX: &str = "/v1/before/";
 /// The query that turns a long poll into a plain question.
 pub const NOW_QUERY: &str = "now";
+/// Where a [sealed question](crate::seal::Question) is posted.
+pub const SEALED_PATH: &str = "/v1/sealed";
+/// The [outline](crate::seal::Outline) of the snapshot in use, for a client that has no key to seal to.
+pub const OUTLINE_PATH: &str = "/v1/outline";
 /// Where a relay posts its descriptor.
 pub const UPLOAD_PATH: &str = "/v1/upload";
 

@@ -14,6 +14,7 @@ use lanternway_files::keyring::{Keyring, check_format, create_private_dir};
 use lanternway_format::{
     KeyCertificate, Member, Network, NetworkFile, SecretKey, Signer, Timestamp,
 };
+use lanternway_net::seal::SealingKey;
 use serde::{Deserialize, Serialize};
 use toml::{Table, toml};
 
@@ -55,6 +56,11 @@ impl Testnet {
         }
         let (quorum, liars) = usual_thresholds(members.len());
         let caches = nodes.iter().filter(|node| node.role == Role::Cache);
+        let sealing_keys = nodes
+            .iter()
+            .take(members.len() + plan.fallbacks)
+            .map(|node| Ok((node.url.clone(), node.sealing_key()?.public())))
+            .collect::<Result<_, FileError>>()?;
         let network = Network::new(NetworkFile {
             format: NetworkFile::FORMAT,
             name: "test".parse().expect("a word"),
@@ -67,6 +73,7 @@ impl Testnet {
                 .take(plan.fallbacks)
                 .map(|cache| cache.url.clone())
                 .collect(),
+            sealing_keys,
             authorities: members,
         })?;
         write_toml(
@@ -280,6 +287,11 @@ impl Node {
     /// An authority's signing keys.
     pub fn keyring(&self) -> Keyring {
         Keyring::new(self.keys_dir())
+    }
+
+    /// The key that it opens sealed requests with, which is made if there is none.
+    pub fn sealing_key(&self) -> Result<SealingKey, FileError> {
+        self.keyring().sealing_secret().map(SealingKey::from_secret)
     }
 
     /// An authority's identity key, which a real operator would keep offline.

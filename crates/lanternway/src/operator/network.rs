@@ -146,6 +146,7 @@ impl Assemble {
             quorum,
             liars,
             fallbacks,
+            sealing_keys: Default::default(),
             authorities,
         })?;
         config::write_atomically(&self.out, network.file().to_toml().as_bytes())?;

@@ -1,0 +1,259 @@
+//! A [sealed](crate::seal) question and its reply in UDP datagrams: one round trip, and no sockets here.
+//!
+//! A source address can be forged, so no datagram may earn more than three times its own length.
+//! A request is therefore padded, and names one *part* of the reply: three *fragments*. A client
+//! that expects a longer reply sends up to four parts at once, and asks again for any that it lacks.
+//!
+//! A client drives an [`Exchange`]. A server reads each datagram as an [`Incoming`].
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::seal::{Answer, QUESTION_BYTES, Question};
+
+/// The length of every question's datagram, and the most of any other. Any IPv6 path carries it whole.
+pub const DATAGRAM_BYTES: usize = 1216;
+/// The most parts in a reply. Their 14,592 bytes are within what TCP sends before it first waits.
+pub const MAX_PARTS: u8 = 4;
+/// The longest sealed reply that goes in datagrams.
+pub const MAX_REPLY_BYTES: usize = MAX_FRAGMENTS * FRAGMENT_BYTES;
+/// The length of a [`probe`].
+pub const PROBE_BYTES: usize = 16;
+
+const FRAGMENTS_PER_PART: usize = 3;
+const MAX_FRAGMENTS: usize = MAX_PARTS as usize * FRAGMENTS_PER_PART;
+/// The kind and the [`Id`].
+const REPLY_HEAD_BYTES: usize = 9;
+/// Then a fragment has its place and its edition.
+const FRAGMENT_BYTES: usize = DATAGRAM_BYTES - REPLY_HEAD_BYTES - 2;
+/// What sealing adds to a delta, at most.
+const SEALING_BYTES: usize = 96;
+
+// A datagram's first byte. No reply is a request, so two servers can't be set answering each other.
+const QUESTION: u8 = 0x01;
+const PROBE: u8 = 0x02;
+const FRAGMENT: u8 = 0x81;
+const WAIT: u8 = 0x82;
+const BUSY: u8 = 0x83;
+const UNREADABLE: u8 = 0x84;
+
+/// Ties a reply to its request: random bytes that someone off the path can't guess.
+pub type Id = [u8; 8];
+
+/// How many parts to send for a delta of this length. Past [`MAX_PARTS`], it needs a stream.
+pub fn parts_for(body_bytes: usize) -> u8 {
+    let parts =
+        (body_bytes.saturating_add(SEALING_BYTES)).div_ceil(FRAGMENTS_PER_PART * FRAGMENT_BYTES);
+    parts.try_into().unwrap_or(u8::MAX)
+}
+
+/// The request that a server's datagram belongs to, for a client with several on one socket.
+pub fn reply_id(datagram: &[u8]) -> Option<Id> {
+    split_reply(datagram).map(|(_, id, _)| id)
+}
+
+/// Asks how long a large reply would wait. It isn't sealed, so the answer is only a hint.
+pub fn probe(id: Id) -> [u8; PROBE_BYTES] {
+    let mut datagram = [0; PROBE_BYTES];
+    datagram[0] = PROBE;
+    datagram[1..REPLY_HEAD_BYTES].copy_from_slice(&id);
+    datagram
+}
+
+/// Reads the answer to a [`probe`]. A server that would refuse says [`NEVER`].
+pub fn read_wait(datagram: &[u8]) -> Option<(Id, Duration)> {
+    let (WAIT, id, &[high, low]) = split_reply(datagram)? else {
+        return None;
+    };
+    let wait_ms = u16::from_be_bytes([high, low]);
+    Some((id, Duration::from_millis(wait_ms.into())))
+}
+
+/// The longest wait that the answer to a probe can state.
+pub const NEVER: Duration = Duration::from_millis(u16::MAX as u64);
+
+/// A client's side of one exchange. It has no timer: the caller decides when to send again.
+#[derive(Debug)]
+pub struct Exchange {
+    question: Question,
+    /// Tells apart two replies to one question, whose fragments don't fit together.
+    edition: u8,
+    /// Empty until a fragment says how many there are.
+    fragments: Vec<Option<Vec<u8>>>,
+}
+
+/// What a datagram meant to an [`Exchange`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Progress {
+    /// It is malformed, repeated, forged or for another exchange.
+    Ignored,
+    /// It is a new fragment, and [some are missing](Exchange::missing_parts).
+    Partial,
+    /// The server has no room. Anyone on the path could say so, and the true reply may yet come.
+    Busy,
+    /// The server has another key. Anyone on the path could say so too.
+    Unreadable,
+    /// The authenticated answer, and its body.
+    Done(Answer, Bytes),
+}
+
+impl Exchange {
+    /// Starts an exchange, of which nothing has been sent.
+    pub fn new(question: Question) -> Self {
+        Self {
+            question,
+            edition: 0,
+            fragments: Vec::new(),
+        }
+    }
+
+    /// What [`reply_id`] gives for its replies.
+    pub fn id(&self) -> Id {
+        question_id(self.question.bytes())
+    }
+
+    /// Its question, which may also be sent to the same server over a stream.
+    pub fn question(&self) -> &Question {
+        &self.question
+    }
+
+    /// The datagram that asks for a part, counted from 0.
+    pub fn request(&self, part: u8) -> [u8; DATAGRAM_BYTES] {
+        let mut datagram = [0; DATAGRAM_BYTES];
+        datagram[..2].copy_from_slice(&[QUESTION, part]);
+        datagram[2..][..QUESTION_BYTES].copy_from_slice(self.question.bytes());
+        datagram
+    }
+
+    /// The parts that lack a fragment. Until one has come, that is the first alone.
+    pub fn missing_parts(&self) -> impl Iterator<Item = u8> {
+        let parts = (0..).zip(self.fragments.chunks(FRAGMENTS_PER_PART));
+        let missing = parts.filter(|(_, part)| part.contains(&None));
+        let first = self.fragments.is_empty().then_some(0);
+        first.into_iter().chain(missing.map(|(number, _)| number))
+    }
+
+    /// Takes a datagram from the server. They may come in any order.
+    pub fn handle(&mut self, datagram: &[u8]) -> Progress {
+        match split_reply(datagram).filter(|(_, id, _)| *id == self.id()) {
+            Some((BUSY, _, [])) => Progress::Busy,
+            Some((UNREADABLE, _, [])) => Progress::Unreadable,
+            Some((FRAGMENT, _, [place, edition, bytes @ ..])) => {
+                self.add((place >> 4).into(), (place & 15).into(), *edition, bytes)
+            }
+            _ => Progress::Ignored,
+        }
+    }
+
+    fn add(&mut self, index: usize, count: usize, edition: u8, bytes: &[u8]) -> Progress {
+        if index >= count || count > MAX_FRAGMENTS || bytes.len() > FRAGMENT_BYTES {
+            return Progress::Ignored;
+        }
+        if (edition, count) != (self.edition, self.fragments.len()) {
+            self.edition = edition;
+            self.fragments = vec![None; count];
+        }
+        if self.fragments[index].is_some() {
+            return Progress::Ignored;
+        }
+        self.fragments[index] = Some(bytes.to_vec());
+        if self.fragments.contains(&None) {
+            return Progress::Partial;
+        }
+        // If they are forged, the exchange starts afresh, so the true reply still counts.
+        let mut reader = self.question.reader();
+        let fragments = std::mem::take(&mut self.fragments);
+        let pushed = fragments
+            .iter()
+            .flatten()
+            .try_for_each(|bytes| reader.push(bytes));
+        match reader.answer().cloned() {
+            Some(answer) if pushed.is_ok() && reader.is_complete() => {
+                Progress::Done(answer, reader.take_body())
+            }
+            _ => Progress::Ignored,
+        }
+    }
+}
+
+/// A request, as a server sees it before any key agreement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Incoming<'a> {
+    /// Asks for one part of the reply to a question.
+    Question {
+        /// For [`SealingKey::open`](crate::seal::SealingKey::open).
+        question: &'a [u8; QUESTION_BYTES],
+        /// Below [`MAX_PARTS`].
+        part: u8,
+    },
+    /// Asks how long a large reply would wait.
+    Probe(Id),
+}
+
+impl<'a> Incoming<'a> {
+    /// `None` for anything that gets no reply, such as a request without its padding.
+    pub fn parse(datagram: &'a [u8]) -> Option<Self> {
+        match (datagram, datagram.len()) {
+            ([QUESTION, part @ ..MAX_PARTS, rest @ ..], DATAGRAM_BYTES) => Some(Self::Question {
+                question: rest.first_chunk()?,
+                part: *part,
+            }),
+            ([PROBE, rest @ ..], PROBE_BYTES) => Some(Self::Probe(*rest.first_chunk()?)),
+            _ => None,
+        }
+    }
+}
+
+/// The datagrams of one part of a sealed reply, end to end: all but the last have [`DATAGRAM_BYTES`].
+/// There are none past the reply's end, or if it is longer than [`MAX_REPLY_BYTES`].
+pub fn reply_part(question: &[u8; QUESTION_BYTES], reply: &[u8], part: u8) -> Vec<u8> {
+    let count = reply.len().div_ceil(FRAGMENT_BYTES);
+    if count > MAX_FRAGMENTS {
+        return Vec::new();
+    }
+    let fragments = reply.chunks(FRAGMENT_BYTES).enumerate();
+    let mut datagrams = Vec::with_capacity(count.min(FRAGMENTS_PER_PART) * DATAGRAM_BYTES);
+    for (index, bytes) in fragments
+        .skip(usize::from(part) * FRAGMENTS_PER_PART)
+        .take(FRAGMENTS_PER_PART)
+    {
+        datagrams.extend(reply_head(FRAGMENT, question_id(question)));
+        // The reply starts with the server's random nonce, which serves as its edition.
+        datagrams.extend([(index << 4 | count) as u8, reply[0]]);
+        datagrams.extend_from_slice(bytes);
+    }
+    datagrams
+}
+
+/// The datagram that turns a question away unread.
+pub fn busy(question: &[u8; QUESTION_BYTES]) -> Vec<u8> {
+    reply_head(BUSY, question_id(question)).to_vec()
+}
+
+/// The datagram that says that a question was sealed to another key.
+pub fn unreadable(question: &[u8; QUESTION_BYTES]) -> Vec<u8> {
+    reply_head(UNREADABLE, question_id(question)).to_vec()
+}
+
+/// The answer to a probe.
+pub fn wait(id: Id, wait: Duration) -> Vec<u8> {
+    let wait_ms = wait.min(NEVER).as_millis() as u16;
+    [&reply_head(WAIT, id)[..], &wait_ms.to_be_bytes()].concat()
+}
+
+fn question_id(question: &[u8; QUESTION_BYTES]) -> Id {
+    question.as_chunks().0[0]
+}
+
+fn reply_head(kind: u8, id: Id) -> [u8; REPLY_HEAD_BYTES] {
+    let mut head = [kind; REPLY_HEAD_BYTES];
+    head[1..].copy_from_slice(&id);
+    head
+}
+
+fn split_reply(datagram: &[u8]) -> Option<(u8, Id, &[u8])> {
+    let (kind, rest) = datagram.split_first()?;
+    let (id, rest) = rest.split_first_chunk()?;
+    Some((*kind, *id, rest))
+}

@@ -1,0 +1,196 @@
+//! Sealed requests: only the server can read the question, and only it can write the reply.
+//!
+//! The construction is that of Oblivious HTTP (RFC 9458) without its relay: the question is one
+//! HPKE message (RFC 9180) to the server's key, and the reply is encrypted under a secret exported
+//! from it. Each question has a key pair of its own, so nothing in two of them is alike.
+//!
+//! A client makes a [`Question`] from an [`Ask`], and reads the reply with a [`ReplyReader`]. A
+//! server opens it with its [`SealingKey`], and replies through the [`Opened`] question. Nothing
+//! here touches a socket: the same bytes go in a `POST` or in [datagrams](crate::datagram).
+
+mod message;
+mod outline;
+mod reply;
+
+use std::fmt;
+
+use lanternway_format::PublicKey;
+use orion::hazardous::hpke::{DHKEM_X25519_SHA256_CHACHA20, ModeBase};
+use orion::hazardous::kem::x25519_hkdf_sha256 as kem;
+
+use message::ASK_BYTES;
+pub use message::{Answer, AnswerKind, Ask, Part};
+pub use outline::{Hint, Outline};
+use reply::ReplySecret;
+pub use reply::{MAX_ANSWER_BYTES, RECORD_BYTES, ReplyReader, ReplyWriter};
+
+/// The length of every question, whatever it asks.
+pub const QUESTION_BYTES: usize = KEY_BYTES + ASK_BYTES + TAG_BYTES;
+
+const KEY_BYTES: usize = 32;
+const TAG_BYTES: usize = 16;
+const QUESTION_LABEL: &[u8] = b"lanternway question v1";
+const REPLY_LABEL: &[u8] = b"lanternway reply v1";
+
+type Hpke = ModeBase<DHKEM_X25519_SHA256_CHACHA20>;
+
+/// Why a question can't be made or opened, or a reply can't be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SealError {
+    /// The key is one that anyone could read questions to, such as all zeros.
+    #[error("the server's sealing key is not a usable key")]
+    WeakKey,
+    /// The question has the wrong length, was sealed to another key, or was changed.
+    #[error("the question was not sealed to this server's key")]
+    Unreadable,
+    /// The reply is not from the server that was asked, or was changed on the way.
+    #[error("the reply is not sealed by the server that was asked")]
+    Forged,
+    /// The server itself wrote something that this release can't read.
+    #[error("the server's sealed reply is malformed")]
+    Malformed,
+}
+
+/// A server's secret X25519 key. Its `Debug` form shows only the public half.
+pub struct SealingKey {
+    secret: kem::PrivateKey,
+    public: PublicKey,
+}
+
+impl SealingKey {
+    /// The key with this RFC 7748 secret.
+    pub fn from_secret(secret: [u8; KEY_BYTES]) -> Self {
+        let secret = kem::PrivateKey::from(secret);
+        let public = kem::PublicKey::try_from(&secret).expect("every secret has a public half");
+        Self {
+            secret,
+            public: PublicKey(key_bytes(&public)),
+        }
+    }
+
+    /// A new key from the operating system's randomness.
+    pub fn generate() -> Self {
+        Self::from_secret(random_bytes())
+    }
+
+    /// What clients seal their questions to.
+    pub fn public(&self) -> PublicKey {
+        self.public
+    }
+
+    /// Reads a question. This is the key agreement, and most of what a sealed reply costs.
+    pub fn open(&self, question: &[u8]) -> Result<Opened, SealError> {
+        let (ephemeral, sealed) = question
+            .split_first_chunk::<KEY_BYTES>()
+            .filter(|_| question.len() == QUESTION_BYTES)
+            .ok_or(SealError::Unreadable)?;
+        let mut hpke = Hpke::new_recipient(&(*ephemeral).into(), &self.secret, QUESTION_LABEL)
+            .map_err(|_| SealError::Unreadable)?;
+        let mut ask = [0; ASK_BYTES];
+        hpke.open(sealed, &[], &mut ask)
+            .map_err(|_| SealError::Unreadable)?;
+        Ok(Opened {
+            ask: Ask::from_bytes(&ask),
+            secret: reply_secret(&hpke, *ephemeral),
+        })
+    }
+}
+
+impl fmt::Debug for SealingKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "SealingKey(for {})", self.public)
+    }
+}
+
+/// An [`Ask`] sealed to one server. Make a new one for each visit: sending it twice links the two.
+#[derive(Clone)]
+pub struct Question {
+    bytes: [u8; QUESTION_BYTES],
+    secret: ReplySecret,
+}
+
+impl Question {
+    /// Seals `ask` to the server with this key.
+    pub fn new(server: &PublicKey, ask: &Ask) -> Result<Self, SealError> {
+        Self::with_ephemeral_secret(server, ask, random_bytes())
+    }
+
+    /// For test vectors and simulations. Whoever can guess `secret` reads and forges everything.
+    pub fn with_ephemeral_secret(
+        server: &PublicKey,
+        ask: &Ask,
+        secret: [u8; KEY_BYTES],
+    ) -> Result<Self, SealError> {
+        let (mut hpke, ephemeral) =
+            Hpke::new_sender_deterministic(&server.0.into(), QUESTION_LABEL, secret.into())
+                .map_err(|_| SealError::WeakKey)?;
+        let ephemeral = key_bytes(&ephemeral);
+        let mut bytes = [0; QUESTION_BYTES];
+        bytes[..KEY_BYTES].copy_from_slice(&ephemeral);
+        hpke.seal(&ask.to_bytes(), &[], &mut bytes[KEY_BYTES..])
+            .expect("the lengths are fixed");
+        Ok(Self {
+            bytes,
+            secret: reply_secret(&hpke, ephemeral),
+        })
+    }
+
+    /// What is sent: the body of a `POST` to [`SEALED_PATH`](crate::wire::SEALED_PATH).
+    pub fn bytes(&self) -> &[u8; QUESTION_BYTES] {
+        &self.bytes
+    }
+
+    /// A reader for one reply to it.
+    pub fn reader(&self) -> ReplyReader {
+        ReplyReader::new(self.secret.clone())
+    }
+}
+
+impl fmt::Debug for Question {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Question").finish_non_exhaustive()
+    }
+}
+
+/// A question that a server has read.
+pub struct Opened {
+    /// What the client wants.
+    pub ask: Ask,
+    secret: ReplySecret,
+}
+
+impl Opened {
+    /// The start of a reply, and the writer of its body.
+    pub fn begin_reply(&self, answer: &Answer) -> (Vec<u8>, ReplyWriter) {
+        // A question can be replayed, so the server's own randomness keeps two replies' keys apart.
+        ReplyWriter::begin(&self.secret, random_bytes(), answer)
+    }
+
+    /// A whole reply. `body` must have the length that `answer` states.
+    pub fn reply(&self, answer: &Answer, body: &[u8]) -> Vec<u8> {
+        let (mut reply, mut writer) = self.begin_reply(answer);
+        writer.append(body, &mut reply);
+        reply
+    }
+}
+
+fn reply_secret(hpke: &Hpke, ephemeral: [u8; KEY_BYTES]) -> ReplySecret {
+    let mut exported = [0; KEY_BYTES];
+    hpke.export_secret(REPLY_LABEL, &mut exported)
+        .expect("the lengths are fixed");
+    ReplySecret {
+        ephemeral,
+        exported,
+    }
+}
+
+fn key_bytes(key: &kem::PublicKey) -> [u8; KEY_BYTES] {
+    let bytes: &[u8] = key.as_ref();
+    bytes.try_into().expect("an X25519 key has 32 bytes")
+}
+
+fn random_bytes() -> [u8; KEY_BYTES] {
+    let mut bytes = [0; KEY_BYTES];
+    getrandom::fill(&mut bytes).expect("the system has randomness");
+    bytes
+}

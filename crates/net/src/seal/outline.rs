@@ -1,0 +1,102 @@
+//! What a client with no list needs, to fetch a snapshot from several caches at once.
+
+use std::net::SocketAddr;
+
+use lanternway_format::{Digest, PublicKey, binary};
+use serde::{Deserialize, Serialize};
+
+use super::SealError;
+use crate::wire::{MAX_HINTS, MAX_UPDATE_BYTES};
+
+/// With its reply's head, about what TCP sends before it first waits.
+const BLOCK_STEP_BYTES: usize = 14 * 1024;
+/// A longer snapshot has longer blocks, so that an outline always fits a few datagrams.
+const MAX_BLOCKS: usize = 64;
+
+/// A listed cache that a server recommends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hint {
+    /// Where it listens: its IPv4 address, if it has one.
+    pub address: SocketAddr,
+    /// Its IPv6 address, if it has both.
+    pub second: Option<SocketAddr>,
+    /// Its sealing key, unless its entry has none.
+    pub key: Option<PublicKey>,
+}
+
+/// Describes a snapshot, which is `length` bytes that every server sends alike and then `tail`.
+///
+/// With it a false range is found as it arrives, and costs only itself. If the outline is what is
+/// false, every source seems to lie, or the signatures fail in the end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outline {
+    /// The period of the snapshot's document.
+    pub period: u64,
+    /// How many bytes are to be fetched as ranges.
+    pub length: u32,
+    /// The length of every block but the last. Ranges should start at multiples of it.
+    pub block_bytes: u32,
+    /// The first bytes of each block's SHA-256.
+    pub blocks: Vec<[u8; 8]>,
+    /// The rest of the snapshot: its signatures, which differ from server to server.
+    pub tail: Vec<u8>,
+    /// Where to fetch the ranges.
+    pub hints: Vec<Hint>,
+}
+
+impl Outline {
+    /// The outline of a snapshot, without hints.
+    ///
+    /// # Panics
+    /// If `snapshot` is longer than 4 GiB.
+    pub fn of(period: u64, snapshot: &[u8]) -> Self {
+        let length = lanternway_codec::signatures_offset(snapshot).unwrap_or(snapshot.len());
+        let (shared, tail) = snapshot.split_at(length);
+        let block_bytes = length.div_ceil(MAX_BLOCKS * BLOCK_STEP_BYTES).max(1) * BLOCK_STEP_BYTES;
+        Self {
+            period,
+            length: length.try_into().expect("under 4 GiB"),
+            block_bytes: block_bytes as u32,
+            blocks: shared.chunks(block_bytes).map(block_digest).collect(),
+            tail: tail.to_vec(),
+            hints: Vec::new(),
+        }
+    }
+
+    /// Whether `bytes` are one or more whole blocks of the snapshot, from the offset `start`.
+    #[must_use]
+    pub fn check(&self, start: u64, bytes: &[u8]) -> bool {
+        let block_bytes = u64::from(self.block_bytes);
+        if bytes.is_empty() || block_bytes == 0 || !start.is_multiple_of(block_bytes) {
+            return false;
+        }
+        let mut expected = self.blocks.iter().skip((start / block_bytes) as usize);
+        bytes
+            .chunks(block_bytes as usize)
+            .all(|block| expected.next() == Some(&block_digest(block)))
+    }
+
+    /// The body of a reply to `GET` [`OUTLINE_PATH`](crate::wire::OUTLINE_PATH).
+    pub fn to_bytes(&self) -> Vec<u8> {
+        binary::encode(self)
+    }
+
+    /// Reads what [`to_bytes`](Self::to_bytes) wrote.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, SealError> {
+        let outline = binary::decode(bytes).ok().filter(Self::is_well_formed);
+        outline.ok_or(SealError::Malformed)
+    }
+
+    pub(super) fn is_well_formed(&self) -> bool {
+        (1..=MAX_UPDATE_BYTES).contains(&(self.length as usize))
+            && (BLOCK_STEP_BYTES..=MAX_UPDATE_BYTES).contains(&(self.block_bytes as usize))
+            && self.blocks.len() == self.length.div_ceil(self.block_bytes) as usize
+            && self.blocks.len() <= MAX_BLOCKS
+            && self.hints.len() <= MAX_HINTS
+    }
+}
+
+/// Short, because it only saves time: the signatures decide what is used.
+fn block_digest(block: &[u8]) -> [u8; 8] {
+    Digest::of(block).0.as_chunks().0[0]
+}
