@@ -1,16 +1,18 @@
-//! Files that people edit, and files that hold secrets.
+//! Reading files that people edit, and replacing files safely.
 
 use std::{
     fmt,
-    fs::File,
+    fs::{self, File},
+    hash::{BuildHasher as _, RandomState},
     io::{self, Read as _, Write as _},
     path::{Path, PathBuf},
 };
 
-use atomic_write_file::AtomicWriteFile;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use lanternway_format::Network;
+use serde::de::DeserializeOwned;
 
-use lanternway_format::{Network, SecretKey};
+#[cfg(feature = "operator")]
+pub use crate::secrets::{create_key, create_secret, read_key, read_or_create_key};
 
 /// The largest TOML file read.
 pub const MAX_TOML_BYTES: u64 = 4 << 20;
@@ -87,69 +89,34 @@ pub fn read_bytes(path: &Path, max_bytes: u64) -> Result<Vec<u8>, FileError> {
 
 /// Replaces a file durably: after a crash it has all of the old content or all of the new.
 pub fn write_atomically(path: &Path, content: &[u8]) -> Result<(), FileError> {
-    let write = || {
-        let mut file = AtomicWriteFile::open(path)?;
-        file.write_all(content)?;
-        file.commit()
-    };
-    write().map_err(|error| FileError::new(path, error))
-}
-
-/// Durably creates a file that only its owner can read. Never replaces one.
-pub fn create_secret(path: &Path, content: &[u8]) -> Result<(), FileError> {
-    let folder = path
-        .parent()
-        .filter(|folder| !folder.as_os_str().is_empty())
-        .unwrap_or(Path::new("."));
-    let create = || -> io::Result<()> {
-        let mut file = tempfile::NamedTempFile::new_in(folder)?;
-        file.write_all(content)?;
-        file.as_file().sync_all()?;
-        file.persist_noclobber(path)?;
-        File::open(folder)?.sync_all()
-    };
-    create().map_err(|error| match error.kind() {
-        io::ErrorKind::AlreadyExists => {
-            FileError::new(path, "exists, and a secret is never overwritten")
+    let (folder, name) = (folder_of(path), path.file_name().unwrap_or_default());
+    let unique = RandomState::new().hash_one(()) as u32;
+    let draft = folder.join(format!(".{}.{unique:08x}", name.display()));
+    let mut file = File::create_new(&draft).map_err(|error| FileError::new(path, error))?;
+    let write = move |draft: &Path| -> io::Result<()> {
+        if let Ok(old) = fs::metadata(path) {
+            file.set_permissions(old.permissions())?;
         }
-        _ => FileError::new(path, error),
+        file.write_all(content)?;
+        file.sync_all()?;
+        drop(file);
+        fs::rename(draft, path)?;
+        // Windows can't open a folder as a file.
+        #[cfg(unix)]
+        File::open(folder)?.sync_all()?;
+        Ok(())
+    };
+    write(&draft).map_err(|error| {
+        let _ = fs::remove_file(&draft);
+        FileError::new(path, error)
     })
 }
 
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct KeyFile {
-    format: u32,
-    secret: String,
-}
-
-/// Saves a secret key with [`create_secret`].
-pub fn create_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
-    let file = KeyFile {
-        format: 1,
-        secret: hex::encode(key.expose_seed()),
-    };
-    create_secret(
-        path,
-        toml::to_string(&file).expect("two plain fields").as_bytes(),
-    )
-}
-
-/// Reads what [`create_key`] wrote. No error quotes the file.
-pub fn read_key(path: &Path) -> Result<SecretKey, FileError> {
-    let file = toml::from_str::<KeyFile>(&read_text(path, MAX_TOML_BYTES)?).ok();
-    file.filter(|file| file.format == 1)
-        .and_then(|file| hex::decode(file.secret).ok()?.try_into().ok())
-        .map(SecretKey::from_seed)
-        .ok_or_else(|| FileError::new(path, "not a secret key file of format 1"))
-}
-
-/// Reads the key at `path`, first making one if there is none.
-pub fn read_or_create_key(path: &Path) -> Result<SecretKey, FileError> {
-    if !path.exists() {
-        create_key(path, &SecretKey::generate())?;
-    }
-    read_key(path)
+pub(crate) fn folder_of(path: &Path) -> &Path {
+    let folder = path
+        .parent()
+        .filter(|folder| !folder.as_os_str().is_empty());
+    folder.unwrap_or(Path::new("."))
 }
 
 /// Reads and checks a network file.

@@ -4,8 +4,12 @@
 
 pub mod checked;
 pub mod config;
+#[cfg(feature = "operator")]
 pub mod founding;
+#[cfg(feature = "operator")]
 pub mod keyring;
+#[cfg(feature = "operator")]
+mod secrets;
 mod takeover;
 
 pub use config::read_network;

@@ -36,9 +36,18 @@ impl Descriptor {
 
     /// Signs it with the key of `profile.identity`.
     pub fn sign(self, network: &Network, identity: &SecretKey) -> SignedDescriptor {
+        self.sign_with(network, |statement| identity.sign(statement))
+    }
+
+    /// [`sign`](Self::sign), for a key that is held in another form.
+    pub fn sign_with(
+        self,
+        network: &Network,
+        sign: impl FnOnce(&Statement) -> Signature,
+    ) -> SignedDescriptor {
         let content = binary::encode(&(VERSION, &self));
         let digest = Digest::of(&content);
-        let signature = identity.sign(&network.statement(Purpose::Descriptor, Period(0), digest));
+        let signature = sign(&network.statement(Purpose::Descriptor, Period(0), digest));
         SignedDescriptor {
             descriptor: self,
             bytes: [&content[..], &signature.0].concat().into(),

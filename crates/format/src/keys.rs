@@ -7,9 +7,13 @@ use std::{cmp::Ordering, fmt, str::FromStr};
 
 use base64_simd::STANDARD_NO_PAD as BASE64;
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
-use rand_core::{OsRng, RngCore as _};
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error as _};
-use serde_big_array::BigArray;
+use getrandom::{
+    SysRng,
+    rand_core::{Rng as _, UnwrapErr},
+};
+use serde::{
+    Deserialize, Deserializer, Serialize, Serializer, de::Error as _, ser::SerializeTuple as _,
+};
 use sha2::{Digest as _, Sha256};
 
 use crate::{FieldError, Period, binary};
@@ -109,7 +113,7 @@ impl SecretKey {
     /// A new key from the operating system's randomness.
     pub fn generate() -> Self {
         let mut seed = [0; 32];
-        OsRng.fill_bytes(&mut seed);
+        UnwrapErr(SysRng).fill_bytes(&mut seed);
         Self::from_seed(seed)
     }
 
@@ -192,7 +196,7 @@ pub fn verify_all(items: &[(PublicKey, Statement, Signature)]) -> bool {
         let key = VerificationKeyBytes::from(key.0);
         verifier.queue((key, signature.0.into(), &statement.to_bytes()));
     }
-    verifier.verify(OsRng).is_ok()
+    verifier.verify(UnwrapErr(SysRng)).is_ok()
 }
 
 /// An Ed25519 signature, spelled in unpadded base64.
@@ -247,7 +251,11 @@ macro_rules! spelled {
                 if serializer.is_human_readable() {
                     serializer.collect_str(self)
                 } else {
-                    BigArray::serialize(&self.0, serializer)
+                    let mut bytes = serializer.serialize_tuple(self.0.len())?;
+                    self.0
+                        .iter()
+                        .try_for_each(|byte| bytes.serialize_element(byte))?;
+                    bytes.end()
                 }
             }
         }
@@ -258,7 +266,9 @@ macro_rules! spelled {
                     let text = String::deserialize(deserializer)?;
                     text.parse().map_err(D::Error::custom)
                 } else {
-                    BigArray::deserialize(deserializer).map(Self)
+                    // Serde reads no array of more than 32 items.
+                    let rows = <[[u8; 16]; size_of::<$type>() / 16]>::deserialize(deserializer)?;
+                    Ok(Self(std::array::from_fn(|at| rows.as_flattened()[at])))
                 }
             }
         }

@@ -8,6 +8,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
+use toml::value::{Datetime, Offset};
 
 use crate::FieldError;
 
@@ -207,9 +208,19 @@ impl FromStr for Timestamp {
     type Err = FieldError;
 
     fn from_str(text: &str) -> Result<Self, FieldError> {
-        let time = jiff::Timestamp::from_str(text)
-            .map_err(|_| FieldError::new("an RFC 3339 time such as 2027-01-04T12:00:00Z", text))?;
-        Ok(SystemTime::from(time).into())
+        let parse = || {
+            // TOML's date-times are RFC 3339's, offsets included.
+            let mut time: Datetime = text.parse().ok()?;
+            let minutes_east = match time.offset.replace(Offset::Z)? {
+                Offset::Z => 0,
+                Offset::Custom { minutes } => i64::from(minutes),
+            };
+            time.time.as_mut()?.second.get_or_insert(0);
+            let local = Self::from(humantime::parse_rfc3339(&time.to_string()).ok()?);
+            Some(Self(local.0.saturating_add_signed(minutes_east * -60_000)))
+        };
+        parse()
+            .ok_or_else(|| FieldError::new("an RFC 3339 time such as 2027-01-04T12:00:00Z", text))
     }
 }
 
@@ -228,7 +239,8 @@ pub mod rfc3339 {
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Timestamp, D::Error> {
         match toml::Value::deserialize(deserializer)? {
             toml::Value::String(text) => text.parse(),
-            other => other.to_string().parse(),
+            toml::Value::Datetime(time) => time.to_string().parse(),
+            other => other.type_str().parse(),
         }
         .map_err(D::Error::custom)
     }
