@@ -152,6 +152,7 @@ impl NetworkFile {
     pub const FORMAT: u32 = 1;
 
     /// The file's text.
+    #[cfg(feature = "write-toml")]
     pub fn to_toml(&self) -> String {
         toml::to_string_pretty(self).expect("a network file has only TOML's types")
     }
