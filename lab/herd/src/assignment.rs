@@ -6,7 +6,8 @@ use lanternway_format::Period;
 use lanternway_net::Endpoint;
 
 use crate::library::Held;
-use crate::visit::{Path, Visit};
+use crate::path::Path;
+use crate::visit::Visit;
 
 /// What one client sets out with.
 pub(crate) struct Assignment {
@@ -16,6 +17,11 @@ pub(crate) struct Assignment {
     pub held: Option<Arc<Held>>,
     /// Whether it asks before the top.
     pub ahead: bool,
+    /// Whether it may use datagrams.
+    #[allow(dead_code, reason = "no client sends datagrams yet")]
+    pub datagrams: bool,
+    /// Its first directory guard, which carries the scenario's uneven popularity. The client draws
+    /// its others itself.
     pub first: Option<Endpoint>,
     pub path: Path,
 }

@@ -38,6 +38,12 @@ pub struct Clients {
     pub round_trip_ms: Option<[u32; 2]>,
     /// Clients with a slow link. The others' links are never the limit.
     pub speeds: Vec<Speed>,
+    /// The share of packets that is lost on each client's path, each way.
+    pub packet_loss: f64,
+    /// The share whose paths lose every datagram. They don't know it when they start.
+    pub datagrams_blocked: f64,
+    /// No client sends a datagram.
+    pub streams_only: bool,
     /// Each client's clock is off by up to this much, either way.
     #[serde(with = "humantime_serde")]
     pub clock_offset: Duration,
@@ -73,6 +79,14 @@ pub struct Speed {
     pub share: f64,
 }
 
+/// What the link does to one client's packets.
+pub(crate) struct PathShape {
+    pub round_trip: Duration,
+    /// In kB/s, if it is capped.
+    pub downlink: Option<u32>,
+    pub blocks_datagrams: bool,
+}
+
 /// How arrivals are spread over the window.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -98,6 +112,9 @@ impl Default for Clients {
             fetch_ahead: false,
             round_trip_ms: None,
             speeds: Vec::new(),
+            packet_loss: 0.0,
+            datagrams_blocked: 0.0,
+            streams_only: false,
             clock_offset: Duration::ZERO,
             aborts: 0.0,
             slow_readers: 0.0,
@@ -119,6 +136,8 @@ impl Clients {
             ("aborts + slow_readers", self.aborts + self.slow_readers),
             ("at_authorities", self.at_authorities),
             ("real", self.real),
+            ("packet_loss", self.packet_loss),
+            ("datagrams_blocked", self.datagrams_blocked),
             ("speeds", slow_links.clone().sum()),
         ];
         for (key, share) in shares.into_iter().chain(slow_links.map(|s| ("speeds", s))) {
@@ -162,7 +181,10 @@ impl Clients {
 
     /// Whether a run on one machine needs the [`link`](crate::link).
     pub fn is_shaped(&self) -> bool {
-        self.round_trip_ms.is_some() || !self.speeds.is_empty()
+        self.round_trip_ms.is_some()
+            || !self.speeds.is_empty()
+            || self.packet_loss > 0.0
+            || self.datagrams_blocked > 0.0
     }
 
     /// How many processes should share these clients on one machine.
@@ -176,8 +198,7 @@ impl Clients {
         most.max().unwrap_or(1)
     }
 
-    /// One client's round trip, and its downlink in kB/s if that is capped.
-    pub(crate) fn draw_path(&self, rng: &mut impl Rng) -> (Duration, Option<u32>) {
+    pub(crate) fn draw_path(&self, rng: &mut impl Rng) -> PathShape {
         let [least, most] = self.round_trip_ms.unwrap_or_default().map(u64::from);
         let round_trip = Duration::from_micros(rng.random_range(least * 1000..=most * 1000));
         let mut lot: f64 = rng.random();
@@ -185,6 +206,10 @@ impl Clients {
             lot -= speed.share;
             lot < 0.0
         });
-        (round_trip, speed.map(|speed| speed.downlink))
+        PathShape {
+            round_trip,
+            downlink: speed.map(|speed| speed.downlink),
+            blocks_datagrams: rng.random_bool(self.datagrams_blocked),
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! One shard of the load: sets its clients up with old documents, then lets each wave go.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use crate::library::Library;
 use crate::preload::Preloader;
 use crate::visit::instant;
 use crate::wave::Wave;
-use crate::{Caches, Clients, Setup, WaveRecord, visit};
+use crate::{Caches, Clients, Setup, WaveRecord, floor, visit};
 
 const NAP: Duration = Duration::from_millis(1);
 
@@ -71,6 +72,7 @@ impl Generator {
         let preloader = self.preloader.clone();
         preloader.fill(oldest, period).await?;
 
+        let lags: BTreeSet<_> = visits.iter().map(|visit| visit.behind).collect();
         let wave = Wave {
             setup: setup.clone(),
             library: self.library.clone(),
@@ -85,6 +87,11 @@ impl Generator {
         });
         let record = wave.run(visits).await;
         rehearsal.abort();
-        record
+        let library = self.library.clone();
+        let measure = move || floor::body_bytes(&library, period, lags);
+        Ok(WaveRecord {
+            body_bytes: tokio::task::spawn_blocking(measure).await?,
+            ..record?
+        })
     }
 }

@@ -19,10 +19,10 @@ pub struct WaveRecord {
     pub ahead: Class,
     /// How long after its scheduled instant the generator started each client. It is part of the waits.
     pub lateness: Histogram,
-    /// For each client, the time from the top of the period until it finished.
-    pub finished_at: Histogram,
     /// Bytes of the replies that clients ended with, by the second of the period in which each had come.
     pub goodput_bytes: Vec<u64>,
+    /// The size of the body that a client needs, by how many periods it is behind; `None` is cold.
+    pub body_bytes: Vec<(Option<u64>, u64)>,
     /// Clients that hung up or read slowly on purpose. They have no wait.
     pub nuisances: u64,
     /// Requests that came to nothing, by cause.
@@ -38,6 +38,10 @@ pub struct Class {
     pub waits: Histogram,
     /// The waits of the real clients among them.
     pub real_waits: Histogram,
+    /// For each client, the time from the top of the period until it finished.
+    pub finished_at: Histogram,
+    /// How many finished over each transport.
+    pub transports: BTreeMap<String, u64>,
     /// Requests made, the failed and hedged ones included.
     pub requests: u64,
     /// Bytes received, the wasted ones included.
@@ -76,7 +80,9 @@ impl WaveRecord {
         self.cold.merge(&other.cold);
         self.ahead.merge(&other.ahead);
         self.lateness.merge(&other.lateness);
-        self.finished_at.merge(&other.finished_at);
+        self.body_bytes.extend(&other.body_bytes);
+        self.body_bytes.sort_unstable();
+        self.body_bytes.dedup_by_key(|(behind, _)| *behind);
         for (second, bytes) in other.goodput_bytes.iter().enumerate() {
             self.add_goodput(second, *bytes);
         }
@@ -123,6 +129,10 @@ impl Class {
     fn merge(&mut self, other: &Self) {
         self.waits.merge(&other.waits);
         self.real_waits.merge(&other.real_waits);
+        self.finished_at.merge(&other.finished_at);
+        for (name, count) in &other.transports {
+            *self.transports.entry(name.clone()).or_default() += count;
+        }
         self.requests += other.requests;
         self.wire_bytes += other.wire_bytes;
     }
@@ -132,22 +142,25 @@ impl fmt::Display for WaveRecord {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             f,
-            "class   clients   p50 s   p99 s p99.9 s   max s  never  requests  kB each   real  real p99 s"
+            "class   clients   p50 s   p99 s p99.9 s   max s  never  requests  kB each   real  real p99 s  transports"
         )?;
         for (name, class) in self.classes() {
             let clients = class.waits.count();
+            let transports = class.transports.iter();
+            let transports = transports.map(|(name, count)| format!("{name} {count}"));
             write!(f, "{name:<5} {clients:>9}")?;
             for share in [0.5, 0.99, 0.999, 1.0] {
                 write!(f, " {:>7.3}", class.waits.quantile(share))?;
             }
             writeln!(
                 f,
-                " {:>6} {:>9.2} {:>8.1} {:>6} {:>11.3}",
+                " {:>6} {:>9.2} {:>8.1} {:>6} {:>11.3}  {}",
                 class.waits.unfinished(),
                 class.requests as f64 / clients as f64,
                 class.wire_bytes as f64 / clients as f64 / 1000.0,
                 class.real_waits.count(),
                 class.real_waits.quantile(0.99),
+                transports.collect::<Vec<_>>().join(", "),
             )?;
         }
         write!(

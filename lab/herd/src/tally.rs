@@ -29,12 +29,15 @@ pub(crate) struct Effort {
     requests: u64,
     wire_bytes: u64,
     faults: BTreeMap<&'static str, u64>,
+    /// What brought the last reply: `datagram`, `stream` or `plain`.
+    transport: Option<&'static str>,
 }
 
 impl Effort {
     pub fn add(&mut self, report: &Report) {
         self.requests += u64::from(report.requests);
         self.wire_bytes += report.wire_bytes;
+        self.count_transport("plain");
         self.count("hedged", report.hedges.into());
         self.add_faults(&report.faults);
     }
@@ -43,6 +46,10 @@ impl Effort {
     pub fn add_failure(&mut self, faults: &[Fault]) {
         self.requests += faults.len() as u64;
         self.add_faults(faults);
+    }
+
+    pub fn count_transport(&mut self, name: &'static str) {
+        self.transport = Some(name);
     }
 
     pub fn count(&mut self, cause: &'static str, times: u64) {
@@ -92,6 +99,12 @@ impl Tally {
         if assignment.visit.kind == Kind::Real {
             class.real_waits.record(wait);
         }
+        class
+            .finished_at
+            .record(finish.as_ref().map(|finish| finish.top.elapsed()));
+        if let Some(name) = effort.transport.filter(|_| finish.is_some()) {
+            *class.transports.entry(name.into()).or_default() += 1;
+        }
         class.requests += effort.requests;
         class.wire_bytes += effort.wire_bytes;
         for (cause, times) in effort.faults {
@@ -99,9 +112,8 @@ impl Tally {
         }
 
         let Some(Finish { ending, top, .. }) = finish else {
-            return record.finished_at.record(None);
+            return;
         };
-        record.finished_at.record(Some(top.elapsed()));
         for (time, bytes) in ending.parts {
             record.add_goodput((time - top).as_secs() as usize, bytes);
         }

@@ -1,10 +1,8 @@
 //! One shard's clients, drawn from the scenario and started on time whatever the servers do.
 
-use std::net::IpAddr;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use lanternway_format::Timestamp;
-use lanternway_net::{Connecting, Endpoint, Tcp, Transport};
 use rand::Rng;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
@@ -12,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::{Arrival, Clients, Draw, Histogram, link};
+use crate::{Arrival, Clients, Draw, Histogram};
 
 /// One of several processes that share a wave's clients.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -167,25 +165,6 @@ where
         lateness.record(Some(late?));
     }
     Ok(lateness)
-}
-
-/// How one client reaches servers: over the [`link`] from its own address, or directly.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Path(Option<IpAddr>);
-
-impl Path {
-    pub fn new(number: u64, shaped: bool) -> Self {
-        Self(shaped.then(|| link::client_address(number).into()))
-    }
-}
-
-impl Transport for Path {
-    fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
-        match server.socket_addr() {
-            Some(address) => Box::pin(Tcp::connect_from(self.0, address)),
-            None => Tcp.connect(server),
-        }
-    }
 }
 
 /// The instant at which the system's clock reads `time`.

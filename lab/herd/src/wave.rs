@@ -10,8 +10,9 @@ use tokio::time::Instant;
 
 use crate::assignment::Assignment;
 use crate::library::Library;
+use crate::path::Path;
 use crate::tally::{Effort, Finish, Tally};
-use crate::visit::{self, FirstChoice, Kind, Path, Visit, instant};
+use crate::visit::{self, FirstChoice, Kind, Visit, instant};
 use crate::{Clients, Setup, WaveRecord, light, real};
 
 /// Past this many caches only real clients name their source, or records would grow too large.
@@ -138,6 +139,7 @@ impl Wave {
             period: self.period,
             held,
             ahead: self.fetches_ahead(&visit),
+            datagrams: !self.clients.streams_only,
             first: first.map(Endpoint::from),
             path: Path::new(visit.number, self.setup.shaped),
         }

@@ -1,18 +1,19 @@
-//! The shaped link, under real TCP. The test starts its program again, so it is alone in this file.
+//! The shaped link, under real TCP and UDP. The test starts its program again, so it is alone in this file.
 
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use lanternway_herd::link::{self, Link};
 use lanternway_herd::{Caches, Clients};
 use lanternway_net::Tcp;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, UdpSocket};
 
 const ROUND_TRIP: Duration = Duration::from_millis(100);
 
 #[tokio::test]
 #[ignore = "needs unshare, ip and /dev/net/tun"]
-async fn a_shaped_link_delays_limits_and_silences() {
+async fn a_shaped_link_delays_limits_loses_blocks_and_silences() {
     link::enter_namespace().unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let cache = listener.local_addr().unwrap();
@@ -42,6 +43,39 @@ async fn a_shaped_link_delays_limits_and_silences() {
     stream.read_to_end(&mut received).await.unwrap();
     assert!(received == sent && start.elapsed() >= Duration::from_secs(2));
 
+    let echo = UdpSocket::bind(cache).await.unwrap();
+    tokio::spawn(async move {
+        let mut buffer = [0; 1500];
+        while let Ok((length, client)) = echo.recv_from(&mut buffer).await {
+            echo.send_to(&buffer[..length], client).await.unwrap();
+        }
+    });
+    let shape = |packet_loss, datagrams_blocked| {
+        let clients = Clients {
+            packet_loss,
+            datagrams_blocked,
+            ..clients.clone()
+        };
+        link.configure(&clients, &Caches::default(), &[cache]);
+    };
+    shape(0.0, 0.0);
+    assert_eq!(echoes(cache).await, 200);
+    shape(0.0, 0.5);
+    assert!((60..140).contains(&echoes(cache).await));
+    // A round trip survives with a chance of 0.25.
+    shape(0.5, 0.0);
+    assert!((15..90).contains(&echoes(cache).await));
+    // Bursts are split where they lose a segment, and TCP must still make sense of the rest.
+    shape(0.05, 1.0);
+    let mut received = Vec::new();
+    connect()
+        .await
+        .unwrap()
+        .read_to_end(&mut received)
+        .await
+        .unwrap();
+    assert!(received == sent);
+
     link.silence(cache, true);
     assert!(
         tokio::time::timeout(ROUND_TRIP * 5, connect())
@@ -53,4 +87,21 @@ async fn a_shaped_link_delays_limits_and_silences() {
         sent_bytes > 209_000,
         "{sent_bytes} leaves no room for headers"
     );
+}
+
+/// How many of 200 clients get their one datagram back.
+async fn echoes(cache: SocketAddr) -> usize {
+    let ask = |number| async move {
+        let socket = UdpSocket::bind((link::client_address(number), 0))
+            .await
+            .unwrap();
+        let start = Instant::now();
+        socket.send_to(b"hello", cache).await.unwrap();
+        let mut buffer = [0; 16];
+        let reply = tokio::time::timeout(ROUND_TRIP * 20, socket.recv(&mut buffer)).await;
+        assert!(start.elapsed() >= ROUND_TRIP);
+        reply.is_ok() && buffer.starts_with(b"hello")
+    };
+    let answered = futures_util::future::join_all((0..200).map(ask)).await;
+    answered.into_iter().filter(|answered| *answered).count()
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use lanternway_files::config;
 use lanternway_format::{Flags, Timestamp};
-use lanternway_herd::link::Link;
+use lanternway_herd::link::{Link, LinkReport};
 use lanternway_testnet::{Node, Ports};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
@@ -144,13 +144,12 @@ impl Host {
         }
         chores.shutdown().await;
         if let Some(link) = shared.client_link.and_then(Arc::into_inner) {
-            let late = link.finish()?.lateness;
-            let what = format!(
-                "the clients' link delivered late by {:.3} s at p99, {:.3} s at most",
-                late.quantile(0.99),
-                late.quantile(1.0)
-            );
-            recorder.record(Event::Note { what });
+            let LinkReport { uplinks, lateness } = link.finish()?;
+            recorder.record(Event::Link {
+                lateness,
+                sent_bytes: uplinks.iter().map(|uplink| uplink.sent_bytes).sum(),
+                dropped_bytes: uplinks.iter().map(|uplink| uplink.dropped_bytes).sum(),
+            });
         }
         Ok(())
     }

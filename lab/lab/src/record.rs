@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use lanternway_files::config;
 use lanternway_format::{Digest, Period, PublicKey, Timestamp};
-use lanternway_herd::{Via, WaveRecord};
+use lanternway_herd::{Histogram, Via, WaveRecord};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,6 +85,10 @@ pub enum Event {
         via: Via,
         sources: Vec<(Option<String>, u64)>,
     },
+    Running {
+        clock_offset_ms: i64,
+        asked_every_ms: u64,
+    },
     Use {
         period: Period,
         clock_ms: Timestamp,
@@ -131,6 +135,11 @@ pub enum Event {
         relays: usize,
         delta_bytes: Option<usize>,
         snapshot_bytes: Option<usize>,
+    },
+    Link {
+        lateness: Histogram,
+        sent_bytes: u64,
+        dropped_bytes: u64,
     },
     Note {
         what: String,

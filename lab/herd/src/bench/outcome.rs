@@ -51,7 +51,7 @@ impl Outcome {
             .as_ref()
             .map(|outage| outage.ends_after_top);
         let recovered =
-            |resumed: Duration| record.finished_at.quantile(0.99) - resumed.as_secs_f64();
+            |resumed: Duration| record.warm.finished_at.quantile(0.99) - resumed.as_secs_f64();
         let congestion_control =
             std::fs::read_to_string("/proc/sys/net/ipv4/tcp_congestion_control")?;
         Ok(Self {

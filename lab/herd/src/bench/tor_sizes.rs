@@ -57,7 +57,6 @@ pub(super) async fn wave(
             let finished = finished.await.is_ok();
 
             let mut record = record.lock().expect("no holder panics");
-            record.finished_at.record(finished.then(|| top.elapsed()));
             if finished {
                 record.add_goodput(top.elapsed().as_secs() as usize, size as u64);
             }
@@ -77,7 +76,7 @@ pub(super) async fn wave(
 
 async fn fetch(visit: &Visit, server: SocketAddr, mut expected: &[u8]) -> anyhow::Result<()> {
     let request = http::get(&format!("/{}", expected.len()));
-    let path = visit::Path::new(visit.number, true);
+    let path = crate::path::Path::new(visit.number, true);
     let mut body = http::send(&path, &server.into(), request)
         .await?
         .into_body();

@@ -6,10 +6,12 @@ use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use etherparse::{Ipv4HeaderSlice, TcpHeaderSlice};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use tun_rs::{SyncDevice, VIRTIO_NET_HDR_LEN};
 
 use super::namespace::{MAX_SEGMENTS, MTU_BYTES};
+use super::packet::Headers;
 use super::{DOWNLINKS, Shape, Shared, client_number};
 use crate::{Draw, Histogram};
 
@@ -17,8 +19,6 @@ use crate::{Draw, Histogram};
 const TICK: Duration = Duration::from_millis(1);
 /// The most packets read before the due ones get their turn.
 const READ_BATCH: usize = 512;
-/// What Ethernet's header adds to each segment.
-const FRAME_BYTES: usize = 14;
 
 struct Packet {
     bytes: Box<[u8]>,
@@ -36,6 +36,7 @@ pub(super) fn run(device: &SyncDevice, shared: &Shared) -> anyhow::Result<Histog
     let mut line = Line::default();
     let mut lateness = Histogram::default();
     let mut buffer = [0; VIRTIO_NET_HDR_LEN + MAX_SEGMENTS * MTU_BYTES];
+    let mut rng = SmallRng::from_os_rng();
     while !shared.stopping.load(Ordering::Relaxed) {
         let mut idle = true;
         let shape = shared.shape.read().expect("no holder panics");
@@ -45,8 +46,15 @@ pub(super) fn run(device: &SyncDevice, shared: &Shared) -> anyhow::Result<Histog
                 other => other?,
             };
             idle = false;
-            if let Some((due, packet)) = route(&buffer[..length], &shape, shared) {
-                line.hold(due, packet);
+            let bytes = &buffer[..length];
+            if let Some(headers) = Headers::read(bytes)
+                && let Some(route) = route(&headers, &shape, shared)
+            {
+                let lost = |_| rng.random_bool(shape.clients.packet_loss);
+                let lost = (0..headers.segments)
+                    .map(lost)
+                    .fold(0, |all, one| all << 1 | u64::from(one));
+                line.hold_survivors(&route, &headers, bytes, lost)?;
             }
         }
         drop(shape);
@@ -73,44 +81,72 @@ pub(super) fn run(device: &SyncDevice, shared: &Shared) -> anyhow::Result<Histog
     Ok(lateness)
 }
 
-/// When the packet reaches the far end of its path, or `None` if it is lost.
-fn route(bytes: &[u8], shape: &Shape, shared: &Shared) -> Option<(Duration, Packet)> {
-    let datagram = bytes.get(VIRTIO_NET_HDR_LEN..)?;
-    let ip = Ipv4HeaderSlice::from_slice(datagram).ok()?;
-    let tcp = TcpHeaderSlice::from_slice(&datagram[ip.slice().len()..]).ok()?;
-    let header_bytes = ip.slice().len() + tcp.slice().len();
-    let payload_bytes = datagram.len() - header_bytes;
-    let segments = payload_bytes.div_ceil(MTU_BYTES - header_bytes).max(1);
-    let wire_bytes = (payload_bytes + segments * (header_bytes + FRAME_BYTES)) as u64;
+/// How a packet gets to the far end of its path.
+struct Route {
+    due: Duration,
+    downlink: Option<(u32, u32)>,
+}
 
-    let from = SocketAddr::from((ip.source_addr(), tcp.source_port()));
-    let to = SocketAddr::from((ip.destination_addr(), tcp.destination_port()));
-    let (client, server) = match client_number(ip.source_addr()) {
-        Some(client) => (client, to),
-        None => (client_number(ip.destination_addr())?, from),
+/// `None` if the packet is blocked, or dropped from its uplink's queue.
+fn route(headers: &Headers, shape: &Shape, shared: &Shared) -> Option<Route> {
+    let (client, server) = match client_number(*headers.from.ip()) {
+        Some(client) => (client, headers.to),
+        None => (client_number(*headers.to.ip())?, headers.from),
     };
-    let uplink = shape.uplinks.get(&server).unwrap_or(&shape.others);
-    if uplink.silent {
+    let uplink = shape
+        .uplinks
+        .get(&SocketAddr::V4(server))
+        .unwrap_or(&shape.others);
+    let mut rng = Draw::Path.rng(shared.seed, client.into());
+    let path = shape.clients.draw_path(&mut rng);
+    if uplink.silent || (headers.is_udp && path.blocks_datagrams) {
         return None;
     }
-
-    let mut rng = Draw::Path.rng(shared.seed, client.into());
-    let (round_trip, downlink) = shape.clients.draw_path(&mut rng);
-    let is_reply = server == from;
+    let is_reply = server == headers.from;
     let now = shared.epoch.elapsed();
     let sent = match is_reply {
-        true => uplink.queue.admit(wire_bytes, uplink.kb_per_second, now)?,
+        true => uplink
+            .queue
+            .admit(headers.wire_bytes, uplink.kb_per_second, now)?,
         false => now,
     };
-    let packet = Packet {
-        bytes: bytes.into(),
-        wire_bytes,
-        downlink: downlink.filter(|_| is_reply).map(|rate| (client, rate)),
-    };
-    Some((sent + round_trip / 2, packet))
+    Some(Route {
+        due: sent + path.round_trip / 2,
+        downlink: path
+            .downlink
+            .filter(|_| is_reply)
+            .map(|rate| (client, rate)),
+    })
 }
 
 impl Line {
+    /// Holds a burst without the segments whose bits are set in `lost`. Each segment is lost by
+    /// itself, as on a wire, and after it has taken its time on the uplink.
+    fn hold_survivors(
+        &mut self,
+        route: &Route,
+        headers: &Headers,
+        bytes: &[u8],
+        lost: u64,
+    ) -> std::io::Result<()> {
+        let packet = |bytes, wire_bytes| Packet {
+            bytes,
+            wire_bytes,
+            downlink: route.downlink,
+        };
+        if lost == 0 {
+            self.hold(route.due, packet(bytes.into(), headers.wire_bytes));
+            return Ok(());
+        }
+        let wire_bytes = headers.wire_bytes / headers.segments as u64;
+        for (index, segment) in headers.split(bytes)?.into_iter().enumerate() {
+            if lost >> index & 1 == 0 {
+                self.hold(route.due, packet(segment.into(), wire_bytes));
+            }
+        }
+        Ok(())
+    }
+
     fn hold(&mut self, due: Duration, packet: Packet) {
         let tick = due.as_micros().div_ceil(TICK.as_micros()) as u64;
         self.0.entry(tick).or_default().push(packet);

@@ -3,7 +3,7 @@
 //! The whole run moves into a network namespace of its own, where every node keeps its loopback
 //! address. Each client binds an address of its own in 127.128.0.0/9, and routing rules send the
 //! packets to and from those addresses through a TUN device. So the kernel's real TCP, with its
-//! handshake, slow start and losses, runs over this path, in packets of 1,500 bytes:
+//! handshake, slow start and losses, runs over this path, and so does UDP, in packets of 1,500 bytes:
 //!
 //! ```text
 //! client ------------------------ half a round trip ----------------------> server
@@ -15,6 +15,7 @@
 
 mod line;
 mod namespace;
+mod packet;
 mod queue;
 
 use std::collections::HashMap;

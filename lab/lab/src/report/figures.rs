@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use lanternway_format::Timestamp;
-use lanternway_herd::WaveRecord;
 use serde::Serialize;
 
 use super::history::History;
@@ -44,35 +43,6 @@ impl fmt::Display for Spread {
             "p50 {:.3} s, p99 {:.3} s, max {:.3} s (of {})",
             self.p50, self.p99, self.max, self.count
         )
-    }
-}
-
-/// One class of clients. A wait that never ended is infinite, which JSON shows as null.
-#[derive(Serialize)]
-pub struct Waits {
-    #[serde(flatten)]
-    pub seconds: Spread,
-    pub unfinished: u64,
-}
-
-impl Waits {
-    pub fn by_class(wave: &WaveRecord) -> BTreeMap<&'static str, Self> {
-        let classes = wave.classes().map(|(name, class)| (name, &class.waits));
-        let lateness =
-            (wave.lateness.count() > 0).then_some(("generator_lateness", &wave.lateness));
-        let summary = |waits: &lanternway_herd::Histogram| Self {
-            seconds: Spread {
-                count: waits.count() as usize,
-                p50: waits.quantile(0.5),
-                p99: waits.quantile(0.99),
-                max: waits.quantile(1.0),
-            },
-            unfinished: waits.unfinished(),
-        };
-        classes
-            .chain(lateness)
-            .map(|(name, waits)| (name, summary(waits)))
-            .collect()
     }
 }
 

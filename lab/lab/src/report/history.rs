@@ -195,6 +195,7 @@ impl History {
             "quorum": stage.network.founders().quorum(),
             "authorities": names(stage.prepared.authorities()),
             "caches": names(stage.prepared.caches()),
+            "fallbacks": names(stage.prepared.caches()).iter().take(stage.scenario.run.fallbacks).collect::<Vec<_>>(),
             "liars": self.liars,
             "bad_caches": self.bad_caches,
             "periods": stage.scenario.rounds().map(|round| times(stage.period(round))).collect::<Vec<_>>(),

@@ -1,5 +1,6 @@
 //! What a run comes to: its figures, the checker's verdicts, and anything else that went wrong.
 
+mod clients;
 mod figures;
 mod history;
 mod replay;
@@ -14,7 +15,8 @@ use anyhow::Context;
 use lanternway_herd::WaveRecord;
 use serde::{Deserialize, Serialize};
 
-use self::figures::{Spread, Uploads, Usage, Waits};
+use self::clients::Waits;
+use self::figures::{Spread, Uploads, Usage};
 use self::history::History;
 use self::rounds::Round;
 use crate::record::Event;
@@ -33,6 +35,8 @@ pub struct Report {
     cut_to_served_s: Option<Spread>,
     fan_out_s: Option<Spread>,
     waits: BTreeMap<&'static str, Waits>,
+    /// On shaped links.
+    link: Option<LinkFigures>,
     #[serde(skip)]
     wave: WaveRecord,
     uploads: Uploads,
@@ -42,6 +46,14 @@ pub struct Report {
     notes: Vec<String>,
     replay: Vec<replay::Comparison>,
     periods: Vec<Round>,
+}
+
+/// What the clients' link carried from the caches, and how far it fell behind.
+#[derive(Serialize)]
+struct LinkFigures {
+    lateness: Waits,
+    sent_bytes: u64,
+    dropped_bytes: u64,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -85,10 +97,22 @@ impl Report {
 
         let (mut problems, mut accused, mut notes) =
             (problems(&history, &periods), BTreeSet::new(), Vec::new());
+        let mut link = None;
         for line in &history.lines {
             match &line.event {
                 Event::Accused { authority } if !history.liars.contains(&line.node) => {
                     accused.insert(authority.clone());
+                }
+                Event::Link {
+                    lateness,
+                    sent_bytes,
+                    dropped_bytes,
+                } => {
+                    link = Some(LinkFigures {
+                        lateness: Waits::of(lateness),
+                        sent_bytes: *sent_bytes,
+                        dropped_bytes: *dropped_bytes,
+                    });
                 }
                 Event::Note { what } => notes.push(format!("{}: {what}", line.node)),
                 _ => {}
@@ -114,7 +138,8 @@ impl Report {
             cut_to_signed_s: Spread::of(periods.iter().filter_map(|round| round.signed_s)),
             cut_to_served_s: Spread::of(periods.iter().filter_map(|round| round.last_served_s)),
             fan_out_s: Spread::of(periods.iter().filter_map(|round| round.fan_out_s)),
-            waits: Waits::by_class(&wave),
+            waits: Waits::by_class(&wave, None),
+            link,
             wave,
             uploads: Uploads::of(&history),
             usage: Usage::by_role(&history),

@@ -6,7 +6,8 @@ use lanternway_format::{Digest, Period, Schedule, Timestamp};
 use lanternway_herd::WaveRecord;
 use serde::{Deserialize, Serialize};
 
-use super::figures::{Spread, Waits};
+use super::clients::Outcome;
+use super::figures::Spread;
 use super::history::History;
 use crate::record::{Event, Line, Traffic};
 use crate::stage::Stage;
@@ -41,7 +42,10 @@ pub struct Round {
     pub snapshot_bytes: Option<usize>,
     /// Over the honest authorities, what each sent all its peers, by class.
     pub peer_bytes: BTreeMap<Traffic, Spread>,
-    pub waits: BTreeMap<&'static str, Waits>,
+    /// Uploads sent in this period that every authority had refused or failed at least once.
+    pub uploads_refused: usize,
+    #[serde(flatten)]
+    pub clients: Outcome,
     #[serde(skip)]
     pub wave: WaveRecord,
 }
@@ -67,6 +71,10 @@ pub fn rounds(history: &History) -> anyhow::Result<Vec<Round>> {
             | Event::Sizes { period, .. }
             | Event::Traffic { period, .. }
             | Event::Wave { period, .. } => by_period.entry(*period).or_default().push(line),
+            Event::Refusal { sent_ms, .. } => {
+                let period = history.stage.period(history.stage.round_at(*sent_ms));
+                by_period.entry(period).or_default().push(line);
+            }
             Event::Fault { id, kind, details } => {
                 let is_lie = kind == "lie";
                 let kind = details
@@ -118,6 +126,7 @@ struct Tally<'a> {
     delta_bytes: Option<usize>,
     snapshot_bytes: Option<usize>,
     traffic: BTreeMap<Traffic, BTreeMap<&'a str, u64>>,
+    uploads_refused: usize,
     wave: WaveRecord,
 }
 
@@ -165,6 +174,7 @@ impl<'a> Tally<'a> {
                 let senders = self.traffic.entry(*class).or_default();
                 *senders.entry(node).or_default() += bytes;
             }
+            Event::Refusal { .. } => self.uploads_refused += 1,
             Event::Wave { record, .. } => self.wave.merge(&WaveRecord::deserialize(record)?),
             _ => {}
         }
@@ -213,6 +223,11 @@ fn summarise(
     }
     let after_cut = |time: &Timestamp| seconds(schedule.cut(period), *time);
     let last_served = tally.last_served(&hindered);
+    let published = tally.authorities.values().min().copied();
+    let needed = |behind| {
+        let size = tally.wave.body_bytes.iter().find(|(lag, _)| *lag == behind);
+        size.map(|(_, bytes)| *bytes as usize)
+    };
     let spread = |(class, sent): (&Traffic, &BTreeMap<_, u64>)| {
         Some((
             *class,
@@ -237,10 +252,11 @@ fn summarise(
         view: tally.view,
         fan_out_s: tally.fan_out(&history.stage, &hindered),
         relays: tally.relays,
-        delta_bytes: tally.delta_bytes,
-        snapshot_bytes: tally.snapshot_bytes,
+        delta_bytes: tally.delta_bytes.or(needed(Some(1))),
+        snapshot_bytes: tally.snapshot_bytes.or(needed(None)),
         peer_bytes: tally.traffic.iter().filter_map(spread).collect(),
-        waits: Waits::by_class(&tally.wave),
+        uploads_refused: tally.uploads_refused,
+        clients: Outcome::new(history, round, &tally.wave, published)?,
         wave: tally.wave,
     })
 }

@@ -32,7 +32,18 @@ impl Display for Report {
             uploads.peak_receipts_a_second, uploads.failed_once, uploads.bad_uploads
         )?;
         if !self.waits.is_empty() {
-            writeln!(f, "{}\n", self.wave)?;
+            writeln!(f, "{}", self.wave)?;
+            if let Some(link) = &self.link {
+                writeln!(
+                    f,
+                    "link late by {:.3} s at p99, {:.3} s at most; uplinks sent {} MB and dropped {} MB",
+                    link.lateness.seconds.p99,
+                    link.lateness.seconds.max,
+                    link.sent_bytes / 1_000_000,
+                    link.dropped_bytes / 1_000_000
+                )?;
+            }
+            self.write_floors(f)?;
         }
         self.write_usage(f)?;
         for each in &self.replay {
@@ -138,7 +149,13 @@ impl Report {
                     write!(
                         f,
                         " {:>6.2}",
-                        Cell(round.waits.get(class).map(|waits| waits.seconds.p99))
+                        Cell(
+                            round
+                                .clients
+                                .waits
+                                .get(class)
+                                .map(|waits| waits.seconds.p99)
+                        )
                     )
                 })?;
             }
@@ -148,6 +165,44 @@ impl Report {
                 .map(|(kind, nodes)| format!("{kind} {nodes}"))
                 .collect();
             writeln!(f, "  {}", faults.join(", "))?;
+        }
+        writeln!(f)
+    }
+
+    fn write_floors(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(
+            f,
+            "\n     warm wait, s    cold wait, s    requests      goodput, % of   late list"
+        )?;
+        writeln!(
+            f,
+            "   #    p99   floor     p99   floor   warm   cold    peak uplinks   to 99%, s"
+        )?;
+        let waves = self
+            .periods
+            .iter()
+            .filter(|round| !round.clients.waits.is_empty());
+        for Round { round, clients, .. } in waves.take(MAX_ROWS) {
+            let classes = ["warm", "cold"].map(|class| clients.waits.get(class));
+            write!(f, "{round:>4}")?;
+            for waits in classes {
+                let (p99, floor) = (
+                    waits.map(|waits| waits.seconds.p99),
+                    waits.and_then(|waits| waits.floor),
+                );
+                write!(f, "{:>7.3} {:>7.3} ", Cell(p99), Cell(floor))?;
+            }
+            for cost in classes.map(|waits| waits?.cost.as_ref()) {
+                write!(f, "{:>6.2} ", Cell(cost.map(|cost| cost.requests_a_client)))?;
+            }
+            let goodput = clients.goodput.as_ref();
+            writeln!(
+                f,
+                "{:>7.0} {:>7.0} {:>11.1}",
+                Cell(goodput.map(|goodput| goodput.of_peak * 100.0)),
+                Cell(goodput.map(|goodput| goodput.of_uplinks * 100.0)),
+                Cell(clients.late_list_s)
+            )?;
         }
         writeln!(f)
     }

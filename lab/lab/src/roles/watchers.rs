@@ -41,6 +41,11 @@ async fn watch(stage: Arc<Stage>, index: usize) -> anyhow::Result<()> {
             .build()
     };
     let client = open()?;
+    let question_interval = stage.scenario.run.period / QUESTIONS_A_PERIOD;
+    recorder.record(Event::Running {
+        clock_offset_ms: offset_ms,
+        asked_every_ms: question_interval.as_millis() as u64,
+    });
     let came_by = Mutex::new(HashMap::new());
 
     let mut last_diagnosis = None;
@@ -149,7 +154,7 @@ async fn watch(stage: Arc<Stage>, index: usize) -> anyhow::Result<()> {
                     restarted.directory().map(|directory| directory.period()),
                 );
             }
-            tokio::time::sleep(stage.scenario.run.period / QUESTIONS_A_PERIOD).await;
+            tokio::time::sleep(question_interval).await;
         }
         Ok(())
     };

@@ -1,0 +1,222 @@
+//! What a period's clients saw, beside what the links allowed.
+
+use std::collections::BTreeMap;
+
+use lanternway_format::Timestamp;
+use lanternway_herd::floor::{Demand, Floor};
+use lanternway_herd::{BadCache, Class, Histogram, WaveRecord};
+use serde::Serialize;
+
+use super::figures::Spread;
+use super::history::History;
+use crate::layout::Role;
+use crate::plan::{self, Start};
+use crate::scenario::Kind;
+use crate::stage::Stage;
+
+/// Goodput is averaged until this share of the bytes has come, since stragglers fill no link.
+const BULK: f64 = 0.95;
+
+/// One class of clients. A wait that never ended is infinite, which JSON shows as null.
+#[derive(Serialize)]
+pub struct Waits {
+    #[serde(flatten)]
+    pub seconds: Spread,
+    pub unfinished: u64,
+    /// The p99 that the bytes alone would cause.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub floor: Option<f64>,
+    #[serde(flatten)]
+    pub cost: Option<Cost>,
+}
+
+#[derive(Serialize)]
+pub struct Cost {
+    pub requests_a_client: f64,
+    pub bytes_a_client: f64,
+    /// How many clients finished over each.
+    pub transports: BTreeMap<String, u64>,
+}
+
+/// The bytes that ended up in clients' documents.
+#[derive(Serialize)]
+pub struct Goodput {
+    /// By the second after the top in which they had come. The first has those fetched ahead too.
+    pub bytes_each_second: Vec<u64>,
+    /// The mean until the bulk had come, as a share of the best second.
+    pub of_peak: f64,
+    /// The same mean, as a share of the live uplinks.
+    pub of_uplinks: f64,
+}
+
+/// One period's clients.
+#[derive(Serialize)]
+pub struct Outcome {
+    pub waits: BTreeMap<&'static str, Waits>,
+    pub goodput: Option<Goodput>,
+    /// Requests that came to nothing, by cause.
+    pub failed_requests: BTreeMap<String, u64>,
+    /// From a list published after its top until 99% of the clients that held an older one used it.
+    pub late_list_s: Option<f64>,
+}
+
+impl Outcome {
+    /// `published` is when the period's document was first served, if it was.
+    pub fn new(
+        history: &History,
+        round: u32,
+        wave: &WaveRecord,
+        published: Option<Timestamp>,
+    ) -> anyhow::Result<Self> {
+        let (stage, period) = (&history.stage, history.stage.period(round));
+        let (settings, top) = (
+            stage.scenario.settings(round),
+            stage.schedule().valid_after(period),
+        );
+        let (mut floor, mut goodput) = (None, None);
+        if let Some(published) = published.filter(|_| !wave.body_bytes.is_empty()) {
+            let uplinks = live_uplinks(stage, round)?;
+            let demand = Demand {
+                clients: &settings.clients,
+                popularity: &settings
+                    .caches
+                    .popularity(stage.scenario.run.caches, stage.layout.seed),
+                seed: stage.layout.seed,
+                schedule: stage.schedule(),
+                period,
+                body_bytes: &wave.body_bytes,
+                published,
+                uplinks: &uplinks,
+            };
+            floor = Some(demand.floor()?);
+            goodput = Goodput::of(&wave.goodput_bytes, top, &uplinks);
+        }
+        let mut running = wave.warm.finished_at.clone();
+        running.merge(&wave.ahead.finished_at);
+        let late = published.filter(|published| *published > top && running.count() > 0);
+        Ok(Self {
+            waits: Waits::by_class(wave, floor.as_ref()),
+            goodput,
+            failed_requests: wave.faults.clone(),
+            late_list_s: late.map(|late| running.quantile(0.99) - late.since(top).as_secs_f64()),
+        })
+    }
+}
+
+impl Waits {
+    pub fn by_class(wave: &WaveRecord, floor: Option<&Floor>) -> BTreeMap<&'static str, Self> {
+        let of_class = |(name, class): (&'static str, &Class)| {
+            let floor = floor.and_then(|floor| match name {
+                "warm" => Some(&floor.warm),
+                "cold" => Some(&floor.cold),
+                _ => None,
+            });
+            let clients = class.waits.count() as f64;
+            let cost = Cost {
+                requests_a_client: class.requests as f64 / clients,
+                bytes_a_client: class.wire_bytes as f64 / clients,
+                transports: class.transports.clone(),
+            };
+            let floor = floor.map(|floor| floor.quantile(0.99));
+            (
+                name,
+                Self {
+                    floor,
+                    cost: Some(cost),
+                    ..Self::of(&class.waits)
+                },
+            )
+        };
+        let lateness = Some(&wave.lateness).filter(|lateness| lateness.count() > 0);
+        let lateness = lateness.map(|lateness| ("generator_lateness", Self::of(lateness)));
+        wave.classes().map(of_class).chain(lateness).collect()
+    }
+
+    pub fn of(waits: &Histogram) -> Self {
+        Self {
+            seconds: Spread {
+                count: waits.count() as usize,
+                p50: waits.quantile(0.5),
+                p99: waits.quantile(0.99),
+                max: waits.quantile(1.0),
+            },
+            unfinished: waits.unfinished(),
+            floor: None,
+            cost: None,
+        }
+    }
+}
+
+impl Goodput {
+    fn of(each_second: &[u64], top: Timestamp, uplinks: &[(Timestamp, u64)]) -> Option<Self> {
+        let bulk = each_second.iter().sum::<u64>() as f64 * BULK;
+        let first = each_second.iter().position(|bytes| *bytes > 0)?;
+        let (mut seconds, mut delivered, mut offered) = (0.0, 0.0, 0.0);
+        for (second, bytes) in (0..).zip(each_second).skip(first) {
+            let middle = Timestamp(top.0 + second * 1000 + 500);
+            let live = uplinks.iter().rfind(|(from, _)| *from <= middle)?.1;
+            seconds += 1.0;
+            delivered += *bytes as f64;
+            offered += live as f64 * 1000.0;
+            if delivered >= bulk {
+                break;
+            }
+        }
+        Some(Self {
+            bytes_each_second: each_second.to_vec(),
+            of_peak: delivered / seconds / *each_second.iter().max()? as f64,
+            of_uplinks: delivered / offered,
+        })
+    }
+}
+
+/// The sum of the uplinks of the caches that can serve a client, in kB/s, from each time on.
+fn live_uplinks(stage: &Stage, round: u32) -> anyhow::Result<Vec<(Timestamp, u64)>> {
+    let mut outages = Vec::new();
+    for episode in plan::episodes(stage)? {
+        let is_useless = match episode.kind {
+            Kind::BadCache { how } => how != BadCache::InflatedCapacity,
+            Kind::Pause {} | Kind::Silence {} => true,
+            ref kind => kind.kills(),
+        };
+        if let (Role::Cache(index), Start::At(start), true) =
+            (episode.role, episode.start, is_useless)
+        {
+            outages.push((index, start..episode.end.time(start)));
+        }
+    }
+    let mut times: Vec<_> = outages
+        .iter()
+        .flat_map(|(_, span)| [span.start, span.end])
+        .collect();
+    times.push(Timestamp(0));
+    times.sort();
+    times.dedup();
+    let (caches, count) = (
+        &stage.scenario.settings(round).caches,
+        stage.scenario.run.caches,
+    );
+    let uplinks: Vec<u64> = (0..count)
+        .map(|index| caches.uplink(index, count, stage.layout.seed).into())
+        .collect();
+    let sum = |time: Timestamp| {
+        let mut live = uplinks.clone();
+        for (index, _) in outages.iter().filter(|(_, span)| span.contains(&time)) {
+            live[*index] = 0;
+        }
+        (time, live.iter().sum())
+    };
+    Ok(times.into_iter().map(sum).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn goodput_leaves_out_the_wait_for_a_late_list_and_the_stragglers() {
+        let each_second = [0, 0, 8000, 4000, 6000, 100, 0, 100];
+        let goodput = Goodput::of(&each_second, Timestamp(0), &[(Timestamp(0), 10)]).unwrap();
+        assert_eq!((goodput.of_peak, goodput.of_uplinks), (0.75, 0.6));
+    }
+}
