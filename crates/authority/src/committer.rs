@@ -45,6 +45,9 @@ impl Committer {
     pub fn run(mut self, turns: Receiver<Vec<Action>>) -> Result<(), Closed> {
         let mut actions = VecDeque::new();
         loop {
+            if let damaged @ [_, ..] = &self.store.set_aside()[..] {
+                self.state.record().damaged_files = damaged.to_vec();
+            }
             if actions.is_empty() {
                 actions.extend(turns.recv().map_err(|_| Closed)?);
                 actions.extend(turns.try_iter().take(MAX_WAITING_TURNS).flatten());

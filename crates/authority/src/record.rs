@@ -45,6 +45,8 @@ pub struct Record {
     pub refusals: VecDeque<(Timestamp, Option<PublicKey>, String)>,
     /// What an operator should mend, by the part that is at fault.
     pub problems: BTreeMap<&'static str, String>,
+    /// The files of its store that were found damaged since the start.
+    pub damaged_files: Vec<&'static str>,
     /// The votes and uploads behind the latest documents, until they are on the disk.
     pub unsaved_evidence: BTreeMap<Period, Arc<Evidence>>,
     /// What the caches said when last asked.
@@ -104,6 +106,7 @@ impl Record {
             wrong_clock: None,
             equivocations: Vec::new(),
             refusals: VecDeque::new(),
+            damaged_files: Vec::new(),
             problems: BTreeMap::new(),
             next_warning: Timestamp(0),
         }

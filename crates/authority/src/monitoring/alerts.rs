@@ -95,6 +95,12 @@ impl Alerts {
                 format!("trouble with its {part}; its log has the cause"),
             );
         }
+        for file in &record.damaged_files {
+            add(
+                Level::Warning,
+                format!("its {file} was damaged, and was set aside; check the hardware"),
+            );
+        }
         let length = record.trust.network().schedule().length;
         if let Some((_, ms)) = record
             .wrong_clock

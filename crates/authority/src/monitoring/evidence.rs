@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use lanternway_files::config::{self, FileError};
+use lanternway_files::{checked, config::FileError};
 use lanternway_format::{Period, binary};
 
 use super::MAX_EVIDENCE_BYTES;
@@ -55,17 +55,24 @@ impl EvidenceFolder {
         let unsaved = state.record().unsaved_evidence.get(&period).cloned();
         let bytes: Arc<[u8]> = match unsaved {
             Some(evidence) => binary::seal(&evidence),
-            None => config::read_bytes(&self.path(period), MAX_EVIDENCE_BYTES as u64).ok()?,
+            None => self.read(period)?,
         }
         .into();
         being_sent.insert(period, Arc::downgrade(&bytes));
         Some(Bytes::from_owner(bytes))
     }
 
+    /// Damaged evidence isn't offered, so an audit takes a peer's copy.
+    fn read(&self, period: Period) -> Option<Vec<u8>> {
+        let path = Some(self.path(period)).filter(|path| path.exists())?;
+        let read = checked::read(&path, MAX_EVIDENCE_BYTES as u64);
+        read.inspect_err(|error| tracing::warn!("{error}")).ok()
+    }
+
     fn save(&self, period: Period, evidence: &[u8]) -> Result<(), FileError> {
         let failed = |error| FileError::new(&self.folder, error);
         fs::create_dir_all(&self.folder).map_err(failed)?;
-        config::write_atomically(&self.path(period), evidence)?;
+        checked::write(&self.path(period), evidence)?;
         self.prune().map_err(failed)
     }
 
@@ -75,7 +82,7 @@ impl EvidenceFolder {
             let file = file?;
             match file.file_name().to_string_lossy().parse() {
                 Ok(period) => drop(sizes.insert(Period(period), file.metadata()?.len())),
-                // Half written when the process was killed.
+                // Half written when the process was killed, or set aside as damaged.
                 Err(_) => fs::remove_file(file.path())?,
             }
         }
@@ -109,8 +116,22 @@ mod tests {
         assert!(kept().eq(3..=50));
 
         let large = fs::File::create(evidence_folder.path(Period(51))).unwrap();
-        large.set_len(MAX_EVIDENCE_BYTES as u64 - 10).unwrap();
+        large
+            .set_len(MAX_EVIDENCE_BYTES as u64 - 2 * (5 + checked::OVERHEAD_BYTES as u64))
+            .unwrap();
         evidence_folder.save(Period(52), b"votes").unwrap();
         assert!(kept().eq(50..=52));
+    }
+
+    #[test]
+    fn damaged_evidence_is_not_offered() {
+        let data_dir = tempfile::tempdir().unwrap();
+        let folder = EvidenceFolder::new(data_dir.path());
+        folder.save(Period(1), b"votes").unwrap();
+        assert_eq!(folder.read(Period(1)).unwrap(), b"votes");
+        let mut bytes = fs::read(folder.path(Period(1))).unwrap();
+        bytes[23] ^= 1;
+        fs::write(folder.path(Period(1)), bytes).unwrap();
+        assert_eq!(folder.read(Period(1)), None);
     }
 }

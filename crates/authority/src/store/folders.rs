@@ -78,3 +78,11 @@ pub fn sync(folder: &Path) -> Result<(), FileError> {
                 .map_err(|error| FileError::new(path, error))
         })
 }
+
+/// Removes the file if it is there.
+pub fn remove(path: &Path) -> Result<(), FileError> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(FileError::new(path, error)),
+        _ => Ok(()),
+    }
+}

@@ -1,20 +1,23 @@
 //! The three places where the protocol's records are kept.
 
+#[cfg(test)]
+mod damage_tests;
 mod folders;
+mod pledges;
 mod table;
 #[cfg(test)]
 mod tests;
 
 use std::{
-    fs::{self, File},
-    io,
+    collections::BTreeMap,
+    fs::File,
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use bytes::Bytes;
-use lanternway_files::config::{self, FileError};
-use lanternway_format::{Digest, PublicKey, Timestamp};
+use lanternway_files::{checked, config::FileError};
+use lanternway_format::{Digest, PublicKey, Timestamp, binary};
 use lanternway_protocol::{Place, Stored};
 use tracing::{info, warn};
 
@@ -24,9 +27,11 @@ use table::{Label, Table};
 const DISK_FILE: &str = "records.redb";
 const JOURNAL_FILE: &str = "journal.redb";
 
-/// Ends the name of a record in the keys folder.
-const PLEDGE_SUFFIX: &str = ".pledge";
-const MAX_PLEDGE_BYTES: u64 = 1 << 20;
+/// How many commits the journal had when the authority last acted on it. The database takes damage
+/// to its latest commit for a write cut short, and quietly goes back to the one before. From that
+/// older journal the authority could sign a second, different message.
+const COUNT_FILE: &str = "journal.count";
+const MAX_COUNT_BYTES: u64 = 16;
 
 /// A record's new value, or `None` to forget it.
 pub struct Change {
@@ -38,6 +43,7 @@ pub struct Change {
 pub struct Store {
     disk: Table,
     journal: Table,
+    count_file: PathBuf,
     keys: PathBuf,
     _locks: [File; 3],
 }
@@ -58,26 +64,19 @@ impl Store {
         ];
         folders::check_private(&runtime_dir, &locks[2])?;
 
-        let mut disk = Table::at(&config.data_dir.join(DISK_FILE));
-        let on_disk = disk.label().map_err(|error| {
-            FileError::new(&error.path, format!("{}; if it is damaged, delete data_dir, and the authority will catch up from its peers", error.cause))
-        })?;
+        let disk = Table::open(&config.data_dir.join(DISK_FILE))?;
         let mut label = Label {
             network,
             identity,
             boot: folders::boot_id(),
             run: Timestamp::now(),
         };
-        if on_disk
-            .as_ref()
-            .is_some_and(|old| !old.has_owner_of(&label))
-        {
+        if disk.label().is_some_and(|old| !old.has_owner_of(&label)) {
             let cause = "this folder belongs to another authority or network";
             return Err(FileError::new(&config.data_dir, cause));
         }
-        let disk_run = on_disk.map_or(Timestamp(0), |old| old.run);
+        let disk_run = disk.label().map_or(Timestamp(0), |old| old.run);
 
-        let journal_path = runtime_dir.join(JOURNAL_FILE);
         let in_memory = folders::is_in_memory(&locks[2]);
         if !in_memory {
             warn!(
@@ -85,52 +84,66 @@ impl Store {
                 runtime_dir.display()
             );
         }
-        let in_journal = Table::at(&journal_path).label().ok().flatten();
-        let believed = in_journal.filter(|old| in_memory && old.is_unbroken(&label, disk_run));
-        if believed.is_none() {
-            info!("starting with a new journal");
-            remove(&journal_path)?;
-        }
-        let mut journal = Table::at(&journal_path);
-
-        // The journal first: a crash between the two must not make it look older than the disk.
-        let latest_run = believed.map_or(disk_run, |old| old.run);
+        let is_believed = |old: &Label| in_memory && old.is_unbroken(&label, disk_run);
+        let journal = open_journal(&runtime_dir, is_believed)?;
+        let latest_run = journal.label().map_or(disk_run, |old| old.run);
         label.run = label.run.max(latest_run + Duration::from_millis(1));
-        journal.set_label(&label)?;
-        disk.set_label(&label)?;
-        folders::sync(&config.data_dir)?;
 
-        let mut stored = read_pledges(&config.keys)?;
-        for (place, table) in [(Place::Disk, &mut disk), (Place::Journal, &mut journal)] {
-            stored.extend(
-                table
-                    .records()?
-                    .into_iter()
-                    .map(|(key, value)| ((place, key), value)),
-            );
+        let mut stored = Stored::new();
+        let pledges = pledges::read_all(&config.keys)?.into_iter();
+        stored.extend(pledges.map(|(key, value)| ((Place::Keys, key), value)));
+        for (place, table) in [(Place::Disk, &disk), (Place::Journal, &journal)] {
+            let records = table.records().clone().into_iter();
+            stored.extend(records.map(|(key, value)| ((place, key), value)));
         }
-        let store = Self {
+        let mut store = Self {
             disk,
             journal,
+            count_file: runtime_dir.join(COUNT_FILE),
             keys: config.keys.clone(),
             _locks: locks,
         };
+        // The journal first: a crash between the two must not make it look older than the disk.
+        store.journal.set_label(&label)?;
+        store.count_commits()?;
+        store.disk.set_label(&label)?;
+        folders::sync(&config.data_dir)?;
         Ok((store, stored))
     }
 
     /// Makes the changes durable, with one sync of the disk. After an error it may be called again.
     pub fn apply(&mut self, changes: &[Change]) -> Result<(), FileError> {
         let at = |place| changes.iter().filter(move |change| change.place == place);
+        let last_values = |place| -> BTreeMap<_, _> {
+            let mut values = BTreeMap::new();
+            values.extend(at(place).map(|change| (&change.key[..], change.value.as_ref())));
+            values
+        };
         for change in at(Place::Keys) {
-            let path = self.keys.join(format!("{}{PLEDGE_SUFFIX}", change.key));
-            match &change.value {
-                Some(value) => config::write_atomically(&path, value)?,
-                None => remove(&path).and_then(|()| folders::sync(&self.keys))?,
-            }
+            pledges::write(&self.keys, &change.key, change.value.as_deref())?;
+        }
+        let (disk, journal) = (last_values(Place::Disk), last_values(Place::Journal));
+        if !disk.is_empty() {
+            self.disk.apply(&disk)?;
         }
         // The journal last, since it vouches for what the disk should hold.
-        self.disk.apply(at(Place::Disk))?;
-        self.journal.apply(at(Place::Journal))
+        if !journal.is_empty() {
+            self.journal.apply(&journal)?;
+            self.count_commits()?;
+        }
+        Ok(())
+    }
+
+    /// The names of the files that were found damaged since the start.
+    pub fn set_aside(&self) -> Vec<&'static str> {
+        let tables = [(&self.disk, DISK_FILE), (&self.journal, JOURNAL_FILE)].into_iter();
+        tables
+            .filter_map(|(table, name)| table.was_set_aside().then_some(name))
+            .collect()
+    }
+
+    fn count_commits(&self) -> Result<(), FileError> {
+        checked::write(&self.count_file, &binary::seal(&self.journal.commits()))
     }
 }
 
@@ -141,34 +154,34 @@ impl Label {
 
     /// Whether a journal with this label saw everything up to the run that is starting. One that
     /// is older than the disk missed a run, made with another runtime folder or on another host.
+    /// One that is newer than the disk must not be dated in the future, where it would look newer
+    /// than any run that it missed.
     fn is_unbroken(&self, starting: &Self, disk_run: Timestamp) -> bool {
         self.has_owner_of(starting)
             && !self.boot.is_empty()
             && self.boot == starting.boot
-            && self.run >= disk_run
+            && (self.run == disk_run || (disk_run..=starting.run).contains(&self.run))
     }
 }
 
-fn read_pledges(folder: &Path) -> Result<Stored, FileError> {
-    let named = |error| FileError::new(folder, error);
-    let mut stored = Stored::new();
-    for entry in fs::read_dir(folder).map_err(named)? {
-        let entry = entry.map_err(named)?;
-        if let Some(key) = entry
-            .file_name()
-            .to_string_lossy()
-            .strip_suffix(PLEDGE_SUFFIX)
-        {
-            let value = config::read_bytes(&entry.path(), MAX_PLEDGE_BYTES)?;
-            stored.insert((Place::Keys, key.into()), value.into());
+/// Reads the journal, or starts a new one unless it surely holds all that earlier runs said.
+fn open_journal(folder: &Path, is_believed: impl Fn(&Label) -> bool) -> Result<Table, FileError> {
+    let path = folder.join(JOURNAL_FILE);
+    let mut journal = Table::open(&path)?;
+    if journal.label().is_some_and(is_believed) && journal.commits() > 0 {
+        let count = checked::read(&folder.join(COUNT_FILE), MAX_COUNT_BYTES).ok();
+        let count = count.and_then(|count| binary::open::<u64>(&count).ok());
+        // One more than the count is a commit that a kill kept from being acted on.
+        if count.is_none_or(|count| journal.commits() < count) {
+            journal.discard_as_damaged("it may lack its latest records")?;
         }
+    } else if journal.label().is_some() {
+        drop(journal);
+        folders::remove(&path)?;
+        journal = Table::open(&path)?;
     }
-    Ok(stored)
-}
-
-fn remove(path: &Path) -> Result<(), FileError> {
-    match fs::remove_file(path) {
-        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(FileError::new(path, error)),
-        _ => Ok(()),
+    if journal.label().is_none() {
+        info!("starting with a new journal");
     }
+    Ok(journal)
 }

@@ -1,20 +1,25 @@
-//! One file of keys and values, changed in durable transactions.
+//! One file of keys and values, changed in durable transactions, and checked whole when opened.
 
-use std::path::{Path, PathBuf};
+use std::{
+    collections::BTreeMap,
+    io::ErrorKind,
+    panic::{AssertUnwindSafe, catch_unwind},
+    path::{Path, PathBuf},
+};
 
 use bytes::Bytes;
-use lanternway_files::config::FileError;
-use lanternway_files::take_over;
+use lanternway_files::{checked, config::FileError, take_over};
 use lanternway_format::{Digest, PublicKey, Timestamp, binary};
 use redb::{
     Database, DatabaseError, ReadableDatabase as _, ReadableTable as _, TableDefinition, TableError,
 };
 use serde::{Deserialize, Serialize};
-
-use super::Change;
+use tracing::error;
 
 const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("records");
 const LABEL: TableDefinition<(), &[u8]> = TableDefinition::new("label");
+/// Files of release 0.1 have none.
+const SUMMARY: TableDefinition<(), &[u8]> = TableDefinition::new("summary");
 
 /// Records are read once, at the start, so a cache would only hold copies.
 const CACHE_BYTES: usize = 1 << 20;
@@ -29,95 +34,231 @@ pub struct Label {
     pub run: Timestamp,
 }
 
+/// The library's own checksums aren't enough: a write copies a page without checking it, and gives
+/// any damage in it a fresh, valid checksum. This one is kept from what was meant to be written.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Summary {
+    commits: u64,
+    /// The exclusive or of each record's digest, so that a change costs no more than its size.
+    checksum: [u8; 32],
+}
+
+impl Summary {
+    fn toggle(&mut self, key: &str, value: &[u8]) {
+        let digest = Digest::of_value(&(key, Digest::of(value)));
+        for (sum, byte) in self.checksum.iter_mut().zip(digest.0) {
+            *sum ^= byte;
+        }
+    }
+}
+
 pub struct Table {
     path: PathBuf,
     /// `None` after a failure: the library takes no more writes until it has checked the file.
     database: Option<Database>,
+    label: Option<Label>,
+    /// A copy of the file's content, from which a damaged file is written anew.
+    records: BTreeMap<String, Bytes>,
+    summary: Summary,
+    /// Whether the file was replaced, and doesn't have the records yet.
+    is_blank: bool,
+    was_set_aside: bool,
+}
+
+enum Failure {
+    Damaged(String),
+    /// The disk is full, say. The file may be sound.
+    Unusable(redb::Error),
 }
 
 impl Table {
-    /// The table in this file, which is created at its first use.
-    pub fn at(path: &Path) -> Self {
-        Self {
+    /// Reads the table in this file. It is empty if there is no file, or a damaged one.
+    pub fn open(path: &Path) -> Result<Self, FileError> {
+        let mut table = Self {
             path: path.into(),
             database: None,
+            label: None,
+            records: BTreeMap::new(),
+            summary: Summary::default(),
+            is_blank: false,
+            was_set_aside: false,
+        };
+        match with(path, &mut table.database, read) {
+            Ok(content) => (table.label, table.records, table.summary) = content,
+            Err(failure) => table.recover(failure)?,
         }
+        Ok(table)
     }
 
-    pub fn label(&mut self) -> Result<Option<Label>, FileError> {
-        let bytes = self.with(|database| match database.begin_read()?.open_table(LABEL) {
-            Err(TableError::TableDoesNotExist(_)) => Ok(None),
-            table => Ok(table?.get(())?.map(|label| label.value().to_vec())),
-        })?;
-        let label = bytes.map(|bytes| binary::open(&bytes)).transpose();
-        label.map_err(|error| FileError::new(&self.path, error))
+    pub fn label(&self) -> Option<&Label> {
+        self.label.as_ref()
+    }
+
+    pub fn records(&self) -> &BTreeMap<String, Bytes> {
+        &self.records
+    }
+
+    /// How many transactions made the file. Zero for a file of release 0.1.
+    pub fn commits(&self) -> u64 {
+        self.summary.commits
+    }
+
+    /// Whether a damaged file was set aside since the start.
+    pub fn was_set_aside(&self) -> bool {
+        self.was_set_aside
     }
 
     pub fn set_label(&mut self, label: &Label) -> Result<(), FileError> {
-        self.with(|database| {
-            let transaction = database.begin_write()?;
-            transaction
-                .open_table(LABEL)?
-                .insert((), &binary::seal(label)[..])?;
-            transaction.open_table(RECORDS)?;
-            Ok(transaction.commit()?)
-        })
+        self.label = Some(label.clone());
+        self.apply(&BTreeMap::new())
     }
 
-    /// Every record, in order of key.
-    pub fn records(&mut self) -> Result<Vec<(String, Bytes)>, FileError> {
-        self.with(|database| {
-            let table = database.begin_read()?.open_table(RECORDS)?;
-            let copy = Bytes::copy_from_slice;
-            (table.iter()?)
-                .map(|record| {
-                    Ok(record.map(|(key, value)| (key.value().into(), copy(value.value())))?)
-                })
-                .collect()
-        })
-    }
-
-    /// Makes all the changes durable, with one sync. After an error it may be called again.
-    pub fn apply<'a>(
-        &mut self,
-        changes: impl Iterator<Item = &'a Change>,
-    ) -> Result<(), FileError> {
-        let mut changes = changes.peekable();
-        if changes.peek().is_none() {
-            return Ok(());
+    /// Makes all the changes durable, with one sync; `None` forgets a record. After an error it
+    /// may be called again.
+    pub fn apply(&mut self, changes: &BTreeMap<&str, Option<&Bytes>>) -> Result<(), FileError> {
+        let mut summary = self.summary;
+        summary.commits += 1;
+        for (key, value) in changes {
+            for old_or_new in self.records.get(*key).into_iter().chain(*value) {
+                summary.toggle(key, old_or_new);
+            }
         }
-        self.with(|database| {
+        if let Err(failure) = self.write(changes, summary) {
+            self.recover(failure)?;
+            self.write(changes, summary)
+                .map_err(|failure| self.error(failure))?;
+        }
+        for (key, value) in changes {
+            match value {
+                Some(value) => self.records.insert((*key).into(), (*value).clone()),
+                None => self.records.remove(*key),
+            };
+        }
+        (self.summary, self.is_blank) = (summary, false);
+        Ok(())
+    }
+
+    /// Sets the file aside, and goes on without its records.
+    pub fn discard_as_damaged(&mut self, cause: &str) -> Result<(), FileError> {
+        self.recover(Failure::Damaged(cause.into()))?;
+        (self.label, self.records, self.summary) = Default::default();
+        Ok(())
+    }
+
+    fn write(
+        &mut self,
+        changes: &BTreeMap<&str, Option<&Bytes>>,
+        summary: Summary,
+    ) -> Result<(), Failure> {
+        let lacking = self.records.iter().take_while(|_| self.is_blank);
+        let lacking = lacking.map(|(key, value)| (&key[..], Some(value)));
+        let changes = changes.iter().map(|(key, value)| (*key, *value));
+        let label = self.label.as_ref().map(binary::seal);
+        with(&self.path, &mut self.database, |database| {
             let transaction = database.begin_write()?;
             let mut table = transaction.open_table(RECORDS)?;
-            for Change { key, value, .. } in changes {
+            for (key, value) in lacking.chain(changes) {
                 match value {
-                    Some(value) => table.insert(&key[..], &value[..])?,
-                    None => table.remove(&key[..])?,
+                    Some(value) => table.insert(key, &value[..])?,
+                    None => table.remove(key)?,
                 };
             }
             drop(table);
+            if let Some(label) = label {
+                transaction.open_table(LABEL)?.insert((), &label[..])?;
+            }
+            (transaction.open_table(SUMMARY)?).insert((), &binary::seal(&summary)[..])?;
             Ok(transaction.commit()?)
         })
     }
 
-    fn with<T>(
-        &mut self,
-        work: impl FnOnce(&Database) -> Result<T, redb::Error>,
-    ) -> Result<T, FileError> {
-        let open = || {
-            Database::builder()
-                .set_cache_size(CACHE_BYTES)
-                .create(&self.path)
+    /// Makes way for a new file if this one is damaged. Any other failure is an error.
+    fn recover(&mut self, failure: Failure) -> Result<(), FileError> {
+        let Failure::Damaged(cause) = failure else {
+            return Err(self.error(failure));
         };
-        let is_taken = |error: &_| matches!(error, DatabaseError::DatabaseAlreadyOpen);
-        let named = |error: redb::Error| FileError::new(&self.path, error);
-        let database = self
-            .database
-            .take()
-            .map_or_else(|| take_over(open, is_taken), Ok);
-        let database = database.map_err(|error| named(error.into()))?;
-        let outcome = work(&database).map_err(named)?;
-        self.database = Some(database);
+        self.database = None;
+        let aside = checked::set_aside(&self.path)?;
+        let (path, aside) = (self.path.display(), aside.display());
+        error!("{path} is damaged ({cause}), and was set aside as {aside}; check the hardware");
+        (self.is_blank, self.was_set_aside) = (true, true);
+        Ok(())
+    }
+
+    fn error(&self, failure: Failure) -> FileError {
+        match failure {
+            Failure::Damaged(cause) => FileError::new(&self.path, cause),
+            Failure::Unusable(error) => FileError::new(&self.path, error),
+        }
+    }
+}
+
+type Content = (Option<Label>, BTreeMap<String, Bytes>, Summary);
+
+fn read(database: &Database) -> Result<Content, redb::Error> {
+    let damaged = |cause: &dyn ToString| redb::Error::Corrupted(cause.to_string());
+    let transaction = database.begin_read()?;
+    let single = |table| match transaction.open_table::<(), &[u8]>(table) {
+        Err(TableError::TableDoesNotExist(_)) => Ok::<_, redb::Error>(None),
+        table => Ok(table?.get(())?.map(|value| value.value().to_vec())),
+    };
+    let (label, stated) = (single(LABEL)?, single(SUMMARY)?);
+    if label.is_none() && stated.is_none() {
+        return Ok(Content::default());
+    }
+    let label = binary::open(&label.unwrap_or_default()).map_err(|error| damaged(&error))?;
+    let (mut records, mut summary) = (BTreeMap::new(), Summary::default());
+    for record in transaction.open_table(RECORDS)?.iter()? {
+        let (key, value) = record?;
+        summary.toggle(key.value(), value.value());
+        records.insert(key.value().into(), Bytes::copy_from_slice(value.value()));
+    }
+    if let Some(stated) = stated {
+        let stated: Summary = binary::open(&stated).map_err(|error| damaged(&error))?;
+        summary.commits = stated.commits;
+        if summary != stated {
+            return Err(damaged(&"its records' checksum is wrong"));
+        }
+    }
+    Ok((Some(label), records, summary))
+}
+
+/// Does the work on the open file, which is left closed after any failure.
+fn with<T>(
+    path: &Path,
+    open_file: &mut Option<Database>,
+    work: impl FnOnce(&Database) -> Result<T, redb::Error>,
+) -> Result<T, Failure> {
+    let open = || {
+        Database::builder()
+            .set_cache_size(CACHE_BYTES)
+            .set_check_integrity_on_open(true)
+            .create(path)
+    };
+    let is_taken = |error: &_| matches!(error, DatabaseError::DatabaseAlreadyOpen);
+    let attempt = || {
+        let database = (open_file.take()).map_or_else(|| take_over(open, is_taken), Ok)?;
+        let outcome = work(&database)?;
+        *open_file = Some(database);
         Ok(outcome)
+    };
+    // The library may panic on a page that was damaged after it checked the file.
+    match catch_unwind(AssertUnwindSafe(attempt)) {
+        Ok(Ok(outcome)) => Ok(outcome),
+        Ok(Err(error)) if is_damage(&error) => Err(Failure::Damaged(error.to_string())),
+        Ok(Err(error)) => Err(Failure::Unusable(error)),
+        Err(_panic) => Err(Failure::Damaged("a page can't be read".into())),
+    }
+}
+
+fn is_damage(error: &redb::Error) -> bool {
+    use redb::Error::{DatabaseAlreadyOpen, Io, PreviousIo, ValueTooLarge};
+    match error {
+        Io(error) => matches!(
+            error.kind(),
+            ErrorKind::InvalidData | ErrorKind::UnexpectedEof
+        ),
+        DatabaseAlreadyOpen | PreviousIo | ValueTooLarge(_) => false,
+        _ => true,
     }
 }

@@ -1,3 +1,5 @@
+use std::fs;
+
 use tempfile::TempDir;
 
 use super::*;
@@ -6,17 +8,23 @@ const NETWORK: Digest = Digest([1; 32]);
 const IDENTITY: PublicKey = PublicKey([2; 32]);
 const PLACES: [Place; 3] = [Place::Disk, Place::Journal, Place::Keys];
 
-struct Folders {
-    config: Config,
+pub struct Folders {
+    pub config: Config,
     _temporary: [TempDir; 2],
 }
 
 impl Folders {
     fn new() -> Self {
-        let (disk, memory) = (
-            TempDir::new().unwrap(),
-            TempDir::new_in("/dev/shm").unwrap(),
-        );
+        Self::on(TempDir::new().unwrap())
+    }
+
+    /// For tests that sync thousands of times.
+    pub fn in_memory() -> Self {
+        Self::on(TempDir::new_in("/dev/shm").unwrap())
+    }
+
+    fn on(disk: TempDir) -> Self {
+        let memory = TempDir::new_in("/dev/shm").unwrap();
         let (at, unused) = (|name| disk.path().join(name), ([127, 0, 0, 1], 0).into());
         let mut config = Config::new(at("network"), at("keys"), at("data"), unused, unused);
         config.runtime_dir = Some(memory.path().join("run"));
@@ -26,7 +34,7 @@ impl Folders {
         }
     }
 
-    fn open(&self) -> Result<(Store, Stored), FileError> {
+    pub fn open(&self) -> Result<(Store, Stored), FileError> {
         Store::open(&self.config, NETWORK, IDENTITY)
     }
 
@@ -45,12 +53,12 @@ impl Folders {
             .collect()
     }
 
-    fn journal(&self) -> PathBuf {
+    pub fn journal(&self) -> PathBuf {
         self.config.runtime_dir.as_ref().unwrap().join(JOURNAL_FILE)
     }
 }
 
-fn change(place: Place, key: &str, value: Option<&'static str>) -> Change {
+pub fn change(place: Place, key: &str, value: Option<&'static str>) -> Change {
     Change {
         place,
         key: key.into(),
@@ -91,10 +99,10 @@ fn a_journal_outlives_a_lost_disk() {
 fn a_journal_from_another_boot_is_discarded() {
     let folders = Folders::new();
     folders.run();
-    let mut journal = Table::at(&folders.journal());
+    let mut journal = Table::open(&folders.journal()).unwrap();
     let label = Label {
         boot: "another".into(),
-        ..journal.label().unwrap().unwrap()
+        ..journal.label().unwrap().clone()
     };
     journal.set_label(&label).unwrap();
     drop(journal);
@@ -112,17 +120,32 @@ fn a_journal_that_missed_a_run_is_discarded() {
 }
 
 #[test]
-fn a_damaged_journal_is_discarded_and_a_damaged_disk_is_named() {
+fn a_journal_dated_in_the_future_is_discarded_unless_the_disk_agrees() {
     let folders = Folders::new();
     folders.run();
+    let mut journal = Table::open(&folders.journal()).unwrap();
+    let mut label = journal.label().unwrap().clone();
+    label.run = label.run + Duration::from_secs(86_400);
+    journal.set_label(&label).unwrap();
+    drop(journal);
+    assert_eq!(folders.surviving_places(), [Place::Disk, Place::Keys]);
+}
+
+#[test]
+fn a_damaged_journal_and_a_damaged_disk_are_set_aside() {
+    let folders = Folders::new();
+    folders.run();
+    let disk = folders.config.data_dir.join(DISK_FILE);
     fs::write(folders.journal(), [0x55; 10_000]).unwrap();
     assert_eq!(folders.surviving_places(), [Place::Disk, Place::Keys]);
-    fs::write(folders.config.data_dir.join(DISK_FILE), [0x55; 10_000]).unwrap();
-    let error = folders.open().err().unwrap();
-    assert!(
-        error.path.ends_with(DISK_FILE) && error.cause.contains("delete data_dir"),
-        "{error}"
-    );
+    fs::write(&disk, [0x55; 10_000]).unwrap();
+    assert_eq!(folders.surviving_places(), [Place::Keys]);
+    for path in [folders.journal(), disk] {
+        assert_eq!(
+            fs::read(checked::aside_path(&path)).unwrap(),
+            [0x55; 10_000]
+        );
+    }
 }
 
 #[test]
@@ -222,5 +245,20 @@ fn the_first_format_of_the_disk_opens() {
     fs::create_dir(&folders.config.data_dir).unwrap();
     fs::write(folders.config.data_dir.join(DISK_FILE), file).unwrap();
     let expected = Stored::from([((Place::Disk, "key".into()), "value".into())]);
+    assert_eq!(folders.open().unwrap().1, expected);
+}
+
+#[test]
+fn a_pledge_without_a_checksum_is_read_and_given_one() {
+    let folders = Folders::new();
+    let path = folders.config.keys.join("pledge-1.pledge");
+    fs::create_dir(&folders.config.keys).unwrap();
+    fs::write(&path, [1, 7, 9]).unwrap();
+    let expected = Stored::from([((Place::Keys, "pledge-1".into()), vec![1, 7, 9].into())]);
+    assert_eq!(folders.open().unwrap().1, expected);
+    assert_eq!(
+        fs::read(&path).unwrap(),
+        checked::wrap(&[1, 7, 9]).repeat(2)
+    );
     assert_eq!(folders.open().unwrap().1, expected);
 }
