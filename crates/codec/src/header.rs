@@ -56,6 +56,8 @@ pub(crate) fn code(
         position_weights: header.position_weights(old.position_weights, new.position_weights),
         handovers: header.list(old.handovers.clone(), new.handovers.clone())?,
         keys: header.list(old.keys.clone(), new.keys.clone())?,
+        earlier_revocations: Vec::new(),
+        next_handover: None,
         retired: Default::default(),
         entries: Vec::new(),
     })

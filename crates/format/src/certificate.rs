@@ -5,8 +5,8 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, FieldError, Period, PublicKey, Purpose, Schedule, Seat, SecretKey, Signature,
-    Statement, Timestamp, text::Fields,
+    Digest, FieldError, Period, PublicKey, Purpose, Revocation, Schedule, Seat, SecretKey,
+    Signature, Statement, Timestamp, text::Fields,
 };
 
 /// An identity key's word that a signing key speaks for it.
@@ -64,6 +64,11 @@ impl KeyCertificate {
     pub fn covers(&self, schedule: &Schedule, period: Period) -> bool {
         Timestamp::from_secs(self.from) < schedule.valid_until(period)
             && schedule.valid_after(period) < Timestamp::from_secs(self.until)
+    }
+
+    /// Keys with a lower serial than this are revoked by it. A key never revokes itself.
+    pub fn revokes(&self) -> u32 {
+        self.revokes_below.min(self.serial)
     }
 
     pub(crate) fn statement(&self) -> Statement {
@@ -155,6 +160,17 @@ pub struct KeyRecord {
     pub floor: u32,
     /// The height of the first document with this floor.
     pub floor_since: u64,
-    /// The certificate with the highest serial that it has voted with.
+    /// The certificate with the highest serial that a vote has shown for it.
     pub certificate: KeyCertificate,
+}
+
+impl KeyRecord {
+    /// The authority's latest revocation, if it has made any.
+    pub fn revocation(&self) -> Option<Revocation> {
+        (self.floor > 0).then_some(Revocation {
+            seat: self.seat,
+            below: self.floor,
+            since: self.floor_since,
+        })
+    }
 }

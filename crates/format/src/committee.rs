@@ -296,6 +296,15 @@ impl FromStr for Handover {
     }
 }
 
+/// The hand-over that a document names as the next. No descendant of it names another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NextHandover {
+    /// The period of the first document that named it.
+    pub named_in: Period,
+    /// With a quorum's approvals.
+    pub handover: Handover,
+}
+
 const MAX_ADDRESS_BYTES: usize = 300;
 
 pub(crate) fn check_url(url: &str) -> Result<(), FieldError> {

@@ -11,8 +11,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Endorsement, Entry, Fingerprint, Flags, Handover, KeyRecord, ParseError, Period,
-    PublicKey, Role, Seat, Timestamp, Word, text,
+    Digest, Endorsement, Entry, Fingerprint, Flags, Handover, KeyRecord, NextHandover, ParseError,
+    Period, PublicKey, Revocation, Role, Seat, Timestamp, Word, text,
 };
 
 /// A document with a quorum of good signatures. Only [`Trust::verify`](crate::Trust::verify) makes
@@ -195,6 +195,11 @@ pub struct Body {
     pub handovers: Vec<Handover>,
     /// The authorities' signing keys, in order of seat.
     pub keys: Vec<KeyRecord>,
+    /// Revocations older than those in `keys`, while a batch from their time could still be
+    /// merged. In order of seat, then of age.
+    pub earlier_revocations: Vec<Revocation>,
+    /// The hand-over that is about to start.
+    pub next_handover: Option<NextHandover>,
     /// Keys that are retired for good, each with its age then, in documents. Only the annex has them.
     pub retired: BTreeMap<Fingerprint, u32>,
     /// Relays and caches, in order of identity bytes.

@@ -80,6 +80,10 @@ pub enum Purpose {
     ViewChange,
     /// An authority ties a peer connection to its signing key.
     Link,
+    /// An identity key ranks a hand-over above those that it approved before.
+    HandoverRank,
+    /// An authority knows that no other hand-over can take this one's place.
+    Confirmation,
 }
 
 impl Purpose {
@@ -101,6 +105,8 @@ impl Purpose {
             Self::Commit => "commit",
             Self::ViewChange => "view-change",
             Self::Link => "link",
+            Self::HandoverRank => "handover-rank",
+            Self::Confirmation => "confirmation",
         }
     }
 }

@@ -20,6 +20,7 @@ pub mod limits;
 mod network;
 pub mod probe;
 mod receipt;
+mod revocation;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod text;
@@ -27,7 +28,9 @@ mod time;
 mod trust;
 
 pub use certificate::{Endorsement, KeyCertificate, KeyRecord, Signer};
-pub use committee::{Committee, CommitteeError, Handover, HandoverError, Member, Seat};
+pub use committee::{
+    Committee, CommitteeError, Handover, HandoverError, Member, NextHandover, Seat,
+};
 pub use descriptor::{Descriptor, DescriptorError, SignedDescriptor};
 pub use document::{Body, Document, DocumentId, Position, PositionWeights, UnverifiedDocument};
 pub use entry::{Allowance, Entry, Flags, Profile, Role, Standing};
@@ -38,6 +41,7 @@ pub use keys::{
 pub use limits::{MAX_DESCRIPTOR_BYTES, MAX_DOCUMENT_BYTES, MAX_ENTRIES};
 pub use network::{Network, NetworkError, NetworkFile};
 pub use receipt::{BatchHeader, MAX_BATCH_DESCRIPTORS, Receipt, ReceiptError, Stamp};
+pub use revocation::{MAX_BATCH_LEAD, Revocation, Revoked};
 pub use text::ParseError;
 pub use time::{AgeError, Period, STALE_PERIODS, Schedule, Timestamp, rfc3339};
 pub use trust::{EndorsementError, Trust, VerifyError};

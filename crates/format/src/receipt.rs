@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Endorsement, EndorsementError, Network, Period, Purpose, Seat, Statement, Trust,
+    Digest, Endorsement, EndorsementError, Network, Period, Purpose, Revoked, Seat, Statement,
+    Trust,
     binary::{self, BinaryError},
 };
 
@@ -94,7 +95,11 @@ impl Receipt {
                 &stamp.endorsement,
             )
         });
-        trust.check_quorum(self.batch.epoch, self.batch.height, signed)?;
+        trust.check_quorum(
+            self.batch.epoch,
+            Revoked::BeforeBatch(self.batch.height),
+            signed,
+        )?;
         Ok(self.listed_from())
     }
 

@@ -14,8 +14,8 @@ use std::{
 
 use crate::{
     Body, Committee, DocumentId, Endorsement, Entry, FieldError, Handover, KeyCertificate,
-    KeyRecord, MAX_DOCUMENT_BYTES, MAX_ENTRIES, Period, PositionWeights, Profile, Role, Seat,
-    UnverifiedDocument, limits::MAX_OTHER_LINES,
+    KeyRecord, MAX_DOCUMENT_BYTES, MAX_ENTRIES, NextHandover, Period, PositionWeights, Profile,
+    Revocation, Role, Seat, UnverifiedDocument, limits::MAX_OTHER_LINES,
 };
 
 const FIRST_LINE: &str = "lanternway-directory 1";
@@ -88,6 +88,12 @@ pub(crate) fn render_header(body: &Body) -> Vec<u8> {
     } in &body.keys
     {
         line!(out, "key {seat} {floor} {floor_since} {certificate}");
+    }
+    for Revocation { seat, below, since } in &body.earlier_revocations {
+        line!(out, "revoked {seat} {below} {since}");
+    }
+    if let Some(NextHandover { named_in, handover }) = &body.next_handover {
+        line!(out, "next-handover {named_in} {handover}");
     }
     out
 }
@@ -215,6 +221,17 @@ fn read_line(
             floor_since: fields.next("a height")?,
             certificate: KeyCertificate::read(fields)?,
         }),
+        "revoked" => body.earlier_revocations.push(Revocation {
+            seat: Seat(fields.next("a seat")?),
+            below: fields.next("a serial number")?,
+            since: fields.next("a height")?,
+        }),
+        "next-handover" => {
+            body.next_handover = Some(NextHandover {
+                named_in: Period(fields.next("a period")?),
+                handover: Handover::read(fields)?,
+            });
+        }
         "signature" => signatures.push(Endorsement {
             seat: Seat(fields.next("a seat")?),
             certificate: KeyCertificate::read(fields)?,

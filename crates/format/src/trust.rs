@@ -6,8 +6,9 @@ use std::{
 };
 
 use crate::{
-    Committee, Digest, Document, Endorsement, Handover, HandoverError, KeyCertificate, KeyRecord,
-    Network, Period, PublicKey, Purpose, Seat, Statement, UnverifiedDocument, Word, verify_all,
+    Committee, Digest, Document, Endorsement, Handover, HandoverError, KeyCertificate, Network,
+    Period, PublicKey, Purpose, Revoked, Seat, Statement, UnverifiedDocument, Word,
+    revocation::Revocations, verify_all,
 };
 
 /// Certificates remembered as good. Far more than are ever in use at once.
@@ -22,7 +23,7 @@ pub struct Trust {
     handovers: Vec<Handover>,
     /// By epoch; one more than `handovers`.
     committees: Vec<Arc<Committee>>,
-    keys: Vec<(PublicKey, KeyRecord)>,
+    revocations: Revocations,
     newest: Period,
     good_certificates: Arc<Mutex<HashSet<(PublicKey, KeyCertificate)>>>,
 }
@@ -35,7 +36,7 @@ impl Trust {
             committees: vec![Arc::new(network.founders().clone())],
             network,
             handovers: Vec::new(),
-            keys: Vec::new(),
+            revocations: Revocations::default(),
             newest: Period(0),
             good_certificates: Arc::default(),
         }
@@ -89,6 +90,15 @@ impl Trust {
             committee,
             signatures.iter().map(|signature| (statement, signature)),
         )?;
+        // A document that passes over our newest was signed by authorities who didn't know that
+        // one's revocations. We must take it as they did, or we would part ways with them.
+        let passes_over =
+            (body.parent).map_or(body.height == 1, |parent| parent.period < self.newest);
+        let known = match (is_newer, passes_over) {
+            (false, _) => Revoked::Ignored,
+            (true, true) => Revoked::ForGood,
+            (true, false) => Revoked::ByNow,
+        };
         let counts = |Endorsement {
                           seat, certificate, ..
                       }: &&Endorsement| {
@@ -97,7 +107,7 @@ impl Trust {
                 .keys
                 .iter()
                 .any(|key| key.seat == *seat && certificate.serial < key.floor);
-            !(revoked_here || is_newer && self.is_revoked(identity, certificate, u64::MAX))
+            !(revoked_here || self.is_revoked(identity, certificate, known))
         };
         let (got, quorum) = (signatures.iter().filter(counts).count(), committee.quorum());
         if got < quorum {
@@ -120,10 +130,8 @@ impl Trust {
             return;
         };
         let committee = &extended.committees[body.handovers.len()];
-        let identified = |key: &KeyRecord| Some((committee.member(key.seat)?.identity, *key));
-        let keys = body.keys.iter().filter_map(identified).collect();
         *self = Self {
-            keys,
+            revocations: Revocations::of(body, committee),
             newest: body.period,
             ..extended
         };
@@ -154,12 +162,11 @@ impl Trust {
         Ok(trust)
     }
 
-    /// Checks signatures by members of `epoch`, made when the newest document had this height.
-    /// A key that was revoked only later still counts, so that evidence stays good.
+    /// Checks signatures by members of `epoch`, none of whose keys may be `revoked`.
     pub fn check<'a>(
         &self,
         epoch: u32,
-        height: u64,
+        revoked: Revoked,
         signed: impl IntoIterator<Item = (Statement, &'a Endorsement)> + Clone,
     ) -> Result<(), EndorsementError> {
         let committee = self
@@ -175,7 +182,7 @@ impl Trust {
             let member = committee
                 .member(*seat)
                 .ok_or(EndorsementError::NoSuchSeat(*seat))?;
-            if self.is_revoked(&member.identity, certificate, height) {
+            if self.is_revoked(&member.identity, certificate, revoked) {
                 return Err(EndorsementError::Revoked(member.name.clone()));
             }
         }
@@ -186,7 +193,7 @@ impl Trust {
     pub fn check_quorum<'a>(
         &self,
         epoch: u32,
-        height: u64,
+        revoked: Revoked,
         signed: impl IntoIterator<Item = (Statement, &'a Endorsement)> + Clone,
     ) -> Result<(), EndorsementError> {
         let seats: Vec<Seat> = signed
@@ -198,19 +205,12 @@ impl Trust {
         if seats.len() < quorum || !seats.is_sorted_by(|a, b| a < b) {
             return Err(EndorsementError::NoQuorum(quorum));
         }
-        self.check(epoch, height, signed)
+        self.check(epoch, revoked, signed)
     }
 
-    /// Whether a document below this height had revoked the key.
-    pub fn is_revoked(
-        &self,
-        identity: &PublicKey,
-        certificate: &KeyCertificate,
-        height: u64,
-    ) -> bool {
-        self.keys.iter().any(|(owner, key)| {
-            owner == identity && certificate.serial < key.floor && height > key.floor_since
-        })
+    /// Whether the documents have revoked this key of this authority.
+    pub fn is_revoked(&self, identity: &PublicKey, key: &KeyCertificate, when: Revoked) -> bool {
+        self.revocations.has(identity, key, when)
     }
 
     fn check_signatures<'a>(

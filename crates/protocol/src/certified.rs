@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use lanternway_format::{
     BatchHeader, DescriptorError, Digest, EndorsementError, MAX_BATCH_DESCRIPTORS,
-    MAX_DESCRIPTOR_BYTES, SignedDescriptor, Trust, binary,
+    MAX_DESCRIPTOR_BYTES, Revoked, SignedDescriptor, Trust, binary,
 };
 use lanternway_merge::Upload;
 
@@ -55,7 +55,7 @@ impl Certified {
                 &acceptance.endorsement,
             )
         });
-        trust.check_quorum(epoch, height, signed)?;
+        trust.check_quorum(epoch, Revoked::ByHeight(height.saturating_sub(1)), signed)?;
         Ok(self)
     }
 

@@ -1,7 +1,8 @@
 //! The signed statements of a round, and proofs that an authority contradicted itself.
 
 use lanternway_format::{
-    Digest, Endorsement, EndorsementError, Network, Period, Purpose, Seat, Signer, Statement, Trust,
+    Digest, Endorsement, EndorsementError, Network, Period, Purpose, Revoked, Seat, Signer,
+    Statement, Trust,
 };
 use serde::{Deserialize, Serialize};
 
@@ -72,7 +73,7 @@ impl Signed {
     pub fn check(&self, trust: &Trust) -> Result<(), EndorsementError> {
         trust.check(
             self.claim.epoch,
-            u64::MAX,
+            Revoked::ByNow,
             [(self.claim.statement(trust.network()), &self.endorsement)],
         )
     }
@@ -93,7 +94,7 @@ impl Quorum {
         let statement = self.claim.statement(trust.network());
         trust.check_quorum(
             self.claim.epoch,
-            u64::MAX,
+            Revoked::ByNow,
             self.endorsements.iter().map(|each| (statement, each)),
         )
     }
@@ -118,7 +119,7 @@ impl Equivocation {
         }
         let signed =
             [first, second].map(|each| (each.claim.statement(trust.network()), &each.endorsement));
-        trust.check(first.claim.epoch, 0, signed)?;
+        trust.check(first.claim.epoch, Revoked::Ignored, signed)?;
         Ok(first.seat())
     }
 }

@@ -4,7 +4,8 @@ use std::{collections::VecDeque, fmt, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lanternway_format::{
-    Body, Committee, Digest, Document, Network, Period, PublicKey, Seat, Signer, Trust, binary,
+    Body, Committee, Digest, Document, Network, Period, PublicKey, Revoked, Seat, Signer, Trust,
+    binary,
 };
 use serde::Serialize;
 
@@ -100,7 +101,7 @@ impl Context {
             signer.certificate.covers(self.network().schedule(), period)
                 && !self
                     .trust
-                    .is_revoked(&self.identity, &signer.certificate, u64::MAX)
+                    .is_revoked(&self.identity, &signer.certificate, Revoked::ByNow)
         };
         self.signers.iter().rfind(good).zip(self.seat())
     }

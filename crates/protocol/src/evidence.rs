@@ -4,8 +4,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use lanternway_format::{
-    Committee, Digest, EndorsementError, Handover, HandoverError, Period, Purpose, Seat, Trust,
-    UnverifiedDocument,
+    Committee, Digest, EndorsementError, Handover, HandoverError, Period, Purpose, Revoked, Seat,
+    Trust, UnverifiedDocument,
 };
 use lanternway_merge::{Ballot, Vote, VoteError, merge};
 use serde::{Deserialize, Serialize};
@@ -53,7 +53,7 @@ impl Evidence {
         });
         trust.check_quorum(
             epoch,
-            parent.map_or(0, |parent| parent.unverified_body().height),
+            Revoked::ByHeight(parent.map_or(0, |parent| parent.unverified_body().height)),
             signed,
         )?;
         let mut votes = Vec::new();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lanternway_format::{Member, PublicKey, Trust, Word};
+use lanternway_format::{Member, PublicKey, Revoked, Trust, Word};
 use lanternway_net::Endpoint;
 
 use super::tls::{Credential, Refusal};
@@ -57,7 +57,7 @@ impl Roster {
         if !self.others().any(|member| member.identity == *identity) {
             return Err(Refusal::Stranger(*identity));
         }
-        if self.trust.is_revoked(identity, certificate, u64::MAX) {
+        if self.trust.is_revoked(identity, certificate, Revoked::ByNow) {
             return Err(Refusal::Revoked(certificate.serial));
         }
         Ok(())

@@ -137,6 +137,8 @@ fn body() -> impl Strategy<Value = Body> {
                 .map(|entry| (entry.profile.identity, entry))
                 .collect();
             Body {
+                earlier_revocations: Vec::new(),
+                next_handover: None,
                 network: Digest(network.0),
                 period: Period(period),
                 valid_after,

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use lanternway_format::{Digest, PublicKey, Purpose};
+use lanternway_format::{Digest, PublicKey, Purpose, Revoked};
 
 use super::Round;
 use crate::{
@@ -143,7 +143,8 @@ impl Round {
         let signed = new_view.requests.iter().map(|Request { signed, .. }| {
             (signed.claim.statement(cx.network()), &signed.endorsement)
         });
-        cx.trust.check_quorum(self.epoch(), u64::MAX, signed)?;
+        cx.trust
+            .check_quorum(self.epoch(), Revoked::ByNow, signed)?;
         let highest = new_view
             .requests
             .iter()

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use lanternway_format::{BatchHeader, Digest, Period, PublicKey, Receipt, Seat, Stamp};
+use lanternway_format::{BatchHeader, Digest, Period, PublicKey, Receipt, Revoked, Seat, Stamp};
 
 use super::tickets::Tickets;
 use crate::{
@@ -103,8 +103,11 @@ impl Receipts {
         if from != cx.identity {
             let BatchHeader { epoch, period, .. } = open.batch.header;
             let statement = Acceptance::statement(cx.network(), period, batch, acceptance.mask);
-            cx.trust
-                .check(epoch, u64::MAX, [(statement, &acceptance.endorsement)])?;
+            cx.trust.check(
+                epoch,
+                Revoked::ByNow,
+                [(statement, &acceptance.endorsement)],
+            )?;
         }
         open.acceptances.insert(seat, acceptance);
         let accepted = accepted_by(cx.committee.quorum(), open.acceptances.values());
@@ -143,7 +146,7 @@ impl Receipts {
             let statement = Stamp::statement(cx.network(), selection, stamp.from);
             cx.trust.check(
                 open.batch.header.epoch,
-                u64::MAX,
+                Revoked::ByNow,
                 [(statement, &stamp.endorsement)],
             )?;
         }

@@ -1,0 +1,95 @@
+//! Which of an authority's signing keys are revoked, and for which signatures that matters.
+//!
+//! Every answer here follows from a signature's own content and one document. It never depends on
+//! when somebody first saw the signature, or two honest authorities would judge it differently.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Body, Committee, KeyCertificate, PublicKey, Seat};
+
+/// How many documents a batch's height may be ahead of the newest document of an authority that
+/// accepts, holds or stamps it.
+pub const MAX_BATCH_LEAD: u64 = 3;
+
+/// A document's record that some of an authority's signing keys no longer count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Revocation {
+    /// The authority.
+    pub seat: Seat,
+    /// Keys with a lower serial than this are revoked.
+    pub below: u32,
+    /// The height of the first document that said so.
+    pub since: u64,
+}
+
+/// Which revocations a signature is held against.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Revoked {
+    /// All in the newest document. For what its signer says to us now.
+    ByNow,
+    /// Those that no later document can pass over. For signatures that a peer gathered, who may
+    /// not have had our newest document when it did.
+    ForGood,
+    /// Those in the documents up to this height. For a vote on a parent of that height.
+    ByHeight(u64),
+    /// Those that came too early for a batch of this height. An authority may have stamped the
+    /// batch while it was [`MAX_BATCH_LEAD`] documents short of that height, so no revocation
+    /// from then on may take the batch's acceptances or stamps away.
+    BeforeBatch(u64),
+    /// None. For proofs of what a key once did.
+    Ignored,
+}
+
+/// The revocations of one document, by identity.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Revocations {
+    all: Vec<(PublicKey, Revocation)>,
+    /// The height up to which every later document has the same ancestors as this one.
+    common_height: u64,
+}
+
+impl Revocations {
+    pub fn of(body: &Body, committee: &Committee) -> Self {
+        let identified = |each: Revocation| Some((committee.member(each.seat)?.identity, each));
+        // A document that few have seen may be passed over. Its parent can't be, unless a period
+        // lies between the two in which a rival could be made. Rival chains last only while liars
+        // keep each from half of the honest authorities, so a few documents are margin enough.
+        let unsure = if body.follows_at_once() {
+            1
+        } else {
+            MAX_BATCH_LEAD
+        };
+        Self {
+            all: body.revocations().filter_map(identified).collect(),
+            common_height: body.height.saturating_sub(unsure),
+        }
+    }
+
+    pub fn has(&self, identity: &PublicKey, key: &KeyCertificate, when: Revoked) -> bool {
+        let applies = |since: u64| match when {
+            Revoked::ByNow => true,
+            Revoked::ForGood => since <= self.common_height,
+            Revoked::ByHeight(height) => since <= height,
+            Revoked::BeforeBatch(height) => since.saturating_add(MAX_BATCH_LEAD) < height,
+            Revoked::Ignored => false,
+        };
+        self.all.iter().any(|(owner, revocation)| {
+            owner == identity && key.serial < revocation.below && applies(revocation.since)
+        })
+    }
+}
+
+impl Body {
+    /// Each authority's latest revocation, then the earlier ones that still matter.
+    pub fn revocations(&self) -> impl Iterator<Item = Revocation> {
+        let latest = self.keys.iter().filter_map(crate::KeyRecord::revocation);
+        latest.chain(self.earlier_revocations.iter().copied())
+    }
+
+    /// Whether its parent is of the period just before. Then every later document descends from
+    /// that parent: four honest voters had it, and no rival fits between the two.
+    pub fn follows_at_once(&self) -> bool {
+        self.parent
+            .is_some_and(|parent| parent.period.next() == self.period)
+    }
+}
