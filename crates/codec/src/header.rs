@@ -58,6 +58,7 @@ pub(crate) fn code(
         keys: header.list(old.keys.clone(), new.keys.clone())?,
         earlier_revocations: Vec::new(),
         next_handover: None,
+        merge_plan: None,
         retired: Default::default(),
         entries: Vec::new(),
     })

@@ -181,6 +181,8 @@ pub struct Body {
     pub parent: Option<DocumentId>,
     /// The version of the merge's rules.
     pub merge_version: u32,
+    /// Absent until the network first changes merge versions.
+    pub merge_plan: Option<crate::MergePlan>,
     /// Whose votes were merged, ascending.
     pub voters: Vec<Seat>,
     /// The digest of those votes' digests.

@@ -80,6 +80,8 @@ pub enum Purpose {
     ViewChange,
     /// An authority ties a peer connection to its signing key.
     Link,
+    /// An identity key approves a change of the merge's version.
+    MergeOrder,
     /// An identity key ranks a hand-over above those that it approved before.
     HandoverRank,
     /// An authority knows that no other hand-over can take this one's place.
@@ -105,6 +107,7 @@ impl Purpose {
             Self::Commit => "commit",
             Self::ViewChange => "view-change",
             Self::Link => "link",
+            Self::MergeOrder => "merge-order",
             Self::HandoverRank => "handover-rank",
             Self::Confirmation => "confirmation",
         }

@@ -17,6 +17,7 @@ mod entry;
 mod field;
 mod keys;
 pub mod limits;
+mod merge_order;
 mod network;
 pub mod probe;
 mod receipt;
@@ -39,6 +40,7 @@ pub use keys::{
     Digest, Fingerprint, PublicKey, Purpose, SecretKey, Signature, Statement, verify_all,
 };
 pub use limits::{MAX_DESCRIPTOR_BYTES, MAX_DOCUMENT_BYTES, MAX_ENTRIES};
+pub use merge_order::{MergeOrder, MergeOrderError, MergePlan};
 pub use network::{Network, NetworkError, NetworkFile};
 pub use receipt::{BatchHeader, MAX_BATCH_DESCRIPTORS, Receipt, ReceiptError, Stamp};
 pub use revocation::{MAX_BATCH_LEAD, Revocation, Revoked};

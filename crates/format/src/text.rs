@@ -59,6 +59,9 @@ pub(crate) fn render_header(body: &Body) -> Vec<u8> {
         line!(out, "parent {} {}", parent.period, parent.digest);
     }
     line!(out, "merge {}", body.merge_version);
+    if let Some(plan) = body.merge_plan {
+        line!(out, "merge-plan {plan}");
+    }
     let voters: String = body.voters.iter().map(|seat| format!(" {seat}")).collect();
     line!(out, "votes {}{voters}", body.votes);
     for (name, value) in &body.params {
@@ -193,6 +196,7 @@ fn read_line(
             });
         }
         "merge" => body.merge_version = fields.next("a merge version")?,
+        "merge-plan" => body.merge_plan = Some(crate::MergePlan::read(fields)?),
         "votes" => {
             body.votes = fields.next("a digest")?;
             while !fields.is_done() && body.voters.len() < Committee::MAX_MEMBERS {

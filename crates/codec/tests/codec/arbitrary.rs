@@ -149,6 +149,7 @@ fn body() -> impl Strategy<Value = Body> {
                     digest: Digest(digest),
                 }),
                 merge_version,
+                merge_plan: None,
                 voters,
                 votes: Digest(votes.0),
                 params,
