@@ -54,6 +54,9 @@ impl Files {
             Err(error) if path.exists() => warn!("{error}; starting with no uptime history"),
             Err(_) => {}
         }
+        if let Err(error) = state.network.check_all_reachable() {
+            warn!("{}: {error}", started_with.network.display());
+        }
         let mut files = Self {
             list: state.list.subscribe(),
             state,
@@ -82,6 +85,8 @@ impl Files {
         if self.poll_config(&mut policy) | self.poll_bandwidth(&mut policy) {
             self.state.policy.send_replace(Arc::new(policy));
         }
+        let names = self.check_peer_names(&self.state.policy.borrow().config);
+        self.state.record().note("peer addresses", names);
         let keys = self.poll_keys();
         self.state.record().note("keys", keys);
     }
@@ -115,6 +120,24 @@ impl Files {
         self.state.record().note("bandwidth file", outcome);
         let before = std::mem::replace(&mut policy.measurements, self.scanner.measurements());
         before.as_ref().map(Arc::as_ptr) != policy.measurements.as_ref().map(Arc::as_ptr)
+    }
+
+    /// Only an alert, since the name may be that of a member whose hand-over is still to come.
+    fn check_peer_names(&self, config: &Config) -> Result<(), FileError> {
+        let (network, list) = (&self.state.network, self.list.borrow().clone());
+        let handovers = list.iter().flat_map(|body| &body.handovers);
+        let members = network.founders().members().iter();
+        let members = members.chain(handovers.map(|handover| &handover.member));
+        let known: Vec<_> = members.map(|member| member.name.as_str()).collect();
+        let mut names = config.peer_addresses.keys();
+        names
+            .find(|name| !known.contains(&name.as_str()))
+            .map_or(Ok(()), |name| {
+                let known = known.join(", ");
+                let cause =
+                    format!("`peer_addresses` names {name}, but the authorities are {known}");
+                Err(FileError::new(&self.config_file, cause))
+            })
     }
 
     fn poll_keys(&mut self) -> Result<(), FileError> {

@@ -51,7 +51,7 @@ pub fn may_dial(address: SocketAddr, network: &Network) -> bool {
         && (network.is_test() || is_public(ip))
 }
 
-fn is_public(ip: IpAddr) -> bool {
+pub(crate) fn is_public(ip: IpAddr) -> bool {
     match ip {
         IpAddr::V4(ip) => {
             let special = matches!(

@@ -1,12 +1,18 @@
 //! The network file: all that a client starts with.
 
-use std::{collections::BTreeMap, fmt::Write as _, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt::Write as _,
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
+use http::Uri;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Committee, CommitteeError, Digest, FieldError, Member, Period, PublicKey, Purpose, Schedule,
-    Statement, Timestamp, Word, committee::check_url,
+    Statement, Timestamp, Word, admission, committee::check_url,
 };
 
 /// A checked network file.
@@ -58,14 +64,52 @@ impl Network {
         self.id
     }
 
-    /// What founders compare. Unlike the identity, it also covers addresses, fallbacks and sealing keys.
+    /// What founders compare. Unlike the identity, it also covers addresses, fallbacks and sealing
+    /// keys, though not how an address is spelled, nor the order of the fallbacks.
     pub fn fingerprint(&self) -> Digest {
-        let servers = (self.id, &self.file.authorities, &self.file.fallbacks);
-        if self.file.sealing_keys.is_empty() {
+        let file = &self.file;
+        let respelled = |member: &Member| Member {
+            url: plain_spelling(&member.url),
+            peer: plain_spelling(&member.peer),
+            ..member.clone()
+        };
+        let authorities: Vec<_> = file.authorities.iter().map(respelled).collect();
+        let fallbacks: BTreeSet<_> = file
+            .fallbacks
+            .iter()
+            .map(|url| plain_spelling(url))
+            .collect();
+        let keys = file.sealing_keys.iter();
+        let keys: BTreeMap<_, _> = keys.map(|(url, key)| (plain_spelling(url), key)).collect();
+        let servers = (self.id, authorities, fallbacks);
+        if keys.is_empty() {
             Digest::of_value(&servers)
         } else {
-            Digest::of_value(&(servers, &self.file.sealing_keys))
+            Digest::of_value(&(servers, keys))
         }
+    }
+
+    /// Refuses an address that only its own site can reach, unless this is a test network.
+    pub fn check_reachable(&self, address: &str) -> Result<(), NetworkError> {
+        let is_local = |uri: Uri| match ip_of(&uri).map(|ip| ip.to_canonical()) {
+            Some(IpAddr::V4(ip)) => !ip.is_documentation() && !admission::is_public(ip.into()),
+            Some(IpAddr::V6(ip)) => !(0x2000..0x4000).contains(&ip.segments()[0]),
+            None => uri
+                .host()
+                .is_some_and(|host| host.eq_ignore_ascii_case("localhost")),
+        };
+        if !self.is_test() && address.parse().is_ok_and(is_local) {
+            return Err(NetworkError::Private(address.into()));
+        }
+        Ok(())
+    }
+
+    /// [`check_reachable`](Self::check_reachable) for every address in the file.
+    pub fn check_all_reachable(&self) -> Result<(), NetworkError> {
+        let members = self.file.authorities.iter();
+        let addresses = members.flat_map(|member| [&member.url, &member.peer]);
+        (addresses.chain(&self.file.fallbacks))
+            .try_for_each(|address| self.check_reachable(address))
     }
 
     /// A statement within this network.
@@ -111,8 +155,24 @@ impl Network {
 }
 
 fn same_url(a: &str, b: &str) -> bool {
-    a.trim_end_matches('/')
-        .eq_ignore_ascii_case(b.trim_end_matches('/'))
+    plain_spelling(a) == plain_spelling(b)
+}
+
+/// A URL or `host:port` in lower case, with its port, no path, and an address in its shortest form.
+fn plain_spelling(address: &str) -> String {
+    let Ok(uri) = address.parse::<Uri>() else {
+        return address.into();
+    };
+    let scheme = uri.scheme().map_or("", |_| "http://");
+    let (host, port) = (uri.host().unwrap_or_default(), uri.port_u16().unwrap_or(80));
+    match ip_of(&uri) {
+        Some(ip) => format!("{scheme}{}", SocketAddr::new(ip, port)),
+        None => format!("{scheme}{}:{port}", host.to_ascii_lowercase()),
+    }
+}
+
+fn ip_of(uri: &Uri) -> Option<IpAddr> {
+    uri.host()?.trim_matches(['[', ']']).parse().ok()
 }
 
 /// The content of a network file.
@@ -130,7 +190,7 @@ pub struct NetworkFile {
     #[serde(with = "crate::rfc3339")]
     pub genesis: Timestamp,
     /// The length of a period.
-    #[serde(with = "humantime_serde")]
+    #[serde(with = "spelled_duration")]
     pub period: Duration,
     /// How many signatures make a document.
     pub quorum: usize,
@@ -177,6 +237,21 @@ impl NetworkFile {
     }
 }
 
+/// A duration written as `1h` or `60s`.
+mod spelled_duration {
+    use std::time::Duration;
+
+    use serde::{Deserialize, Deserializer, Serializer, de::Error as _};
+
+    pub fn serialize<S: Serializer>(length: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&humantime::format_duration(*length))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
+        humantime::parse_duration(&String::deserialize(deserializer)?).map_err(D::Error::custom)
+    }
+}
+
 /// Why a network file is refused.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message names its fields")]
@@ -191,6 +266,8 @@ pub enum NetworkError {
     Fallback(FieldError),
     #[error("`sealing_keys` has a key for {0:?}, which is the URL of no authority or fallback")]
     StrayKey(String),
+    #[error("{0} is a private address, which the rest of a real network can't reach")]
+    Private(String),
     #[error(transparent)]
     Committee(#[from] CommitteeError),
 }

@@ -61,6 +61,9 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         Command::Assemble(assemble) => assemble.run()?,
         Command::Fingerprint { file } => lanternway_files::read_network(&file)?,
     };
+    if let Err(error) = network.check_all_reachable() {
+        tracing::warn!("{error}");
+    }
     let NetworkFile {
         name,
         genesis,
@@ -149,6 +152,8 @@ impl Assemble {
             sealing_keys: Default::default(),
             authorities,
         })?;
+        let reachable = network.check_all_reachable();
+        reachable.map_err(|error| anyhow::anyhow!("{error}; to rehearse, add --test-network"))?;
         config::write_atomically(&self.out, network.file().to_toml().as_bytes())?;
         Ok(network)
     }

@@ -74,6 +74,62 @@ fn founders_get_one_fingerprint_whoever_assembles() {
 }
 
 #[test]
+fn the_spelling_of_an_address_leaves_the_fingerprint_alone() {
+    let dir = tempdir().unwrap();
+    let fingerprint = found(dir.path());
+    let text = fs::read_to_string(dir.path().join("network.toml")).unwrap();
+    let with = |fallbacks: &str, text: &str| {
+        let text = text.replace("fallbacks = []", &format!("fallbacks = [{fallbacks}]"));
+        fs::write(dir.path().join("typed.toml"), text).unwrap();
+        succeed(dir.path(), "network fingerprint typed.toml")["fingerprint"].clone()
+    };
+    for (plain, typed) in [
+        ("org:9030", "org:9030/"),
+        ("http://c.example", "HTTP://C.Example"),
+        ("db8::1]", "DB8:0::01]"),
+    ] {
+        assert!(text.contains(plain));
+        assert_eq!(
+            with("", &text.replace(plain, typed)),
+            fingerprint,
+            "{typed}"
+        );
+    }
+    let sorted = with("'http://a.example:80', 'http://b.example:81'", &text);
+    assert_eq!(
+        with("'http://b.example:81/', 'http://a.example'", &text),
+        sorted
+    );
+    assert_ne!(sorted, fingerprint);
+}
+
+#[test]
+fn a_private_address_in_a_real_network_is_named() {
+    let dir = tempdir().unwrap();
+    succeed(dir.path(), &init("a"));
+    for host in [
+        "10.1.2.3",
+        "127.0.0.1",
+        "100.64.0.1",
+        "[fd00::1]",
+        "localhost",
+    ] {
+        let assemble = format!("{ASSEMBLE} a.toml --fallback {host}:80");
+        fail(dir.path(), &assemble, 1, &format!("{host}:80 is a private"));
+    }
+    succeed(
+        dir.path(),
+        &format!("{ASSEMBLE} a.toml --fallback 10.1.2.3:80 --test-network"),
+    );
+    // A network that runs already must go on running.
+    let path = dir.path().join("network.toml");
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(&path, text.replace("test_network = true", "")).unwrap();
+    let outcome = run(dir.path(), "network fingerprint network.toml");
+    assert!(outcome.code == Some(0) && outcome.stderr.contains("10.1.2.3:80 is a private"));
+}
+
+#[test]
 fn the_usual_thresholds_are_safe_at_every_size() {
     for size in 1..=lanternway_format::Committee::MAX_MEMBERS {
         let (quorum, liars) = founding::usual_thresholds(size);
