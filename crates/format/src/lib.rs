@@ -41,7 +41,7 @@ pub use keys::{
 };
 pub use limits::{MAX_DESCRIPTOR_BYTES, MAX_DOCUMENT_BYTES, MAX_ENTRIES};
 pub use merge_order::{MergeOrder, MergeOrderError, MergePlan};
-pub use network::{Network, NetworkError, NetworkFile};
+pub use network::{Network, NetworkError, NetworkFile, VoidPeriods};
 pub use receipt::{BatchHeader, MAX_BATCH_DESCRIPTORS, Receipt, ReceiptError, Stamp};
 pub use revocation::{MAX_BATCH_LEAD, Revocation, Revoked};
 pub use text::ParseError;

@@ -47,6 +47,11 @@ impl Network {
         if let Some(url) = file.sealing_keys.keys().find(is_stray) {
             return Err(NetworkError::StrayKey(url.clone()));
         }
+        if let Some(void) =
+            (file.void.iter()).find(|void| void.first == Period(0) || void.first > void.last)
+        {
+            return Err(NetworkError::Void(*void));
+        }
         Ok(Self {
             id: Digest::of(file.identity_text().as_bytes()),
             schedule: Schedule {
@@ -67,6 +72,13 @@ impl Network {
     /// What founders compare. Unlike the identity, it also covers addresses, fallbacks and sealing
     /// keys, though not how an address is spelled, nor the order of the fallbacks.
     pub fn fingerprint(&self) -> Digest {
+        match &self.file.void[..] {
+            [] => self.servers_digest(),
+            void => Digest::of_value(&(self.servers_digest(), void)),
+        }
+    }
+
+    fn servers_digest(&self) -> Digest {
         let file = &self.file;
         let respelled = |member: &Member| Member {
             url: plain_spelling(&member.url),
@@ -143,6 +155,13 @@ impl Network {
         keys.find_map(|(server, key)| same_url(server, url).then_some(*key))
     }
 
+    /// Whether the period has no document, whatever was signed for it. Operators declare so of
+    /// periods that authorities with wrong clocks used up ahead of time.
+    pub fn is_void(&self, period: Period) -> bool {
+        let mut void = self.file.void.iter();
+        void.any(|void| (void.first..=void.last).contains(&period))
+    }
+
     /// Whether private addresses are allowed, and the limits on an address lifted.
     pub fn is_test(&self) -> bool {
         self.file.test_network
@@ -205,6 +224,19 @@ pub struct NetworkFile {
     /// The founders, by seat.
     #[serde(rename = "authority")]
     pub authorities: Vec<Member>,
+    /// See [`Network::is_void`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub void: Vec<VoidPeriods>,
+}
+
+/// A run of periods that have no document.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct VoidPeriods {
+    /// The first of them.
+    pub first: Period,
+    /// The last of them.
+    pub last: Period,
 }
 
 impl NetworkFile {
@@ -266,6 +298,8 @@ pub enum NetworkError {
     Fallback(FieldError),
     #[error("`sealing_keys` has a key for {0:?}, which is the URL of no authority or fallback")]
     StrayKey(String),
+    #[error("`void` runs from period {} to {}; it must start at 1 or later, and not end before it starts", .0.first, .0.last)]
+    Void(VoidPeriods),
     #[error("{0} is a private address, which the rest of a real network can't reach")]
     Private(String),
     #[error(transparent)]

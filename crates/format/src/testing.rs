@@ -106,6 +106,7 @@ impl TestNetwork {
             quorum: 6,
             liars: 2,
             fallbacks: Vec::new(),
+            void: Vec::new(),
             sealing_keys: Default::default(),
             authorities: (0..)
                 .zip(&identities)

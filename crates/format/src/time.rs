@@ -15,6 +15,10 @@ use crate::FieldError;
 /// How many periods past `valid-until` a document may still be used.
 pub const STALE_PERIODS: u32 = 3;
 
+/// Clocks are no worse for a period being long, and an authority that reboots within two skews of
+/// a cut must sit that round out.
+const MAX_SKEW: Duration = Duration::from_secs(10);
+
 /// The last instant that RFC 3339 can spell.
 const LAST_MILLISECOND: u64 = 253_402_300_799_999;
 
@@ -61,7 +65,7 @@ impl Schedule {
 
     /// How far apart authorities' clocks may be.
     pub fn skew(&self) -> Duration {
-        self.length / 30
+        (self.length / 30).min(MAX_SKEW)
     }
 
     /// The period that contains this instant; zero before genesis.

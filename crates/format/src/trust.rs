@@ -60,6 +60,9 @@ impl Trust {
         {
             return Err(VerifyError::Times(period));
         }
+        if self.network.is_void(period) {
+            return Err(VerifyError::Void(period));
+        }
         let (epoch, is_newer) = (body.handovers.len() as u32, period > self.newest);
         if is_newer && epoch < self.committee().epoch() {
             return Err(VerifyError::RetiredEpoch {
@@ -298,6 +301,8 @@ pub enum VerifyError {
     OtherNetwork { got: Digest, expected: Digest },
     #[error("its validity times are not those of period {0}")]
     Times(Period),
+    #[error("the network file declares period {0} void")]
+    Void(Period),
     #[error(
         "it is signed by the authorities of epoch {got}, who have handed over to epoch {known}"
     )]

@@ -260,3 +260,39 @@ fn a_key_has_one_spelling() {
         assert!(parse(&format!("{zeros}{end}")).is_err(), "`{end}`");
     }
 }
+
+#[test]
+fn the_skew_is_a_thirtieth_of_the_period_and_ten_seconds_at_most() {
+    let skew_ms = |period_s| {
+        let test = TestNetwork::new(
+            Timestamp::from_secs(1_800_000_000),
+            Duration::from_secs(period_s),
+        );
+        test.network.schedule().skew().as_millis()
+    };
+    assert_eq!(
+        [60, 297, 300, 303, 3600].map(skew_ms),
+        [2000, 9900, 10_000, 10_000, 10_000]
+    );
+}
+
+#[test]
+fn a_void_period_has_no_document_and_its_neighbours_do() {
+    let test = network();
+    let with_void = |first, last| {
+        let mut file = test.network.file().clone();
+        file.void.push(lanternway_format::VoidPeriods {
+            first: Period(first),
+            last: Period(last),
+        });
+        lanternway_format::Network::new(file)
+    };
+    let network = with_void(5, 6).unwrap();
+    assert_eq!(network.id(), test.network.id());
+    assert_ne!(network.fingerprint(), test.network.fingerprint());
+    let trust = lanternway_format::Trust::new(network);
+    let refusal = |period| trust.verify(test.sign_by(body(&test, period), 0..9)).err();
+    let void = |period| Some(VerifyError::Void(Period(period)));
+    assert_eq!([4, 5, 6, 7].map(refusal), [None, void(5), void(6), None]);
+    assert!(with_void(1, 1).is_ok() && with_void(0, 1).is_err() && with_void(6, 5).is_err());
+}

@@ -74,6 +74,7 @@ impl Testnet {
                 .map(|cache| cache.url.clone())
                 .collect(),
             sealing_keys,
+            void: Vec::new(),
             authorities: members,
         })?;
         write_toml(

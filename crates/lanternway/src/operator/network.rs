@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use clap::{Args, Subcommand};
 use lanternway_files::{config, founding};
-use lanternway_format::{Network, NetworkFile, Timestamp, Word};
+use lanternway_format::{
+    Network, NetworkFile, Period, STALE_PERIODS, Timestamp, VoidPeriods, Word,
+};
 use lanternway_net::Endpoint;
 use serde_json::json;
 
@@ -29,6 +31,26 @@ pub enum Command {
         /// The network file
         file: PathBuf,
     },
+    /// Declare periods void that were signed ahead of time, under wrong clocks
+    #[command(
+        after_help = "Example:\n  lanternway network void --first 8784 --last 8785 --out new.toml network.toml"
+    )]
+    Void(Void),
+}
+
+#[derive(Args)]
+pub struct Void {
+    /// The first period that was used ahead of time
+    #[arg(long, value_name = "N")]
+    first: u64,
+    /// The last
+    #[arg(long, value_name = "N")]
+    last: u64,
+    /// The new network file, for every authority, cache and client
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// The network file in use
+    file: PathBuf,
 }
 
 #[derive(Args)]
@@ -59,6 +81,7 @@ pub struct Assemble {
 pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     let network = match command {
         Command::Assemble(assemble) => assemble.run()?,
+        Command::Void(void) => void.run()?,
         Command::Fingerprint { file } => lanternway_files::read_network(&file)?,
     };
     if let Err(error) = network.check_all_reachable() {
@@ -111,6 +134,14 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             fallbacks.join(" ")
         }
     )?;
+    for VoidPeriods { first, last } in &network.file().void {
+        let schedule = network.schedule();
+        let (from, until) = (schedule.valid_after(*first), schedule.valid_until(*last));
+        writeln!(
+            text,
+            "Void: periods {first} to {last}, from {from} until {until}"
+        )?;
+    }
     write!(text, "Fingerprint {}", network.fingerprint())?;
     let object = json!({
         "fingerprint": network.fingerprint(),
@@ -120,6 +151,31 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         "authorities": authorities,
     });
     output.report(&object, text)
+}
+
+impl Void {
+    fn run(self) -> anyhow::Result<Network> {
+        check_absent(&self.out)?;
+        let mut file = lanternway_files::read_network(&self.file)?.file().clone();
+        let (first, last) = (Period(self.first), Period(self.last));
+        file.void.push(VoidPeriods { first, last });
+        let network = Network::new(file)?;
+        let schedule = network.schedule();
+        let current = schedule.period_at(Timestamp::now());
+        anyhow::ensure!(
+            first > current,
+            "period {first} isn't in the future: by this machine's clock it is period {current}"
+        );
+        if last.0 - first.0 >= u64::from(STALE_PERIODS) {
+            let (from, until) = (
+                schedule.usable_until(first.previous()),
+                schedule.valid_until(last),
+            );
+            tracing::warn!("clients will have no usable list from {from} until {until}");
+        }
+        config::write_atomically(&self.out, network.file().to_toml().as_bytes())?;
+        Ok(network)
+    }
 }
 
 impl Assemble {
@@ -149,6 +205,7 @@ impl Assemble {
             quorum,
             liars,
             fallbacks,
+            void: Vec::new(),
             sealing_keys: Default::default(),
             authorities,
         })?;
