@@ -137,6 +137,7 @@ impl Config {
         Settings {
             params: self.params.clone(),
             recommended_versions: self.recommended_versions.clone(),
+            ..Settings::default()
         }
     }
 

@@ -13,8 +13,9 @@ use std::{
     time::Duration,
 };
 
-use lanternway_files::{config::FileError, keyring::Keyring};
-use lanternway_format::{Body, Handover, Timestamp};
+use lanternway_files::{config::FileError, keyring::Keyring, merge_order};
+use lanternway_format::{Body, Handover, MergeOrder, Timestamp};
+use lanternway_merge::{is_pending, plan_after};
 use lanternway_protocol::Input;
 use tokio::sync::watch;
 use tracing::{info, warn};
@@ -38,6 +39,7 @@ pub struct Files {
     config_version: Option<Version>,
     scanner: Scanner,
     handovers_given: HashSet<String>,
+    order_given: Option<MergeOrder>,
     list: watch::Receiver<Option<Arc<Body>>>,
 }
 
@@ -66,6 +68,7 @@ impl Files {
             config_version: None,
             scanner: Scanner::default(),
             handovers_given: HashSet::new(),
+            order_given: None,
         };
         files.poll();
         files
@@ -89,6 +92,8 @@ impl Files {
         self.state.record().note("peer addresses", names);
         let keys = self.poll_keys();
         self.state.record().note("keys", keys);
+        let order = self.poll_merge_order();
+        self.state.record().note("merge order", order);
     }
 
     fn poll_config(&mut self, policy: &mut Policy) -> bool {
@@ -177,6 +182,35 @@ impl Files {
             if self.handovers_given.insert(handover.to_string()) {
                 give(Input::Handover(handover));
             }
+        }
+        Ok(())
+    }
+
+    fn poll_merge_order(&mut self) -> Result<(), FileError> {
+        let (path, network) = (
+            merge_order::installed_path(&self.started_with.keys),
+            &self.state.network,
+        );
+        if !path.exists() {
+            return Ok(());
+        }
+        let order = merge_order::read(&path, network)?;
+        let list = self.list.borrow().clone();
+        if !is_pending(&order, &plan_after(list.as_deref())) {
+            return Ok(());
+        }
+        if list.is_some_and(|list| list.period >= order.until) {
+            return Err(FileError::new(
+                &path,
+                "it lapsed and was not carried out; delete it",
+            ));
+        }
+        if self.order_given.as_ref() != Some(&order) {
+            info!(version = order.version, "took up a merge order");
+            self.order_given = Some(order.clone());
+            self.state
+                .inbox
+                .push(Source::Local, vec![Input::MergeOrder(order)], None);
         }
         Ok(())
     }

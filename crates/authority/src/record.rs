@@ -37,6 +37,8 @@ pub struct Record {
     pub periods: BTreeMap<Period, PeriodRecord>,
     /// The latest comparison with each peer's clock.
     pub clocks: BTreeMap<PublicKey, ClockReading>,
+    /// The merge versions that each authority offered in its latest vote.
+    pub merge_versions: BTreeMap<Seat, Vec<u32>>,
     /// When its own clock was last found wrong, and how many milliseconds ahead.
     pub wrong_clock: Option<(Timestamp, i64)>,
     /// Proofs against authorities, oldest first.
@@ -103,6 +105,7 @@ impl Record {
             caught_up: false,
             periods: BTreeMap::new(),
             clocks: BTreeMap::new(),
+            merge_versions: BTreeMap::new(),
             wrong_clock: None,
             equivocations: Vec::new(),
             refusals: VecDeque::new(),
@@ -152,6 +155,9 @@ impl Record {
             | Event::Signed { period, .. } => {
                 debug!(?event);
                 self.add_to_round(period, event, at);
+            }
+            Event::MergeVersions { seat, versions } => {
+                self.merge_versions.insert(seat, versions);
             }
             Event::Evidence(evidence) => {
                 self.unsaved_evidence.insert(evidence.period, evidence);

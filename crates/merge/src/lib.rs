@@ -11,6 +11,7 @@ mod header;
 mod position;
 mod quiet;
 mod tally;
+mod versions;
 mod vote;
 mod weight;
 
@@ -20,11 +21,11 @@ use lanternway_format::{
 
 pub use position::position_weights;
 pub use quiet::QuietVotes;
+pub use versions::{
+    MERGE_VERSION, MergeOffer, Merges, Rules, UnknownVersion, is_pending, plan_after,
+};
 pub use vote::{Newcomer, Opinion, Settings, Vote, VoteError, continues};
 pub use weight::round_weight;
-
-/// The version of these rules, as documents name it.
-pub const MERGE_VERSION: u32 = 1;
 
 /// For how many documents a certified upload can be merged. Fewer than
 /// [`Entry::IDLE_DOCUMENTS`](lanternway_format::Entry::IDLE_DOCUMENTS), so that an old one can't
@@ -57,7 +58,8 @@ pub struct Upload<'a> {
 }
 
 /// Merges votes and the uploads that they name into their common parent. Neither the order of
-/// the ballots nor that of the uploads matters.
+/// the ballots nor that of the uploads matters. These are the rules of [`MERGE_VERSION`]; an authority
+/// goes through [`Merges`], which chooses the version.
 pub fn merge<'a>(
     network: &Network,
     period: Period,

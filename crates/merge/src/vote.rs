@@ -16,7 +16,7 @@ use serde::{
     de::{DeserializeOwned, SeqAccess, Visitor},
 };
 
-use crate::weight;
+use crate::{MergeOffer, weight};
 
 /// One authority's input to the merge, relative to a parent document.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -77,6 +77,8 @@ pub struct Settings {
     pub params: BTreeMap<Word, u32>,
     /// Every version that it recommends.
     pub recommended_versions: Option<BTreeSet<Word>>,
+    /// On the version of the merge itself.
+    pub merge: MergeOffer,
 }
 
 impl Settings {
@@ -100,6 +102,7 @@ struct Wire {
     newcomers: Vec<(PublicKey, Option<SocketAddr>)>,
     params: Names<(Word, u32)>,
     recommended_versions: Option<Names<Word>>,
+    merge: MergeOffer,
     /// One compressed column each, over the listed entries and then the newcomers.
     known: Bytes,
     flipped: Bytes,
@@ -145,6 +148,18 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for Names<T> {
 impl Vote {
     /// The largest encoded vote: room for the most entries, all new and each in its own batch.
     pub const MAX_BYTES: usize = 24 << 20;
+
+    /// A vote that names no upload and abstains on everything, on a parent with no entries.
+    pub fn new(certificate: KeyCertificate) -> Self {
+        Self {
+            certificate,
+            handover: None,
+            uploads: Vec::new(),
+            listed: Vec::new(),
+            newcomers: Vec::new(),
+            settings: Settings::default(),
+        }
+    }
 
     /// Its opinion on a profile, which continues the parent's entry at `index` if that is given.
     pub fn opinion(&self, index: Option<usize>, profile: &Profile) -> Opinion {
@@ -192,6 +207,7 @@ impl Vote {
             params: Names(Vec::from_iter(self.settings.params.clone())),
             recommended_versions: (self.settings.recommended_versions.clone())
                 .map(|versions| Names(Vec::from_iter(versions))),
+            merge: self.settings.merge.clone(),
             known: compress(&known),
             flipped: compress(&flipped),
             steps: compress(&steps),
@@ -207,7 +223,11 @@ impl Vote {
         let settings = Settings {
             params: wire.params.collect()?,
             recommended_versions: wire.recommended_versions.map(Names::collect).transpose()?,
+            merge: wire.merge,
         };
+        if settings.merge.versions.len() > MergeOffer::MAX_VERSIONS {
+            return Err(VoteError::TooMany);
+        }
         if wire.uploads.len().max(wire.newcomers.len()) > MAX_ENTRIES {
             return Err(VoteError::TooMany);
         }

@@ -97,6 +97,8 @@ pub enum Input {
     FallbacksChecked,
     /// A hand-over that the operator installed. It spreads to the other authorities.
     Handover(Handover),
+    /// An order that the operator installed. Votes carry it until it is carried out or lapses.
+    MergeOrder(lanternway_format::MergeOrder),
     /// A newer signing key.
     NewKey(Signer),
 }
@@ -232,6 +234,8 @@ pub enum Event {
         seat: Seat,
         step: Step,
     },
+    /// A vote, perhaps this authority's, says which merge versions its signer can run.
+    MergeVersions { seat: Seat, versions: Vec<u32> },
     /// A view began. View 0 begins when a quorum of votes is held.
     View {
         period: Period,

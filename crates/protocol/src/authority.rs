@@ -113,6 +113,13 @@ impl Authority {
         })
     }
 
+    /// The same authority, able to run these versions of the merge in place of this release's.
+    #[must_use]
+    pub fn with_merges(mut self, merges: lanternway_merge::Merges) -> Self {
+        self.cx.merge_versions.merges = merges;
+        self
+    }
+
     fn tick(&mut self) {
         self.cx.wakeup = self.cx.after(self.cx.timing.ping);
         loop {
@@ -360,6 +367,7 @@ impl Node for Authority {
                         .refuse(None, format!("a cache's document is not valid: {error}"));
                 }
             }
+            Input::MergeOrder(order) => cx.merge_versions.order = Some(order),
             Input::FallbacksChecked => self.fallbacks_checked = true,
             Input::Handover(handover) => {
                 if let Err(error) = self.seating.install(cx, handover) {

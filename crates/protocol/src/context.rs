@@ -9,7 +9,7 @@ use lanternway_format::{
 };
 use serde::Serialize;
 
-use crate::{Action, Event, Judge, Message, Now, Place, Timing};
+use crate::{Action, Event, Judge, Message, Now, Place, Timing, merge_versions::MergeVersions};
 
 /// Documents kept in memory: the newest, and those that a peer is likely still on.
 const RECENT_DOCUMENTS: usize = 2;
@@ -21,6 +21,7 @@ pub(crate) struct Context {
     /// The committee in force.
     pub committee: Arc<Committee>,
     pub judge: Box<dyn Judge>,
+    pub merge_versions: MergeVersions,
     pub timing: Timing,
     pub now: Now,
     pub wakeup: Duration,
@@ -49,6 +50,7 @@ impl Context {
             timing: Timing::new(trust.network().schedule()),
             trust,
             judge,
+            merge_versions: MergeVersions::default(),
             now,
             wakeup: now.monotonic,
             actions: VecDeque::new(),

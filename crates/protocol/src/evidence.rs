@@ -7,7 +7,7 @@ use lanternway_format::{
     Committee, Digest, EndorsementError, Handover, HandoverError, Period, Purpose, Revoked, Seat,
     Trust, UnverifiedDocument,
 };
-use lanternway_merge::{Ballot, Vote, VoteError, merge};
+use lanternway_merge::{Ballot, Merges, UnknownVersion, Vote, VoteError};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -72,7 +72,9 @@ impl Evidence {
             .zip(&votes)
             .map(|(signed, (_, vote))| (signed, vote))
             .collect();
-        let document = merge_votes(trust, parent, &opened, |id| certificates.get(id))?;
+        let document = merge_votes(&Merges::default(), trust, parent, &opened, |id| {
+            certificates.get(id)
+        })?;
         Ok(Recomputed {
             document,
             votes,
@@ -137,11 +139,21 @@ pub(crate) fn open(
     if !follows || !is_own_key {
         return Err(EvidenceError::Envelope(seat));
     }
+    if let Some(order) = &vote.settings.merge.order {
+        let committee = trust
+            .committee_at(epoch)
+            .filter(|_| order.covers(signed.signed.claim.period));
+        order.check(
+            committee.ok_or(EvidenceError::LapsedOrder(seat))?,
+            trust.network().id(),
+        )?;
+    }
     Ok(vote)
 }
 
 /// Merges opened votes of one round on their parent.
 pub(crate) fn merge_votes<'a>(
+    merges: &Merges,
     trust: &Trust,
     parent: Option<&UnverifiedDocument>,
     votes: &[(&SignedVote, &Vote)],
@@ -168,13 +180,8 @@ pub(crate) fn merge_votes<'a>(
             vote: opened,
         })
         .collect();
-    let body = merge(
-        trust.network(),
-        claim.period,
-        parent,
-        &ballots,
-        honoured.flat_map(|certified| certified.uploads()),
-    );
+    let uploads: Vec<_> = honoured.flat_map(|certified| certified.uploads()).collect();
+    let body = merges.merge(trust.network(), claim.period, parent, &ballots, &uploads)?;
     Ok(UnverifiedDocument::new(body, Vec::new()))
 }
 
@@ -190,6 +197,12 @@ pub enum EvidenceError {
     Missing(Digest),
     #[error("the votes' signatures are not good: {0}")]
     Signature(#[from] EndorsementError),
+    #[error("a vote's merge order is not valid: {0}")]
+    MergeOrder(#[from] lanternway_format::MergeOrderError),
+    #[error("the vote of seat {0} carries a merge order for other periods")]
+    LapsedOrder(Seat),
+    #[error(transparent)]
+    MergeVersion(#[from] UnknownVersion),
     #[error(transparent)]
     Vote(#[from] VoteError),
     #[error(transparent)]

@@ -18,6 +18,7 @@ mod clock;
 mod context;
 mod evidence;
 mod fetch;
+mod merge_versions;
 pub mod message;
 mod offence;
 mod proofs;

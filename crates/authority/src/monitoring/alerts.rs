@@ -38,6 +38,7 @@ pub fn raise(status: &Status, record: &Record) -> Vec<Alert> {
     let mut alerts = Alerts(Vec::new());
     alerts.on_itself(status, record);
     alerts.on_rounds(status);
+    alerts.on_merge_versions(status);
     let skew_ms = record.trust.network().schedule().skew().as_millis() as u64;
     for peer in &status.authorities {
         alerts.on_peer(status, peer, skew_ms);
@@ -132,6 +133,36 @@ impl Alerts {
             }
             Outcome::Late => self.add(Level::Warning, format!("period {period} was late")),
             _ => {}
+        }
+    }
+
+    fn on_merge_versions(&mut self, status: &Status) {
+        let (in_use, peers) = (status.merge_version, &status.authorities);
+        let lacking = |version| {
+            peers
+                .iter()
+                .filter(move |peer| !peer.merge_versions.contains(&version))
+        };
+        for peer in lacking(in_use).filter(|peer| !peer.merge_versions.is_empty()) {
+            let (name, own) = (&peer.name, peer.identity == status.identity);
+            self.0.push(Alert {
+                level: if own { Level::Critical } else { Level::Warning },
+                own,
+                text: format!("{name} can't run merge version {in_use}, and counts as down until it is upgraded"),
+            });
+        }
+        let highest = peers.iter().flat_map(|peer| &peer.merge_versions).max();
+        if let Some(&version) = highest.filter(|highest| **highest > in_use) {
+            let names: Vec<_> = lacking(version).map(|peer| peer.name.as_str()).collect();
+            if !names.is_empty() {
+                self.add(
+                    Level::Notice,
+                    format!(
+                        "merge version {version} is not yet offered by {}",
+                        names.join(", ")
+                    ),
+                );
+            }
         }
     }
 

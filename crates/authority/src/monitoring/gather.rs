@@ -53,6 +53,11 @@ pub fn status(state: &State, links: &Links, now: Timestamp) -> Status {
             key_until: key.map(|key| Timestamp::from_secs(key.until)),
             key_due: key.is_some_and(|key| is_due(&key, now)),
             missed_rounds: missed_rounds(&rounds, seat.index()),
+            merge_versions: record
+                .merge_versions
+                .get(&seat)
+                .cloned()
+                .unwrap_or_default(),
         }
     });
     let authorities = authorities.collect();
@@ -75,6 +80,7 @@ pub fn status(state: &State, links: &Links, now: Timestamp) -> Status {
         period: schedule.period_at(now),
         newest: list.as_ref().map_or(Period(0), |list| list.period),
         relays: list.as_ref().map_or(0, |list| list.relays().count()),
+        merge_version: lanternway_merge::plan_after(list.as_deref()).next,
         unhealthy: alerts::health(state, now).err(),
         alerts: Vec::new(),
         authorities,

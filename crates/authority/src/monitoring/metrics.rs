@@ -55,6 +55,11 @@ impl Families {
             count(status.relays),
         );
         gauge(
+            "merge_version",
+            "The merge version of the next round.",
+            Some(status.merge_version.into()),
+        );
+        gauge(
             "rounds_overdue",
             "Latest rounds in a row with no document by now.",
             count(unpublished.count()),
@@ -141,6 +146,15 @@ impl Families {
             "When its signing key expires.",
             &|peer| peer.key_until.map(|until| until.as_secs() as f64),
         );
+        let labels = ["authority", "version"];
+        let offered = self.gauges("peer_merge_version", "1 for each that it offers.", &labels);
+        for peer in &status.authorities {
+            for version in &peer.merge_versions {
+                offered
+                    .with_label_values(&[peer.name.to_string(), version.to_string()])
+                    .set(1.0);
+            }
+        }
         gauge("peer_equivocations", "Proofs held against it.", &|peer| {
             Some(proofs(peer) as f64)
         });

@@ -292,6 +292,7 @@ mod tests {
     fn what_others_say_stays_text() {
         let hostile = || String::from("\"><b id=x>");
         let status = Status {
+            merge_version: 2,
             format: Status::FORMAT,
             network: Digest::default(),
             network_name: "test".parse().unwrap(),

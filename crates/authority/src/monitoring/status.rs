@@ -28,6 +28,8 @@ pub struct Status {
     pub newest: Period,
     /// How many relays that lists.
     pub relays: usize,
+    /// The merge version of the round after that document, unless an order sets another.
+    pub merge_version: u32,
     /// Why `/health` fails, if it does.
     pub unhealthy: Option<String>,
     /// What needs attention, the most urgent first.
@@ -101,6 +103,8 @@ pub struct Peer {
     pub key_due: bool,
     /// In how many rounds in a row, up to the latest, it was missing.
     pub missed_rounds: usize,
+    /// The merge versions that its latest vote offered. Empty if none was seen since the start.
+    pub merge_versions: Vec<u32>,
 }
 
 /// One period's round. Times are milliseconds after its cut, by the reporter's clock.

@@ -137,6 +137,7 @@ impl fmt::Display for Report<'_> {
             "Link",
             "Clock ahead",
             "Key expires in",
+            "Merge versions",
         ];
         writeln!(
             f,
@@ -235,6 +236,12 @@ impl Report<'_> {
             or_dash(
                 peer.key_until
                     .map(|until| Span::between(self.status.now, until)),
+            ),
+            or_dash(
+                peer.merge_versions
+                    .iter()
+                    .map(u32::to_string)
+                    .reduce(|all, next| format!("{all},{next}")),
             ),
         ]
     }

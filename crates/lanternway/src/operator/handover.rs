@@ -175,6 +175,12 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
 
 impl Current {
     fn load(&self) -> anyhow::Result<Trust> {
+        Ok(self.load_with_document()?.0)
+    }
+
+    pub(super) fn load_with_document(
+        &self,
+    ) -> anyhow::Result<(Trust, lanternway_format::Document)> {
         let mut trust = Trust::new(lanternway_files::read_network(&self.network)?);
         let text = config::read_bytes(&self.document, MAX_DOCUMENT_BYTES as u64)?;
         let name = || self.document.display().to_string();
@@ -182,7 +188,7 @@ impl Current {
             .verify(UnverifiedDocument::parse(&text).with_context(name)?)
             .with_context(name)?;
         trust.learn(&document);
-        Ok(trust)
+        Ok((trust, document))
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod handover;
 mod keys;
+mod merge_order;
 mod network;
 
 use std::path::Path;
@@ -22,6 +23,9 @@ pub enum Command {
     /// Replace an authority, or move it to another address
     #[command(subcommand, after_help = handover::EXAMPLE)]
     Handover(handover::Command),
+    /// Set the version of the merge's rules, past an absent authority or back from a faulty one
+    #[command(subcommand, after_help = merge_order::EXAMPLE)]
+    MergeOrder(merge_order::Command),
 }
 
 pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
@@ -29,6 +33,7 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         Command::Keys(command) => keys::run(command, output),
         Command::Network(command) => network::run(command, output),
         Command::Handover(command) => handover::run(command, output),
+        Command::MergeOrder(command) => merge_order::run(command, output),
     }
 }
 

@@ -43,7 +43,9 @@ impl Round {
     }
 
     fn choose_votes(&mut self, cx: &mut Context) -> Option<(Digest, Vec<Signed>)> {
-        let votes = self.usable_votes(cx);
+        let mut votes = self.usable_votes(cx);
+        // One vote with an order that too few can follow must not stop every view.
+        votes.retain(|vote| !self.votes.orders_unknown_merge(cx, vote));
         let is_time = votes.len() == cx.committee.members().len()
             || cx.is_due(self.votes_held_since? + cx.timing.grace);
         if votes.len() < cx.committee.quorum() || !is_time {
@@ -167,7 +169,9 @@ impl Round {
                 .votes
                 .merge(cx, &proposal.votes, |digest| self.body(&digest))
             {
-                None => return,
+                // An authority that lacks the version counts as down. It doesn't ask for the next view at
+                // once, as three who did would keep the six who have the version from finishing.
+                None | Some(Err(crate::EvidenceError::MergeVersion(_))) => return,
                 Some(Ok((body, set))) if body.digest() == digest => {
                     self.bodies.insert(digest, (body, Some(set)))
                 }

@@ -94,9 +94,17 @@ impl Round {
             uploads: uploads.into_iter().collect(),
             listed,
             newcomers: newcomers.collect(),
-            settings: Some(cx.judge.settings())
-                .filter(Settings::fit)
-                .unwrap_or_default(),
+            settings: Settings {
+                merge: cx.merge_versions.offer(
+                    cx.network().id(),
+                    &cx.committee,
+                    self.period(),
+                    body,
+                ),
+                ..Some(cx.judge.settings())
+                    .filter(Settings::fit)
+                    .unwrap_or_default()
+            },
         };
         let (content, parent) = (
             vote.encode(entries),
@@ -234,6 +242,10 @@ impl Votes {
                 };
                 held.state = match opened {
                     Ok(vote) => {
+                        cx.emit(crate::Event::MergeVersions {
+                            seat: signed.seat(),
+                            versions: vote.settings.merge.versions.clone(),
+                        });
                         let found = vote.uploads.iter().filter_map(|id| holdings.get(id));
                         self.certificates
                             .extend(found.map(|certified| (certified.id, certified.clone())));
@@ -270,6 +282,14 @@ impl Votes {
     /// Whether the vote is checked, and all that it names is held.
     pub fn is_complete(&self, signed: &Signed) -> bool {
         self.complete(signed).is_some()
+    }
+
+    /// Whether the vote carries an order for a merge version that this authority can't run.
+    pub fn orders_unknown_merge(&self, cx: &Context, signed: &Signed) -> bool {
+        let order = self
+            .complete(signed)
+            .and_then(|(_, vote)| vote.settings.merge.order.as_ref());
+        order.is_some_and(|order| !cx.merge_versions.merges.can_run(order.version))
     }
 
     fn complete(&self, signed: &Signed) -> Option<(&SignedVote, &Vote)> {
@@ -313,9 +333,13 @@ impl Votes {
                 .collect(),
         };
         Some(
-            evidence::merge_votes(&cx.trust, parent.as_ref(), &votes, |id| {
-                self.certificates.get(id)
-            })
+            evidence::merge_votes(
+                &cx.merge_versions.merges,
+                &cx.trust,
+                parent.as_ref(),
+                &votes,
+                |id| self.certificates.get(id),
+            )
             .map(|merged| (merged, set)),
         )
     }

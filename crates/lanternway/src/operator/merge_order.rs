@@ -1,0 +1,198 @@
+//! `lanternway merge-order`: a quorum of identity keys sets the version of the merge's rules.
+//!
+//! None of these commands opens a connection, so all of them work offline.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::Subcommand;
+use lanternway_files::config::{self, FileError};
+use lanternway_files::keyring::Keyring;
+use lanternway_files::merge_order;
+use lanternway_format::{Document, MergeOrder, Period, Timestamp, Trust};
+use lanternway_merge::{Merges, is_pending, plan_after};
+use serde_json::json;
+
+use super::check_absent;
+use super::handover::Current;
+use crate::output::Output;
+
+/// Long enough for six operators to reach their offline keys.
+const LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
+
+pub const EXAMPLE: &str = "Example:
+  lanternway merge-order draft --network network.toml --document current.txt \\
+      --merge 2 --out draft.toml";
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Write an order for the operators to approve. It can be carried out within seven days
+    #[command(after_help = EXAMPLE)]
+    Draft {
+        #[command(flatten)]
+        committee: Current,
+        /// The merge version to use
+        #[arg(long, value_name = "VERSION")]
+        merge: u32,
+        /// The file to write
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Approve a draft with your identity key, once your authority can run its version
+    #[command(after_help = "Example:
+  lanternway merge-order approve --network network.toml --document current.txt \\
+      --identity offline/identity.key --out alpha-approves.toml draft.toml")]
+    Approve {
+        #[command(flatten)]
+        committee: Current,
+        /// Your identity key
+        #[arg(long, value_name = "FILE")]
+        identity: PathBuf,
+        /// The file to write
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+        /// The draft
+        draft: PathBuf,
+    },
+    /// Give a quorum of approvals to an authority, which needs no restart
+    #[command(after_help = "Example:
+  lanternway merge-order install --network network.toml --document current.txt \\
+      --keys keys *-approves.toml")]
+    Install {
+        #[command(flatten)]
+        committee: Current,
+        /// The authority's key folder
+        #[arg(long, value_name = "DIR")]
+        keys: PathBuf,
+        /// What `approve` wrote for each operator
+        #[arg(required = true, value_name = "FILE")]
+        approvals: Vec<PathBuf>,
+    },
+}
+
+pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
+    let (Command::Draft { committee, .. }
+    | Command::Approve { committee, .. }
+    | Command::Install { committee, .. }) = &command;
+    let (trust, document) = committee.load_with_document()?;
+    let (order, path) = match command {
+        Command::Draft { merge, out, .. } => {
+            check_absent(&out)?;
+            (draft(&trust, &document, merge), out)
+        }
+        Command::Approve {
+            identity,
+            out,
+            draft,
+            ..
+        } => {
+            check_absent(&out)?;
+            (approve(&trust, &identity, &draft)?, out)
+        }
+        Command::Install {
+            keys, approvals, ..
+        } => {
+            // A folder without a signing key is no authority's.
+            Keyring::new(&keys).signer()?;
+            let order = combine(&trust, &approvals)?;
+            (order, merge_order::installed_path(&keys))
+        }
+    };
+    check_usable(&trust, &document, &order)?;
+    merge_order::write(&path, trust.network(), &order)?;
+    describe(&trust, &order, &path, output)
+}
+
+fn draft(trust: &Trust, document: &Document, version: u32) -> MergeOrder {
+    let schedule = trust.network().schedule();
+    MergeOrder {
+        version,
+        // From the document, not from this machine's clock, so that orders rank as they were made.
+        from: document.period().next(),
+        until: schedule.period_at(Timestamp::now() + LIFETIME),
+        approvals: Vec::new(),
+    }
+}
+
+fn approve(trust: &Trust, identity_file: &Path, draft: &Path) -> anyhow::Result<MergeOrder> {
+    let mut order = merge_order::read(draft, trust.network())?;
+    let identity = config::read_key(identity_file)?;
+    let seat = trust.committee().seat_of(&identity.public());
+    let stranger = || FileError::new(identity_file, "is not the key of one of the authorities");
+    order.approvals.clear();
+    order.approve(trust.network().id(), seat.ok_or_else(stranger)?, &identity);
+    Ok(order)
+}
+
+fn combine(trust: &Trust, paths: &[PathBuf]) -> anyhow::Result<MergeOrder> {
+    let mut combined = merge_order::read(&paths[0], trust.network())?;
+    for path in &paths[1..] {
+        let other = merge_order::read(path, trust.network())?;
+        ensure!(
+            other.digest() == combined.digest(),
+            "{} and {} approve different drafts",
+            paths[0].display(),
+            path.display()
+        );
+        combined.approvals.extend(other.approvals);
+    }
+    combined.approvals.sort();
+    combined.approvals.dedup_by_key(|(seat, _)| *seat);
+    combined
+        .check(trust.committee(), trust.network().id())
+        .context("the order is not finished")?;
+    Ok(combined)
+}
+
+/// Refuses an order that an authority would pass over.
+fn check_usable(trust: &Trust, document: &Document, order: &MergeOrder) -> anyhow::Result<()> {
+    let merges = Merges::default();
+    ensure!(
+        merges.can_run(order.version),
+        "this release can't run merge version {}; it has {:?}",
+        order.version,
+        merges.versions()
+    );
+    ensure!(
+        is_pending(order, &plan_after(Some(document.body()))),
+        "this order, or a later one, has been carried out already"
+    );
+    ensure!(
+        order.until > document.period() && order.until >= order.from,
+        "the order lapsed at {}; check the clock of the machine that drafted it",
+        trust.network().schedule().valid_until(order.until)
+    );
+    Ok(())
+}
+
+fn describe(trust: &Trust, order: &MergeOrder, path: &Path, output: &Output) -> anyhow::Result<()> {
+    let committee = trust.committee();
+    let approvers = order.approvals.iter();
+    let approvers = approvers.filter_map(|(seat, _)| Some(committee.member(*seat)?.name.as_str()));
+    let approvers: Vec<&str> = approvers.collect();
+    let start = |period: Period| trust.network().schedule().valid_after(period);
+    let text = format!(
+        "Order to use merge version {}, for a period from {} ({}) to {} ({})\n\
+         Approved by {} of the {} needed. {}\nDigest {}\nWrote {}",
+        order.version,
+        order.from,
+        start(order.from),
+        order.until,
+        start(order.until),
+        approvers.len(),
+        committee.quorum(),
+        approvers.join(" "),
+        order.digest(),
+        path.display()
+    );
+    let object = json!({
+        "merge": order.version,
+        "from": order.from,
+        "until": order.until,
+        "digest": order.digest(),
+        "approved_by": approvers,
+        "file": path,
+    });
+    output.report(&object, text)
+}

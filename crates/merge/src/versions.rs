@@ -1,0 +1,141 @@
+//! Choosing the version of the merge's rules, so that authorities can upgrade one at a time.
+//!
+//! The choice follows from the parent and the agreed votes alone, and is the same in every version.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use lanternway_format::{Body, MergeOrder, MergePlan, Network, Period, UnverifiedDocument};
+use serde::{Deserialize, Serialize};
+
+use crate::{Ballot, Upload};
+
+/// The version of this crate's [`merge`](crate::merge). A network starts with it, and so does one
+/// whose last document is of version 1, which had no negotiation.
+pub const MERGE_VERSION: u32 = 2;
+
+/// One version of the rules: the body that these votes and uploads make of the parent.
+pub type Rules =
+    fn(&Network, Period, Option<&UnverifiedDocument>, &[Ballot<'_>], &[Upload<'_>]) -> Body;
+
+/// The versions of the merge that an authority can run. The default is those of this release.
+#[derive(Clone, Debug)]
+pub struct Merges(BTreeMap<u32, Rules>);
+
+impl Default for Merges {
+    fn default() -> Self {
+        Self(BTreeMap::new()).with(
+            MERGE_VERSION,
+            |network, period, parent, ballots, uploads| {
+                crate::merge(network, period, parent, ballots, uploads.iter().copied())
+            },
+        )
+    }
+}
+
+impl Merges {
+    /// These and one more.
+    #[must_use]
+    pub fn with(mut self, version: u32, rules: Rules) -> Self {
+        self.0.insert(version, rules);
+        self
+    }
+
+    /// The versions, ascending.
+    pub fn versions(&self) -> Vec<u32> {
+        self.0.keys().copied().collect()
+    }
+
+    /// Whether it has this version.
+    pub fn can_run(&self, version: u32) -> bool {
+        self.0.contains_key(&version)
+    }
+
+    /// Merges by the version that the parent and the votes call for. The caller has checked the
+    /// approvals of each order in the votes, and that it covers the period.
+    pub fn merge(
+        &self,
+        network: &Network,
+        period: Period,
+        parent: Option<&UnverifiedDocument>,
+        ballots: &[Ballot<'_>],
+        uploads: &[Upload<'_>],
+    ) -> Result<Body, UnknownVersion> {
+        let mut plan = plan_after(parent.map(|parent| &**parent.unverified_body()));
+        let orders = ballots
+            .iter()
+            .filter_map(|ballot| ballot.vote.settings.merge.order.as_ref());
+        let order = orders
+            .filter(|order| is_pending(order, &plan))
+            .max_by_key(|order| (order.from, order.until, Reverse(order.version)));
+        if let Some(order) = order {
+            (plan.next, plan.ordered_from) = (order.version, order.from);
+        }
+        let version = plan.next;
+        let rules = self.0.get(&version).ok_or(UnknownVersion(version))?;
+        plan.highest = plan.highest.max(version);
+        // Only a version above all earlier ones is taken up unasked. Otherwise the authorities would
+        // return at once to a faulty one that they had been ordered to leave.
+        if let Some(higher) = offered_by_all(network, ballots).filter(|all| *all > plan.highest) {
+            (plan.next, plan.highest) = (higher, higher);
+        }
+        Ok(Body {
+            merge_version: version,
+            merge_plan: Some(plan).filter(|plan| *plan != unchanged(version)),
+            ..rules(network, period, parent, ballots, uploads)
+        })
+    }
+}
+
+/// What a vote says of merge versions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MergeOffer {
+    /// Those that its authority can run.
+    pub versions: Vec<u32>,
+    /// An order that its operator installed.
+    pub order: Option<MergeOrder>,
+}
+
+impl MergeOffer {
+    /// The most versions in a vote.
+    pub const MAX_VERSIONS: usize = 16;
+}
+
+/// The votes call for a version that this program doesn't have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the round uses merge version {0}, which this release can't run")]
+pub struct UnknownVersion(pub u32);
+
+/// What holds for the round after this document, or for a network's first.
+pub fn plan_after(document: Option<&Body>) -> MergePlan {
+    let version = document.map_or(0, |body| body.merge_version);
+    let plan = document.and_then(|body| body.merge_plan);
+    plan.unwrap_or(unchanged(version.max(MERGE_VERSION)))
+}
+
+/// Whether neither this order nor a later one has been carried out. An old order stays validly
+/// signed, so without this any vote could bring it back.
+pub fn is_pending(order: &MergeOrder, plan: &MergePlan) -> bool {
+    order.from > plan.ordered_from
+}
+
+fn unchanged(version: u32) -> MergePlan {
+    MergePlan {
+        next: version,
+        highest: version,
+        ordered_from: Period(0),
+    }
+}
+
+/// The highest version that every seat offers. Eight of nine would not do: two false offers and
+/// one failure would leave five who can merge.
+fn offered_by_all(network: &Network, ballots: &[Ballot<'_>]) -> Option<u32> {
+    let offers = || {
+        ballots
+            .iter()
+            .map(|each| &each.vote.settings.merge.versions)
+    };
+    let seats = network.founders().members().len();
+    let is_unanimous =
+        |version: &&u32| offers().filter(|offer| offer.contains(version)).count() == seats;
+    offers().next()?.iter().filter(is_unanimous).max().copied()
+}

@@ -1,0 +1,35 @@
+//! What this authority offers and carries in its votes, so that the merge's version can change.
+
+use lanternway_format::{Body, Committee, Digest, MergeOrder, Period};
+use lanternway_merge::{MergeOffer, Merges, is_pending, plan_after};
+
+#[derive(Default)]
+pub(crate) struct MergeVersions {
+    pub merges: Merges,
+    /// The one that the operator installed last.
+    pub order: Option<MergeOrder>,
+}
+
+impl MergeVersions {
+    /// For this authority's vote on `parent`.
+    pub fn offer(
+        &self,
+        network: Digest,
+        committee: &Committee,
+        period: Period,
+        parent: Option<&Body>,
+    ) -> MergeOffer {
+        // Peers refuse a vote with a bad order, and a hand-over can void an approval, so it is checked
+        // anew for each vote. An order that nobody can run would stop every round that it got into.
+        let is_good = |order: &&MergeOrder| {
+            order.covers(period)
+                && is_pending(order, &plan_after(parent))
+                && self.merges.can_run(order.version)
+                && order.check(committee, network).is_ok()
+        };
+        MergeOffer {
+            versions: self.merges.versions(),
+            order: self.order.as_ref().filter(is_good).cloned(),
+        }
+    }
+}
