@@ -35,17 +35,21 @@ impl Net {
         Self::start_as(&plan, ports)
     }
 
-    pub fn start_as(plan: &Plan, ports: Ports) -> Self {
+    /// With no node started.
+    pub fn found(plan: &Plan, ports: Ports) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let testnet = Testnet::found(folder.path(), plan).unwrap();
-        let mut cluster = Cluster::new(testnet.clone(), Path::new(PROGRAM), ports);
-        cluster.start(testnet.nodes()).unwrap();
-        let net = Self {
-            cluster,
+        Self {
+            cluster: Cluster::new(testnet.clone(), Path::new(PROGRAM), ports),
             authorities: testnet.authorities().to_vec(),
             testnet,
             folder,
-        };
+        }
+    }
+
+    pub fn start_as(plan: &Plan, ports: Ports) -> Self {
+        let mut net = Self::found(plan, ports);
+        net.cluster.start(net.testnet.nodes()).unwrap();
         let (network, from) = (net.testnet.network(), net.next_round());
         for node in net.testnet.nodes() {
             await_document_from(network, &node.url, from, "any document", |_| true);

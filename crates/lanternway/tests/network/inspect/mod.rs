@@ -14,10 +14,10 @@ use serde_json::Value;
 use crate::net::{Net, await_some, request};
 use crate::support::succeed;
 
-const NETWORK: &str = "--network network.toml";
+pub const NETWORK: &str = "--network network.toml";
 
 /// The status code and text of a reply.
-fn get(node: &Node, path: &str) -> (u16, String) {
+pub fn get(node: &Node, path: &str) -> (u16, String) {
     let reply = await_some(path, || request(&node.url, http::get(path)));
     let text = String::from_utf8_lossy(reply.body()).into();
     (reply.status().as_u16(), text)
@@ -25,13 +25,18 @@ fn get(node: &Node, path: &str) -> (u16, String) {
 
 /// Waits for `look` to find something in this authority's status.
 #[track_caller]
-fn await_status<T>(net: &Net, node: &Node, what: &str, look: impl Fn(&Value) -> Option<T>) -> T {
+pub fn await_status<T>(
+    net: &Net,
+    node: &Node,
+    what: &str,
+    look: impl Fn(&Value) -> Option<T>,
+) -> T {
     let line = format!("status {NETWORK} --from {}", node.url);
     await_some(what, || look(&succeed(net.dir(), &line)))
 }
 
 #[track_caller]
-fn await_alert(net: &Net, node: &Node, text: &str) {
+pub fn await_alert(net: &Net, node: &Node, text: &str) {
     await_status(net, node, text, |status| {
         let mut alerts = items(&status["alerts"]);
         alerts
@@ -40,12 +45,12 @@ fn await_alert(net: &Net, node: &Node, text: &str) {
     });
 }
 
-fn items(list: &Value) -> impl Iterator<Item = &Value> {
+pub fn items(list: &Value) -> impl Iterator<Item = &Value> {
     list.as_array().unwrap().iter()
 }
 
 #[track_caller]
-fn assert_has(text: &str, part: &str) {
+pub fn assert_has(text: &str, part: &str) {
     assert!(text.contains(part), "no `{part}` in:\n{text}");
 }
 
