@@ -1,66 +1,66 @@
 //! Keeps one relay or cache listed.
 
 use std::convert::Infallible;
-use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lanternway_format::admission::MAX_DATE_ERROR;
 use lanternway_format::{
-    Descriptor, Document, Entry, ExitPolicy, Network, Nickname, Period, Profile, PublicKey, Role,
-    SecretKey, SignedDescriptor, Standing, Timestamp, Trust, Word,
+    Descriptor, Document, Flags, Network, Period, SignedDescriptor, Timestamp, Trust, Word,
 };
 use lanternway_net::{Tcp, Transport};
 use rand::Rng;
 use rand::seq::SliceRandom;
+use tokio::sync::watch;
 
-use crate::{Acknowledgement, NoReceipt, upload_to_any};
+use crate::listing::{Listing, Truce, better_versions};
+use crate::{
+    Acknowledgement, Description, Event, Identity, NoReceipt, ProbeLog, Unusable, upload_to_any,
+};
 
 /// How long one authority has before the next is asked as well.
 pub const PATIENCE: Duration = Duration::from_secs(2);
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const MAX_LOOK_INTERVAL: Duration = Duration::from_secs(1);
+/// The longest that it stays away when told to, since the reason may end sooner.
+const MAX_WAIT_PERIODS: u32 = 24;
 
-/// Uploads a descriptor until it has a receipt, and again whenever a document lacks it.
+/// Uploads a descriptor until it has a receipt, and again when it changes or a document lacks it.
 ///
 /// A listing lasts for as long as the probes are answered, so nothing is uploaded on a timer.
 pub struct Agent {
     trust: Trust,
-    key: SecretKey,
+    key: Box<dyn Identity>,
+    description: Description,
+    changes: watch::Receiver<Descriptor>,
     signed: SignedDescriptor,
     first_choice: Option<Word>,
     transport: Arc<dyn Transport>,
-}
-
-/// What an [`Agent`] has to tell.
-#[derive(Debug)]
-pub enum Event<'a> {
-    /// This descriptor has a verified receipt.
-    Acknowledged(&'a SignedDescriptor, &'a Acknowledgement),
-    /// Every authority was tried in vain. They will be tried again.
-    Failed {
-        /// How each failed.
-        error: &'a NoReceipt,
-        /// See [`NoReceipt::is_refusal`].
-        is_refusal: bool,
-    },
-    /// This period's document is the first to list it since the receipt, or changes its flags.
-    Listed(Period, &'a Entry),
-    /// This period's document lacks it, so it will be uploaded again.
-    Missing(Period),
+    probes: Arc<ProbeLog>,
+    truce: Truce,
 }
 
 impl Agent {
-    /// An agent for `descriptor`, whose identity must be `key`'s. It raises the revision as needed.
-    pub fn new(network: Arc<Network>, key: SecretKey, descriptor: Descriptor) -> Self {
-        let signed = descriptor.sign(&network, &key);
+    /// An agent for a descriptor whose identity must be `key`'s. It raises the revision as needed.
+    pub fn new(
+        network: Arc<Network>,
+        key: impl Identity,
+        description: impl Into<Description>,
+    ) -> Self {
+        let description = description.into();
         Self {
+            changes: description.changes(),
+            signed: description
+                .get()
+                .sign_with(&network, |statement| key.sign(statement)),
             trust: Trust::new(network),
-            key,
-            signed,
+            key: Box::new(key),
+            description,
             first_choice: None,
             transport: Arc::new(Tcp),
+            probes: Arc::default(),
+            truce: Truce::default(),
         }
     }
 
@@ -79,6 +79,20 @@ impl Agent {
         Self { transport, ..self }
     }
 
+    /// Where to note each probe that comes, so that a loss of `Running` can be explained.
+    pub fn probe_log(&self) -> Arc<ProbeLog> {
+        self.probes.clone()
+    }
+
+    /// [`run`](Self::run) for ever, with each event written to the log.
+    pub async fn run_and_log(self, newest: impl Fn() -> Option<Document>) -> Infallible {
+        let log = |event: Event<'_>| {
+            event.log();
+            ControlFlow::Continue(())
+        };
+        self.run(newest, log).await
+    }
+
     /// Runs until `report` breaks.
     ///
     /// `newest` gives the newest verified document, if there is one yet. From it the agent
@@ -89,69 +103,119 @@ impl Agent {
         mut report: impl FnMut(Event<'_>) -> ControlFlow<T>,
     ) -> T {
         loop {
-            if let ControlFlow::Break(result) = self.get_listed(&newest, &mut report).await {
+            let outcome = match self.get_receipt(&newest, &mut report).await {
+                ControlFlow::Continue(from) => self.watch(from, &newest, &mut report).await,
+                ControlFlow::Break(result) => return result,
+            };
+            if let ControlFlow::Break(result) = outcome {
                 return result;
             }
             self.revise_above(self.revision());
         }
     }
 
-    /// Gets a receipt, then watches the documents until one lacks the descriptor.
-    async fn get_listed<T>(
+    /// Uploads until there is a receipt, and returns the first period that it covers.
+    async fn get_receipt<T>(
         &mut self,
         newest: &impl Fn() -> Option<Document>,
         report: &mut impl FnMut(Event<'_>) -> ControlFlow<T>,
-    ) -> ControlFlow<T> {
+    ) -> ControlFlow<T, Period> {
         let period_length = self.trust.network().schedule().length;
         let mut retry = FIRST_RETRY;
-        let acknowledgement = loop {
-            if let Some(document) = newest() {
-                self.learn(&document);
-            }
-            match self.upload().await {
-                Ok(acknowledgement) => break acknowledgement,
-                Err(error) => report(Event::Failed {
-                    error: &error,
-                    is_refusal: error.is_refusal(&self.trust),
-                })?,
-            }
-            // At random, so that the relays that an outage held up don't all return together.
-            let pause = retry.mul_f64(rand::rng().random_range(0.5..1.0));
-            tokio::time::sleep(pause).await;
-            retry = (retry * 2).min(period_length / 4).max(FIRST_RETRY);
-        };
-        report(Event::Acknowledged(&self.signed, &acknowledgement))?;
-
-        let (mut unseen, mut flags) = (acknowledgement.listed_from, None);
         loop {
-            if let Some(document) = newest().filter(|document| document.period() >= unseen) {
-                unseen = document.period().next();
-                let entry = document.body().entry(&self.key.public());
-                let Some(entry) = entry.filter(|entry| entry.profile.revision >= self.revision())
-                else {
-                    return report(Event::Missing(document.period()));
-                };
-                if flags.replace(entry.flags) != Some(entry.flags) {
-                    report(Event::Listed(document.period(), entry))?;
-                }
+            if let Some(document) = newest() {
+                self.trust.learn(&document);
             }
-            tokio::time::sleep((period_length / 20).min(MAX_LOOK_INTERVAL)).await;
+            let error = match self.upload().await {
+                Ok(acknowledgement) => {
+                    report(Event::Acknowledged(&self.signed, &acknowledgement))?;
+                    return ControlFlow::Continue(acknowledgement.listed_from);
+                }
+                Err(error) => error,
+            };
+            // At random, so that the relays that were held up don't all return together.
+            let mut pause = retry.mul_f64(rand::rng().random_range(0.5..1.0));
+            let told = error.wait(&self.trust).unwrap_or_default();
+            pause += told.min(period_length * MAX_WAIT_PERIODS);
+            report(Event::Failed {
+                error: &error,
+                is_refusal: error.is_refusal(&self.trust),
+                retry_at: Timestamp::from_secs((Timestamp::now() + pause).0.div_ceil(1000)),
+            })?;
+            if self.changes_within(pause).await {
+                self.revise_above(self.revision());
+            }
+            retry = (retry * 2).min(period_length / 4).max(FIRST_RETRY);
         }
     }
 
-    fn learn(&mut self, document: &Document) {
-        self.trust.learn(document);
-        if let Some(Entry { profile, .. }) = document.body().entry(&self.key.public())
-            && profile.revision >= self.revision()
-            && profile != self.signed.profile()
-        {
-            self.revise_above(profile.revision);
+    /// Watches the documents from period `unseen` on, until another upload is needed.
+    async fn watch<T>(
+        &mut self,
+        mut unseen: Period,
+        newest: &impl Fn() -> Option<Document>,
+        report: &mut impl FnMut(Event<'_>) -> ControlFlow<T>,
+    ) -> ControlFlow<T> {
+        let interval = (self.trust.network().schedule().length / 20).min(MAX_LOOK_INTERVAL);
+        let (mut told_flags, mut told_versions) = (None::<Flags>, None);
+        loop {
+            let Some(document) = newest().filter(|document| document.period() >= unseen) else {
+                if self.changes_within(interval).await {
+                    return ControlFlow::Continue(());
+                }
+                continue;
+            };
+            let (period, own) = (document.period(), self.signed.profile());
+            unseen = period.next();
+            let versions = better_versions(&document, &own.version);
+            if let Some(better) = versions.as_ref().filter(|_| versions != told_versions) {
+                report(Event::NotRecommended(&own.version, better))?;
+            }
+            told_versions = versions;
+            match Listing::find(&document, own) {
+                Listing::Missing => return report(Event::Missing(period)),
+                Listing::Retired => report(Event::Retired(period))?,
+                // A copy that runs is more likely a move than a theft, and a thief would only
+                // upload again. So the entry is taken back only when it is of no use as it is.
+                Listing::Foreign {
+                    address,
+                    is_running,
+                } => {
+                    told_flags = None;
+                    let takes_back = !is_running && self.truce.end(period);
+                    report(Event::Displaced {
+                        period,
+                        address,
+                        takes_back,
+                    })?;
+                    if takes_back {
+                        return ControlFlow::Continue(());
+                    }
+                }
+                Listing::Own { flags, weight } if told_flags != Some(flags) => {
+                    told_flags = Some(flags);
+                    report(Event::Listed(period, flags, weight))?;
+                    let reason = Unusable::diagnose(own, flags, &self.probes, &*self.transport);
+                    if let Some(reason) = reason.await {
+                        report(Event::Unusable(period, reason))?;
+                    }
+                }
+                Listing::Own { .. } => {}
+            }
         }
+    }
+
+    async fn changes_within(&mut self, time: Duration) -> bool {
+        tokio::time::timeout(time, self.changes.changed())
+            .await
+            .is_ok()
     }
 
     /// Tries every authority, and once more if they ask for a higher revision.
     async fn upload(&mut self) -> Result<Acknowledgement, NoReceipt> {
-        if Timestamp::now().since(self.signed.descriptor().published) > MAX_DATE_ERROR / 2 {
+        // Either way, since the clock may have been ahead when it was signed.
+        let (now, published) = (Timestamp::now(), self.signed.descriptor().published);
+        if now.since(published).max(published.since(now)) > MAX_DATE_ERROR / 8 {
             self.revise_above(self.revision());
         }
         let error = match self.try_each_authority().await {
@@ -188,101 +252,11 @@ impl Agent {
     }
 
     fn revise_above(&mut self, revision: u32) {
-        let mut descriptor = self.signed.descriptor().clone();
+        self.changes.mark_unchanged();
+        let mut descriptor = self.description.get();
         descriptor.profile.revision = revision.saturating_add(1);
         descriptor.published = Timestamp::now();
-        self.signed = descriptor.sign(self.trust.network(), &self.key);
-    }
-}
-
-/// The first descriptor of this release at these addresses: no exit, no family, no onion key.
-///
-/// Of several addresses of one IP version, the last counts.
-pub fn describe(
-    role: Role,
-    identity: PublicKey,
-    nickname: Nickname,
-    addresses: &[SocketAddr],
-    bandwidth: u32,
-) -> Descriptor {
-    let mut profile = Profile {
-        role,
-        identity,
-        revision: 1,
-        nickname,
-        onion_key: PublicKey::default(),
-        ipv4: None,
-        ipv6: None,
-        version: env!("CARGO_PKG_VERSION")
-            .parse()
-            .expect("a version is a word"),
-        policy: ExitPolicy::reject_all(),
-        family: None,
-        probe_port: None,
-        contact: None,
-        standing: Standing::Active,
-    };
-    for address in addresses {
-        match *address {
-            SocketAddr::V4(address) => profile.ipv4 = Some(address),
-            SocketAddr::V6(address) => profile.ipv6 = Some(address),
-        }
-    }
-    Descriptor {
-        profile,
-        published: Timestamp::now(),
-        bandwidth,
-        family_proof: None,
-    }
-}
-
-/// Keeps a cache listed, and logs how that goes. The caller answers probes at `address`.
-pub async fn announce_cache(
-    network: Arc<Network>,
-    key: SecretKey,
-    address: SocketAddr,
-    nickname: Nickname,
-    capacity_kb_s: u32,
-    newest: impl Fn() -> Option<Document>,
-) -> Infallible {
-    let descriptor = describe(
-        Role::Cache,
-        key.public(),
-        nickname,
-        &[address],
-        capacity_kb_s,
-    );
-    let report = |event: Event<'_>| {
-        event.log();
-        ControlFlow::Continue(())
-    };
-    Agent::new(network, key, descriptor)
-        .run(newest, report)
-        .await
-}
-
-impl Event<'_> {
-    /// Writes it to the log.
-    pub fn log(&self) {
-        match self {
-            Self::Acknowledged(
-                descriptor,
-                Acknowledgement {
-                    authority,
-                    listed_from,
-                    ..
-                },
-            ) => {
-                let revision = descriptor.profile().revision;
-                tracing::info!(%authority, revision, listed_from = listed_from.0, "the upload has a receipt");
-            }
-            Self::Failed { error, .. } => tracing::warn!("{error}"),
-            Self::Listed(period, entry) => {
-                tracing::info!(period = period.0, flags = %entry.flags, weight = entry.weight, "listed");
-            }
-            Self::Missing(period) => {
-                tracing::warn!(period = period.0, "not listed; uploading again")
-            }
-        }
+        let sign = |statement: &_| self.key.sign(statement);
+        self.signed = descriptor.sign_with(self.trust.network(), sign);
     }
 }

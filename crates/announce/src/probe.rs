@@ -13,9 +13,11 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use lanternway_format::{Network, PublicKey, SecretKey, probe};
+use lanternway_format::{Network, PublicKey, probe};
 use tokio::net::TcpListener;
 use tokio::task::{AbortHandle, JoinSet};
+
+use crate::Identity;
 
 /// The most connections open on one listener. A new one closes the oldest.
 pub const MAX_CONNECTIONS: usize = 4096;
@@ -31,7 +33,7 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(20);
 /// `address` is the descriptor's [`Profile::address`](lanternway_format::Profile::address).
 pub fn answer(
     network: &Network,
-    key: &SecretKey,
+    key: &impl Identity,
     address: SocketAddr,
     path: &str,
 ) -> Option<[u8; 64]> {
@@ -43,9 +45,13 @@ pub fn answer(
 ///
 /// `lookup` gets the identity probed and the name that the prober gives, and returns that
 /// identity's key and announced address, or `None` for a 404.
-pub async fn serve<L>(listener: TcpListener, network: Arc<Network>, lookup: L) -> Infallible
+pub async fn serve<L, K: Identity>(
+    listener: TcpListener,
+    network: Arc<Network>,
+    lookup: L,
+) -> Infallible
 where
-    L: Fn(&PublicKey, Option<&str>) -> Option<(SecretKey, SocketAddr)> + Send + Sync + 'static,
+    L: Fn(&PublicKey, Option<&str>) -> Option<(K, SocketAddr)> + Send + Sync + 'static,
 {
     let lookup = Arc::new(lookup);
     let mut http = http1::Builder::new();
@@ -83,9 +89,9 @@ where
     }
 }
 
-fn reply(
+fn reply<K: Identity>(
     network: &Network,
-    lookup: impl Fn(&PublicKey, Option<&str>) -> Option<(SecretKey, SocketAddr)>,
+    lookup: impl Fn(&PublicKey, Option<&str>) -> Option<(K, SocketAddr)>,
     request: &Request<Incoming>,
 ) -> Response<Full<Bytes>> {
     let path = request.uri().path();

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use lanternway_format::{Member, Period, Receipt, ReceiptError, SignedDescriptor, Trust, Word};
+use lanternway_format::{
+    Member, Period, Receipt, ReceiptError, SignedDescriptor, Timestamp, Trust, Word,
+};
 use lanternway_net::http::{self, HttpError, StatusCode};
 use lanternway_net::{EndpointError, Transport, wire};
 
@@ -20,6 +22,8 @@ pub struct Acknowledgement {
     pub authority: Word,
     /// Every document from this period on shows the descriptor, or a newer one.
     pub listed_from: Period,
+    /// When that period starts.
+    pub listed_at: Timestamp,
     /// The proof of that promise.
     pub receipt: Receipt,
 }
@@ -90,15 +94,21 @@ pub async fn upload(
             Ok(Acknowledgement {
                 authority: authority.name.clone(),
                 listed_from,
+                listed_at: trust.network().schedule().valid_after(listed_from),
                 receipt,
             })
         }
         (StatusCode::CONFLICT, Some(revision)) => Err(UploadError::Conflict {
             revision: revision.try_into().unwrap_or(u32::MAX),
         }),
-        (StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS, _) => {
-            Err(UploadError::Unavailable(cause()))
+        (StatusCode::TOO_MANY_REQUESTS, _) => {
+            let seconds = wire::number(reply.headers(), &hyper::header::RETRY_AFTER);
+            Err(UploadError::Postponed {
+                cause: cause(),
+                wait: Duration::from_secs(seconds.unwrap_or(0)),
+            })
         }
+        (StatusCode::REQUEST_TIMEOUT, _) => Err(UploadError::Unavailable(cause())),
         (status, _) if status.is_client_error() => Err(UploadError::Refused(cause())),
         _ => Err(UploadError::Unavailable(cause())),
     }
@@ -127,6 +137,14 @@ pub enum UploadError {
     /// It finds fault with the descriptor.
     #[error("refused: {0}")]
     Refused(String),
+    /// It takes no more from this relay or its neighbours for now.
+    #[error("postponed: {cause}")]
+    Postponed {
+        /// Its words.
+        cause: String,
+        /// How long it says to stay away.
+        wait: Duration,
+    },
     /// It is busy, catching up, or without a quorum.
     #[error("unavailable: {0}")]
     Unavailable(String),
@@ -167,6 +185,18 @@ impl NoReceipt {
             .collect();
         revisions.sort_by(|a, b| b.cmp(a));
         revisions
+    }
+
+    /// How long to stay away, if more authorities ask for that than can lie. It is no longer than
+    /// an honest one asked for, or liars could keep a relay out.
+    pub fn wait(&self, trust: &Trust) -> Option<Duration> {
+        let wait = |(_, error): &(Word, UploadError)| match error {
+            UploadError::Postponed { wait, .. } => Some(*wait),
+            _ => None,
+        };
+        let mut waits: Vec<_> = self.failures.iter().filter_map(wait).collect();
+        waits.sort_by(|a, b| b.cmp(a));
+        waits.get(trust.committee().liars()).copied()
     }
 
     /// Whether so many refused the descriptor that the rest are no quorum.

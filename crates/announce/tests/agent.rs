@@ -11,10 +11,11 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response, body::Incoming};
 use hyper_util::rt::TokioIo;
-use lanternway_announce::{Agent, Event};
+use lanternway_announce::{Agent, Description, Event};
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{
-    BatchHeader, Digest, Document, Period, Receipt, Seat, SignedDescriptor, Stamp, Timestamp,
+    BatchHeader, Digest, Document, Entry, Flags, Period, Receipt, Seat, SignedDescriptor, Stamp,
+    Timestamp,
 };
 use lanternway_net::{Connecting, Endpoint, Stream, Transport, wire};
 
@@ -27,6 +28,7 @@ enum Answer {
     Conflict(u32),
     Status(u16, &'static str),
     Silence,
+    Wait { seconds: u32 },
 }
 
 const GOOD: Answer = Answer::Receipt { stamps: 6 };
@@ -50,10 +52,14 @@ impl Authorities {
 
     /// Relay 0's agent, which tries seat 0 first.
     fn agent(&self) -> Agent {
+        self.agent_for(testing::descriptor(0, Timestamp::now()).into())
+    }
+
+    fn agent_for(&self, description: Description) -> Agent {
         Agent::new(
             self.network.network.clone(),
             testing::key("relay", 0),
-            testing::descriptor(0, Timestamp::now()),
+            description,
         )
         .prefer("authority0".parse().ok())
         .through(Arc::new(self.clone()))
@@ -66,7 +72,9 @@ impl Authorities {
                 Event::Acknowledged(signed, receipt) => {
                     Ok((receipt.authority.to_string(), signed.profile().revision))
                 }
-                Event::Failed { error, is_refusal } => Err((error.to_string(), is_refusal)),
+                Event::Failed {
+                    error, is_refusal, ..
+                } => Err((error.to_string(), is_refusal)),
                 other => panic!("{other:?}"),
             })
         };
@@ -88,6 +96,10 @@ impl Authorities {
                 .header(wire::REVISION, revision)
                 .body(Full::default()),
             Answer::Status(status, cause) => reply.status(status).body(cause.into()),
+            Answer::Wait { seconds } => reply
+                .status(429)
+                .header("retry-after", seconds)
+                .body("over budget".into()),
             Answer::Silence => std::future::pending().await,
         };
         Ok(reply.unwrap())
@@ -211,7 +223,7 @@ async fn a_relay_that_drops_out_of_the_list_uploads_again() {
         Event::Acknowledged(signed, _) if signed.profile().revision == 1 => {
             publish(LISTED_FROM, vec![testing::entry(0)])
         }
-        Event::Listed(period, _) => {
+        Event::Listed(period, ..) => {
             events.push(("listed", period));
             publish(period.next(), Vec::new())
         }
@@ -220,7 +232,7 @@ async fn a_relay_that_drops_out_of_the_list_uploads_again() {
             ControlFlow::Continue(())
         }
         Event::Acknowledged(signed, _) => ControlFlow::Break(signed.profile().revision),
-        Event::Failed { error, .. } => panic!("{error}"),
+        other => panic!("{other:?}"),
     };
     assert_eq!(
         authorities
@@ -230,4 +242,101 @@ async fn a_relay_that_drops_out_of_the_list_uploads_again() {
         2
     );
     assert_eq!(events, [("listed", Period(5)), ("missing", Period(6))]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_stays_away_for_as_long_as_an_honest_authority_asks() {
+    let authorities = Authorities::new(|seat, _| Answer::Wait {
+        seconds: match seat {
+            0 | 1 => 100_000,
+            _ => 600,
+        },
+    });
+    let mut attempts = Vec::new();
+    let report = |event: Event<'_>| {
+        let Event::Failed {
+            retry_at,
+            is_refusal: false,
+            ..
+        } = event
+        else {
+            panic!("{event:?}")
+        };
+        assert!((599..=602).contains(&retry_at.since(Timestamp::now()).as_secs()));
+        attempts.push(tokio::time::Instant::now());
+        match attempts[..] {
+            [first, second] => ControlFlow::Break(second - first),
+            _ => ControlFlow::Continue(()),
+        }
+    };
+    assert_eq!(
+        authorities.agent().run(|| None, report).await.as_secs(),
+        600
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_descriptor_signed_while_the_clock_was_ahead_is_dated_again() {
+    let tomorrow = Timestamp::now() + Duration::from_secs(86_400);
+    let agent = Authorities::new(|_, _| GOOD).agent_for(testing::descriptor(0, tomorrow).into());
+    let report = |event: Event<'_>| match event {
+        Event::Acknowledged(signed, _) => ControlFlow::Break(signed.descriptor().published),
+        other => panic!("{other:?}"),
+    };
+    assert!(agent.run(|| None, report).await <= Timestamp::now());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_changed_description_is_uploaded() {
+    let description = Description::from(testing::descriptor(0, Timestamp::now()));
+    let agent = Authorities::new(|_, _| GOOD).agent_for(description.clone());
+    let report = |event: Event<'_>| match event {
+        Event::Acknowledged(signed, _) if signed.descriptor().bandwidth == 7 => {
+            ControlFlow::Break(signed.profile().revision)
+        }
+        _ => {
+            description.edit(|descriptor| descriptor.bandwidth = 7);
+            ControlFlow::Continue(())
+        }
+    };
+    assert_eq!(agent.run(|| None, report).await, 2);
+}
+
+/// The periods, of the first 20, in which a relay takes its entry back from a copy with these
+/// flags, which always uploads again.
+async fn fights(flags: Flags) -> Vec<u64> {
+    let authorities = Authorities::new(|_, _| GOOD);
+    let mut copy = Entry {
+        flags,
+        ..testing::entry(0)
+    };
+    copy.profile.ipv4 = "127.0.0.9:9".parse().ok();
+    let (network, period) = (&authorities.network, Mutex::new(LISTED_FROM));
+    let newest =
+        || Some(network.sign(network.body(*period.lock().unwrap(), None, vec![copy.clone()])));
+    let mut fights = Vec::new();
+    let report = |event: Event<'_>| {
+        if let Event::Displaced {
+            period: seen,
+            address,
+            takes_back,
+        } = event
+        {
+            assert_eq!(address, copy.profile.address());
+            fights.extend(takes_back.then_some(seen.0));
+            *period.lock().unwrap() = seen.next();
+            if seen.0 == 20 {
+                return ControlFlow::Break(());
+            }
+        }
+        ControlFlow::Continue(())
+    };
+    authorities.agent().run(newest, report).await;
+    fights
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_copies_of_one_key_do_not_fight_every_period() {
+    assert_eq!(fights(Flags::VALID | Flags::RUNNING).await, [0; 0]);
+    assert_eq!(fights(Flags::VALID).await, [5, 7, 11, 19]);
 }

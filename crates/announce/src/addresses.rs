@@ -1,0 +1,173 @@
+//! From the names that an operator gives to the addresses that are announced.
+
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanternway_format::{Network, admission};
+use lanternway_net::Endpoint;
+
+use crate::Description;
+use crate::description::set_addresses;
+
+const MAX_LOOKUP_INTERVAL: Duration = Duration::from_secs(60);
+
+/// At most one IPv4 and one IPv6 address, and the names that they come from.
+#[derive(Clone, Debug)]
+pub struct Addresses {
+    network: Arc<Network>,
+    endpoints: Vec<Endpoint>,
+    current: Vec<SocketAddr>,
+}
+
+/// Why there is nothing to announce.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message names its fields")]
+pub enum AddressError {
+    #[error("cannot resolve {endpoint}: {cause}")]
+    Resolve {
+        endpoint: Endpoint,
+        cause: io::Error,
+    },
+    #[error("an entry has one address of each IP version, and {0} and {1} are of the same")]
+    SameVersion(SocketAddr, SocketAddr),
+    #[error(transparent)]
+    Refused(#[from] admission::AdmissionError),
+}
+
+impl Addresses {
+    /// Looks the names up. One name may give an address of each IP version.
+    pub async fn resolve(
+        network: Arc<Network>,
+        endpoints: Vec<Endpoint>,
+    ) -> Result<Self, AddressError> {
+        let mut addresses = Self {
+            network,
+            endpoints,
+            current: Vec::new(),
+        };
+        addresses.current = addresses.look_up(&system_lookup).await?;
+        Ok(addresses)
+    }
+
+    /// The addresses, IPv4 first.
+    pub fn current(&self) -> &[SocketAddr] {
+        &self.current
+    }
+
+    /// Moves the description whenever a name moves. While a name fails, its last address stays.
+    pub async fn follow(self, description: &Description) -> Infallible {
+        self.follow_with(description, system_lookup).await
+    }
+
+    async fn follow_with<F: Future<Output = Found>>(
+        mut self,
+        description: &Description,
+        lookup: impl Fn(String) -> F,
+    ) -> Infallible {
+        let mut is_failing = false;
+        loop {
+            tokio::time::sleep((self.network.schedule().length / 4).min(MAX_LOOKUP_INTERVAL)).await;
+            let found = self.look_up(&lookup).await;
+            if let Err(error) = &found
+                && !is_failing
+            {
+                tracing::warn!("{error}; still announcing {:?}", self.current);
+            }
+            is_failing = found.is_err();
+            if let Some(found) = found.ok().filter(|found| *found != self.current) {
+                tracing::info!("the address has moved from {:?} to {found:?}", self.current);
+                description.edit(|descriptor| set_addresses(&mut descriptor.profile, &found));
+                self.current = found;
+            }
+        }
+    }
+
+    async fn look_up<F: Future<Output = Found>>(
+        &self,
+        lookup: &impl Fn(String) -> F,
+    ) -> Result<Vec<SocketAddr>, AddressError> {
+        let may_dial = |address: &SocketAddr| admission::may_dial(*address, &self.network);
+        let mut chosen = Vec::new();
+        for endpoint in &self.endpoints {
+            let mut found = lookup(endpoint.to_string()).await.map_err(|cause| {
+                let endpoint = endpoint.clone();
+                AddressError::Resolve { endpoint, cause }
+            })?;
+            if let Some(&first) = found.first()
+                && !found.iter().any(may_dial)
+            {
+                return Err(admission::AdmissionError::Address(first).into());
+            }
+            found.retain(may_dial);
+            // A name with several records keeps its place, in whatever order they come.
+            found.sort_by_key(|each| (each.is_ipv6(), !self.current.contains(each), *each));
+            found.dedup_by_key(|each| each.is_ipv6());
+            chosen.extend(found);
+        }
+        chosen.sort();
+        chosen.dedup();
+        match chosen
+            .windows(2)
+            .find(|pair| pair[0].is_ipv4() == pair[1].is_ipv4())
+        {
+            Some(pair) => Err(AddressError::SameVersion(pair[0], pair[1])),
+            None if chosen.is_empty() => Err(admission::AdmissionError::NoAddress.into()),
+            None => Ok(chosen),
+        }
+    }
+}
+
+type Found = io::Result<Vec<SocketAddr>>;
+
+async fn system_lookup(name: String) -> Found {
+    Ok(tokio::net::lookup_host(name).await?.collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::future::ready;
+
+    use lanternway_format::{Timestamp, testing};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_name_is_followed_when_it_moves_and_only_then() {
+        let period = Duration::from_secs(60);
+        let network = testing::TestNetwork::new(Timestamp::now(), period).network;
+        let first = vec!["127.0.0.5:9".parse().unwrap()];
+        let addresses = Addresses::resolve(network, first).await.unwrap();
+        let description = Description::from(testing::descriptor(0, Timestamp::now()));
+        description.edit(|descriptor| set_addresses(&mut descriptor.profile, addresses.current()));
+        let records = Cell::new("");
+        let lookup = |_| {
+            let found = records
+                .get()
+                .split(' ')
+                .map(|each| each.parse().map_err(io::Error::other));
+            ready(found.collect())
+        };
+        let steps = async {
+            for (answer, announced) in [
+                ("127.0.0.2:9 127.0.0.5:9", "[127.0.0.5:9]"),
+                ("no answer", "[127.0.0.5:9]"),
+                ("0.0.0.0:9", "[127.0.0.5:9]"),
+                ("[::1]:9 127.0.0.2:9", "[127.0.0.2:9, [::1]:9]"),
+                ("[::1]:9", "[[::1]:9]"),
+            ] {
+                records.set(answer);
+                tokio::time::sleep(period).await;
+                let now: Vec<_> = description.get().profile.addresses().collect();
+                assert_eq!(format!("{now:?}"), announced, "{answer}");
+            }
+        };
+        tokio::select! {
+            never = addresses.follow_with(&description, lookup) => match never {},
+            () = steps => {}
+        }
+    }
+}

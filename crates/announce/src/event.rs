@@ -1,0 +1,97 @@
+//! What an agent tells its owner.
+
+use std::net::SocketAddr;
+
+use lanternway_format::{Flags, Period, SignedDescriptor, Timestamp, Word};
+use tracing::{error, info, warn};
+
+use crate::{Acknowledgement, NoReceipt, Unusable};
+
+/// What an [`Agent`](crate::Agent) has to tell. Each period is that of a document.
+#[derive(Debug)]
+pub enum Event<'a> {
+    /// This descriptor has a verified receipt.
+    Acknowledged(&'a SignedDescriptor, &'a Acknowledgement),
+    /// Every authority was tried in vain.
+    Failed {
+        /// How each failed.
+        error: &'a NoReceipt,
+        /// See [`NoReceipt::is_refusal`].
+        is_refusal: bool,
+        /// When they will be tried again.
+        retry_at: Timestamp,
+    },
+    /// The first document to list it since the receipt, or one that changes its flags. With its weight.
+    Listed(Period, Flags, u32),
+    /// It is listed, but clients have stopped using it.
+    Unusable(Period, Unusable),
+    /// The document lacks it, so it will be uploaded again.
+    Missing(Period),
+    /// Another holder of its key has replaced its entry.
+    Displaced {
+        /// The document that shows it.
+        period: Period,
+        /// Where the entry now points.
+        address: Option<SocketAddr>,
+        /// Whether it will be uploaded again, which it is unless the other is running.
+        takes_back: bool,
+    },
+    /// Its key has been retired, so it can never be listed again.
+    Retired(Period),
+    /// The authorities recommend these versions, and not its own.
+    NotRecommended(&'a Word, &'a [Word]),
+}
+
+impl Event<'_> {
+    /// Writes it to the log.
+    pub fn log(&self) {
+        match self {
+            Self::Acknowledged(descriptor, acknowledgement) => info!(
+                authority = %acknowledgement.authority,
+                revision = descriptor.profile().revision,
+                listed_from = acknowledgement.listed_from.0,
+                "the upload has a receipt, and is listed from {}",
+                acknowledgement.listed_at
+            ),
+            Self::Failed {
+                error, retry_at, ..
+            } => warn!("{error}; trying again at {retry_at}"),
+            Self::Listed(period, flags, weight) => {
+                info!(period = period.0, %flags, weight, "listed")
+            }
+            Self::Unusable(period, reason) => warn!(period = period.0, "not in use: {reason}"),
+            Self::Missing(period) => warn!(period = period.0, "not listed; uploading again"),
+            Self::Displaced {
+                period,
+                address,
+                takes_back,
+            } => {
+                let place = address
+                    .map(|address| format!(" at {address}"))
+                    .unwrap_or_default();
+                let outcome = if *takes_back {
+                    "it isn't running, so this one takes the entry back"
+                } else {
+                    "stop one of the two, or retire the key if it was stolen"
+                };
+                warn!(
+                    period = period.0,
+                    "another copy of this key is listed{place} instead; {outcome}"
+                );
+            }
+            Self::Retired(period) => {
+                error!(
+                    period = period.0,
+                    "this key has been retired for good; make a new one"
+                );
+            }
+            Self::NotRecommended(own, versions) => {
+                let versions: Vec<_> = versions.iter().map(Word::as_str).collect();
+                warn!(
+                    "version {own} is not recommended; move to {}",
+                    versions.join(" or ")
+                );
+            }
+        }
+    }
+}

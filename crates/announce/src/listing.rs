@@ -1,0 +1,76 @@
+//! What each new document means for one entry.
+
+use std::net::SocketAddr;
+
+use lanternway_format::{Document, Flags, Period, Profile, Standing, Word};
+
+/// After this many documents of peace, an entry is taken back at once again.
+const MAX_TRUCE_PERIODS: u64 = 64;
+
+/// What a document says of one key.
+#[derive(Clone, Debug)]
+pub(crate) enum Listing {
+    Missing,
+    Own {
+        flags: Flags,
+        weight: u32,
+    },
+    /// A descriptor that another holder of the key uploaded.
+    Foreign {
+        address: Option<SocketAddr>,
+        is_running: bool,
+    },
+    Retired,
+}
+
+impl Listing {
+    /// `document` must be one that the receipt for `own` covers.
+    pub fn find(document: &Document, own: &Profile) -> Self {
+        let Some(entry) = document.body().entry(&own.identity) else {
+            return Self::Missing;
+        };
+        if entry.profile.standing == Standing::Retired {
+            Self::Retired
+        } else if entry.profile == *own {
+            Self::Own {
+                flags: entry.flags,
+                weight: entry.weight,
+            }
+        } else {
+            Self::Foreign {
+                address: entry.profile.address(),
+                is_running: entry.flags.contains(Flags::RUNNING),
+            }
+        }
+    }
+}
+
+/// The versions to move to, if the document recommends some, and not this one.
+pub(crate) fn better_versions(document: &Document, own: &Word) -> Option<Vec<Word>> {
+    let versions = &document.body().recommended_versions;
+    (!versions.is_empty() && !versions.contains(own)).then(|| versions.iter().cloned().collect())
+}
+
+/// Spaces out a fight between two copies of one relay, each round of which every client downloads.
+#[derive(Default)]
+pub(crate) struct Truce {
+    until: Period,
+    periods: u64,
+}
+
+impl Truce {
+    /// Whether the entry may be taken back now. If so, the next truce is twice as long.
+    pub fn end(&mut self, now: Period) -> bool {
+        if now < self.until {
+            return false;
+        }
+        let is_forgotten = now.0 - self.until.0 > MAX_TRUCE_PERIODS;
+        self.periods = if is_forgotten {
+            2
+        } else {
+            (2 * self.periods).clamp(2, MAX_TRUCE_PERIODS)
+        };
+        self.until = Period(now.0 + self.periods);
+        true
+    }
+}

@@ -1,0 +1,50 @@
+//! Why the agent stops.
+
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use lanternway_announce::AddressError;
+use lanternway_files::config::FileError;
+use lanternway_format::{Fingerprint, Timestamp, Word};
+
+/// Why a relay's agent can't start or go on.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message names its fields")]
+pub enum RelayError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error(transparent)]
+    Address(#[from] AddressError),
+    #[error("cannot listen on {address}: {cause}{}", beside(cause))]
+    Listen { address: String, cause: io::Error },
+    #[error("--listen {0} is every address; say with --address which to announce")]
+    Unspecified(SocketAddr),
+    #[error("the probe port and the relay's own are both {0}; two programs can't share a port")]
+    SamePort(u16),
+    #[error("there is no authority {name}; they are {known}")]
+    NoSuchAuthority { name: Word, known: String },
+    #[error("{0}")]
+    Refused(String),
+    #[error("{cause}; try again at {retry_at}")]
+    Postponed { cause: String, retry_at: Timestamp },
+    #[error("gave up after {limit:?}: {cause}")]
+    TimedOut { limit: Duration, cause: String },
+    #[error("the key of relay {0} has been retired for good; make a new one")]
+    Retired(Fingerprint),
+    #[error(
+        "relay {0} has no descriptor in this folder and no entry in the list, so there is nothing to withdraw; give --address to do it anyway"
+    )]
+    Unknown(Fingerprint),
+    #[error("cannot follow the list: {0}")]
+    Client(Box<dyn std::error::Error + Send + Sync>),
+}
+
+fn beside(cause: &io::Error) -> &'static str {
+    match cause.kind() {
+        io::ErrorKind::AddrInUse => {
+            ". If the relay itself has that port, listen on another, and add --probe-port and --address"
+        }
+        _ => "",
+    }
+}

@@ -1,0 +1,15 @@
+//! A relay's agent towards the Lanternway directory. It carries no traffic itself.
+//!
+//! [`Relay`] holds a folder and a key. It gets the relay listed and keeps it so, or withdraws it.
+
+#![warn(missing_docs)]
+
+mod error;
+mod folder;
+pub mod keys;
+mod relay;
+mod settings;
+
+pub use error::RelayError;
+pub use relay::{Outcome, Relay};
+pub use settings::Settings;
