@@ -93,6 +93,14 @@ async fn serve(
         Server::bind(address, archive.clone(), limits)
     })
     .await?;
+    // The vote matters more than sealed downloads, which few clients ask of an authority.
+    let server = match Keyring::new(&config.keys).sealing_secret() {
+        Ok(secret) => server.with_key(lanternway_net::seal::SealingKey::from_secret(secret)),
+        Err(error) => {
+            tracing::warn!("clients can't seal requests to this authority: {error}");
+            server
+        }
+    };
     let is_taken = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
     let peer_listener = listen(&config.peer_listen, |address| {
         take_over(|| TcpListener::bind(address), is_taken)

@@ -9,9 +9,10 @@ use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::{HeaderValue, Request, Response, StatusCode};
 use lanternway_files::config::{FileError, read_or_create_key};
-use lanternway_files::keyring::create_private_dir;
+use lanternway_files::keyring::{Keyring, create_private_dir};
 use lanternway_format::{Network, SecretKey, Timestamp};
 use lanternway_net::Endpoint;
+use lanternway_net::seal::SealingKey;
 
 use crate::Config;
 use lanternway_server::Follower;
@@ -45,17 +46,20 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
     let network = Arc::new(lanternway_files::read_network(&config.network)?);
     create_private_dir(&config.keys)?;
     let key = read_or_create_key(&config.keys.join(KEY_FILE))?;
+    let sealing_key = SealingKey::from_secret(Keyring::new(&config.keys).sealing_secret()?);
+    let sealing_public = sealing_key.public();
     let archive = Archive::open(&config.data_dir, &network)?;
     archive.build_ahead();
     let mut limits = Limits::default();
     limits.capacity_kb_s = config.capacity.unwrap_or(limits.capacity_kb_s);
     let listen = resolve(&config.listen).await?;
-    let server =
-        Server::bind(listen, archive.clone(), limits).map_err(|cause| CacheError::Listen {
+    let server = Server::bind(listen, archive.clone(), limits)
+        .map_err(|cause| CacheError::Listen {
             address: listen,
             cause,
-        })?;
-    tracing::info!(listen = %server.local_addr(), identity = %key.public(), "the cache is listening");
+        })?
+        .with_key(sealing_key);
+    tracing::info!(listen = %server.local_addr(), identity = %key.public(), sealing_key = %sealing_public, "the cache is listening");
 
     let address = resolve(config.address.as_ref().unwrap_or(&config.listen)).await?;
     let announce = async {

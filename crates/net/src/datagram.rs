@@ -92,7 +92,8 @@ pub enum Progress {
     Partial,
     /// The server has no room. Anyone on the path could say so, and the true reply may yet come.
     Busy,
-    /// The server has another key. Anyone on the path could say so too.
+    /// The server has another key, or is flooded with datagrams: a stream may still work.
+    /// Anyone on the path could say so too.
     Unreadable,
     /// The authenticated answer, and its body.
     Done(Answer, Bytes),
@@ -231,7 +232,7 @@ pub fn busy(question: &[u8; QUESTION_BYTES]) -> Vec<u8> {
     reply_head(BUSY, question_id(question)).to_vec()
 }
 
-/// The datagram that says that a question was sealed to another key.
+/// The datagram that says that a question was not read, and is better sent over a stream.
 pub fn unreadable(question: &[u8; QUESTION_BYTES]) -> Vec<u8> {
     reply_head(UNREADABLE, question_id(question)).to_vec()
 }

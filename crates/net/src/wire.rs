@@ -18,8 +18,6 @@ pub const BEFORE_PREFIX: &str = "/v1/before/";
 pub const NOW_QUERY: &str = "now";
 /// Where a [sealed question](crate::seal::Question) is posted.
 pub const SEALED_PATH: &str = "/v1/sealed";
-/// The [outline](crate::seal::Outline) of the snapshot in use, for a client that has no key to seal to.
-pub const OUTLINE_PATH: &str = "/v1/outline";
 /// Where a relay posts its descriptor.
 pub const UPLOAD_PATH: &str = "/v1/upload";
 

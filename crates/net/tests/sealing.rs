@@ -27,7 +27,6 @@ fn answer(length: usize) -> Answer {
         period: HELD + 1,
         length: length as u32,
         wait_ms: 0,
-        part: None,
     };
     Answer {
         now_s: 1_800_000_000,
@@ -196,7 +195,7 @@ fn a_probe_is_answered_with_its_wait() {
 fn an_outline_tells_a_false_range_from_a_true_one() {
     for length in [500_000, 5_000_000] {
         let mut snapshot = body(length);
-        let outline = Outline::from_bytes(&Outline::of(7, &snapshot).to_bytes()).unwrap();
+        let outline = Outline::of(7, &snapshot);
         let block = outline.block_bytes as usize;
         assert!(outline.check(block as u64, &snapshot[block..]));
         assert!(!outline.check(block as u64, &snapshot[block..length - 1]));

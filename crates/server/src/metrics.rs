@@ -8,6 +8,10 @@ pub struct Metrics {
     registry: Registry,
     pub(crate) deltas: IntCounter,
     pub(crate) snapshots: IntCounter,
+    pub(crate) outlines: IntCounter,
+    pub(crate) datagrams_opened: IntCounter,
+    pub(crate) datagrams_unread: IntCounter,
+    pub(crate) datagrams_unreadable: IntCounter,
     pub(crate) texts: IntCounter,
     pub(crate) unchanged: IntCounter,
     pub(crate) shed: IntCounter,
@@ -44,10 +48,19 @@ impl Metrics {
             "Connections that the server cut.",
             "cause",
         );
+        let datagrams = counters(
+            "datagrams_total",
+            "Questions that came as datagrams.",
+            "result",
+        );
         let sent = IntCounter::new("download_bytes_total", "Body bytes handed to the kernel.");
         Self {
             deltas: replies.with_label_values(&["delta"]),
             snapshots: replies.with_label_values(&["snapshot"]),
+            outlines: replies.with_label_values(&["outline"]),
+            datagrams_opened: datagrams.with_label_values(&["opened"]),
+            datagrams_unread: datagrams.with_label_values(&["unread"]),
+            datagrams_unreadable: datagrams.with_label_values(&["unreadable"]),
             texts: replies.with_label_values(&["text"]),
             unchanged: replies.with_label_values(&["unchanged"]),
             shed: replies.with_label_values(&["shed"]),

@@ -2,12 +2,14 @@
 //!
 //! A node must come back on the port that the network file names. A port that the kernel picks
 //! is no good for that, since any outgoing connection may take it meanwhile. So ports come from
-//! outside the ephemeral range, and each is claimed by holding the UDP port of the same number,
+//! outside the ephemeral range, and each is claimed by holding an abstract socket named after it,
 //! which keeps other test networks away and ends with this process.
 
 use std::collections::hash_map::{Entry, HashMap};
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::os::linux::net::SocketAddrExt as _;
+use std::os::unix::net::{self as unix, UnixDatagram};
 use std::sync::LazyLock;
 
 use rand::seq::IndexedRandom;
@@ -22,7 +24,7 @@ const MAX_TRIES: usize = 1000;
 /// The ports claimed so far. Dropping it lets them go.
 #[derive(Debug, Default)]
 pub struct Ports {
-    claims: HashMap<SocketAddr, UdpSocket>,
+    claims: HashMap<SocketAddr, UnixDatagram>,
 }
 
 impl Ports {
@@ -50,8 +52,10 @@ impl Ports {
     /// Claims `address`, unless something listens there or another has claimed it.
     pub fn claim(&mut self, address: SocketAddr) -> io::Result<()> {
         if let Entry::Vacant(unclaimed) = self.claims.entry(address) {
-            unclaimed.insert(UdpSocket::bind(address)?);
+            let name = unix::SocketAddr::from_abstract_name(format!("lanternway {address}"))?;
+            unclaimed.insert(UnixDatagram::bind_addr(&name)?);
         }
+        UdpSocket::bind(address)?;
         TcpListener::bind(address).map(drop)
     }
 }

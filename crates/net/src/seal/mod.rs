@@ -19,7 +19,7 @@ use orion::hazardous::hpke::{DHKEM_X25519_SHA256_CHACHA20, ModeBase};
 use orion::hazardous::kem::x25519_hkdf_sha256 as kem;
 
 use message::ASK_BYTES;
-pub use message::{Answer, AnswerKind, Ask, Part};
+pub use message::{Answer, AnswerKind, Ask};
 pub use outline::{Hint, Outline};
 use reply::ReplySecret;
 pub use reply::{MAX_ANSWER_BYTES, RECORD_BYTES, ReplyReader, ReplyWriter};

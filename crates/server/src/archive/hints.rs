@@ -2,17 +2,18 @@
 
 use std::net::SocketAddr;
 
-use http::HeaderValue;
-use lanternway_format::Body;
-use lanternway_net::wire;
+use lanternway_format::{Body, PublicKey};
+use lanternway_net::seal::Hint;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 
 /// Enough for a client to fetch each piece of a snapshot from another cache, with some to spare.
 const HINTS: usize = 12;
+/// Bounds the work where a few caches have nearly all the capacity.
+const MAX_DRAWS: usize = 4 * HINTS;
 
 pub(crate) struct Hints {
-    caches: Vec<SocketAddr>,
+    caches: Vec<Hint>,
     by_capacity: WeightedIndex<u64>,
 }
 
@@ -22,7 +23,15 @@ impl Hints {
         let (caches, capacities): (Vec<_>, Vec<_>) = body
             .caches()
             .filter(|cache| cache.is_usable())
-            .filter_map(|cache| Some((cache.profile.address()?, u64::from(cache.weight.max(1)))))
+            .filter_map(|cache| {
+                let second = cache.profile.second_address().map(SocketAddr::V6);
+                let hint = Hint {
+                    address: cache.profile.address()?,
+                    second: second.filter(|_| cache.second_confirmed),
+                    key: Some(cache.profile.onion_key).filter(|key| *key != PublicKey::default()),
+                };
+                Some((hint, u64::from(cache.weight.max(1))))
+            })
             .unzip();
         Some(Self {
             caches,
@@ -31,15 +40,16 @@ impl Hints {
     }
 
     /// A fresh draw by capacity, without repeats.
-    pub(crate) fn draw(&self) -> HeaderValue {
+    pub(crate) fn draw(&self) -> Vec<Hint> {
         let mut drawn = Vec::with_capacity(HINTS);
-        for index in (&self.by_capacity).sample_iter(rand::rng()).take(HINTS) {
-            if !drawn.contains(&self.caches[index]) {
-                drawn.push(self.caches[index]);
+        for index in (&self.by_capacity).sample_iter(rand::rng()).take(MAX_DRAWS) {
+            if !drawn.contains(&index) {
+                drawn.push(index);
+            }
+            if drawn.len() == HINTS.min(self.caches.len()) {
+                break;
             }
         }
-        wire::format_hints(drawn)
-            .try_into()
-            .expect("addresses are printable")
+        drawn.into_iter().map(|index| self.caches[index]).collect()
     }
 }

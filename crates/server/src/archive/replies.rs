@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use http::HeaderValue;
 use lanternway_format::{Digest, Period};
+use lanternway_net::seal::Outline;
 use rustix::fs::{MemfdFlags, memfd_create};
 use tokio::sync::watch;
 
@@ -31,6 +32,7 @@ pub(crate) struct Finished {
     pub(crate) etag: HeaderValue,
     pub(crate) period: HeaderValue,
     file: OnceLock<Option<File>>,
+    outline: OnceLock<Outline>,
 }
 
 #[derive(Default)]
@@ -58,7 +60,14 @@ impl Finished {
             etag: etag.try_into().expect("hex digits"),
             period: period.0.into(),
             file: OnceLock::new(),
+            outline: OnceLock::new(),
         })
+    }
+
+    /// The outline of this body, which is the snapshot of `period`.
+    pub(crate) fn outline(&self, period: Period) -> &Outline {
+        self.outline
+            .get_or_init(|| Outline::of(period.0, &self.bytes))
     }
 
     /// If `part` is a slice of the body: a file in memory with the same bytes, and where it is in it.

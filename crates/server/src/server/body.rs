@@ -4,39 +4,57 @@ use std::convert::Infallible;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use hyper::body::{Body, Frame, SizeHint};
+use lanternway_net::seal::ReplyWriter;
 use prometheus::IntCounter;
+use tokio::time::{Sleep, sleep};
 
 use super::connections::Progress;
 use super::uplink::Transfer;
 
+/// Longer than most round trips.
+const RESET_WAIT: Duration = Duration::from_millis(400);
+
 pub(super) struct Paced {
+    /// What goes without a turn of its own.
+    ready: Bytes,
+    /// What waits for turns, and is then sealed if there is a `writer`.
     left: Bytes,
-    /// `None` if all of it may go at once.
+    writer: Option<ReplyWriter>,
     transfer: Option<Transfer>,
     sent_bytes: Option<IntCounter>,
     progress: Option<Arc<Progress>>,
+    /// Runs while a peer that has closed its side is tested for having hung up.
+    reset_wait: Option<Pin<Box<Sleep>>>,
 }
 
 impl Paced {
     pub(super) fn at_once(bytes: Bytes) -> Self {
         Self {
-            left: bytes,
+            ready: bytes,
+            left: Bytes::new(),
+            writer: None,
             transfer: None,
             sent_bytes: None,
             progress: None,
+            reset_wait: None,
         }
     }
 
+    /// Without a `transfer`, the body has had its turn.
     pub(super) fn new(bytes: Bytes, transfer: Option<Transfer>, sent_bytes: IntCounter) -> Self {
-        Self {
-            left: bytes,
-            transfer,
-            sent_bytes: Some(sent_bytes),
-            progress: None,
-        }
+        let mut body = Self::at_once(Bytes::new());
+        (body.left, body.transfer, body.sent_bytes) = (bytes, transfer, Some(sent_bytes));
+        body
+    }
+
+    /// Sends `start` at once, and seals the rest as its turns come.
+    pub(super) fn sealed(mut self, (start, writer): (Vec<u8>, ReplyWriter)) -> Self {
+        (self.ready, self.writer) = (start.into(), Some(writer));
+        self
     }
 
     /// Has `progress` told when the last bytes are handed over.
@@ -46,10 +64,58 @@ impl Paced {
 
     /// The bytes that the uplink knows nothing of.
     pub(super) fn unpaced_bytes(&self) -> usize {
-        if self.sent_bytes.is_some() {
-            0
-        } else {
-            self.left.len()
+        self.ready.len()
+    }
+
+    /// A client that finds a shorter queue hangs up, which looks the same as closing one side and
+    /// reading on. So the reply leaves the queue, and one byte goes to see if it draws a reset.
+    fn test_for_hang_up(&mut self) -> Option<Bytes> {
+        let has_ended = self.progress.as_ref()?.has_input_ended();
+        if !has_ended || self.reset_wait.is_some() || !self.transfer.as_mut()?.step_aside() {
+            return None;
+        }
+        self.reset_wait = Some(Box::pin(sleep(RESET_WAIT)));
+        self.ready = self.take(1);
+        Some(self.ready.split_to(1))
+    }
+
+    /// The next `length` bytes or, if they are sealed, the whole records that hold them.
+    fn take(&mut self, length: usize) -> Bytes {
+        let length = match self.writer {
+            Some(_) => length.next_multiple_of(lanternway_net::seal::RECORD_BYTES),
+            None => length,
+        };
+        let bytes = self.left.split_to(length.min(self.left.len()));
+        if let Some(sent_bytes) = &self.sent_bytes {
+            sent_bytes.inc_by(bytes.len() as u64);
+        }
+        let Some(writer) = &mut self.writer else {
+            return bytes;
+        };
+        let mut sealed = Vec::new();
+        writer.append(&bytes, &mut sealed);
+        sealed.into()
+    }
+
+    fn poll_bytes(&mut self, context: &mut Context<'_>) -> Poll<Option<Bytes>> {
+        if let Some(reset_wait) = &mut self.reset_wait {
+            ready!(reset_wait.as_mut().poll(context));
+        }
+        if !self.ready.is_empty() {
+            return Poll::Ready(Some(std::mem::take(&mut self.ready)));
+        }
+        if self.left.is_empty() {
+            return Poll::Ready(None);
+        }
+        let turn = match &mut self.transfer {
+            Some(transfer) => transfer.poll_turn(context, self.left.len()),
+            None => Poll::Ready(self.left.len()),
+        };
+        match turn {
+            Poll::Ready(length) => Poll::Ready(Some(self.take(length))),
+            Poll::Pending => self
+                .test_for_hang_up()
+                .map_or(Poll::Pending, |byte| Poll::Ready(Some(byte))),
         }
     }
 }
@@ -62,31 +128,20 @@ impl Body for Paced {
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
-        let Self {
-            left,
-            transfer,
-            sent_bytes,
-            ..
-        } = self.get_mut();
-        if left.is_empty() {
-            return Poll::Ready(None);
-        }
-        let length = match transfer {
-            Some(transfer) => ready!(transfer.poll_turn(context, left.len())),
-            None => left.len(),
-        };
-        if let Some(sent_bytes) = sent_bytes {
-            sent_bytes.inc_by(length as u64);
-        }
-        Poll::Ready(Some(Ok(Frame::data(left.split_to(length)))))
+        let bytes = ready!(self.get_mut().poll_bytes(context));
+        Poll::Ready(bytes.map(|bytes| Ok(Frame::data(bytes))))
     }
 
     fn is_end_stream(&self) -> bool {
-        self.left.is_empty()
+        self.ready.is_empty() && self.left.is_empty()
     }
 
     fn size_hint(&self) -> SizeHint {
-        SizeHint::with_exact(self.left.len() as u64)
+        let left_bytes = match self.writer {
+            Some(_) => ReplyWriter::sealed_bytes(self.left.len()),
+            None => self.left.len(),
+        };
+        SizeHint::with_exact((self.ready.len() + left_bytes) as u64)
     }
 }
 

@@ -34,6 +34,9 @@ pub(super) struct Progress {
     replying: AtomicBool,
     last_exchange: AtomicBool,
     first_try: AtomicBool,
+    /// From a request's head until the end of its reply.
+    exchanging: AtomicBool,
+    input_ended: AtomicBool,
     snapshot: Mutex<Option<Arc<Finished>>>,
 }
 
@@ -109,6 +112,8 @@ impl Progress {
             replying: AtomicBool::new(false),
             last_exchange: AtomicBool::new(false),
             first_try: AtomicBool::new(true),
+            exchanging: AtomicBool::new(false),
+            input_ended: AtomicBool::new(false),
             snapshot: Mutex::default(),
         })
     }
@@ -116,6 +121,24 @@ impl Progress {
     /// Whether this is the poll in [`Connections::start`], after which another always follows.
     pub(super) fn is_first_try(&self) -> bool {
         self.first_try.load(Relaxed)
+    }
+
+    /// A request's head has been read.
+    pub(super) fn begin_exchange(&self) {
+        self.exchanging.store(true, Relaxed);
+    }
+
+    pub(super) fn is_exchanging(&self) -> bool {
+        self.exchanging.load(Relaxed)
+    }
+
+    /// The peer has closed its side in mid-exchange. It may have hung up, or may still be reading.
+    pub(super) fn end_input(&self) {
+        self.input_ended.store(true, Relaxed);
+    }
+
+    pub(super) fn has_input_ended(&self) -> bool {
+        self.input_ended.load(Relaxed)
     }
 
     /// A whole request has been read. With `last`, the peer has said that no other follows.
@@ -140,6 +163,7 @@ impl Progress {
     /// The reply's last bytes have been handed over for writing.
     pub(super) fn end_reply(&self) {
         self.replying.store(false, Relaxed);
+        self.exchanging.store(false, Relaxed);
         self.blocked();
     }
 

@@ -3,12 +3,11 @@
 use std::future::poll_fn;
 use std::ops::Range;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::header::{
-    ACCEPT_RANGES, ALLOW, CACHE_CONTROL, CONTENT_RANGE, CONTENT_TYPE, ETAG, IF_RANGE, RANGE,
-};
+use http::header::{ACCEPT_RANGES, ALLOW, CACHE_CONTROL, CONTENT_RANGE, CONTENT_TYPE, ETAG};
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue, Method, Response, StatusCode, Uri};
 use lanternway_format::{Period, Timestamp};
@@ -17,8 +16,10 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::body::Paced;
-use super::uplink::Uplink;
-use super::{Gate, PLAIN_TEXT, text_reply};
+use super::conditions::{self, Selection};
+use super::connections::Progress;
+use super::uplink::{Size, Uplink};
+use super::{Gate, NO_STORE, PLAIN_TEXT, text_reply};
 use crate::archive::{Finished, Form, Item};
 use crate::{Archive, Metrics};
 
@@ -26,7 +27,8 @@ use crate::{Archive, Metrics};
 const MAX_OLD_TEXTS: usize = 4;
 const OLD_TEXT_WAIT: Duration = Duration::from_secs(5);
 const FOR_EVER: HeaderValue = HeaderValue::from_static("max-age=31536000, immutable");
-const NO_STORE: HeaderValue = HeaderValue::from_static("no-store");
+/// A longer range of a snapshot queues as a large reply, so that cold clients can't crowd out deltas.
+const MAX_SMALL_RANGE_BYTES: usize = 12 * 1024;
 
 pub(super) struct Downloads {
     pub(super) archive: Archive,
@@ -82,22 +84,22 @@ impl Downloads {
         }
     }
 
-    pub(super) async fn reply(&self, download: Download, request: &Parts) -> Response<Paced> {
+    pub(super) async fn reply(
+        &self,
+        download: Download,
+        request: &Parts,
+        progress: &Progress,
+    ) -> Response<Paced> {
         if request.method != Method::GET && request.method != Method::HEAD {
-            let mut reply = self.refuse(StatusCode::METHOD_NOT_ALLOWED, "downloads use GET");
-            reply
-                .headers_mut()
-                .insert(ALLOW, HeaderValue::from_static("GET, HEAD"));
-            return reply;
+            return self.refuse_method("downloads use GET", "GET, HEAD");
         }
-        let current = self.archive.schedule().period_at(Timestamp::now());
         match download {
             Download::NoPeriod => self.refuse(
                 StatusCode::BAD_REQUEST,
                 "the path must end in a period's number",
             ),
             // Caches ask each other while they are all catching up.
-            Download::Next { held, wait } => self.next(held, wait, request).await,
+            Download::Next { held, wait } => self.next(held, wait, request, progress).await,
             Download::Before(child) => match self.archive.before(child) {
                 Some(item) => self.send(item, FOR_EVER, request).await,
                 None => self.refuse(
@@ -106,22 +108,40 @@ impl Downloads {
                 ),
             },
             _ if !self.gate.is_open() => self.shed("catching up", true),
-            Download::Update(held) => match self.archive.update(held, current) {
+            Download::Update(held) => match self.update(held, Timestamp::now()) {
                 Some(item) => {
                     self.send(item, self.while_in_use(item.target), request)
                         .await
                 }
                 None => self.unchanged(),
             },
-            Download::TextInUse => match self.archive.in_use(current) {
-                Some(period) => self.text(period, self.while_in_use(period), request).await,
-                None => self.refuse(StatusCode::NOT_FOUND, "no document is in use yet"),
-            },
+            Download::TextInUse => {
+                let (schedule, now) = (self.archive.schedule(), Timestamp::now());
+                let Some(period) = self.archive.in_use(schedule.period_at(now)) else {
+                    return self.refuse(StatusCode::NOT_FOUND, "no document is in use yet");
+                };
+                match schedule.check_usable(period, now) {
+                    Ok(()) => self.text(period, self.while_in_use(period), request).await,
+                    Err(expired) => self.refuse(StatusCode::NOT_FOUND, &expired.to_string()),
+                }
+            }
             Download::Text(period) => self.text(period, FOR_EVER, request).await,
         }
     }
 
-    async fn next(&self, held: Period, wait: bool, request: &Parts) -> Response<Paced> {
+    /// What a client that holds `held` is sent.
+    pub(super) fn update(&self, held: Period, now: Timestamp) -> Option<Item> {
+        let current = self.archive.schedule().period_at(now);
+        self.archive.update(held, current)
+    }
+
+    async fn next(
+        &self,
+        held: Period,
+        wait: bool,
+        request: &Parts,
+        progress: &Progress,
+    ) -> Response<Paced> {
         if wait && self.archive.after(held).is_none() {
             let Ok(_place) = self.followers.try_acquire() else {
                 return self.shed("too many followers", false);
@@ -129,8 +149,15 @@ impl Downloads {
             // Uneven, so that one follower's polls aren't all between requests at the same time.
             let patience = wire::LONG_POLL.mul_f64(rand::random_range(0.7..1.0));
             let mut newest = self.archive.subscribe();
-            let _timed_out =
-                timeout(patience, newest.wait_for(|newest| *newest > Some(held))).await;
+            // Reading the end of the input is followed by a poll of this, so it needs no waker.
+            let hung_up = poll_fn(|_| match progress.has_input_ended() {
+                true => Poll::Ready(()),
+                false => Poll::Pending,
+            });
+            tokio::select! {
+                _ = timeout(patience, newest.wait_for(|newest| *newest > Some(held))) => {}
+                () = hung_up => {}
+            }
         }
         match self.archive.after(held) {
             Some(item) => self.send(item, NO_STORE, request).await,
@@ -191,15 +218,24 @@ impl Downloads {
         request: &Parts,
     ) -> Response<Paced> {
         let total = finished.bytes.len();
-        let Ok(range) = requested_range(&request.headers, finished) else {
-            let mut reply = self.refuse(
-                StatusCode::RANGE_NOT_SATISFIABLE,
-                "the range is past the end",
-            );
-            reply
-                .headers_mut()
-                .insert(CONTENT_RANGE, value(format!("bytes */{total}")));
-            return reply;
+        let mut headers = HeaderMap::with_capacity(8);
+        headers.insert(wire::PERIOD, finished.period.clone());
+        headers.insert(ETAG, finished.etag.clone());
+        headers.insert(CACHE_CONTROL, lifetime);
+        let range = match conditions::select(request, &finished.etag, total) {
+            Selection::Whole => None,
+            Selection::Range(range) => Some(range),
+            Selection::NotModified => return self.without_body(StatusCode::NOT_MODIFIED, headers),
+            Selection::NoMatch => {
+                return self.refuse(StatusCode::PRECONDITION_FAILED, "the entity tag differs");
+            }
+            Selection::PastTheEnd => {
+                let cause = "the range is past the end";
+                let mut reply = self.refuse(StatusCode::RANGE_NOT_SATISFIABLE, cause);
+                let whole = value(format!("bytes */{total}"));
+                reply.headers_mut().insert(CONTENT_RANGE, whole);
+                return reply;
+            }
         };
         let bytes = finished.bytes.slice(range.clone().unwrap_or(0..total));
         // A client that is sent a delta holds a list, and with it every cache's address.
@@ -209,7 +245,16 @@ impl Downloads {
         } else {
             bytes.len()
         };
-        let Some(mut transfer) = self.uplink.admit(sent_bytes) else {
+        let size = match is_cold && sent_bytes > MAX_SMALL_RANGE_BYTES {
+            true => Size::Large,
+            false => Size::of(sent_bytes),
+        };
+        // One byte is how a client with no key asks for hints. It is no longer than a refusal.
+        let admitted = match sent_bytes {
+            0 | 1 => Some(self.uplink.join_small()),
+            _ => self.uplink.admit(size),
+        };
+        let Some(mut transfer) = admitted else {
             return self.shed("busy", is_cold);
         };
         if transfer.is_small() {
@@ -217,30 +262,27 @@ impl Downloads {
             poll_fn(|context| transfer.poll_turn(context, sent_bytes)).await;
         }
 
-        let mut headers = HeaderMap::with_capacity(8);
-        headers.insert(wire::PERIOD, finished.period.clone());
-        headers.insert(ETAG, finished.etag.clone());
-        headers.insert(CACHE_CONTROL, lifetime);
-        if !transfer.is_small() {
-            headers.insert(
-                wire::WAIT,
-                (transfer.expected_wait.as_millis() as u64).into(),
-            );
-        }
         match &range {
             Some(Range { start, end }) => {
                 headers.insert(
                     CONTENT_RANGE,
                     value(format!("bytes {start}-{}/{total}", end - 1)),
                 );
+                // Advice holds for one client at one moment, so a proxy must not keep it. Proxies
+                // fill their stores with whole replies, which therefore carry none.
+                if !transfer.is_small() {
+                    let wait_ms = transfer.expected_wait.as_millis() as u64;
+                    headers.insert(wire::WAIT, wait_ms.into());
+                    headers.insert(CACHE_CONTROL, NO_STORE);
+                }
+                if is_cold && *start == 0 && transfer.is_small() {
+                    self.add_hints(&mut headers);
+                }
             }
             None if is_cold || !transfer.is_small() => {
                 headers.insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));
             }
             None => {}
-        }
-        if is_cold && range.as_ref().is_none_or(|range| range.start == 0) {
-            self.add_hints(&mut headers);
         }
         match item.form {
             Form::Snapshot => self.metrics.snapshots.inc(),
@@ -278,12 +320,16 @@ impl Downloads {
     }
 
     fn unchanged(&self) -> Response<Paced> {
+        let newest = self.archive.newest_period().unwrap_or_default();
+        let headers = [(wire::PERIOD, newest.0.into()), (CACHE_CONTROL, NO_STORE)];
+        self.without_body(StatusCode::NO_CONTENT, HeaderMap::from_iter(headers))
+    }
+
+    fn without_body(&self, status: StatusCode, headers: HeaderMap) -> Response<Paced> {
         self.metrics.unchanged.inc();
         let mut reply = Response::new(Paced::at_once(Bytes::new()));
-        *reply.status_mut() = StatusCode::NO_CONTENT;
-        let newest = self.archive.newest_period().unwrap_or_default();
-        reply.headers_mut().insert(wire::PERIOD, newest.0.into());
-        reply.headers_mut().insert(CACHE_CONTROL, NO_STORE);
+        *reply.status_mut() = status;
+        *reply.headers_mut() = headers;
         reply
     }
 
@@ -303,37 +349,19 @@ impl Downloads {
         text_reply(status, cause).map(Paced::at_once)
     }
 
+    pub(super) fn refuse_method(&self, cause: &str, allowed: &'static str) -> Response<Paced> {
+        let mut reply = self.refuse(StatusCode::METHOD_NOT_ALLOWED, cause);
+        let allowed = HeaderValue::from_static(allowed);
+        reply.headers_mut().insert(ALLOW, allowed);
+        reply
+    }
+
     fn add_hints(&self, headers: &mut HeaderMap) {
         if let Some(hints) = self.archive.hints() {
-            headers.insert(wire::CACHES, hints.draw());
+            let addresses = wire::format_hints(hints.draw().iter().map(|hint| hint.address));
+            headers.insert(wire::CACHES, value(addresses));
+            headers.insert(CACHE_CONTROL, NO_STORE);
         }
-    }
-}
-
-struct PastTheEnd;
-
-/// The one range asked for. HTTP lets a server ignore several, or ones that it can't read.
-fn requested_range(
-    headers: &HeaderMap,
-    finished: &Finished,
-) -> Result<Option<Range<usize>>, PastTheEnd> {
-    let parse =
-        |range: &HeaderValue| http_range_header::parse_range_header(range.to_str().ok()?).ok();
-    let Some(parsed) = headers.get(RANGE).and_then(parse) else {
-        return Ok(None);
-    };
-    if parsed.ranges.len() != 1
-        || headers
-            .get(IF_RANGE)
-            .is_some_and(|etag| *etag != finished.etag)
-    {
-        return Ok(None);
-    }
-    match parsed.validate(finished.bytes.len() as u64).as_deref() {
-        Ok([range]) if !range.is_empty() => {
-            Ok(Some(*range.start() as usize..*range.end() as usize + 1))
-        }
-        _ => Err(PastTheEnd),
     }
 }
 

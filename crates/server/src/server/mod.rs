@@ -1,8 +1,12 @@
-//! The public HTTP port of a cache or an authority.
+//! The public port of a cache or an authority: HTTP on TCP, and sealed datagrams on UDP.
 
 mod body;
+mod conditions;
 mod connections;
+mod datagrams;
 mod downloads;
+mod port;
+mod sealed;
 mod socket;
 mod uplink;
 
@@ -16,29 +20,33 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::header::{CONNECTION, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use http::header::{CACHE_CONTROL, CONNECTION, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use http::{HeaderValue, Request, Response, StatusCode, Version};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use lanternway_format::Timestamp;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use socket2::{Domain, SockRef, Type};
+use lanternway_net::seal::SealingKey;
+use lanternway_net::wire;
+use socket2::SockRef;
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 
-use crate::{Archive, Metrics};
+use crate::{Archive, Metrics, raise_open_files_limit};
 use body::Paced;
 use connections::{Connections, Progress};
+use datagrams::Datagrams;
 use downloads::{Download, Downloads};
+use port::DatagramSocket;
 use socket::Socket;
-use uplink::{SMALL_BYTES, Uplink};
+use uplink::{SMALL_BYTES, Size, Uplink};
 
 /// The longest request line and headers.
 pub const MAX_HEAD_BYTES: usize = 16 * 1024;
 
 const PLAIN_TEXT: HeaderValue = HeaderValue::from_static("text/plain; charset=utf-8");
+const NO_STORE: HeaderValue = HeaderValue::from_static("no-store");
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: i32 = 65_535;
 /// The status line, and the date and length that hyper adds.
@@ -92,6 +100,7 @@ pub fn text_reply(status: StatusCode, text: impl Display) -> Response<Bytes> {
     let mut reply = Response::new(format!("{text}\n").into());
     *reply.status_mut() = status;
     reply.headers_mut().insert(CONTENT_TYPE, PLAIN_TEXT);
+    reply.headers_mut().insert(CACHE_CONTROL, NO_STORE);
     reply
         .headers_mut()
         .insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
@@ -101,12 +110,15 @@ pub fn text_reply(status: StatusCode, text: impl Display) -> Response<Bytes> {
 /// A listening port that serves an archive's documents, and its host's own routes.
 pub struct Server {
     listener: socket2::Socket,
+    datagrams: DatagramSocket,
     address: SocketAddr,
+    key: SealingKey,
     downloads: Downloads,
     limits: Limits,
 }
 
 struct Service<R> {
+    key: SealingKey,
     downloads: Downloads,
     routes: R,
     limits: Limits,
@@ -116,39 +128,30 @@ struct Service<R> {
 impl Server {
     /// Starts listening, and raises the process's limit on open files as far as it may go.
     pub fn bind(address: SocketAddr, archive: Archive, mut limits: Limits) -> io::Result<Self> {
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        setrlimit(
-            Resource::Nofile,
-            Rlimit {
-                current: maximum,
-                maximum,
-            },
-        )?;
-        let half = maximum.map_or(usize::MAX, |files| files as usize / 2);
+        let half = usize::try_from(raise_open_files_limit() / 2).unwrap_or(usize::MAX);
         limits.max_connections = limits.max_connections.min(half);
 
         let uplink = Uplink::new(limits.capacity_kb_s, limits.max_connections / 4);
-        let listener = socket2::Socket::new(
-            Domain::for_address(address),
-            Type::STREAM.nonblocking(),
-            None,
-        )?;
-        listener.set_reuse_address(true)?;
+        let (listener, datagrams) = port::bind(address)?;
         // Accepted sockets inherit these three. The last frees a closed one that isn't being read.
         listener.set_tcp_nodelay(true)?;
         listener.set_tcp_notsent_lowat(u32::try_from(uplink.chunk_bytes()).unwrap_or(u32::MAX))?;
         listener.set_tcp_user_timeout(Some(limits.patience * 2))?;
-        lanternway_files::take_over(
-            || listener.bind(&address.into()),
-            |error| error.kind() == io::ErrorKind::AddrInUse,
-        )?;
         listener.listen(BACKLOG)?;
         Ok(Self {
             address: listener.local_addr()?.as_socket().unwrap_or(address),
             listener,
+            datagrams,
+            key: SealingKey::generate(),
             downloads: Downloads::new(archive, uplink, limits.max_followers()),
             limits,
         })
+    }
+
+    /// Opens sealed questions with `key`. Until this is called, it has one that no client knows.
+    #[must_use]
+    pub fn with_key(self, key: SealingKey) -> Self {
+        Self { key, ..self }
     }
 
     /// Where it listens.
@@ -178,6 +181,7 @@ impl Server {
         let mut http = http1::Builder::new();
         http.max_buf_size(MAX_HEAD_BYTES).header_read_timeout(None);
         let service = Arc::new(Service {
+            key: self.key,
             downloads: self.downloads,
             routes,
             limits: self.limits,
@@ -186,8 +190,10 @@ impl Server {
         // Only for its readiness: tokio's own listener would register every socket that it accepts.
         let listener =
             TcpStream::from_std(self.listener.into()).expect("the runtime takes a socket");
+        let datagrams = Datagrams::new(self.datagrams, &service.downloads, &service.key);
         tokio::select! {
             never = service.downloads.uplink.run() => never,
+            never = datagrams.run() => never,
             never = service.accept(&listener) => never,
         }
     }
@@ -256,18 +262,22 @@ where
         if !matches!(poll_fn(|context| socket.poll_fill(context)).await, Ok(true)) {
             return;
         }
-        let service = service_fn(|request| async {
+        let answer = async |request| {
             let mut reply = self.reply(request, peer, &progress).await;
             let headers = reply
                 .headers()
                 .iter()
                 .map(|(name, value)| name.as_str().len() + value.len() + 4);
-            self.downloads
-                .uplink
-                .charge(FIXED_HEAD_BYTES + headers.sum::<usize>() + reply.body().unpaced_bytes());
+            self.downloads.uplink.charge_exchange(
+                FIXED_HEAD_BYTES + headers.sum::<usize>() + reply.body().unpaced_bytes(),
+            );
             progress.set_snapshot(reply.extensions_mut().remove());
             reply.body_mut().report_to(progress.clone());
             Ok::<_, Infallible>(reply)
+        };
+        let service = service_fn(|request| {
+            progress.begin_exchange();
+            answer(request)
         });
         // Boxed apart, so that a connection that has sent nothing stays small.
         let _peers_fault = Box::pin(self.http.serve_connection(socket, service)).await;
@@ -286,7 +296,7 @@ where
         };
         if let Some(download) = Download::parse(&head.uri) {
             progress.begin_reply(is_last && body.is_end_stream());
-            return self.downloads.reply(download, &head).await;
+            return self.downloads.reply(download, &head, progress).await;
         }
 
         let body = match self.read(body).await {
@@ -294,17 +304,22 @@ where
             Err(refusal) => return refusal,
         };
         progress.begin_reply(is_last);
+        if head.uri.path() == wire::SEALED_PATH {
+            return sealed::reply(&self.downloads, &self.key, &head.method, &body).await;
+        }
         if progress.is_first_try() {
             // The host's work, such as checking a signature, must not hold up accepting.
             tokio::task::yield_now().await;
         }
         peer.map(|peer| head.extensions.insert(peer));
-        let reply = (self.routes)(Request::from_parts(head, body)).await;
+        let mut reply = (self.routes)(Request::from_parts(head, body)).await;
+        // Some proxies keep a reply that doesn't say otherwise, such as a page of health, for minutes.
+        reply.headers_mut().entry(CACHE_CONTROL).or_insert(NO_STORE);
         if reply.body().len() <= SMALL_BYTES {
             return reply.map(Paced::at_once);
         }
         let sent_bytes = self.downloads.metrics.sent_bytes.clone();
-        match self.downloads.uplink.admit(reply.body().len()) {
+        match self.downloads.uplink.admit(Size::Large) {
             Some(transfer) => reply.map(|bytes| Paced::new(bytes, Some(transfer), sent_bytes)),
             None => self.downloads.shed("busy", false),
         }

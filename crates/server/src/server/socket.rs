@@ -28,6 +28,8 @@ pub(super) struct Socket {
     registered: Option<TcpStream>,
     progress: Arc<Progress>,
     unread: Bytes,
+    /// Whether hyper has yet to be told that the input has ended.
+    hides_end: bool,
     discarded_bytes: Option<usize>,
 }
 
@@ -38,6 +40,7 @@ impl Socket {
             registered: None,
             progress,
             unread: Bytes::new(),
+            hides_end: false,
             discarded_bytes: None,
         }
     }
@@ -98,7 +101,15 @@ impl hyper::rt::Read for Socket {
             // Hyper is only checking for a hang-up. If the reply is delayed, it will check again.
             return Poll::Pending;
         }
-        ready!(self.poll_fill(context))?;
+        if !ready!(self.poll_fill(context))? && self.progress.is_exchanging() {
+            // A reset that follows the end of the input doesn't fail a read.
+            let reset = |socket: &socket2::Socket| socket.take_error()?.map_or(Ok(0), Err);
+            ready!(self.poll_io(context, Interest::READABLE, reset))?;
+            // Hyper would take this for a hang-up, but a peer may close its side and still read.
+            self.progress.end_input();
+            self.hides_end = true;
+            return Poll::Pending;
+        }
         let length = self.unread.len().min(cursor.remaining());
         cursor.put_slice(&self.unread[..length]);
         self.unread.advance(length);
@@ -151,7 +162,11 @@ impl hyper::rt::Write for Socket {
         true
     }
 
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if self.hides_end && !self.progress.is_exchanging() {
+            self.hides_end = false;
+            context.waker().wake_by_ref();
+        }
         Poll::Ready(Ok(()))
     }
 

@@ -154,10 +154,11 @@ async fn a_swamped_server_passes_cold_clients_on_and_still_serves_warm_ones() {
     });
     let mut queued = Vec::new();
     let refusal = loop {
-        let reply = send(&Tcp, &host.address.into(), get("/v1/update/0"))
-            .await
-            .unwrap();
-        if reply.status() != StatusCode::OK {
+        let mut request = get("/v1/update/0");
+        let all = "bytes=0-".parse().unwrap();
+        request.headers_mut().insert("range", all);
+        let reply = send(&Tcp, &host.address.into(), request).await.unwrap();
+        if reply.status() != StatusCode::PARTIAL_CONTENT {
             break reply;
         }
         queued.push(reply);

@@ -5,4 +5,6 @@ mod downloads;
 mod fan_out;
 mod limits;
 mod nginx;
+mod sealed;
+mod standards;
 mod support;

@@ -8,6 +8,7 @@ use lanternway_format::testing::{TestNetwork, entry};
 use lanternway_format::{Document, Entry, NetworkFile, Period, Timestamp};
 use lanternway_net::Tcp;
 use lanternway_net::http::{exchange, get};
+use lanternway_net::seal::SealingKey;
 use lanternway_server::{Archive, Gate, Limits, Metrics, Server, text_reply};
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
@@ -42,6 +43,10 @@ pub fn chain(
         documents.push(test.sign(test.body(Period(period), documents.last(), entries.clone())));
     }
     documents
+}
+
+pub fn server_key() -> SealingKey {
+    SealingKey::from_secret([7; 32])
 }
 
 pub fn free_address() -> SocketAddr {
@@ -79,7 +84,9 @@ impl Host {
         for document in documents {
             archive.insert(document.clone()).unwrap();
         }
-        let server = Server::bind(address, archive.clone(), limits).unwrap();
+        let server = Server::bind(address, archive.clone(), limits)
+            .unwrap()
+            .with_key(server_key());
         let (address, gate, metrics) = (server.local_addr(), server.gate(), server.metrics());
         let routes = |request: Request<Bytes>| async move {
             match request.uri().path() {

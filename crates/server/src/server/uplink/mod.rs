@@ -6,17 +6,20 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use lanternway_net::datagram::DATAGRAM_BYTES;
+use lanternway_net::seal::RECORD_BYTES;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 /// The longest reply that counts as small: a delta across a day or two.
 pub(super) const SMALL_BYTES: usize = 48 * 1024;
-/// Going to another cache costs two round trips, so a longer wait than this isn't worth it.
-const MAX_SMALL_WAIT: Duration = Duration::from_millis(100);
+/// A queue that stays full refuses as many as a short one does, and only makes the rest wait.
+const MAX_SMALL_WAIT: Duration = Duration::from_millis(30);
 /// Clients see the wait and choose for themselves; this only bounds it under lasting overload.
 const MAX_LARGE_WAIT: Duration = Duration::from_secs(15);
 /// Bursts pass: a wait is reckoned as if small replies kept their present rate for only this long.
@@ -28,8 +31,9 @@ const HEADROOM: f64 = 0.03;
 /// Ethernet, IP and TCP headers on each full segment.
 const FRAMING: f64 = 1514.0 / 1448.0;
 /// The packets that open, acknowledge and close a connection, and a status line.
-const EXCHANGE_BYTES: f64 = 300.0;
-const MIN_CHUNK_BYTES: usize = 16 * 1024;
+const EXCHANGE_BYTES: usize = 300;
+/// Ethernet, IPv4 and UDP headers.
+const DATAGRAM_FRAMING_BYTES: usize = 42;
 const TICK: Duration = Duration::from_millis(1);
 /// How much unused time is remembered. It covers a late timer on a busy machine.
 const BURST_S: f64 = 0.010;
@@ -38,6 +42,10 @@ const OVERDRAFT_S: f64 = 0.005;
 /// Heads, refusals and receipts are never held back. They count for at most this part of the link,
 /// or a flood of them would leave nothing for the replies that were admitted.
 const UNPACED_SHARE: f64 = 0.5;
+/// The most of the link that goes to refusing datagrams and answering probes. Past it they get
+/// nothing, and their clients move on by the clock.
+const HINT_SHARE: f64 = 0.05;
+const HINT_BURST_BYTES: f64 = 64.0 * 1024.0;
 /// The times over which the rate of small replies is averaged, for promises and for shedding.
 const RECENT_S: f64 = 0.25;
 const LASTING_S: f64 = 10.0;
@@ -48,19 +56,21 @@ pub(super) struct Uplink {
     max_waiters: usize,
     state: Mutex<State>,
     queued: Notify,
+    next_place: AtomicU64,
 }
 
 struct State {
     credit_bytes: f64,
     /// What is left of [`UNPACED_SHARE`].
     unpaced_credit_bytes: f64,
+    /// What is left of [`HINT_SHARE`].
+    hint_credit_bytes: f64,
     updated: Instant,
     /// Everything but large replies, decaying over [`RECENT_S`] and over [`LASTING_S`].
     recent_small_bytes: f64,
     lasting_small_bytes: f64,
     /// What large replies are owed of [`LARGE_SHARE`].
     large_owed_bytes: f64,
-    next_place: u64,
     small: Queue,
     large: Queue,
 }
@@ -74,6 +84,28 @@ struct Queue {
 struct Waiter {
     left_bytes: usize,
     waker: Waker,
+}
+
+/// The queue that a reply waits in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Size {
+    Small,
+    Large,
+}
+
+impl Size {
+    pub(super) fn of(bytes: usize) -> Self {
+        if bytes <= SMALL_BYTES {
+            Self::Small
+        } else {
+            Self::Large
+        }
+    }
+}
+
+/// What datagrams that are `bytes` long in all take of the link, in a stream's bytes.
+pub(super) fn datagram_cost(bytes: usize) -> usize {
+    ((bytes + bytes.div_ceil(DATAGRAM_BYTES) * DATAGRAM_FRAMING_BYTES) as f64 / FRAMING) as usize
 }
 
 /// An admitted reply's place in the queue, which it keeps from chunk to chunk.
@@ -93,40 +125,79 @@ impl Uplink {
         let two_ticks = (bytes_per_s * 2.0 * TICK.as_secs_f64()) as usize;
         Arc::new(Self {
             bytes_per_s,
-            chunk_bytes: two_ticks.max(MIN_CHUNK_BYTES),
+            chunk_bytes: (two_ticks / RECORD_BYTES).max(1) * RECORD_BYTES,
             max_waiters,
             state: Mutex::new(State {
                 credit_bytes: bytes_per_s * BURST_S,
                 unpaced_credit_bytes: 0.0,
+                hint_credit_bytes: HINT_BURST_BYTES,
                 updated: Instant::now(),
                 recent_small_bytes: 0.0,
                 lasting_small_bytes: 0.0,
                 large_owed_bytes: 0.0,
-                next_place: 0,
                 small: Queue::default(),
                 large: Queue::default(),
             }),
             queued: Notify::new(),
+            next_place: AtomicU64::new(0),
         })
     }
 
-    /// The most that a large reply is given at once.
+    /// The most that a large reply is given at once: a whole number of sealed records.
     pub(super) fn chunk_bytes(&self) -> usize {
         self.chunk_bytes
     }
 
     /// Accounts for an exchange and for `bytes` of it that go out at once.
-    pub(super) fn charge(&self, bytes: usize) {
+    pub(super) fn charge_exchange(&self, bytes: usize) {
         let mut state = self.current();
-        let counted = (bytes as f64 + EXCHANGE_BYTES).min(state.unpaced_credit_bytes);
+        let counted = ((bytes + EXCHANGE_BYTES) as f64).min(state.unpaced_credit_bytes);
         state.unpaced_credit_bytes -= counted;
         state.spend_small(counted);
     }
 
-    /// A place for a reply of this length, unless it would wait too long.
-    pub(super) fn admit(self: &Arc<Self>, bytes: usize) -> Option<Transfer> {
+    /// Accounts for a datagram that goes out at once, and says whether it may.
+    pub(super) fn charge_hint(&self, bytes: usize) -> bool {
         let mut state = self.current();
-        let small = bytes <= SMALL_BYTES;
+        let has_room = state.hint_credit_bytes > 0.0;
+        if has_room {
+            state.hint_credit_bytes -= bytes as f64;
+            state.spend_small(bytes as f64);
+        }
+        has_room
+    }
+
+    /// Whether fewer small replies wait than this multiple of what [`Self::admit`] allows.
+    pub(super) fn has_small_room(&self, multiple: f64) -> bool {
+        let most_bytes = self.bytes_per_s * MAX_SMALL_WAIT.as_secs_f64() * multiple;
+        self.current().small.bytes as f64 <= most_bytes
+    }
+
+    /// A place for a reply, unless it would wait too long.
+    pub(super) fn admit(self: &Arc<Self>, size: Size) -> Option<Transfer> {
+        let expected_wait = self.expected_wait(size)?;
+        Some(self.join(size, expected_wait))
+    }
+
+    /// A place for a small reply that has been admitted already.
+    pub(super) fn join_small(self: &Arc<Self>) -> Transfer {
+        self.join(Size::Small, Duration::ZERO)
+    }
+
+    fn join(self: &Arc<Self>, size: Size, expected_wait: Duration) -> Transfer {
+        Transfer {
+            uplink: self.clone(),
+            place: self.next_place.fetch_add(1, Ordering::Relaxed),
+            small: size == Size::Small,
+            waiting: false,
+            expected_wait,
+        }
+    }
+
+    /// How long a reply would wait for the link. `None` if that is too long.
+    pub(super) fn expected_wait(&self, size: Size) -> Option<Duration> {
+        let mut state = self.current();
+        let small = size == Size::Small;
         let spare = |small_bytes_per_s: f64| {
             (self.bytes_per_s - small_bytes_per_s).max(self.bytes_per_s * LARGE_SHARE)
         };
@@ -147,14 +218,7 @@ impl Uplink {
         if backlog > most_bytes || state.queue(small).waiters.len() >= self.max_waiters {
             return None;
         }
-        state.next_place += 1;
-        Some(Transfer {
-            uplink: self.clone(),
-            place: state.next_place,
-            small,
-            waiting: false,
-            expected_wait: Duration::from_secs_f64(wait_s),
-        })
+        Some(Duration::from_secs_f64(wait_s))
     }
 
     /// The bytes of small and of large replies that wait for the link.
@@ -200,6 +264,9 @@ impl Uplink {
         state.credit_bytes = refill(state.credit_bytes, self.bytes_per_s);
         state.unpaced_credit_bytes =
             refill(state.unpaced_credit_bytes, self.bytes_per_s * UNPACED_SHARE);
+        let hint_rate = self.bytes_per_s * HINT_SHARE;
+        state.hint_credit_bytes =
+            (state.hint_credit_bytes + elapsed_s * hint_rate).min(HINT_BURST_BYTES);
         state.recent_small_bytes *= (-elapsed_s / RECENT_S).exp();
         state.lasting_small_bytes *= (-elapsed_s / LASTING_S).exp();
         state
@@ -242,6 +309,21 @@ impl Queue {
 impl Transfer {
     pub(super) fn is_small(&self) -> bool {
         self.small
+    }
+
+    /// Leaves the queue until it next asks for a turn, and keeps its place. Says if it was waiting.
+    pub(super) fn step_aside(&mut self) -> bool {
+        if !self.waiting {
+            return false;
+        }
+        let mut state = self.uplink.current();
+        let queue = state.queue(self.small);
+        let Some(waiter) = queue.waiters.remove(&self.place) else {
+            return false;
+        };
+        queue.bytes -= waiter.left_bytes;
+        self.waiting = false;
+        true
     }
 
     /// Waits until some of `left_bytes` may be sent, and says how many: all, if the reply is small.
@@ -292,145 +374,9 @@ impl Transfer {
 
 impl Drop for Transfer {
     fn drop(&mut self) {
-        if self.waiting {
-            let mut state = self.uplink.current();
-            let queue = state.queue(self.small);
-            if let Some(waiter) = queue.waiters.remove(&self.place) {
-                queue.bytes -= waiter.left_bytes;
-            }
-        }
+        self.step_aside();
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use std::future::poll_fn;
-
-    use tokio::task::JoinHandle;
-
-    use super::*;
-
-    const CAPACITY_KB_S: u32 = 12_500;
-    const SNAPSHOT_BYTES: usize = 680_000;
-    const DELTA_BYTES: usize = 4500;
-
-    fn start() -> Arc<Uplink> {
-        let uplink = Uplink::new(CAPACITY_KB_S, 1024);
-        let running = uplink.clone();
-        tokio::spawn(async move { running.run().await });
-        uplink
-    }
-
-    /// Sends a reply to a reader that keeps up; yields the promised and the whole time.
-    async fn send(uplink: &Arc<Uplink>, bytes: usize) -> Option<JoinHandle<(f64, f64)>> {
-        uplink.charge(0);
-        let mut transfer = uplink.admit(bytes)?;
-        let start = Instant::now();
-        let task = tokio::spawn(async move {
-            let mut left = bytes;
-            while left > 0 {
-                left -= poll_fn(|context| transfer.poll_turn(context, left)).await;
-            }
-            (
-                transfer.expected_wait.as_secs_f64(),
-                start.elapsed().as_secs_f64(),
-            )
-        });
-        tokio::task::yield_now().await;
-        Some(task)
-    }
-
-    async fn fill(uplink: &Arc<Uplink>) -> Vec<JoinHandle<(f64, f64)>> {
-        let mut tasks = Vec::new();
-        while let Some(task) = send(uplink, SNAPSHOT_BYTES).await {
-            tasks.push(task);
-        }
-        tasks
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn large_replies_finish_in_order_and_when_promised() {
-        let uplink = start();
-        let one_s = SNAPSHOT_BYTES as f64 / uplink.bytes_per_s;
-        let tasks = fill(&uplink).await;
-        assert!(
-            (245..260).contains(&tasks.len()),
-            "{} admitted",
-            tasks.len()
-        );
-        for task in tasks {
-            let (promised_s, took_s) = task.await.unwrap();
-            // Admitting them all at once is itself traffic, which lengthens the promises a little.
-            assert!(
-                (took_s - promised_s - one_s).abs() < 0.02 + 0.03 * promised_s,
-                "{promised_s} {took_s}"
-            );
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_small_reply_passes_a_full_queue() {
-        let uplink = start();
-        let _large = fill(&uplink).await;
-        let (_, took_s) = send(&uplink, DELTA_BYTES).await.unwrap().await.unwrap();
-        assert!(took_s < 0.003, "{took_s}");
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_lasting_flood_of_small_replies_shortens_the_queue_of_large_ones() {
-        let uplink = start();
-        for _ in 0..30_000 {
-            for _ in 0..3 {
-                send(&uplink, DELTA_BYTES).await;
-            }
-            tokio::time::advance(TICK).await;
-        }
-        let queued_s = (fill(&uplink).await.len() * SNAPSHOT_BYTES) as f64
-            / (uplink.bytes_per_s * LARGE_SHARE);
-        assert!((15.0..16.0).contains(&queued_s), "{queued_s}");
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_flood_of_refusals_does_not_starve_an_admitted_reply() {
-        let uplink = start();
-        let snapshot = send(&uplink, SNAPSHOT_BYTES).await.unwrap();
-        for _ in 0..300 {
-            (0..100).for_each(|_| uplink.charge(100));
-            tokio::time::advance(TICK).await;
-        }
-        assert!(snapshot.is_finished());
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_reply_that_is_abandoned_leaves_the_queue() {
-        let uplink = start();
-        for task in fill(&uplink).await {
-            task.abort();
-            assert!(task.await.is_err());
-        }
-        assert_eq!(uplink.backlog_bytes(), (0, 0));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn three_times_too_many_small_replies_leave_the_link_full_and_waits_short() {
-        let uplink = start();
-        let _large = fill(&uplink).await;
-        let (_, large_before) = uplink.backlog_bytes();
-        let mut admitted = Vec::new();
-        for _ in 0..2000 {
-            for _ in 0..8 {
-                admitted.extend(send(&uplink, DELTA_BYTES).await);
-            }
-            tokio::time::advance(TICK).await;
-        }
-        let (small_left, large_left) = uplink.backlog_bytes();
-        let link_bytes = uplink.bytes_per_s * 2.0;
-        let large = (large_before - large_left) as f64 / link_bytes;
-        let small = (admitted.len() * DELTA_BYTES - small_left) as f64 / link_bytes;
-        assert!((0.10..0.15).contains(&large), "large replies had {large}");
-        assert!((0.75..0.82).contains(&(small + large)), "{small} + {large}");
-        for task in admitted {
-            assert!(task.await.unwrap().1 < 0.17);
-        }
-    }
-}
+mod tests;
