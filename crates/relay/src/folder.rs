@@ -50,10 +50,10 @@ impl Folder {
             return Ok(None);
         }
         let bytes = config::read_bytes(&path, 16 * MAX_DESCRIPTOR_BYTES as u64)?;
-        let signed = SignedDescriptor::parse(bytes.into());
-        match signed.and_then(|signed| signed.verify(network).map(|()| signed)) {
+        match SignedDescriptor::parse(bytes.into()) {
             Ok(signed) => {
-                Ok((signed.profile().identity == key).then(|| signed.descriptor().clone()))
+                let is_own = signed.profile().identity == key && signed.verify(network).is_ok();
+                Ok(is_own.then(|| signed.descriptor().clone()))
             }
             Err(error) => {
                 let aside = checked::set_aside(&path)?;

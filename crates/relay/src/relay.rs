@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::ops::ControlFlow;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use lanternway_announce::{
@@ -30,7 +30,7 @@ pub struct Relay {
     network: Arc<Network>,
     folder: Folder,
     key: Arc<dyn Identity>,
-    client: Client,
+    client: OnceLock<Client>,
     authority: Option<Word>,
 }
 
@@ -63,12 +63,9 @@ impl Relay {
         if may_create && identity_key.is_none() && !own.exists() {
             config::read_or_create_key(&own)?;
         }
-        let client = Client::builder(network.clone())
-            .state_dir(folder.documents())
-            .build();
         Ok(Self {
             key: keys::read_identity(identity_key.unwrap_or(&own))?,
-            client: client.map_err(|error| RelayError::Client(error.into()))?,
+            client: OnceLock::new(),
             network,
             folder,
             authority: None,
@@ -88,7 +85,7 @@ impl Relay {
             members.map(|member| member.name.to_string()).collect()
         };
         if !names(&trust).contains(&name.to_string())
-            && let Some(document) = self.fetch().await
+            && let Some(document) = self.fetch().await?
         {
             trust.learn(&document);
         }
@@ -152,7 +149,7 @@ impl Relay {
         descriptor.profile.revision = descriptor.profile.revision.saturating_add(1);
         descriptor.published = Timestamp::now();
         tokio::select! {
-            never = self.follow() => match never {},
+            never = follow(self.client()?.clone()) => match never {},
             outcome = self.first_receipt(self.agent(descriptor.into()), limit) => outcome,
         }
     }
@@ -161,7 +158,7 @@ impl Relay {
     async fn stand_in(&self, given: Vec<Endpoint>) -> Result<Descriptor, RelayError> {
         let identity = self.key.public();
         let addresses = if given.is_empty() {
-            let document = self.fetch().await;
+            let document = self.fetch().await?;
             let entry = document
                 .as_ref()
                 .and_then(|document| document.body().entry(&identity));
@@ -215,7 +212,7 @@ impl Relay {
         });
         tokio::select! {
             never = probes => match never {},
-            never = self.follow() => match never {},
+            never = follow(self.client()?.clone()) => match never {},
             never = addresses.follow(&description) => match never {},
             never = follow_onion_key(settings.onion_key.as_deref(), &description) => match never {},
             result = work(agent) => result,
@@ -309,24 +306,45 @@ impl Relay {
         outcome.map_err(|_| RelayError::TimedOut { limit, cause })?
     }
 
-    /// A network that has published nothing yet still takes uploads, so no list is no fault.
-    async fn follow(&self) -> Infallible {
-        let client = self.client.clone();
-        let following = client.follow_with(|refresh| match refresh {
-            Ok(refresh) => refresh.log(),
-            Err(error) => debug!("{error}"),
-        });
-        following.await
+    /// Made at its first use, so that a fault in the settings is named before one in the folder.
+    fn client(&self) -> Result<&Client, RelayError> {
+        if let Some(client) = self.client.get() {
+            return Ok(client);
+        }
+        let built = Client::builder(self.network.clone())
+            .state_dir(self.folder.documents())
+            .build();
+        let client = built.map_err(|error| RelayError::Client(error.into()))?;
+        Ok(self.client.get_or_init(|| client))
     }
 
-    async fn fetch(&self) -> Option<Document> {
-        self.client.refresh().await.ok()?;
-        self.newest()
+    async fn fetch(&self) -> Result<Option<Document>, RelayError> {
+        Ok(self
+            .client()?
+            .refresh()
+            .await
+            .ok()
+            .and_then(|_| self.newest()))
     }
 
     fn newest(&self) -> Option<Document> {
-        self.client.directory().ok()?.document().ok().cloned()
+        self.client
+            .get()?
+            .directory()
+            .ok()?
+            .document()
+            .ok()
+            .cloned()
     }
+}
+
+/// A network that has published nothing yet still takes uploads, so no list is no fault.
+async fn follow(client: Client) -> Infallible {
+    let following = client.follow_with(|refresh| match refresh {
+        Ok(refresh) => refresh.log(),
+        Err(error) => debug!("{error}"),
+    });
+    following.await
 }
 
 /// Announces each new key. While the file is missing or half written, the last good key stays.
