@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # Repeats the herd's comparisons on this machine: bench/herd.sh FOLDER [NAME...]
 #
-# NAME is a load in bench/herd/, or `nginx` or `tor-sizes` for the herd with nginx in the caches' place. By default
-# all are run. FOLDER gets each outcome as JSON, and herd.svg. Needs about 16 idle cores, iproute2 and nginx; no root.
+# NAME is a scenario in scenarios/herd/. By default those of about a minute or less are run. FOLDER gets each report
+# as JSON, and herd.svg. SEED replaces the scenarios' own. Needs 32 idle cores, iproute2 and nginx; no root.
 set -euo pipefail
 
 mkdir -p "${1:?usage: bench/herd.sh FOLDER [NAME...]}"
@@ -10,19 +10,19 @@ out=$(realpath "$1")
 shift
 cd "$(dirname "$0")/.."
 PATH=$PATH:/usr/sbin
-(($#)) || set -- herd nginx tor-sizes silent fetch-ahead mixed overload recovery largest
+(($#)) || set -- default streams silent lossy slow-cold mixed churn-2021 growth overload overstated fetch-ahead \
+    one-cache junk-datagrams nginx tor-sizes
 
 cargo build --release --quiet -p lanternway-lab
 lab=${CARGO_TARGET_DIR:-target}/release/lanternway-lab
+status=0
 for name in "$@"; do
-    echo "== $name"
-    case $name in
-        nginx | tor-sizes) "$lab" herd bench bench/herd/herd.toml --servers "$name" --out "$out/$name.json" ;;
-        *) "$lab" herd bench "bench/herd/$name.toml" --out "$out/$name.json" ;;
-    esac
+    "$lab" run "scenarios/herd/$name.toml" ${SEED:+--seed "$SEED"} --json >"$out/$name.json" 2>"$out/$name.log" || status=1
+    python3 bench/herd_summary.py "$out/$name.json"
 done
 
-drawn=("$out"/{herd,nginx,tor-sizes}.json)
+drawn=("$out"/{default,nginx,tor-sizes}.json)
 if ls "${drawn[@]}" &>/dev/null; then
-    "$lab" herd plot "${drawn[@]}" --out "$out/herd.svg"
+    "$lab" plot "${drawn[@]}" --out "$out/herd.svg"
 fi
+exit "$status"

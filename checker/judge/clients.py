@@ -10,7 +10,7 @@ def check_bytes(history: History, catalogue: Catalogue) -> Finding:
     finding = Finding("exact-bytes", needs="refreshes by delta")
     for refreshes in history.all(Refreshes):
         source, period = refreshes.source, refreshes.period
-        if period > max(history.periods) and not catalogue.has(refreshes.file):
+        if period > max(history.periods, default=period) and not catalogue.has(refreshes.file):
             finding.count("not judged, as the lab had stopped asking", refreshes.count)
             continue
         finding.count(f"refreshes by {refreshes.via}", refreshes.count)

@@ -5,7 +5,6 @@
 
 mod assignment;
 pub mod bad_cache;
-mod bench;
 mod caches;
 mod clients;
 pub mod floor;
@@ -20,11 +19,11 @@ mod real;
 mod record;
 mod setup;
 mod tally;
+pub mod tor_sizes;
 mod visit;
 mod wave;
 
 pub use bad_cache::BadCache;
-pub use bench::{Command, run};
 pub use caches::{Caches, Popularity};
 pub use clients::{Arrival, Behind, Clients, Speed};
 pub use generator::Generator;

@@ -13,10 +13,10 @@ use crate::host::Host;
 use crate::layout::{Deployment, Layout, Order};
 use crate::output::Output;
 use crate::record::Recorder;
-use crate::report::Report;
-use crate::scenario::Scenario;
+use crate::report::{Report, plot};
+use crate::scenario::{Scenario, Servers};
 use crate::stage::{Launch, Stage};
-use crate::{files, plan, roles};
+use crate::{files, mixes, plan, roles};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -100,8 +100,19 @@ pub enum Command {
     },
     Codec(lanternway_tor::codec::Command),
     TorSizes(lanternway_tor::sizes::Command),
-    #[command(subcommand)]
-    Herd(lanternway_herd::Command),
+    Mixes(mixes::Command),
+    /// Draw the clients' waits in several runs
+    #[command(
+        after_help = "Example:\n  lanternway-lab plot default.json nginx.json --out herd.svg"
+    )]
+    Plot {
+        /// What `run --json` printed
+        #[arg(required = true)]
+        reports: Vec<PathBuf>,
+        /// The SVG image to write
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
     /// One process of a run
     #[command(hide = true)]
     Role {
@@ -222,7 +233,14 @@ impl Command {
             }
             Self::TorSizes(command) => lanternway_tor::sizes::run(&command)
                 .and_then(|report| output.report(&report, &report)),
-            Self::Herd(command) => lanternway_herd::run(command),
+            Self::Mixes(command) => command.run(output),
+            Self::Plot { reports, out } => {
+                plot::draw(&reports, &out)?;
+                output.report(
+                    &json!({ "out": out }),
+                    format_args!("wrote {}", out.display()),
+                )
+            }
             Self::Role { launch, role } => roles::run(&launch, serde_json::from_str(&role)?),
         }
     }
@@ -230,7 +248,12 @@ impl Command {
 
 /// The steps of a run on separate hosts, with one host.
 fn run(what: &What, out: Option<PathBuf>, checker: &Path, output: &Output) -> anyhow::Result<()> {
-    if Scenario::load(&what.scenario)?.is_shaped() {
+    let scenario = Scenario::load(&what.scenario)?;
+    if scenario.run.servers != Servers::Caches {
+        let found = std::process::Command::new("nginx").arg("-v").output();
+        found.context("this comparison needs the program nginx")?;
+    }
+    if scenario.is_shaped() {
         lanternway_herd::link::enter_namespace()?;
     }
     let mut scratch = tempfile::Builder::new()

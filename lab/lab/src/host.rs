@@ -146,6 +146,11 @@ impl Host {
         if let Some(link) = shared.client_link.and_then(Arc::into_inner) {
             let LinkReport { uplinks, lateness } = link.finish()?;
             recorder.record(Event::Link {
+                congestion_control: std::fs::read_to_string(
+                    "/proc/sys/net/ipv4/tcp_congestion_control",
+                )?
+                .trim()
+                .into(),
                 lateness,
                 sent_bytes: uplinks.iter().map(|uplink| uplink.sent_bytes).sum(),
                 dropped_bytes: uplinks.iter().map(|uplink| uplink.dropped_bytes).sum(),
@@ -255,7 +260,13 @@ async fn supervise(stage: &Stage, supervisors: Vec<(Role, Supervisor)>) -> anyho
         })
         .await
         .unwrap_or(Ok(()))?;
-        sleep_until(stage.end() + LAST_REPORTS).await;
+        let run = &stage.scenario.run;
+        let end = if run.quick {
+            stage.begin(run.periods + 1)
+        } else {
+            stage.end()
+        };
+        sleep_until(end + LAST_REPORTS).await;
         anyhow::Ok(())
     };
     tokio::select! {

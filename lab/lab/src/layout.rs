@@ -174,6 +174,7 @@ impl Layout {
         }
         for cache in Testnet::found(dir, &plan)?.caches() {
             cache_key(cache)?;
+            cache.sealing_key()?;
         }
         for (round, consensus) in (1..).zip(order.consensuses) {
             std::fs::copy(consensus, consensus_file(dir, round))

@@ -18,6 +18,8 @@ mod relay_model;
 // The product's own, so that both programs print and log alike.
 #[path = "../../../crates/lanternway/src/logging.rs"]
 mod logging;
+mod mixes;
+mod nginx;
 #[path = "../../../crates/lanternway/src/output.rs"]
 #[allow(dead_code, reason = "the lab has no command that shows progress")]
 mod output;

@@ -3,17 +3,18 @@
 use std::path::Path;
 
 use lanternway_format::testing::TestNetwork;
-use lanternway_format::{Document, Entry, Flags, Period, Role, Timestamp};
+use lanternway_format::{Document, Entry, Flags, Period, PublicKey, Role, Timestamp};
 use lanternway_merge::{position_weights, round_weight};
 use lanternway_server::Archive;
 use lanternway_testnet::Node;
 use lanternway_testnet::swarm::{Relay, Scanner};
 
 use crate::bodies::Bodies;
-use crate::layout;
 use crate::record::Recorder;
 use crate::relay_model::RelayModel;
+use crate::scenario::Servers;
 use crate::stage::Stage;
+use crate::{layout, nginx};
 
 /// One for each authority that has a bandwidth file in this round.
 pub fn scanners(stage: &Stage, round: u32) -> Vec<Scanner> {
@@ -51,7 +52,7 @@ pub fn build(
     let (caches, scanners) = (cache_entries(stage)?, scanners(stage, 1));
     let archive = Archive::open(archive, &stage.network)?;
     let mut period = Period(stage.period(1).0 - u64::from(stage.scenario.run.history));
-    let mut parent: Option<Document> = None;
+    let (mut parent, mut documents): (Option<Document>, _) = (None, Vec::new());
     RelayModel::new(stage, |population| {
         let relays = population.listed().map(|relay| Entry {
             weight: voted_weight(relay, &scanners),
@@ -72,10 +73,13 @@ pub fn build(
             );
         }
         archive.insert(document.clone())?;
+        if stage.scenario.run.servers == Servers::Nginx {
+            documents.push(document.clone());
+        }
         (parent, period) = (Some(document), period.next());
         Ok(())
-    })
-    .map(drop)
+    })?;
+    nginx::write_files(stage, &documents)
 }
 
 /// The median of the scanners, as the merge takes it.
@@ -103,13 +107,18 @@ fn cache_entries(stage: &Stage) -> anyhow::Result<Vec<Entry>> {
                 .caches
                 .advertised(index, caches.len(), stage.layout.seed);
         let address = layout::resolve(&cache.url)?.into();
-        let descriptor = lanternway_announce::describe(
+        let mut descriptor = lanternway_announce::describe(
             Role::Cache,
             layout::cache_key(cache)?.public(),
             cache.name.parse()?,
             &[address],
             capacity,
         );
+        // nginx can open no sealed question, so it is listed without a key.
+        descriptor.profile.onion_key = match stage.scenario.run.servers {
+            Servers::Caches => cache.sealing_key()?.public(),
+            Servers::Nginx | Servers::TorSizes => PublicKey([0; 32]),
+        };
         Ok(Entry {
             flags: Flags::RUNNING | Flags::VALID,
             weight: round_weight(capacity),

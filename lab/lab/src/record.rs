@@ -137,6 +137,7 @@ pub enum Event {
         snapshot_bytes: Option<usize>,
     },
     Link {
+        congestion_control: String,
         lateness: Histogram,
         sent_bytes: u64,
         dropped_bytes: u64,

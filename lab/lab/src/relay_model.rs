@@ -67,7 +67,11 @@ impl<'a> RelayModel<'a> {
             population.step(&Churn::default());
         }
         for _ in 0..run.history {
-            population.step(&Churn::default());
+            population.step(&run.history_churn);
+            history(&population)?;
+        }
+        if run.quick {
+            population.step(&stage.scenario.settings(1).relays.churn);
             history(&population)?;
         }
         Ok(Self {
@@ -89,6 +93,7 @@ impl<'a> RelayModel<'a> {
         match self.source {
             // The first consensus was the warm-up's too.
             Source::Replay { .. } if round == 1 => Ok(Vec::new()),
+            _ if round <= self.stage.scenario.run.last_prebuilt() => Ok(Vec::new()),
             _ => self.step(round),
         }
     }

@@ -11,7 +11,7 @@ use lanternway_testnet::{Node, Testnet};
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{self, Layout, Role};
-use crate::scenario::{Anchor, Length, Moment, Scenario};
+use crate::scenario::{Anchor, Length, Moment, Scenario, Servers};
 
 pub const LAUNCH_FILE: &str = "launch.json";
 const GENERATOR_GRACE: Duration = Duration::from_secs(10);
@@ -54,13 +54,15 @@ impl Stage {
         // Period 1, whose cut is unlike any other, is always over before the start.
         let warm_up_periods = run.warm_up.as_secs().div_ceil(run.period.as_secs()) as u32;
         let periods_before = run.history.max(warm_up_periods + 1) + 1;
-        let first_begin = launch.start + Duration::from_secs(run.warm_up.as_secs());
-        let genesis = first_begin - run.period * (periods_before - 1);
-        let network = Network::new(NetworkFile {
-            genesis,
+        let warm_up_ends = launch.start + Duration::from_secs(run.warm_up.as_secs());
+        let mut file = NetworkFile {
+            genesis: warm_up_ends - run.period * (periods_before - 1 + run.last_prebuilt()),
             ..prepared.network().file().clone()
-        })?
-        .into();
+        };
+        if run.servers != Servers::Caches {
+            file.sealing_keys.clear();
+        }
+        let network = Network::new(file)?.into();
         Ok(Self {
             launch,
             scenario,
@@ -89,7 +91,10 @@ impl Stage {
     pub fn authorities_start(&self) -> Timestamp {
         match self.scenario.run.history {
             0 => self.launch.start,
-            _ => self.launch.start.max(self.schedule().cut(self.period(0))),
+            _ => self.launch.start.max(
+                self.schedule()
+                    .cut(self.period(self.scenario.run.last_prebuilt())),
+            ),
         }
     }
 

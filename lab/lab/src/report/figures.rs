@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 
 use lanternway_format::Timestamp;
 use serde::Serialize;
@@ -53,27 +54,38 @@ pub struct Uploads {
     pub first_upload_s: Option<Spread>,
     /// The most receipts within any one second.
     pub peak_receipts_a_second: usize,
+    /// All receipts, over the time from the first request to the last of them.
+    pub receipts_a_second: Option<f64>,
     /// Uploads that all authorities failed at least once.
     pub failed_once: usize,
     pub bad_uploads: usize,
 }
 
 impl Uploads {
-    pub fn of(history: &History) -> Self {
+    /// Of the uploads that were sent, or for bad ones answered, during `span`.
+    pub fn of(history: &History, span: Range<Timestamp>) -> Self {
         let (mut latencies, mut times) = ([Vec::new(), Vec::new()], Vec::<Timestamp>::new());
+        let mut first_sent = span.end;
         let (mut failed_once, mut bad_uploads) = (0, 0);
-        for line in history
+        let first = history
             .lines
+            .partition_point(|line| line.time_ms < span.start);
+        let until = history
+            .stage
+            .end()
+            .min(span.end + history.stage.schedule().length);
+        for line in history.lines[first..]
             .iter()
-            .filter(|line| line.time_ms <= history.stage.end())
+            .take_while(|line| line.time_ms <= until)
         {
             match &line.event {
-                Event::Receipt { sent_ms, first, .. } => {
+                Event::Receipt { sent_ms, first, .. } if span.contains(sent_ms) => {
                     latencies[usize::from(*first)].push(line.time_ms.since(*sent_ms).as_secs_f64());
+                    first_sent = first_sent.min(*sent_ms);
                     times.push(line.time_ms);
                 }
-                Event::Refusal { .. } => failed_once += 1,
-                Event::BadUpload { .. } => bad_uploads += 1,
+                Event::Refusal { sent_ms, .. } if span.contains(sent_ms) => failed_once += 1,
+                Event::BadUpload { .. } if span.contains(&line.time_ms) => bad_uploads += 1,
                 _ => {}
             }
         }
@@ -90,6 +102,9 @@ impl Uploads {
                 .map(within_a_second)
                 .max()
                 .unwrap_or(0),
+            receipts_a_second: times
+                .last()
+                .map(|last| times.len() as f64 / last.since(first_sent).as_secs_f64()),
             failed_once,
             bad_uploads,
         }

@@ -198,8 +198,8 @@ impl History {
             "fallbacks": names(stage.prepared.caches()).iter().take(stage.scenario.run.fallbacks).collect::<Vec<_>>(),
             "liars": self.liars,
             "bad_caches": self.bad_caches,
-            "periods": stage.scenario.rounds().map(|round| times(stage.period(round))).collect::<Vec<_>>(),
-            "end_ms": stage.end(),
+            "periods": stage.scenario.rounds().skip(stage.scenario.run.last_prebuilt() as usize).map(|round| times(stage.period(round))).collect::<Vec<_>>(),
+            "end_ms": self.lines.last().filter(|_| stage.scenario.run.quick).map_or(stage.end(), |last| last.time_ms.min(stage.end())),
         });
         std::fs::write(self.dir.join("run.json"), format!("{run:#}\n"))?;
         std::fs::write(

@@ -3,6 +3,7 @@
 mod clients;
 mod figures;
 mod history;
+pub mod plot;
 mod replay;
 mod rounds;
 mod text;
@@ -12,6 +13,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::Context;
+use lanternway_format::Timestamp;
 use lanternway_herd::WaveRecord;
 use serde::{Deserialize, Serialize};
 
@@ -46,11 +48,15 @@ pub struct Report {
     notes: Vec<String>,
     replay: Vec<replay::Comparison>,
     periods: Vec<Round>,
+    #[serde(flatten)]
+    drawn: plot::Drawn,
 }
 
 /// What the clients' link carried from the caches, and how far it fell behind.
 #[derive(Serialize)]
 struct LinkFigures {
+    /// The kernel's, which the waits depend on.
+    congestion_control: String,
     lateness: Waits,
     sent_bytes: u64,
     dropped_bytes: u64,
@@ -104,11 +110,13 @@ impl Report {
                     accused.insert(authority.clone());
                 }
                 Event::Link {
+                    congestion_control,
                     lateness,
                     sent_bytes,
                     dropped_bytes,
                 } => {
                     link = Some(LinkFigures {
+                        congestion_control: congestion_control.clone(),
                         lateness: Waits::of(lateness),
                         sent_bytes: *sent_bytes,
                         dropped_bytes: *dropped_bytes,
@@ -140,8 +148,13 @@ impl Report {
             fan_out_s: Spread::of(periods.iter().filter_map(|round| round.fan_out_s)),
             waits: Waits::by_class(&wave, None),
             link,
+            drawn: plot::Drawn {
+                servers: history.stage.scenario.run.servers,
+                warm_waits: wave.warm.waits.clone(),
+                cold_waits: wave.cold.waits.clone(),
+            },
             wave,
-            uploads: Uploads::of(&history),
+            uploads: Uploads::of(&history, Timestamp(0)..history.stage.end()),
             usage: Usage::by_role(&history),
             accused,
             notes,

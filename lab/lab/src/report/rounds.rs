@@ -7,7 +7,7 @@ use lanternway_herd::WaveRecord;
 use serde::{Deserialize, Serialize};
 
 use super::clients::Outcome;
-use super::figures::Spread;
+use super::figures::{Spread, Uploads};
 use super::history::History;
 use crate::record::{Event, Line, Traffic};
 use crate::stage::Stage;
@@ -44,6 +44,7 @@ pub struct Round {
     pub peer_bytes: BTreeMap<Traffic, Spread>,
     /// Uploads sent in this period that every authority had refused or failed at least once.
     pub uploads_refused: usize,
+    pub uploads: Uploads,
     #[serde(flatten)]
     pub clients: Outcome,
     #[serde(skip)]
@@ -71,10 +72,6 @@ pub fn rounds(history: &History) -> anyhow::Result<Vec<Round>> {
             | Event::Sizes { period, .. }
             | Event::Traffic { period, .. }
             | Event::Wave { period, .. } => by_period.entry(*period).or_default().push(line),
-            Event::Refusal { sent_ms, .. } => {
-                let period = history.stage.period(history.stage.round_at(*sent_ms));
-                by_period.entry(period).or_default().push(line);
-            }
             Event::Fault { id, kind, details } => {
                 let is_lie = kind == "lie";
                 let kind = details
@@ -126,7 +123,6 @@ struct Tally<'a> {
     delta_bytes: Option<usize>,
     snapshot_bytes: Option<usize>,
     traffic: BTreeMap<Traffic, BTreeMap<&'a str, u64>>,
-    uploads_refused: usize,
     wave: WaveRecord,
 }
 
@@ -174,7 +170,6 @@ impl<'a> Tally<'a> {
                 let senders = self.traffic.entry(*class).or_default();
                 *senders.entry(node).or_default() += bytes;
             }
-            Event::Refusal { .. } => self.uploads_refused += 1,
             Event::Wave { record, .. } => self.wave.merge(&WaveRecord::deserialize(record)?),
             _ => {}
         }
@@ -223,7 +218,14 @@ fn summarise(
     }
     let after_cut = |time: &Timestamp| seconds(schedule.cut(period), *time);
     let last_served = tally.last_served(&hindered);
-    let published = tally.authorities.values().min().copied();
+    let published = match round <= history.stage.scenario.run.last_prebuilt() {
+        true => Some(schedule.cut(period)),
+        false => tally.authorities.values().min().copied(),
+    };
+    let uploads = Uploads::of(
+        history,
+        history.stage.begin(round)..history.stage.begin(round + 1),
+    );
     let needed = |behind| {
         let size = tally.wave.body_bytes.iter().find(|(lag, _)| *lag == behind);
         size.map(|(_, bytes)| *bytes as usize)
@@ -255,7 +257,8 @@ fn summarise(
         delta_bytes: tally.delta_bytes.or(needed(Some(1))),
         snapshot_bytes: tally.snapshot_bytes.or(needed(None)),
         peer_bytes: tally.traffic.iter().filter_map(spread).collect(),
-        uploads_refused: tally.uploads_refused,
+        uploads_refused: uploads.failed_once,
+        uploads,
         clients: Outcome::new(history, round, &tally.wave, published)?,
         wave: tally.wave,
     })

@@ -8,18 +8,25 @@ use std::path::Path;
 use std::sync::Arc;
 
 use lanternway_format::{Period, Timestamp};
-use lanternway_herd::{Generator, Setup, Shard};
+use lanternway_herd::{Generator, Setup, Shard, tor_sizes};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::layout::Role;
+use crate::nginx;
 use crate::record::{Event, Recorder};
+use crate::scenario::Servers;
 use crate::stage::{self, Launch, Stage, sleep_until};
 
 pub fn run(launch: &Path, role: Role) -> anyhow::Result<()> {
     let stage = Arc::new(Stage::new(Launch::load(launch)?)?);
+    if let (Role::Cache(index), Servers::Nginx | Servers::TorSizes) =
+        (role, stage.scenario.run.servers)
+    {
+        match nginx::exec(&stage, index)? {}
+    }
     let cores = std::thread::available_parallelism()?.get();
     let with_threads = |most: usize| {
         Builder::new_multi_thread()
@@ -71,7 +78,7 @@ async fn clients(stage: Arc<Stage>, shard: usize) -> anyhow::Result<()> {
         .zip(stage.prepared.nodes().iter().map(|node| node.name.clone()))
         .collect::<Vec<_>>()
         .into();
-    let generator = Generator::new(Setup {
+    let setup = Setup {
         network: stage.network.clone(),
         caches,
         authorities,
@@ -81,7 +88,8 @@ async fn clients(stage: Arc<Stage>, shard: usize) -> anyhow::Result<()> {
             count: stage.layout.generators(),
         },
         shaped: stage.is_shaped(),
-    });
+    };
+    let generator = Generator::new(setup.clone());
     let mut waves = JoinSet::<anyhow::Result<()>>::new();
     for round in stage.scenario.rounds() {
         let period = stage.period(round);
@@ -98,11 +106,17 @@ async fn clients(stage: Arc<Stage>, shard: usize) -> anyhow::Result<()> {
             recorder.clone(),
             nodes.clone(),
         );
+        let setup = setup.clone();
         waves.spawn(async move {
             let settings = stage.scenario.settings(round);
-            let mut record = generator
-                .wave(period, &settings.clients, &settings.caches)
-                .await?;
+            let mut record = match stage.scenario.run.servers {
+                Servers::TorSizes => tor_sizes::wave(&setup, period, &settings.clients).await?,
+                _ => {
+                    generator
+                        .wave(period, &settings.clients, &settings.caches)
+                        .await?
+                }
+            };
             let mut groups = std::collections::BTreeMap::<_, Vec<_>>::new();
             for each in record.refreshes.drain(..) {
                 let source = nodes

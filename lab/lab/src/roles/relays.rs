@@ -113,7 +113,8 @@ pub async fn run(stage: &Stage, shard: usize) -> anyhow::Result<()> {
             let scheduled = ScheduledUpload {
                 upload,
                 at: from + over.mul_f64(rng.random()),
-                seat: rng.random_range(0..stage.scenario.run.authorities),
+                seat: rng
+                    .random_range(0..settings.origins.unwrap_or(stage.scenario.run.authorities)),
                 fan_out: settings.fan_out,
                 bad: bad
                     .into_iter()

@@ -69,7 +69,10 @@ pub enum Kind {
         how: BadCache,
     },
     Flood {
+        #[serde(default)]
         connections: usize,
+        #[serde(default)]
+        datagrams_a_second: u32,
     },
     RenewKey {
         #[serde(default)]

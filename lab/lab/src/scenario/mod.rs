@@ -11,7 +11,7 @@ use lanternway_files::config;
 use lanternway_format::{Committee, MAX_ENTRIES};
 use lanternway_herd::{Caches, Clients};
 use lanternway_testnet::swarm::{Churn, Scanner};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
 pub use self::fault::{Direction, Fault, Kind, Pick};
@@ -50,6 +50,23 @@ pub struct Run {
     pub watchers: Vec<Length>,
     /// Each period's relays come from a Tor consensus named on the command line.
     pub replay: bool,
+    /// For measuring clients: the first period's document is built beforehand too, the warm-up
+    /// ends at its top, and the run ends with its last client.
+    pub quick: bool,
+    /// The churn between the documents of the history.
+    pub history_churn: Churn,
+    pub servers: Servers,
+}
+
+/// What stands at the caches' addresses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Servers {
+    Caches,
+    /// Stock nginx, with a cache's replies as files, and a fixed list of hints.
+    Nginx,
+    /// Stock nginx with files of Tor's sizes, and the load spread evenly.
+    TorSizes,
 }
 
 impl Default for Run {
@@ -66,6 +83,9 @@ impl Default for Run {
             fallbacks: 40,
             watchers: vec![Length::ZERO, Length::Periods(3.75)],
             replay: false,
+            quick: false,
+            history_churn: Churn::default(),
+            servers: Servers::Caches,
         }
     }
 }
@@ -129,6 +149,8 @@ pub struct Relays {
     pub replayed: f64,
     /// How many authorities a relay sends each descriptor to.
     pub fan_out: usize,
+    /// How many authorities, from the first on, relays go to first. All, if not given.
+    pub origins: Option<usize>,
 }
 
 impl Default for Relays {
@@ -141,6 +163,7 @@ impl Default for Relays {
             invalid: 0.0,
             replayed: 0.0,
             fan_out: 1,
+            origins: None,
         }
     }
 }
@@ -249,6 +272,11 @@ impl Scenario {
 }
 
 impl Run {
+    /// The last round whose document is built beforehand.
+    pub fn last_prebuilt(&self) -> u32 {
+        self.quick.into()
+    }
+
     fn check(&self) -> anyhow::Result<()> {
         let limit = |key: &str, value: usize, least: usize, most: usize| {
             ensure!(
@@ -273,6 +301,21 @@ impl Run {
             !self.replay || self.history == 0,
             "run.replay needs run.history = 0"
         );
+        // No document exists before its cut.
+        ensure!(
+            !self.quick || (self.history > 0 && self.warm_up <= self.period * 5 / 12),
+            "run.quick needs a history, and a run.warm_up of at most 5/12 of a period"
+        );
+        ensure!(
+            self.servers == Servers::Caches || (self.quick && self.periods == 1),
+            "nginx follows nobody, so run.servers needs run.quick and run.periods = 1"
+        );
+        for (key, share) in self.history_churn.shares() {
+            ensure!(
+                (0.0..=1.0).contains(&share),
+                "run.history_churn.{key} is {share}; it must be from 0 to 1"
+            );
+        }
         Ok(())
     }
 }
@@ -316,6 +359,13 @@ impl Settings {
         ensure!(
             (1..=run.authorities).contains(&relays.fan_out),
             "relays.fan_out must be from 1 to {}",
+            run.authorities
+        );
+        ensure!(
+            relays
+                .origins
+                .is_none_or(|origins| (1..=run.authorities).contains(&origins)),
+            "relays.origins must be from 1 to {}",
             run.authorities
         );
         let burst = relays.burst.as_ref().map(|burst| (burst.at, burst.over));
@@ -371,6 +421,8 @@ mod tests {
     fn a_mistake_is_refused_by_name() {
         for (text, cause) in [
             ("[relays]\nfanout = 2", "line 2"),
+            ("[run]\nservers = 'nginx'", "needs run.quick"),
+            ("[run]\nquick = true\nwarm_up = '26s'", "5/12"),
             ("[run]\nperiods = 0", "run.periods is 0"),
             (
                 "[[change]]\nperiod = 2\nrelays.churn.leave = 2.0",

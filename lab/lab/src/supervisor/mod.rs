@@ -56,6 +56,8 @@ pub struct Supervisor {
     finds: (Journal, Disk),
     /// The next period whose cut needs a measurement.
     next_cut: Period,
+    /// When a quick run, which has no first cut, takes its first measurement.
+    before_first_top: Option<Timestamp>,
 }
 
 impl Supervisor {
@@ -93,6 +95,11 @@ impl Supervisor {
         let supervisor = Self {
             child: Child::new(&stage, role, recorder.clone(), step_sender),
             next_cut: stage.schedule().round_at(now + BEFORE_CUT).next(),
+            before_first_top: stage
+                .scenario
+                .run
+                .quick
+                .then(|| stage.begin(2) - PULSE - BEFORE_CUT),
             may_start: (start, None),
             finds: (
                 Journal::Lost,
@@ -138,7 +145,7 @@ impl Supervisor {
                 ended??;
             }
         }
-        if self.surroundings.is_none() {
+        if self.surroundings.is_none() || self.stage.scenario.run.quick {
             self.child.record_usage(0);
         }
         self.recorder.record(Event::Finished);
@@ -210,6 +217,9 @@ impl Supervisor {
         let now = Timestamp::now();
         if now + BEFORE_CUT >= self.stage.schedule().cut(self.next_cut) {
             self.before_cut()?;
+        }
+        if self.before_first_top.take_if(|time| *time <= now).is_some() {
+            self.child.record_usage(0);
         }
         // Both before acting, so that a fault that goes on in the next period has no gap.
         let ended: Vec<_> = self.active.extract_if(.., |(_, end)| *end <= now).collect();

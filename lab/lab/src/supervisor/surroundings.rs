@@ -157,12 +157,23 @@ impl Surroundings {
     /// restart to read its configuration.
     pub fn apply(&mut self, active: &[Episode], now: Timestamp) -> anyhow::Result<bool> {
         let flood = active.iter().find_map(|episode| match episode.kind {
-            Kind::Flood { connections } => Some(connections),
+            Kind::Flood {
+                connections,
+                datagrams_a_second,
+            } => Some((connections, datagrams_a_second)),
             _ => None,
         });
         if flood.is_some() != self.flood.is_some() {
-            self.flood = flood
-                .map(|connections| Flood::start(self.public, connections, self.recorder.clone()));
+            self.flood = flood.map(|(connections, datagrams_a_second)| {
+                let network = self.stage.network.clone();
+                Flood::start(
+                    network,
+                    self.public,
+                    connections,
+                    datagrams_a_second,
+                    self.recorder.clone(),
+                )
+            });
         }
         let stage = &self.stage;
         match &mut self.front {

@@ -1,14 +1,14 @@
-//! A picture of several benches' waits: the share of clients still waiting at each time.
+//! A picture of several runs' waits: the share of clients still waiting at each time.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use lanternway_herd::Histogram;
 use plotters::coord::Shift;
 use plotters::prelude::*;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
-use super::servers::Servers;
-use crate::{Histogram, WaveRecord};
+use crate::scenario::Servers;
 
 /// Colours that stay apart for most kinds of colour blindness.
 const COLOURS: [RGBColor; 4] = [
@@ -19,15 +19,16 @@ const COLOURS: [RGBColor; 4] = [
 ];
 const LEAST_SHARE: f64 = 0.001;
 
-/// The part of an outcome that is drawn.
-#[derive(Deserialize)]
-struct Drawn {
-    servers: Servers,
-    record: WaveRecord,
+/// The part of a report that is drawn.
+#[derive(Serialize, Deserialize)]
+pub struct Drawn {
+    pub servers: Servers,
+    pub warm_waits: Histogram,
+    pub cold_waits: Histogram,
 }
 
-/// Draws the outcomes in `files` as an SVG image at `out`.
-pub(super) fn draw(files: &[PathBuf], out: &Path) -> anyhow::Result<()> {
+/// Draws the reports in `files` as an SVG image at `out`.
+pub fn draw(files: &[PathBuf], out: &Path) -> anyhow::Result<()> {
     let read = |file: &PathBuf| anyhow::Ok(serde_json::from_slice(&std::fs::read(file)?)?);
     let read = |file| read(file).with_context(|| file.display().to_string());
     let outcomes: Vec<Drawn> = files.iter().map(read).collect::<Result<_, _>>()?;
@@ -35,12 +36,8 @@ pub(super) fn draw(files: &[PathBuf], out: &Path) -> anyhow::Result<()> {
     let image = SVGBackend::new(out, (1000, 420)).into_drawing_area();
     image.fill(&WHITE)?;
     let (left, right) = image.split_horizontally(500);
-    panel(&left, "Warm clients", &outcomes, |record| {
-        &record.warm.waits
-    })?;
-    panel(&right, "Cold clients", &outcomes, |record| {
-        &record.cold.waits
-    })?;
+    panel(&left, "Warm clients", &outcomes, |drawn| &drawn.warm_waits)?;
+    panel(&right, "Cold clients", &outcomes, |drawn| &drawn.cold_waits)?;
     Ok(image.present()?)
 }
 
@@ -48,7 +45,7 @@ fn panel(
     area: &DrawingArea<SVGBackend<'_>, Shift>,
     title: &str,
     outcomes: &[Drawn],
-    waits: fn(&WaveRecord) -> &Histogram,
+    waits: fn(&Drawn) -> &Histogram,
 ) -> anyhow::Result<()> {
     let seconds = (0.05..100.0).log_scale();
     let mut chart = ChartBuilder::on(area)
@@ -67,7 +64,7 @@ fn panel(
         .y_label_formatter(&|share| format!("{}%", share * 100.0))
         .draw()?;
     for (outcome, colour) in outcomes.iter().zip(COLOURS.into_iter().cycle()) {
-        let waits = waits(&outcome.record);
+        let waits = waits(outcome);
         let shares = (0..=300).map(|step| LEAST_SHARE.powf(f64::from(step) / 300.0));
         let points = shares.map(|share| (waits.quantile(1.0 - share), share));
         let points = points.filter(|(wait, _)| wait.is_finite());

@@ -16,10 +16,10 @@ use crate::visit::{self, Visit};
 use crate::{Clients, Draw, Setup, WaveRecord};
 
 /// Tor's diff with its new microdescriptors, one period behind and several, and its cold start.
-pub(super) const SIZES_BYTES: [usize; 3] = [20_000, 40_000, 2_600_000];
+const SIZES_BYTES: [usize; 3] = [20_000, 40_000, 2_600_000];
 
 /// Writes the three files into `root`.
-pub(super) fn write_files(root: &Path) -> anyhow::Result<()> {
+pub fn write_files(root: &Path) -> anyhow::Result<()> {
     let content = content();
     for size in SIZES_BYTES {
         std::fs::write(root.join(size.to_string()), &content[..size])?;
@@ -28,11 +28,7 @@ pub(super) fn write_files(root: &Path) -> anyhow::Result<()> {
 }
 
 /// Runs one shard's clients. One whose connection fails tries again at once.
-pub(super) async fn wave(
-    setup: &Setup,
-    period: Period,
-    clients: &Clients,
-) -> anyhow::Result<WaveRecord> {
+pub async fn wave(setup: &Setup, period: Period, clients: &Clients) -> anyhow::Result<WaveRecord> {
     let (servers, schedule) = (&setup.caches, setup.network.schedule());
     let top = instant(schedule.valid_after(period));
     let patience = schedule.length.mul_f64(clients.patience_periods);
@@ -42,14 +38,18 @@ pub(super) async fn wave(
         .map(|visit| (top + visit.after_top, visit));
     let content: Arc<[u8]> = content().into();
     let record = Arc::new(Mutex::new(WaveRecord::default()));
+    let shaped = setup.shaped;
     let lateness = visit::open_loop(visits.collect(), |due, visit| {
         let server = servers[visit.number as usize % servers.len()];
         let (content, record) = (content.clone(), record.clone());
         async move {
-            let size = SIZES_BYTES[visit.behind.map_or(2, |behind| usize::from(behind > 1))];
+            let size = size_for(visit.behind);
             let mut requests = 1;
             let finished = tokio::time::timeout_at(due + patience, async {
-                while fetch(&visit, server, &content[..size]).await.is_err() {
+                while fetch(&visit, shaped, server, &content[..size])
+                    .await
+                    .is_err()
+                {
                     requests += 1;
                     tokio::time::sleep(Duration::from_millis(10)).await;
                 }
@@ -71,12 +71,31 @@ pub(super) async fn wave(
     });
     let lateness = lateness.await?;
     let record = std::mem::take(&mut *record.lock().expect("no holder panics"));
-    Ok(WaveRecord { lateness, ..record })
+    let lags = [None]
+        .into_iter()
+        .chain((1..=clients.most_behind()).map(Some));
+    let body_bytes = lags
+        .map(|behind| (behind, size_for(behind) as u64))
+        .collect();
+    Ok(WaveRecord {
+        lateness,
+        body_bytes,
+        ..record
+    })
 }
 
-async fn fetch(visit: &Visit, server: SocketAddr, mut expected: &[u8]) -> anyhow::Result<()> {
+fn size_for(behind: Option<u64>) -> usize {
+    SIZES_BYTES[behind.map_or(2, |behind| usize::from(behind > 1))]
+}
+
+async fn fetch(
+    visit: &Visit,
+    shaped: bool,
+    server: SocketAddr,
+    mut expected: &[u8],
+) -> anyhow::Result<()> {
     let request = http::get(&format!("/{}", expected.len()));
-    let path = crate::path::Path::new(visit.number, true);
+    let path = crate::path::Path::new(visit.number, shaped);
     let mut body = http::send(&path, &server.into(), request)
         .await?
         .into_body();
