@@ -23,24 +23,3 @@ pub use event::Event;
 pub use identity::Identity;
 pub use reachability::{ProbeLog, Unusable};
 pub use upload::{Acknowledgement, NoReceipt, UploadError, upload, upload_to_any};
-
-/// Keeps a cache listed, and logs how that goes. The caller answers probes at `address`.
-pub async fn announce_cache(
-    network: std::sync::Arc<lanternway_format::Network>,
-    key: lanternway_format::SecretKey,
-    address: std::net::SocketAddr,
-    nickname: lanternway_format::Nickname,
-    capacity_kb_s: u32,
-    newest: impl Fn() -> Option<lanternway_format::Document>,
-) -> std::convert::Infallible {
-    let descriptor = describe(
-        lanternway_format::Role::Cache,
-        key.public(),
-        nickname,
-        &[address],
-        capacity_kb_s,
-    );
-    Agent::new(network, key, descriptor)
-        .run_and_log(newest)
-        .await
-}

@@ -14,14 +14,15 @@ use serde::{Deserialize, Deserializer, Serialize};
 pub struct Config {
     /// The network file.
     pub network: PathBuf,
-    /// The folder for the cache's identity key, which is made if it is missing.
+    /// The folder for the cache's identity and sealing keys, which are made if they are missing.
     pub keys: PathBuf,
     /// The folder for documents. It may be deleted while the cache is stopped.
     pub data_dir: PathBuf,
     /// Where to listen.
     pub listen: Endpoint,
-    /// Where clients reach it, if that isn't `listen`.
-    pub address: Option<Endpoint>,
+    /// Where clients reach it, if that isn't `listen`: one place, or one for each IP version.
+    #[serde(default, deserialize_with = "one_or_several")]
+    pub address: Option<Vec<Endpoint>>,
     /// Its name in the list.
     pub nickname: Option<Nickname>,
     /// The uplink that it may fill, in kB/s.
@@ -39,6 +40,26 @@ impl Config {
         }
         Ok(config)
     }
+}
+
+fn one_or_several<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Vec<Endpoint>>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "expected \"HOST:PORT\", or a list of them")]
+    enum Texts {
+        One(String),
+        Several(Vec<String>),
+    }
+    let texts = match Texts::deserialize(deserializer)? {
+        Texts::One(text) => vec![text],
+        Texts::Several(texts) => texts,
+    };
+    let endpoints = texts.iter().map(|text| text.parse());
+    endpoints
+        .collect::<Result<_, _>>()
+        .map(Some)
+        .map_err(serde::de::Error::custom)
 }
 
 fn positive<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<u32>, D::Error> {

@@ -8,9 +8,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::{HeaderValue, Request, Response, StatusCode};
+use lanternway_announce::{AddressError, Addresses, Agent, Description, describe, probe};
 use lanternway_files::config::{FileError, read_or_create_key};
 use lanternway_files::keyring::{Keyring, create_private_dir};
-use lanternway_format::{Network, SecretKey, Timestamp};
+use lanternway_format::{Network, Role, SecretKey, Timestamp};
 use lanternway_net::Endpoint;
 use lanternway_net::seal::SealingKey;
 
@@ -34,6 +35,8 @@ pub enum CacheError {
         endpoint: Endpoint,
         cause: std::io::Error,
     },
+    #[error("`address`: {0}")]
+    Address(AddressError),
     #[error("can't listen on {address}: {cause}")]
     Listen {
         address: SocketAddr,
@@ -61,38 +64,35 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
         .with_key(sealing_key);
     tracing::info!(listen = %server.local_addr(), identity = %key.public(), sealing_key = %sealing_public, "the cache is listening");
 
-    let address = resolve(config.address.as_ref().unwrap_or(&config.listen)).await?;
+    let addresses = public_addresses(&network, &config).await?;
+    let nickname = config
+        .nickname
+        .unwrap_or_else(|| DEFAULT_NICKNAME.parse().expect("a nickname"));
+    let current = addresses.as_ref().map_or(&[][..], Addresses::current);
+    let capacity = limits.capacity_kb_s;
+    let mut descriptor = describe(Role::Cache, key.public(), nickname, current, capacity);
+    descriptor.profile.onion_key = sealing_public;
+    let description = Description::from(descriptor);
     let announce = async {
-        if address.ip().is_unspecified() {
-            tracing::warn!(
-                "not asking to be listed: set `address` to where clients reach this cache"
-            );
+        let Some(addresses) = addresses else {
             return pending().await;
+        };
+        let agent = Agent::new(network.clone(), key.clone(), description.clone());
+        tokio::select! {
+            never = addresses.follow(&description) => never,
+            never = agent.run_and_log(|| archive.newest()) => never,
         }
-        let nickname = config
-            .nickname
-            .unwrap_or_else(|| DEFAULT_NICKNAME.parse().expect("a nickname"));
-        let (network, key, newest) = (network.clone(), key.clone(), || archive.newest());
-        lanternway_announce::announce_cache(
-            network,
-            key,
-            address,
-            nickname,
-            limits.capacity_kb_s,
-            newest,
-        )
-        .await
     };
     let follower = Follower::new(
         network.clone(),
         archive.clone(),
         server.gate(),
-        Some(address),
+        description.address().or(Some(listen)),
     );
     let routes = Routes {
         network: network.clone(),
         key: key.clone(),
-        address,
+        description: description.clone(),
         archive: archive.clone(),
         gate: server.gate(),
         metrics: server.metrics(),
@@ -101,6 +101,25 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
         never = server.serve(move |request| ready(routes.reply(&request))) => Ok(never),
         never = follower.run() => Ok(never),
         never = announce => Ok(never),
+    }
+}
+
+/// `None` for a cache that can serve, but not be listed.
+async fn public_addresses(
+    network: &Arc<Network>,
+    config: &Config,
+) -> Result<Option<Addresses>, CacheError> {
+    let endpoints = config.address.clone();
+    let endpoints = endpoints.unwrap_or_else(|| vec![config.listen.clone()]);
+    match Addresses::resolve(network.clone(), endpoints).await {
+        Ok(addresses) => Ok(Some(addresses)),
+        Err(AddressError::Refused(cause)) => {
+            tracing::warn!(
+                "not asking to be listed: set `address` to where clients reach this cache ({cause})"
+            );
+            Ok(None)
+        }
+        Err(error) => Err(CacheError::Address(error)),
     }
 }
 
@@ -122,7 +141,7 @@ async fn resolve(endpoint: &Endpoint) -> Result<SocketAddr, CacheError> {
 struct Routes {
     network: Arc<Network>,
     key: SecretKey,
-    address: SocketAddr,
+    description: Description,
     archive: Archive,
     gate: Gate,
     metrics: Arc<Metrics>,
@@ -131,6 +150,7 @@ struct Routes {
 impl Routes {
     fn reply(&self, request: &Request<Bytes>) -> Response<Bytes> {
         match request.uri().path() {
+            "/" => self.front_page(),
             "/health" => self.health(),
             "/metrics" => {
                 let mut reply = Response::new(self.metrics.render().into());
@@ -141,17 +161,31 @@ impl Routes {
                 reply
             }
             path => {
-                match lanternway_announce::probe::answer(
-                    &self.network,
-                    &self.key,
-                    self.address,
-                    path,
-                ) {
+                let answer = |address| probe::answer(&self.network, &self.key, address, path);
+                match self.description.address().and_then(answer) {
                     Some(signature) => Response::new(Bytes::copy_from_slice(&signature)),
                     None => text_reply(StatusCode::NOT_FOUND, "no such path on a directory cache"),
                 }
             }
         }
+    }
+
+    fn front_page(&self) -> Response<Bytes> {
+        let page = format!(
+            "This is a directory cache of the network {name}. It passes on the signed list of \
+             relays, and carries nobody's traffic.\n\n\
+             Now: {state}\n\
+             /v1/document  the list in use\n\
+             /health       whether it can serve clients\n\
+             /metrics      for Prometheus\n\n\
+             Identity     {identity}\n\
+             Sealing key  {sealing_key}",
+            name = self.network.file().name,
+            state = String::from_utf8_lossy(self.health().body()),
+            identity = self.key.public(),
+            sealing_key = self.description.get().profile.onion_key,
+        );
+        text_reply(StatusCode::OK, page)
     }
 
     fn health(&self) -> Response<Bytes> {

@@ -8,8 +8,10 @@ use http::StatusCode;
 use lanternway_cache::{CacheError, Config};
 use lanternway_files::config::read_key;
 use lanternway_format::testing::TestNetwork;
-use lanternway_format::{Document, Period, probe};
-use lanternway_net::http::get;
+use lanternway_format::{Document, Period, SignedDescriptor, probe};
+use lanternway_net::http::{get, post};
+use lanternway_net::seal::{Ask, Question};
+use lanternway_net::wire;
 use lanternway_server::{Archive, Limits};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -238,6 +240,48 @@ async fn a_cache_proves_that_it_is_at_its_address() {
         &probe::statement(&test.network, cache.address, &nonce),
         &signature
     ));
+}
+
+#[tokio::test]
+async fn a_cache_announces_both_addresses_and_a_key_that_it_answers_to_on_each() {
+    let authority = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let test = network(1, authority.local_addr().unwrap(), &[]);
+    let (port, folder) = (free_address().port(), TempDir::new().unwrap());
+    let both = ["127.0.0.1", "[::1]"].map(|host| format!("{host}:{port}"));
+    configure(&folder, &test, format!("[::]:{port}").parse().unwrap());
+    let file = folder.path().join("cache.toml");
+    let text = fs::read_to_string(&file).unwrap();
+    fs::write(&file, format!("{text}address = {both:?}\n")).unwrap();
+    let upload = async {
+        loop {
+            let (mut request, mut stream) = (Vec::new(), authority.accept().await.unwrap().0);
+            stream.read_buf(&mut request).await.unwrap();
+            while request.starts_with(b"POST") {
+                let body = request.windows(4).position(|end| end == b"\r\n\r\n");
+                match body.map(|end| SignedDescriptor::parse(request[end + 4..].to_vec().into())) {
+                    Some(Ok(descriptor)) => return descriptor.profile().clone(),
+                    _ => assert_ne!(stream.read_buf(&mut request).await.unwrap(), 0),
+                }
+            }
+        }
+    };
+    let check = async {
+        let profile = upload.await;
+        assert!(profile.addresses().map(|each| each.to_string()).eq(both));
+        for address in profile.addresses() {
+            let question = Question::new(&profile.onion_key, &Ask::update(0)).unwrap();
+            let request = post(wire::SEALED_PATH, question.bytes().to_vec().into());
+            let mut reader = question.reader();
+            reader.push(ask(address, request).await.body()).unwrap();
+            assert!(reader.is_complete());
+            let page = String::from_utf8(fetch(address, "/").await.into_body().into()).unwrap();
+            assert!(page.contains(&profile.onion_key.to_string()), "{page}");
+        }
+    };
+    tokio::select! {
+        Err(error) = lanternway_cache::run(Config::load(&file).unwrap()) => panic!("{error}"),
+        () = check => {}
+    }
 }
 
 #[tokio::test]
