@@ -10,7 +10,6 @@ use lanternway_format::{
     Descriptor, Document, Flags, Network, Period, SignedDescriptor, Timestamp, Trust, Word,
 };
 use lanternway_net::{Tcp, Transport};
-use rand::Rng;
 use rand::seq::SliceRandom;
 use tokio::sync::watch;
 
@@ -121,7 +120,7 @@ impl Agent {
         report: &mut impl FnMut(Event<'_>) -> ControlFlow<T>,
     ) -> ControlFlow<T, Period> {
         let period_length = self.trust.network().schedule().length;
-        let mut retry = FIRST_RETRY;
+        let mut retry = lanternway_net::Backoff::new(FIRST_RETRY, period_length / 4);
         loop {
             if let Some(document) = newest() {
                 self.trust.learn(&document);
@@ -133,8 +132,7 @@ impl Agent {
                 }
                 Err(error) => error,
             };
-            // At random, so that the relays that were held up don't all return together.
-            let mut pause = retry.mul_f64(rand::rng().random_range(0.5..1.0));
+            let mut pause = retry.pause(rand::random());
             let told = error.wait(&self.trust).unwrap_or_default();
             pause += told.min(period_length * MAX_WAIT_PERIODS);
             report(Event::Failed {
@@ -145,7 +143,6 @@ impl Agent {
             if self.changes_within(pause).await {
                 self.revise_above(self.revision());
             }
-            retry = (retry * 2).min(period_length / 4).max(FIRST_RETRY);
         }
     }
 

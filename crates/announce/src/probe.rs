@@ -1,6 +1,5 @@
 //! Answers to the challenges by which authorities learn that a key is at an address.
 
-use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -12,21 +11,19 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode};
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use lanternway_format::{Network, PublicKey, probe};
+use lanternway_net::accept::{self, Room, Waiting};
 use tokio::net::TcpListener;
-use tokio::task::{AbortHandle, JoinSet};
 
 use crate::Identity;
 
-/// The most connections open on one listener. A new one closes the oldest.
+/// The most connections open on one listener. Past it, the oldest from the busiest address are closed.
 pub const MAX_CONNECTIONS: usize = 4096;
 /// The longest request.
 pub const MAX_REQUEST_BYTES: usize = 8192;
 /// How long a connection may take to send a request.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-
-const ACCEPT_RETRY: Duration = Duration::from_millis(20);
 
 /// The body of the reply to a request for `path`, if that is a probe of this key.
 ///
@@ -55,38 +52,23 @@ where
 {
     let lookup = Arc::new(lookup);
     let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new())
-        .header_read_timeout(REQUEST_TIMEOUT)
+    http.header_read_timeout(None)
         .max_buf_size(MAX_REQUEST_BYTES);
-    let mut connections = JoinSet::new();
-    let mut by_age = VecDeque::<AbortHandle>::new();
-    loop {
-        let accepted = listener.accept().await;
-        while connections.try_join_next().is_some() {}
-        let is_full = accepted.is_err() || connections.len() >= MAX_CONNECTIONS;
-        if is_full || by_age.len() > 2 * connections.len() {
-            by_age.retain(|connection| !connection.is_finished());
-        }
-        // Idle connections must not keep an authority out, or they would unlist the relay.
-        if is_full && let Some(oldest) = by_age.pop_front() {
-            oldest.abort();
-        }
-        match accepted {
-            Ok((stream, _)) => {
-                let (network, lookup) = (network.clone(), lookup.clone());
-                let service = service_fn(move |request| {
-                    std::future::ready(Ok::<_, Infallible>(reply(&network, &*lookup, &request)))
-                });
-                by_age.push_back(
-                    connections.spawn(http.serve_connection(TokioIo::new(stream), service)),
-                );
-            }
-            Err(error) => {
-                tracing::debug!(%error, "cannot accept a probe");
-                tokio::time::sleep(ACCEPT_RETRY).await;
-            }
-        }
-    }
+    // Idle connections must not keep an authority out, or they would unlist the relay.
+    let room = Room {
+        max_connections: MAX_CONNECTIONS,
+        patience: REQUEST_TIMEOUT,
+    };
+    let serve = |stream, _, waiting: Arc<Waiting>| {
+        let (network, lookup) = (network.clone(), lookup.clone());
+        let service = service_fn(move |request| {
+            waiting.restart();
+            std::future::ready(Ok::<_, Infallible>(reply(&network, &*lookup, &request)))
+        });
+        let connection = http.serve_connection(TokioIo::new(stream), service);
+        async { drop(connection.await) }
+    };
+    accept::run(room, || listener.accept(), serve, |_| {}).await
 }
 
 fn reply<K: Identity>(

@@ -6,6 +6,8 @@
 
 #![warn(missing_docs)]
 
+pub mod accept;
+mod backoff;
 pub mod datagram;
 mod endpoint;
 pub mod http;
@@ -14,6 +16,7 @@ mod socks;
 mod transport;
 pub mod wire;
 
+pub use backoff::Backoff;
 pub use endpoint::{Endpoint, EndpointError, Host};
 pub use socks::{ProxyError, Socks5};
 pub use transport::{Connecting, Stream, Tcp, Transport};

@@ -1,22 +1,20 @@
 //! The receiving end of a lane.
 
 use std::{
-    collections::VecDeque,
     convert::Infallible,
     io,
-    net::SocketAddr,
     pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
+use lanternway_net::accept::{self, Room};
 use lanternway_protocol::{Input, MAX_MESSAGE_BYTES};
 use tokio::{
     io::{AsyncRead, AsyncReadExt as _, AsyncWrite, AsyncWriteExt as _},
     net::{TcpListener, TcpStream},
     sync::watch,
-    task::JoinHandle,
-    time::{sleep, timeout},
+    time::timeout,
 };
 use tokio_util::sync::CancellationToken;
 use tracing::debug;
@@ -40,38 +38,19 @@ const ACKNOWLEDGEMENT_BYTES: u64 = 256 << 10;
 type Connection = tokio_rustls::server::TlsStream<TcpStream>;
 
 pub(super) async fn listen(listener: TcpListener, shared: Arc<Shared>) {
-    let mut handshakes = VecDeque::<(SocketAddr, JoinHandle<()>)>::new();
-    loop {
-        let (socket, from) = match listener.accept().await {
-            Ok(accepted) => accepted,
-            Err(error) => {
-                debug!("the peer listener can't accept: {error}");
-                sleep(Duration::from_millis(50)).await;
-                continue;
-            }
-        };
-        handshakes.retain(|(_, task)| !task.is_finished());
-        if handshakes.len() >= MAX_HANDSHAKES {
-            let mut addresses: Vec<_> = handshakes.iter().map(|(from, _)| from.ip()).collect();
-            addresses.sort_unstable();
-            let busiest = addresses
-                .chunk_by(PartialEq::eq)
-                .max_by_key(|same| same.len());
-            let is_busiest = |from: &SocketAddr| busiest.is_some_and(|same| same[0] == from.ip());
-            let oldest = handshakes.iter().position(|(from, _)| is_busiest(from));
-            if let Some((_, task)) = oldest.and_then(|index| handshakes.remove(index)) {
-                task.abort();
-            }
-        }
-        let shared = shared.clone();
-        let handshake = async move {
-            let admitted = timeout(HANDSHAKE_TIMEOUT, admit(socket, shared)).await;
-            if let Err(error) = admitted.map_err(io::Error::from).flatten() {
+    let room = Room {
+        max_connections: MAX_HANDSHAKES,
+        patience: HANDSHAKE_TIMEOUT,
+    };
+    let serve = |socket, from, _| {
+        let admitted = admit(socket, shared.clone());
+        async move {
+            if let Err(error) = admitted.await {
                 debug!(%from, "refused a peer connection: {error}");
             }
-        };
-        handshakes.push_back((from, tokio::spawn(handshake)));
-    }
+        }
+    };
+    match accept::run(room, || listener.accept(), serve, |_| {}).await {}
 }
 
 /// A dialler may finish several handshakes, but names a lane only on the connection that it keeps.

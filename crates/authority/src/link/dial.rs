@@ -18,7 +18,7 @@ use std::{
 
 use bytes::Bytes;
 use futures_util::{StreamExt as _, stream::FuturesUnordered};
-use lanternway_net::{Endpoint, Stream, Tcp, Transport as _};
+use lanternway_net::{Backoff, Endpoint, Stream, Tcp, Transport as _};
 use lanternway_protocol::{Input, Lane};
 use rustls::pki_types::ServerName;
 use tokio::{
@@ -32,8 +32,7 @@ use super::{Channel, FRAME_HEADER_BYTES, LANES, Shared, tls::Credential};
 use crate::inbox::Source;
 
 /// How long data may go unacknowledged before other connections are tried.
-const PATIENCE: Duration = Duration::from_secs(1);
-const MAX_PATIENCE: Duration = Duration::from_secs(16);
+const PATIENCE: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(16));
 
 const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -44,8 +43,7 @@ const LONG_DIAL_TIMEOUT: Duration = Duration::from_secs(15);
 const DIALS_PER_LONG_DIAL: u64 = 16;
 
 /// The time that a TLS handshake has to itself. It doubles with each that is left unfinished.
-const HANDSHAKE_TIME: Duration = Duration::from_secs(2);
-const MAX_HANDSHAKE_TIME: Duration = Duration::from_secs(16);
+const HANDSHAKE_TIME: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(16));
 
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
 
@@ -71,16 +69,16 @@ pub(super) async fn maintain(channel: Arc<Channel>, addresses: Vec<Endpoint>, sh
         let progress = watch::Sender::new(Progress::default());
         let outcome = tokio::select! {
             error = send_on(connection, &channel, &shared, &progress) => Err(error),
-            replacement = dialler.replace_when_stalled(progress.subscribe(), patience) => Ok(replacement),
+            replacement = dialler.replace_when_stalled(progress.subscribe(), patience.current()) => Ok(replacement),
         };
         channel.traffic.up.store(false, Relaxed);
         // A message starts again on each connection, so replacing them too eagerly could keep a
         // long one from ever crossing a slow link.
-        patience = if progress.borrow().delivered || outcome.is_err() {
-            PATIENCE
+        if progress.borrow().delivered || outcome.is_err() {
+            patience.reset();
         } else {
-            (patience * 2).min(MAX_PATIENCE)
-        };
+            patience.fail();
+        }
         connection = match outcome {
             Ok(replacement) => replacement,
             Err(error) => {
@@ -106,7 +104,7 @@ struct Dialler<'a> {
     shared: &'a Shared,
     next_dial: Instant,
     /// When the last handshake's time ends and how long that was, if it came to no result.
-    unfinished: Option<(Instant, Duration)>,
+    unfinished: Option<(Instant, Backoff)>,
     next_complaint: Instant,
     complained: bool,
 }
@@ -129,7 +127,15 @@ impl Dialler<'_> {
             let stalled = async {
                 match waiting_since {
                     Some(since) => {
-                        sleep_until(since + if delivered { PATIENCE } else { patience }).await
+                        sleep_until(
+                            since
+                                + if delivered {
+                                    PATIENCE.current()
+                                } else {
+                                    patience
+                                },
+                        )
+                        .await
                     }
                     None => std::future::pending().await,
                 }
@@ -151,12 +157,16 @@ impl Dialler<'_> {
             }
             let socket = self.reach().await;
             let now = Instant::now();
-            let time = match self.unfinished {
-                Some((ended, time)) if now < ended + time => (time * 2).min(MAX_HANDSHAKE_TIME),
+            let allowed = match self.unfinished {
+                Some((ended, mut allowed)) if now < ended + allowed.current() => {
+                    allowed.fail();
+                    allowed
+                }
                 _ => HANDSHAKE_TIME,
             };
+            let time = allowed.current();
             // It stays set if the old connection recovers, and this future is dropped.
-            self.unfinished = Some((now + time, time));
+            self.unfinished = Some((now + time, allowed));
             match timeout(time, authenticate(socket, self.channel, self.shared)).await {
                 Ok(outcome) => {
                     self.unfinished = None;

@@ -2,9 +2,10 @@
 
 use std::net::SocketAddr;
 
-use lanternway_format::{Digest, PublicKey};
+use lanternway_format::{Digest, PublicKey, binary};
 use serde::{Deserialize, Serialize};
 
+use super::SealError;
 use crate::wire::{MAX_HINTS, MAX_UPDATE_BYTES};
 
 /// With its reply's head, about what TCP sends before it first waits.
@@ -73,6 +74,17 @@ impl Outline {
         bytes
             .chunks(block_bytes as usize)
             .all(|block| expected.next() == Some(&block_digest(block)))
+    }
+
+    /// The body of a reply to a plain `GET` of the outline.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        binary::encode(self)
+    }
+
+    /// Reads what [`to_bytes`](Self::to_bytes) wrote.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, SealError> {
+        let outline = binary::decode(bytes).ok().filter(Self::is_well_formed);
+        outline.ok_or(SealError::Malformed)
     }
 
     pub(super) fn is_well_formed(&self) -> bool {

@@ -15,7 +15,7 @@ use http::StatusCode;
 use lanternway_codec::DecodeError;
 use lanternway_format::{Document, Network, Period, Timestamp, Trust, VerifyError};
 use lanternway_net::http::{HttpError, get, send};
-use lanternway_net::{Endpoint, Tcp, wire};
+use lanternway_net::{Backoff, Endpoint, Tcp, wire};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -115,7 +115,7 @@ impl Follower {
         sources: &Sources<Endpoint>,
         held: Option<&Document>,
     ) -> Document {
-        let mut retry = FIRST_RETRY;
+        let mut retry = Backoff::new(FIRST_RETRY, self.longest_retry());
         loop {
             let Some(source) = sources.pick(kind, &mut rand::rng()) else {
                 return pending().await;
@@ -125,13 +125,11 @@ impl Follower {
                 return document;
             }
             // Counted from the request, so a poll that ran its course is renewed at once.
-            sleep_until(asked + retry.mul_f64(rand::random_range(0.5..1.0))).await;
-            let ran_its_course = asked.elapsed() > wire::LONG_POLL / 2 + retry;
-            retry = if ran_its_course {
-                FIRST_RETRY
-            } else {
-                (retry * 2).min(self.longest_retry())
-            };
+            let pause = retry.pause(rand::random());
+            sleep_until(asked + pause).await;
+            if asked.elapsed() > wire::LONG_POLL / 2 + pause {
+                retry.reset();
+            }
         }
     }
 

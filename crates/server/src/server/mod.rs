@@ -27,6 +27,7 @@ use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use lanternway_format::Timestamp;
+use lanternway_net::accept::{self, Report, Room};
 use lanternway_net::seal::SealingKey;
 use lanternway_net::wire;
 use socket2::SockRef;
@@ -35,7 +36,7 @@ use tokio::net::TcpStream;
 
 use crate::{Archive, Metrics, raise_open_files_limit};
 use body::Paced;
-use connections::{Connections, Progress};
+use connections::Progress;
 use datagrams::Datagrams;
 use downloads::{Download, Downloads};
 use port::DatagramSocket;
@@ -51,9 +52,6 @@ const NO_STORE: HeaderValue = HeaderValue::from_static("no-store");
 const BACKLOG: i32 = 65_535;
 /// The status line, and the date and length that hyper adds.
 const FIXED_HEAD_BYTES: usize = 100;
-/// How many connections are accepted before those already open get a turn.
-const ACCEPTS_IN_A_ROW: usize = 32;
-const NO_ROOM_PAUSE: Duration = Duration::from_millis(5);
 
 /// What a server allows.
 #[derive(Clone, Copy, Debug)]
@@ -212,51 +210,37 @@ where
 {
     async fn accept(self: &Arc<Self>, listener: &TcpStream) -> Infallible {
         let metrics = &self.downloads.metrics;
-        let mut connections = Connections::new();
-        let mut sweeps =
-            tokio::time::interval((self.limits.patience / 4).min(Duration::from_secs(1)));
-        let accept = || SockRef::from(listener).accept4(libc::SOCK_NONBLOCK | libc::SOCK_CLOEXEC);
-        let mut accepted_count = 0_usize;
-        loop {
-            let accepted = tokio::select! {
-                biased;
-                _ = sweeps.tick() => {
-                    metrics.timed_out.inc_by(connections.expire(self.limits.patience) as u64);
-                    self.update_gauges(connections.count());
-                    continue;
-                }
-                accepted = listener.async_io(Interest::READABLE, accept) => accepted,
-            };
-            let mut is_full = accepted
-                .as_ref()
-                .is_err_and(|error| error.kind() != io::ErrorKind::ConnectionAborted);
-            if let Ok((socket, peer)) = accepted {
-                let progress = Progress::new();
-                let socket = Socket::new(socket, progress.clone());
-                connections.start(
-                    progress.clone(),
-                    self.clone().converse(socket, peer.as_socket(), progress),
-                );
-            }
-            while is_full || connections.count() > self.limits.max_connections {
-                is_full = false;
-                match connections.evict() {
-                    0 => tokio::time::sleep(NO_ROOM_PAUSE).await,
-                    evicted => metrics.evicted.inc_by(evicted as u64),
-                }
-                tokio::task::yield_now().await;
-            }
-            accepted_count += 1;
-            if accepted_count.is_multiple_of(ACCEPTS_IN_A_ROW) {
-                tokio::task::yield_now().await;
-            }
-        }
+        let room = Room {
+            max_connections: self.limits.max_connections,
+            patience: self.limits.patience,
+        };
+        let accept = || {
+            listener.async_io(Interest::READABLE, || {
+                let flags = libc::SOCK_NONBLOCK | libc::SOCK_CLOEXEC;
+                let (socket, peer) = SockRef::from(listener).accept4(flags)?;
+                Ok((
+                    socket,
+                    peer.as_socket().ok_or(io::ErrorKind::ConnectionAborted)?,
+                ))
+            })
+        };
+        let serve = |socket, peer, waiting| {
+            let progress = Progress::new(waiting);
+            let socket = Socket::new(socket, progress.clone());
+            self.clone().converse(socket, peer, progress)
+        };
+        let report = |report: Report| {
+            metrics.timed_out.inc_by(report.timed_out as u64);
+            metrics.evicted.inc_by(report.evicted as u64);
+            self.update_gauges(report.open);
+        };
+        accept::run(room, accept, serve, report).await
     }
 
     async fn converse(
         self: Arc<Self>,
         mut socket: Socket,
-        peer: Option<SocketAddr>,
+        peer: SocketAddr,
         progress: Arc<Progress>,
     ) {
         if !matches!(poll_fn(|context| socket.poll_fill(context)).await, Ok(true)) {
@@ -286,7 +270,7 @@ where
     async fn reply(
         &self,
         request: Request<Incoming>,
-        peer: Option<SocketAddr>,
+        peer: SocketAddr,
         progress: &Progress,
     ) -> Response<Paced> {
         let (mut head, body) = request.into_parts();
@@ -311,7 +295,7 @@ where
             // The host's work, such as checking a signature, must not hold up accepting.
             tokio::task::yield_now().await;
         }
-        peer.map(|peer| head.extensions.insert(peer));
+        head.extensions.insert(peer);
         let mut reply = (self.routes)(Request::from_parts(head, body)).await;
         // Some proxies keep a reply that doesn't say otherwise, such as a page of health, for minutes.
         reply.headers_mut().entry(CACHE_CONTROL).or_insert(NO_STORE);

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use lanternway_announce::{Acknowledgement, NoReceipt, upload_to_any};
 use lanternway_format::{Member, SignedDescriptor, Trust};
-use lanternway_net::Tcp;
-use rand::Rng;
+use lanternway_net::{Backoff, Tcp};
 use tokio::sync::Semaphore;
 
 const FIRST_RETRY: Duration = Duration::from_millis(250);
@@ -44,7 +43,13 @@ impl Uploader {
         first: usize,
         mut failed: impl FnMut(&NoReceipt),
     ) -> Option<Acknowledgement> {
-        let mut pause = FIRST_RETRY;
+        let schedule = *self
+            .trust
+            .read()
+            .expect("no holder panics")
+            .network()
+            .schedule();
+        let mut retry = Backoff::new(FIRST_RETRY, schedule.length / 4);
         loop {
             let turn = self.open.acquire().await.expect("never closed");
             let trust = self.trust.read().expect("no holder panics").clone();
@@ -61,9 +66,7 @@ impl Uploader {
             if failure.conflicts().len() > trust.committee().liars() || failure.is_refusal(&trust) {
                 return None;
             }
-            let jittered = pause.mul_f64(rand::rng().random_range(0.5..1.5));
-            tokio::time::sleep(jittered).await;
-            pause = (pause * 2).min(trust.network().schedule().length / 4);
+            tokio::time::sleep(retry.pause(rand::random())).await;
         }
     }
 }
