@@ -8,7 +8,6 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use toml::value::{Datetime, Offset};
 
 use crate::FieldError;
 
@@ -212,19 +211,9 @@ impl FromStr for Timestamp {
     type Err = FieldError;
 
     fn from_str(text: &str) -> Result<Self, FieldError> {
-        let parse = || {
-            // TOML's date-times are RFC 3339's, offsets included.
-            let mut time: Datetime = text.parse().ok()?;
-            let minutes_east = match time.offset.replace(Offset::Z)? {
-                Offset::Z => 0,
-                Offset::Custom { minutes } => i64::from(minutes),
-            };
-            time.time.as_mut()?.second.get_or_insert(0);
-            let local = Self::from(humantime::parse_rfc3339(&time.to_string()).ok()?);
-            Some(Self(local.0.saturating_add_signed(minutes_east * -60_000)))
-        };
-        parse()
-            .ok_or_else(|| FieldError::new("an RFC 3339 time such as 2027-01-04T12:00:00Z", text))
+        let time = jiff::Timestamp::from_str(text)
+            .map_err(|_| FieldError::new("an RFC 3339 time such as 2027-01-04T12:00:00Z", text))?;
+        Ok(SystemTime::from(time).into())
     }
 }
 
