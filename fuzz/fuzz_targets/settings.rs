@@ -43,7 +43,10 @@ fn seeds() -> [String; 7] {
     [
         OPEN.network.file().to_toml(),
         keyring::handover_text(&OPEN.network, &handover(&OPEN)),
-        founding::public_text(&OPEN.network.founders().members()[0]),
+        founding::public_text(
+            &OPEN.network.founders().members()[0],
+            Some(Default::default()),
+        ),
         include_str!("../../crates/lanternway/tests/fixtures/operator-v1/identity.key").into(),
         include_str!(
             "../../crates/lanternway/tests/fixtures/operator-v1/keys/signing-1799109214.key"

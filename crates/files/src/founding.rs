@@ -5,7 +5,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use crate::config::{self, FileError};
-use lanternway_format::{Committee, Member};
+use lanternway_format::{Committee, Member, PublicKey};
 
 const FORMAT: u32 = 1;
 
@@ -21,12 +21,20 @@ pub fn usual_thresholds(size: usize) -> (usize, usize) {
 struct PublicFile {
     format: u32,
     authority: Member,
+    sealing: Option<Sealing>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Sealing {
+    key: PublicKey,
 }
 
 /// The text of the one file that an operator publishes.
-pub fn public_text(authority: &Member) -> String {
+pub fn public_text(authority: &Member, sealing_key: Option<PublicKey>) -> String {
     let file = PublicFile {
         format: FORMAT,
+        sealing: sealing_key.map(|key| Sealing { key }),
         authority: authority.clone(),
     };
     toml::to_string(&file).expect("a public file has only TOML's types")
@@ -34,8 +42,17 @@ pub fn public_text(authority: &Member) -> String {
 
 /// Reads what [`public_text`] wrote, and checks its addresses.
 pub fn read_public(path: &Path) -> Result<Member, FileError> {
-    let PublicFile { format, authority } = config::read_toml(path)?;
+    read_founder(path).map(|(member, _)| member)
+}
+
+/// As [`read_public`], with the authority's sealing key if the file has one.
+pub fn read_founder(path: &Path) -> Result<(Member, Option<PublicKey>), FileError> {
+    let PublicFile {
+        format,
+        authority,
+        sealing,
+    } = config::read_toml(path)?;
     crate::keyring::check_format(path, format, FORMAT)?;
     Committee::found(vec![authority.clone()], 1, 0).map_err(|error| FileError::new(path, error))?;
-    Ok(authority)
+    Ok((authority, sealing.map(|sealing| sealing.key)))
 }

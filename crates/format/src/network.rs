@@ -40,13 +40,6 @@ impl Network {
             .iter()
             .try_for_each(|url| check_url(url))
             .map_err(NetworkError::Fallback)?;
-        let authorities = file.authorities.iter().map(|member| &member.url);
-        let servers = authorities.chain(&file.fallbacks);
-        // A misspelt URL would leave its server's clients asking in plain text.
-        let is_stray = |url: &&String| !servers.clone().any(|server| same_url(server, url));
-        if let Some(url) = file.sealing_keys.keys().find(is_stray) {
-            return Err(NetworkError::StrayKey(url.clone()));
-        }
         if let Some(void) =
             (file.void.iter()).find(|void| void.first == Period(0) || void.first > void.last)
         {
@@ -296,8 +289,6 @@ pub enum NetworkError {
     Genesis(Timestamp),
     #[error("`fallbacks`: {0}")]
     Fallback(FieldError),
-    #[error("`sealing_keys` has a key for {0:?}, which is the URL of no authority or fallback")]
-    StrayKey(String),
     #[error("`void` runs from period {} to {}; it must start at 1 or later, and not end before it starts", .0.first, .0.last)]
     Void(VoidPeriods),
     #[error("{0} is a private address, which the rest of a real network can't reach")]

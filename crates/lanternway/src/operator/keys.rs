@@ -9,6 +9,7 @@ use lanternway_files::keyring::{Keyring, create_private_dir};
 use lanternway_files::{config, founding};
 use lanternway_format::{Committee, KeyCertificate, Member, SecretKey, Signer, Timestamp, Word};
 use lanternway_net::Endpoint;
+use lanternway_net::seal::SealingKey;
 use serde_json::json;
 
 use super::check_absent;
@@ -36,6 +37,13 @@ pub enum Command {
         after_help = "Example:\n  lanternway keys revoke --identity offline/identity.key --keys keys"
     )]
     Revoke(Certify),
+    /// Print the key that clients seal their requests to, first making one if there is none
+    #[command(after_help = "Example:\n  lanternway keys sealing --keys keys")]
+    Sealing {
+        /// The key folder of a cache or an authority
+        #[arg(long, value_name = "DIR")]
+        keys: PathBuf,
+    },
 }
 
 #[derive(Args)]
@@ -72,9 +80,17 @@ pub struct Certify {
 pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     match command {
         Command::Init(init) => init.run(output),
+        Command::Sealing { keys } => {
+            let key = sealing_key(&keys)?;
+            output.report(&json!({ "sealing_key": key }), key)
+        }
         Command::Rotate(certify) => certify.renew(false, output),
         Command::Revoke(certify) => certify.renew(true, output),
     }
+}
+
+fn sealing_key(keys: &Path) -> anyhow::Result<lanternway_format::PublicKey> {
+    Ok(SealingKey::from_secret(Keyring::new(keys).sealing_secret()?).public())
 }
 
 impl Init {
@@ -108,10 +124,11 @@ impl Init {
             keys.display()
         );
 
-        // The secrets come last: if a path is wrong, nothing is left that blocks a second try.
+        // The secrets that are never made twice come last: if a path is wrong, nothing is left that blocks a second try.
         create_private_dir(keys)?;
         identity_file.parent().map(create_private_dir).transpose()?;
-        config::write_atomically(&public_file, founding::public_text(&member).as_bytes())?;
+        let public_text = founding::public_text(&member, Some(sealing_key(keys)?));
+        config::write_atomically(&public_file, public_text.as_bytes())?;
         config::create_key(identity_file, &identity)
             .inspect_err(|_| drop(std::fs::remove_file(&public_file)))?;
         let (signing_file, certificate) = self.certify.issue(&identity, false)?;
@@ -124,7 +141,7 @@ impl Init {
                 "until": until.to_string(),
             }),
             format_args!(
-                "Identity {}\nKeep offline:       {}\nCopy to the server: {} (good until {until})\nPublish:            {}",
+                "Identity {}\nKeep offline:       {}\nCopy to the server: {} (good until {until}), and sealing.key beside it\nPublish:            {}",
                 identity.public(),
                 identity_file.display(),
                 signing_file.display(),

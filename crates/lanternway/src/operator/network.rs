@@ -1,5 +1,6 @@
 //! `lanternway network`: from the founders' public files to one network file.
 
+use std::collections::BTreeMap;
 use std::fmt::Write as _;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use clap::{Args, Subcommand};
 use lanternway_files::{config, founding};
 use lanternway_format::{
-    Network, NetworkFile, Period, STALE_PERIODS, Timestamp, VoidPeriods, Word,
+    Network, NetworkFile, Period, PublicKey, STALE_PERIODS, Timestamp, VoidPeriods, Word,
 };
 use lanternway_net::Endpoint;
 use serde_json::json;
@@ -64,9 +65,10 @@ pub struct Assemble {
     /// The length of a period
     #[arg(long, value_name = "TIME", default_value = "1h", value_parser = values::period)]
     period: Duration,
-    /// A cache that new clients start from; repeat it for each
-    #[arg(long = "fallback", value_name = "URL")]
-    fallbacks: Vec<Endpoint>,
+    /// A cache that new clients start from; repeat it for each. KEY is what `keys sealing` prints
+    /// for it, without which new clients ask it in plain text
+    #[arg(long = "fallback", value_name = "URL[=KEY]", value_parser = fallback)]
+    fallbacks: Vec<(Endpoint, Option<PublicKey>)>,
     /// Accept relays at private addresses, and any number at one address
     #[arg(long)]
     test_network: bool,
@@ -76,6 +78,13 @@ pub struct Assemble {
     /// Each founder's public file
     #[arg(required = true, value_name = "FILE")]
     founders: Vec<PathBuf>,
+}
+
+fn fallback(text: &str) -> anyhow::Result<(Endpoint, Option<PublicKey>)> {
+    Ok(match text.split_once('=') {
+        Some((url, key)) => (url.parse()?, Some(key.parse()?)),
+        None => (text.parse()?, None),
+    })
 }
 
 pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
@@ -142,6 +151,21 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             "Void: periods {first} to {last}, from {from} until {until}"
         )?;
     }
+    let servers = authorities
+        .iter()
+        .map(|member| &member.url)
+        .chain(fallbacks);
+    let plain: Vec<&str> = servers
+        .map(String::as_str)
+        .filter(|url| network.sealing_key(url).is_none())
+        .collect();
+    if !plain.is_empty() {
+        writeln!(
+            text,
+            "No sealing key, so asked in plain text: {}",
+            plain.join(" ")
+        )?;
+    }
     write!(text, "Fingerprint {}", network.fingerprint())?;
     let object = json!({
         "fingerprint": network.fingerprint(),
@@ -149,6 +173,7 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         "quorum": quorum,
         "liars": liars,
         "authorities": authorities,
+        "without_sealing_key": plain,
     });
     output.report(&object, text)
 }
@@ -181,17 +206,32 @@ impl Void {
 impl Assemble {
     fn run(self) -> anyhow::Result<Network> {
         check_absent(&self.out)?;
-        let mut authorities = self
+        let founders = self
             .founders
             .iter()
-            .map(|path| founding::read_public(path))
+            .map(|path| founding::read_founder(path))
             .collect::<Result<Vec<_>, _>>()?;
+        let of_founders = founders
+            .iter()
+            .map(|(member, key)| (member.url.clone(), key));
+        let of_caches = self
+            .fallbacks
+            .iter()
+            .map(|(cache, key)| (format!("http://{cache}"), key));
+        let mut sealing_keys = BTreeMap::new();
+        for (url, key) in of_founders.chain(of_caches) {
+            if let Some(key) = *key {
+                let first = *sealing_keys.entry(url.clone()).or_insert(key);
+                anyhow::ensure!(first == key, "{url} is given two sealing keys");
+            }
+        }
+        let mut authorities: Vec<_> = founders.into_iter().map(|(member, _)| member).collect();
         // Sorted, so that each founder can assemble the same file and needn't trust another's.
         authorities.sort_by(|a, b| a.name.cmp(&b.name));
         let mut fallbacks: Vec<_> = self
             .fallbacks
             .iter()
-            .map(|cache| format!("http://{cache}"))
+            .map(|(cache, _)| format!("http://{cache}"))
             .collect();
         fallbacks.sort();
         fallbacks.dedup();
@@ -206,7 +246,7 @@ impl Assemble {
             liars,
             fallbacks,
             void: Vec::new(),
-            sealing_keys: Default::default(),
+            sealing_keys,
             authorities,
         })?;
         let reachable = network.check_all_reachable();

@@ -146,20 +146,24 @@ fn secrets_are_private_and_never_printed() {
     let outcome = run(dir.path(), &format!("{} --log-level trace", init("a")));
     let public = fs::read_to_string(dir.path().join("a.toml")).unwrap();
     let mode = |path: &Path| fs::metadata(path).unwrap().permissions().mode() & 0o777;
-    for folder in ["a/offline", "a/keys"].map(|folder| dir.path().join(folder)) {
+    for (folder, count) in [("a/offline", 1), ("a/keys", 2)] {
+        let folder = dir.path().join(folder);
         assert_eq!(mode(&folder), 0o700);
         let files: Vec<_> = fs::read_dir(folder)
             .unwrap()
             .map(|entry| entry.unwrap().path())
             .collect();
-        assert_eq!((files.len(), mode(&files[0])), (1, 0o600));
-        let text = fs::read_to_string(&files[0]).unwrap();
-        let secret = &text.split_once("secret = \"").unwrap().1[..64];
-        assert!(
-            ![&outcome.stdout, &outcome.stderr, &public]
-                .iter()
-                .any(|text| text.contains(secret))
-        );
+        assert_eq!(files.len(), count);
+        for file in files {
+            assert_eq!(mode(&file), 0o600);
+            let text = fs::read_to_string(&file).unwrap();
+            let secret = &text.split_once("secret = \"").unwrap().1[..64];
+            assert!(
+                ![&outcome.stdout, &outcome.stderr, &public]
+                    .iter()
+                    .any(|text| text.contains(secret))
+            );
+        }
     }
 }
 
@@ -266,4 +270,31 @@ fn each_new_key_outranks_the_last_and_keeps_its_revocation() {
         1,
         "its keys are those of",
     );
+}
+
+#[test]
+fn the_network_file_gets_each_sealing_key_and_names_the_servers_without() {
+    let dir = tempdir().unwrap();
+    succeed(dir.path(), &init("a"));
+    let key = |folder: &str| {
+        let printed = succeed(dir.path(), &format!("keys sealing --keys {folder}"));
+        printed["sealing_key"].as_str().unwrap().to_owned()
+    };
+    let (cache, with_key) = (key("cache-keys"), "http://c1.example.org:80");
+    assert_eq!(key("cache-keys"), cache);
+    let options = format!("--fallback {with_key}={cache} --fallback c2.example.org:80");
+    let printed = succeed(dir.path(), &format!("{ASSEMBLE} {options} a.toml"));
+    let network = lanternway_files::read_network(&dir.path().join("network.toml")).unwrap();
+    assert_eq!(network.sealing_key(with_key).unwrap().to_string(), cache);
+    let of_founder = network.sealing_key("http://a.example.org:9030");
+    assert_eq!(of_founder.unwrap().to_string(), key("a/keys"));
+    let plain = printed["without_sealing_key"].as_array().unwrap();
+    assert!(
+        plain.contains(&"http://c2.example.org:80".into()) && !plain.contains(&with_key.into())
+    );
+
+    let mut keyless = network.file().clone();
+    keyless.sealing_keys.clear();
+    let keyless = lanternway_format::Network::new(keyless).unwrap();
+    assert!(keyless.id() == network.id() && keyless.fingerprint() != network.fingerprint());
 }

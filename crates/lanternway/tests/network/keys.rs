@@ -176,7 +176,7 @@ fn a_client_with_the_first_network_file_follows_when_most_authorities_are_new() 
             Node::found_authority(net.dir(), &format!("newcomer{seat}"), &plan).unwrap();
         fs::write(
             net.dir().join("newcomer.toml"),
-            founding::public_text(&member),
+            founding::public_text(&member, None),
         )
         .unwrap();
         hand_over(&net, seat, &newcomer);
@@ -221,7 +221,7 @@ fn an_authority_moves_to_another_address() {
     let (moved, member) = Node::found_authority(net.dir(), &before.name, &plan).unwrap();
     fs::write(
         net.dir().join("newcomer.toml"),
-        founding::public_text(&member),
+        founding::public_text(&member, None),
     )
     .unwrap();
     hand_over(&net, 0, &moved);
