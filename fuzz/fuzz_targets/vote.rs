@@ -43,6 +43,7 @@ fn seeds() -> [Vec<u8>; 2] {
         known: Flags::all(),
         set: Flags::RUNNING | Flags::VALID,
         weight: Some(700),
+        second_answers: Some(true),
     };
     let profile = UPLOAD.profile();
     [None, Some(handover(&OPEN))].map(|handover| {

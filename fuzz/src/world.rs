@@ -214,7 +214,9 @@ impl<'a> World<'a> {
                         .map(|bytes| (to, Input::Message { from, bytes })),
                 );
             }
-            Action::Probe { identity, address } => {
+            Action::Probe {
+                identity, address, ..
+            } => {
                 self.inputs.push_back((
                     host,
                     Input::Probed {
@@ -281,7 +283,8 @@ impl Judge for Approving {
             Opinion {
                 known: Flags::all(),
                 set,
-                weight: Some(1000)
+                weight: Some(1000),
+                second_answers: None,
             };
             subjects.len()
         ]

@@ -13,7 +13,7 @@ use tokio::runtime::Handle;
 use crate::{
     inbox::{Closed, Source},
     link::Links,
-    prober::Prober,
+    prober::{Prober, Target},
     state::State,
 };
 
@@ -96,10 +96,23 @@ impl Driver {
     fn take_actions(&mut self, cause: Source, ordered: &mut Vec<Action>) {
         while let Some(action) = self.node.poll_action() {
             match action {
-                Action::Probe { identity, address } => {
+                Action::Probe {
+                    identity,
+                    address,
+                    probe_port,
+                } => {
                     let (prober, inbox) = (self.prober.clone(), self.state.inbox.clone());
                     self.prober_runtime.spawn(async move {
-                        let reachable = prober.admit(cause, identity, address).await;
+                        let reachable = prober
+                            .admit(
+                                cause,
+                                Target {
+                                    identity,
+                                    address,
+                                    probe_port,
+                                },
+                            )
+                            .await;
                         let probed = Input::Probed {
                             identity,
                             address,

@@ -1,14 +1,21 @@
 //! Finds out which relays answer: each listed one once a sweep, and a newcomer when asked.
 
+mod download;
+
 use std::{
     collections::HashMap,
-    io::ErrorKind,
+    fmt,
+    io::{self, ErrorKind},
     net::SocketAddr,
     sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
-use lanternway_format::{Body, Digest, Network, PublicKey, Signature, admission, probe};
+use lanternway_format::{
+    Body, Digest, Network, Profile, PublicKey, Role, Signature, Standing,
+    admission::{self, params::Rules},
+    probe,
+};
 use lanternway_net::{
     Tcp,
     http::{self, HeaderValue, HttpError, StatusCode},
@@ -16,11 +23,13 @@ use lanternway_net::{
 };
 use lanternway_protocol::Timing;
 use tokio::{
+    net::TcpStream,
     sync::{Semaphore, watch},
     time::{Instant, MissedTickBehavior, interval, sleep, timeout},
 };
 
 use crate::inbox::Source;
+pub use download::Downloads;
 
 /// A sweep takes a period, but no longer than this.
 const MAX_SWEEP: Duration = Duration::from_secs(20 * 60);
@@ -50,9 +59,53 @@ pub struct Prober {
     newcomers: Mutex<HashMap<Source, Arc<Semaphore>>>,
 }
 
-/// The latest outcome for each key at an address.
+/// What an authority asks of a relay or cache.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Question {
+    /// Whether it answers at the address on which it was admitted.
+    First,
+    /// Whether it answers at its other address too.
+    Second,
+    /// Whether a cache serves the document in use.
+    Download,
+}
+
+impl Question {
+    /// Where it is asked, if it applies to this profile.
+    pub fn address(self, profile: &Profile) -> Option<SocketAddr> {
+        match self {
+            Self::First => profile.address(),
+            Self::Second => profile.second_address().map(SocketAddr::V6),
+            Self::Download => profile.address().filter(|_| profile.role == Role::Cache),
+        }
+    }
+}
+
+impl fmt::Display for Question {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::First => "probes of running relays",
+            Self::Second => "probes of listed IPv6 addresses",
+            Self::Download => "test downloads from caches",
+        })
+    }
+}
+
+/// Where a key is to be found.
+#[derive(Clone, Copy, Debug)]
+pub struct Target {
+    pub identity: PublicKey,
+    /// The address on which it is admitted, which its answers name wherever they come from.
+    pub address: SocketAddr,
+    /// The port that answers, if not that of the address being probed.
+    pub probe_port: Option<u16>,
+}
+
+type Asked = (PublicKey, SocketAddr, Question);
+
+/// The latest outcome of each question to a key at an address.
 #[derive(Default)]
-pub struct Findings(Mutex<HashMap<(PublicKey, SocketAddr), Finding>>);
+pub struct Findings(Mutex<HashMap<Asked, Finding>>);
 
 #[derive(Clone, Copy)]
 struct Finding {
@@ -72,7 +125,7 @@ impl Prober {
     }
 
     /// Whether a relay that asks to be listed answers. The protocol bounds how many wait here.
-    pub async fn admit(&self, origin: Source, identity: PublicKey, address: SocketAddr) -> bool {
+    pub async fn admit(&self, origin: Source, target: Target) -> bool {
         let fresh = || Arc::new(Semaphore::new(MAX_OPEN_PROBES));
         let share = self
             .newcomers
@@ -83,12 +136,13 @@ impl Prober {
             .clone();
         let queued = async {
             let _open = share.acquire().await;
-            self.probe(identity, address).await
+            self.probe(target, target.address).await
         };
         let answered =
             timeout(Timing::new(self.network.schedule()).probe, queued).await == Ok(Some(true));
         if answered {
-            self.findings.record(identity, address, true);
+            self.findings
+                .record((target.identity, target.address, Question::First), true);
         }
         answered
     }
@@ -97,9 +151,12 @@ impl Prober {
     pub async fn sweep(
         self: Arc<Self>,
         list: watch::Receiver<Option<Arc<Body>>>,
+        downloads: Downloads,
         mut cursor: PublicKey,
     ) {
-        let open = Arc::new(Semaphore::new(MAX_OPEN_PROBES));
+        let downloads = Arc::new(downloads);
+        // Apart, so that silent second addresses and caches cost no relay its `Running`.
+        let [open, open_others] = [(); 2].map(|()| Arc::new(Semaphore::new(MAX_OPEN_PROBES)));
         let mut steps = interval(STEP);
         steps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut due = 0.0;
@@ -111,16 +168,52 @@ impl Prober {
             let entries = &body.entries;
             due += entries.len() as f64
                 * STEP.div_duration_f64(sweep_time(&self.network, entries.len()));
+            // A test network's entries are believed about all but their first address.
+            let questions: &[Question] = match Rules::after(&self.network, Some(&body)).are_strict()
+            {
+                true => &[Question::First, Question::Second, Question::Download],
+                false => &[Question::First],
+            };
             let next = entries.partition_point(|entry| entry.profile.identity <= cursor);
             for entry in entries[next..].iter().chain(entries).take(due as usize) {
                 cursor = entry.profile.identity;
-                if let Some(address) = entry.profile.address() {
-                    let permit = open.clone().acquire_owned().await;
-                    let (prober, identity) = (self.clone(), cursor);
+                let profile = &entry.profile;
+                let Some(address) = profile
+                    .address()
+                    .filter(|_| profile.standing != Standing::Retired)
+                else {
+                    continue;
+                };
+                let target = Target {
+                    identity: cursor,
+                    address,
+                    probe_port: profile.probe_port,
+                };
+                for question in questions {
+                    let Some(at) = question.address(profile) else {
+                        continue;
+                    };
+                    let permit = match question {
+                        Question::First => open.clone().acquire_owned().await.ok(),
+                        _ => None,
+                    };
+                    let (prober, downloads, others) =
+                        (self.clone(), downloads.clone(), open_others.clone());
                     tokio::spawn(async move {
-                        let outcome = prober.probe(identity, address).await;
+                        let permit = match permit {
+                            Some(permit) => Some(permit),
+                            None => timeout(MAX_SLOWED_SWEEP, others.acquire_owned())
+                                .await
+                                .ok()?
+                                .ok(),
+                        };
+                        let outcome = prober.ask(&downloads, target, at, *question).await;
                         drop(permit);
-                        prober.conclude(identity, address, outcome).await;
+                        let again = prober.ask(&downloads, target, at, *question);
+                        prober
+                            .conclude((target.identity, at, *question), outcome, again)
+                            .await;
+                        Some(())
                     });
                 }
             }
@@ -131,24 +224,64 @@ impl Prober {
         }
     }
 
-    /// One lost packet shouldn't end a run of uptime, so a relay that was up gets a second probe.
-    async fn conclude(&self, identity: PublicKey, address: SocketAddr, mut outcome: Option<bool>) {
-        let latest = self.findings.lock().get(&(identity, address)).copied();
+    /// One lost packet shouldn't end a run of uptime, so whoever passed last time gets a second try.
+    async fn conclude(
+        &self,
+        asked: Asked,
+        mut outcome: Option<bool>,
+        again: impl Future<Output = Option<bool>>,
+    ) {
+        let latest = self.findings.lock().get(&asked).copied();
         if outcome == Some(false) && latest.is_some_and(|finding| finding.answered) {
             sleep(self.timeout() / 4).await;
             let _open = self.second_tries.acquire().await;
-            outcome = self.probe(identity, address).await;
+            outcome = again.await;
         }
         if let Some(answered) = outcome {
-            self.findings.record(identity, address, answered);
+            self.findings.record(asked, answered);
         }
     }
 
-    /// Whether the key answers at the address, or `None` if this host couldn't ask.
-    async fn probe(&self, identity: PublicKey, address: SocketAddr) -> Option<bool> {
-        if !admission::may_dial(address, &self.network) {
+    async fn ask(
+        &self,
+        downloads: &Downloads,
+        target: Target,
+        at: SocketAddr,
+        question: Question,
+    ) -> Option<bool> {
+        match question {
+            Question::First | Question::Second => self.probe(target, at).await,
+            Question::Download if !admission::may_dial(at, &self.network) => Some(false),
+            Question::Download => downloads.test(&at.into(), self.timeout()).await,
+        }
+    }
+
+    /// Whether the key answers at one of its addresses, or `None` if this host couldn't ask.
+    async fn probe(&self, target: Target, at: SocketAddr) -> Option<bool> {
+        let agent = SocketAddr::new(at.ip(), target.probe_port.unwrap_or(at.port()));
+        if ![at, agent]
+            .iter()
+            .all(|address| admission::may_dial(*address, &self.network))
+        {
             return Some(false);
         }
+        let both = async {
+            let answered = self.challenge(target, agent).await?;
+            // An agent beside a relay proves the key. `Running` also needs the relay's own port.
+            if !answered || agent == at {
+                return Some(answered);
+            }
+            TcpStream::connect(at)
+                .await
+                .map_or_else(|error| blame(&error), |_| Some(true))
+        };
+        timeout(self.timeout(), both).await.unwrap_or(Some(false))
+    }
+
+    async fn challenge(&self, target: Target, agent: SocketAddr) -> Option<bool> {
+        let Target {
+            identity, address, ..
+        } = target;
         let nonce = Digest(rand::random());
         let mut request = http::get(&probe::path(&identity, &nonce));
         request
@@ -156,7 +289,7 @@ impl Prober {
             .insert(wire::PROBER, self.name.borrow().clone());
         match http::exchange(
             &Tcp,
-            &address.into(),
+            &agent.into(),
             request,
             MAX_REPLY_BYTES,
             self.timeout(),
@@ -170,15 +303,7 @@ impl Prober {
                     signature.is_ok_and(|signature| identity.verify(&statement, &signature));
                 Some(reply.status() == StatusCode::OK && signed)
             }
-            // Such as no free port or file descriptor, or no IPv6 here.
-            Err(HttpError::Connect(error)) => {
-                use ErrorKind::{ConnectionRefused, ConnectionReset, HostUnreachable, TimedOut};
-                matches!(
-                    error.kind(),
-                    ConnectionRefused | ConnectionReset | HostUnreachable | TimedOut
-                )
-                .then_some(false)
-            }
+            Err(HttpError::Connect(error)) => blame(&error),
             Err(_) => Some(false),
         }
     }
@@ -195,27 +320,37 @@ impl Findings {
         &self,
         network: &Network,
         listed: usize,
-        read: impl FnOnce(&dyn Fn(PublicKey, SocketAddr) -> Option<bool>) -> T,
+        read: impl FnOnce(&dyn Fn(PublicKey, SocketAddr, Question) -> Option<bool>) -> T,
     ) -> T {
         let (now, max_age) = (Instant::now(), sweep_time(network, listed) * 5 / 2);
         let mut findings = self.lock();
         findings.retain(|_, finding| now - finding.at <= max_age);
-        read(&|identity, address| {
+        read(&|identity, address, question| {
             findings
-                .get(&(identity, address))
+                .get(&(identity, address, question))
                 .map(|finding| finding.answered)
         })
     }
 
-    pub fn record(&self, identity: PublicKey, address: SocketAddr, answered: bool) {
+    pub fn record(&self, asked: Asked, answered: bool) {
         let at = Instant::now();
-        self.lock()
-            .insert((identity, address), Finding { answered, at });
+        self.lock().insert(asked, Finding { answered, at });
     }
 
-    fn lock(&self) -> MutexGuard<'_, HashMap<(PublicKey, SocketAddr), Finding>> {
+    fn lock(&self) -> MutexGuard<'_, HashMap<Asked, Finding>> {
         self.0.lock().expect("no holder panics")
     }
+}
+
+/// A failed connection counts against the relay, unless the fault is this host's, such as no free
+/// port or file descriptor, or no IPv6 here.
+fn blame(error: &io::Error) -> Option<bool> {
+    use ErrorKind::{ConnectionRefused, ConnectionReset, HostUnreachable, TimedOut};
+    matches!(
+        error.kind(),
+        ConnectionRefused | ConnectionReset | HostUnreachable | TimedOut
+    )
+    .then_some(false)
 }
 
 fn sweep_time(network: &Network, listed: usize) -> Duration {
@@ -245,6 +380,34 @@ mod tests {
         Prober::new(net.network, Arc::default())
     }
 
+    fn at(identity: PublicKey, address: SocketAddr) -> Target {
+        Target {
+            identity,
+            address,
+            probe_port: None,
+        }
+    }
+
+    #[tokio::test]
+    async fn an_agent_on_a_probe_port_passes_only_while_the_relays_own_port_is_up() {
+        let (prober, key) = (prober(true), testing::key("relay", 0));
+        let [own, agent] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0"));
+        let (own, agent) = (own.await.unwrap(), agent.await.unwrap());
+        let target = Target {
+            probe_port: Some(agent.local_addr().unwrap().port()),
+            ..at(key.public(), own.local_addr().unwrap())
+        };
+        let lookup = move |_: &PublicKey, _: Option<&str>| Some((key.clone(), target.address));
+        tokio::spawn(lanternway_announce::probe::serve(
+            agent,
+            prober.network.clone(),
+            lookup,
+        ));
+        assert!(prober.admit(Source::Uploads, target).await);
+        drop(own);
+        assert!(!prober.admit(Source::Uploads, target).await);
+    }
+
     #[tokio::test]
     async fn only_the_key_itself_at_that_address_passes() {
         let prober = prober(true);
@@ -267,15 +430,19 @@ mod tests {
             lookup,
         ));
 
-        assert!(prober.admit(Source::Uploads, here.public(), address).await);
         assert!(
-            !prober
-                .admit(Source::Uploads, elsewhere.public(), address)
+            prober
+                .admit(Source::Uploads, at(here.public(), address))
                 .await
         );
         assert!(
             !prober
-                .admit(Source::Uploads, absent.public(), address)
+                .admit(Source::Uploads, at(elsewhere.public(), address))
+                .await
+        );
+        assert!(
+            !prober
+                .admit(Source::Uploads, at(absent.public(), address))
                 .await
         );
     }
@@ -288,8 +455,7 @@ mod tests {
             !prober(false)
                 .admit(
                     Source::Uploads,
-                    PublicKey::default(),
-                    listener.local_addr().unwrap()
+                    at(PublicKey::default(), listener.local_addr().unwrap())
                 )
                 .await
         );
@@ -312,9 +478,9 @@ mod tests {
         let liar = Source::Peer(PublicKey::default(), lanternway_protocol::Lane::Uploads);
         for _ in 0..3 * MAX_OPEN_PROBES {
             let (prober, silent) = (prober.clone(), silent.local_addr().unwrap());
-            tokio::spawn(async move { prober.admit(liar, identity, silent).await });
+            tokio::spawn(async move { prober.admit(liar, at(identity, silent)).await });
         }
         let _first = silent.accept().await.unwrap();
-        assert!(prober.admit(Source::Uploads, identity, address).await);
+        assert!(prober.admit(Source::Uploads, at(identity, address)).await);
     }
 }

@@ -27,7 +27,7 @@ use crate::{
     link::Links,
     monitoring::{self, Monitor, evidence::EvidenceFolder},
     overdue,
-    prober::Prober,
+    prober::{Downloads, Prober},
     public::Routes,
     state::State,
     store::Store,
@@ -139,9 +139,11 @@ async fn serve(
     // Each authority starts at its own place in the list, so that a relay's probes are spread out.
     threads.keep(
         &prober_runtime,
-        prober
-            .clone()
-            .sweep(state.list.subscribe(), signer.identity),
+        prober.clone().sweep(
+            state.list.subscribe(),
+            Downloads::new(network.clone(), archive.clone()),
+            signer.identity,
+        ),
     );
     prober_runtime.spawn(fallbacks::check(state.clone(), newest.clone()));
 

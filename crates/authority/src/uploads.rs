@@ -12,7 +12,10 @@ use std::{
 
 use bytes::Bytes;
 use http::{HeaderValue, Request, Response, StatusCode, header};
-use lanternway_format::{MAX_BATCH_DESCRIPTORS, Receipt, SignedDescriptor, admission::Crowding};
+use lanternway_format::{
+    MAX_BATCH_DESCRIPTORS, Receipt, SignedDescriptor,
+    admission::{Prefix, Width},
+};
 use lanternway_net::wire;
 use lanternway_protocol::{Input, Timing, UploadError};
 use lanternway_server::text_reply;
@@ -36,6 +39,9 @@ const BATCH_INTERVAL: Duration = Duration::from_millis(50);
 /// The most uploads open from one IPv4 address or IPv6 /64, outside a test network. Otherwise one
 /// host could keep every probe waiting on silent addresses, and new relays out.
 const MAX_UPLOADS_PER_SENDER: usize = 64;
+
+/// The same for an IPv4 /16 or IPv6 /32, since one party can have any number of /64s.
+const MAX_UPLOADS_PER_RANGE: usize = 256;
 
 /// The protocol checks signatures in batches, which is cheap until one is bad. For this long after
 /// a forgery each is first checked on the public port's thread, so that junk takes no place in the
@@ -76,8 +82,9 @@ impl Uploads {
             .filter(|_| !self.state.network.is_test());
         let place = sender.map(|sender| self.senders.enter(sender.ip()));
         if matches!(place, Some(None)) {
-            let cause =
-                format!("your address already has {MAX_UPLOADS_PER_SENDER} uploads open here");
+            let cause = format!(
+                "your address already has {MAX_UPLOADS_PER_SENDER} uploads open here, or its /16 or /32 has {MAX_UPLOADS_PER_RANGE}"
+            );
             return text_reply(StatusCode::SERVICE_UNAVAILABLE, cause);
         }
         match self.submit(request.body()).await {
@@ -90,9 +97,17 @@ impl Uploads {
             Err(error) => {
                 let status = StatusCode::from_u16(error.status()).expect("a real status");
                 let mut reply = text_reply(status, &error);
-                if let UploadError::Revision { known } = error {
-                    reply.headers_mut().insert(wire::REVISION, known.into());
-                }
+                let retry_after = |wait: Duration| (header::RETRY_AFTER, wait.as_secs() + 1);
+                let advice = match error {
+                    UploadError::Revision { known } => Some((wire::REVISION, known.into())),
+                    UploadError::Budget { wait, .. } => Some(retry_after(wait)),
+                    UploadError::TooOften => {
+                        Some(retry_after(self.state.network.schedule().length))
+                    }
+                    _ => None,
+                };
+                (reply.headers_mut())
+                    .extend(advice.map(|(name, value)| (name, HeaderValue::from(value))));
                 reply
             }
         }
@@ -145,21 +160,22 @@ impl Uploads {
     }
 }
 
-/// How many uploads each sender has open.
+/// How many uploads each sender, and each range of senders, has open.
 #[derive(Default)]
-struct Senders(Mutex<HashMap<IpAddr, usize>>);
+struct Senders(Mutex<HashMap<Prefix, usize>>);
 
 /// One of a sender's places, until it is dropped.
-struct Place<'a>(&'a Senders, IpAddr);
+struct Place<'a>(&'a Senders, [Prefix; 2]);
 
 impl Senders {
     fn enter(&self, sender: IpAddr) -> Option<Place<'_>> {
-        let sender = Crowding::place((sender.to_canonical(), 0).into());
+        let prefixes =
+            [Width::Host, Width::Wide].map(|width| Prefix::of(sender.to_canonical(), width));
         let mut open = self.0.lock().expect("no holder panics");
-        let count = open.entry(sender).or_default();
-        (*count < MAX_UPLOADS_PER_SENDER).then(|| {
-            *count += 1;
-            Place(self, sender)
+        let [host, range] = prefixes.map(|prefix| open.get(&prefix).copied().unwrap_or(0));
+        (host < MAX_UPLOADS_PER_SENDER && range < MAX_UPLOADS_PER_RANGE).then(|| {
+            open.extend(prefixes.into_iter().zip([host + 1, range + 1]));
+            Place(self, prefixes)
         })
     }
 }
@@ -167,10 +183,11 @@ impl Senders {
 impl Drop for Place<'_> {
     fn drop(&mut self) {
         let mut open = self.0.0.lock().expect("no holder panics");
-        match open.remove(&self.1) {
-            Some(count @ 2..) => open.insert(self.1, count - 1),
-            _ => None,
-        };
+        for prefix in self.1 {
+            if let Some(count @ 2..) = open.remove(&prefix) {
+                open.insert(prefix, count - 1);
+            }
+        }
     }
 }
 
@@ -194,6 +211,17 @@ async fn gather(mut queued: mpsc::Receiver<Input>, state: Arc<State>) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_range_has_256_places_however_many_senders_it_holds() {
+        let senders = Senders::default();
+        let enter = |address: &str| senders.enter(address.parse().unwrap());
+        let _places: Vec<_> = (0..256)
+            .map(|net| enter(&format!("2001:db8:{net}::1")).unwrap())
+            .collect();
+        assert!(enter("2001:db8:ffff::1").is_none());
+        assert!(enter("3fff::1").is_some());
+    }
 
     #[test]
     fn a_sender_has_64_places_whichever_address_of_its_network_it_uses() {

@@ -1,21 +1,20 @@
-//! The rules on a descriptor's date and addresses.
+//! The rules on a descriptor's date, addresses and rank.
+
+pub mod params;
+mod prefix;
 
 use std::{
     collections::HashMap,
-    net::{IpAddr, Ipv6Addr, SocketAddr},
+    net::{IpAddr, SocketAddr},
     time::Duration,
 };
 
-use crate::{Body, Descriptor, Network, Profile, Timestamp};
+use crate::{Body, Descriptor, Network, Profile, Standing, Timestamp};
+use params::{PER_IPV4, PER_IPV6_64, Rules, UNLIMITED};
+pub use prefix::{Prefix, Width};
 
 /// How far a descriptor's date may be from an authority's clock, either way.
 pub const MAX_DATE_ERROR: Duration = Duration::from_secs(2 * 3600);
-
-/// The network parameter that limits entries on an IPv4 address, and its default.
-pub const PER_IPV4: (&str, u32) = ("max-per-ipv4", 8);
-
-/// The network parameter that limits entries on an IPv6 /64, and its default.
-pub const PER_IPV6_64: (&str, u32) = ("max-per-ipv6-64", 512);
 
 /// Checks what needs no list: the date and the class of each address.
 pub fn check(
@@ -72,62 +71,73 @@ pub(crate) fn is_public(ip: IpAddr) -> bool {
     }
 }
 
+impl Profile {
+    /// Of one key's descriptors, the one of the highest rank wins. A retirement outranks every
+    /// revision, or a thief could take the last one first.
+    pub fn rank(&self) -> u64 {
+        match self.standing {
+            Standing::Retired => u64::MAX,
+            Standing::Active | Standing::Leaving => self.revision.into(),
+        }
+    }
+}
+
+impl Body {
+    /// Whether it already shows this profile's rank or a higher one, so that an upload of the
+    /// profile changes nothing.
+    pub fn supersedes(&self, profile: &Profile) -> bool {
+        let listed = self.entry(&profile.identity);
+        listed.is_some_and(|entry| entry.profile.rank() >= profile.rank())
+            || self.retired.contains_key(&profile.identity.id())
+    }
+}
+
 /// Counts entries on each IPv4 address and IPv6 /64 against the limits.
 #[derive(Clone, Debug)]
 pub struct Crowding {
     per_ipv4: u32,
     per_ipv6_64: u32,
-    counts: HashMap<IpAddr, u32>,
+    counts: HashMap<Prefix, u32>,
 }
 
 impl Crowding {
-    /// No entries yet, and the limits of this document. A test network has none unless it sets them.
-    pub fn new(network: &Network, limits: Option<&Body>) -> Self {
-        let limit = |(name, default): (&str, u32)| {
-            let default = if network.is_test() { u32::MAX } else { default };
-            limits.and_then(|body| body.param(name)).unwrap_or(default)
-        };
+    /// No entries yet.
+    pub fn new(rules: &Rules) -> Self {
         Self {
-            per_ipv4: limit(PER_IPV4),
-            per_ipv6_64: limit(PER_IPV6_64),
+            per_ipv4: rules.get(PER_IPV4),
+            per_ipv6_64: rules.get(PER_IPV6_64),
             counts: HashMap::new(),
         }
     }
 
-    /// Counts one more entry, unless one of its addresses is full.
-    pub fn add(&mut self, profile: &Profile) -> Result<(), AdmissionError> {
-        self.check_move(None, profile).map(|()| self.count(profile))
+    /// Counts one more entry at an address, unless that is full.
+    pub fn add(&mut self, address: Option<SocketAddr>) -> Result<(), AdmissionError> {
+        self.check(address).map(|()| self.count(address))
     }
 
-    /// Counts one more entry, whatever the limits.
-    pub fn count(&mut self, profile: &Profile) {
-        for address in profile.addresses() {
-            if self.limit(address) != u32::MAX {
-                *self.counts.entry(Self::place(address)).or_default() += 1;
-            }
+    /// Counts one more entry at an address, whatever the limits.
+    pub fn count(&mut self, address: Option<SocketAddr>) {
+        if let Some(address) = address.filter(|address| self.limit(*address) != UNLIMITED) {
+            *self.counts.entry(host(address)).or_default() += 1;
         }
     }
 
-    /// Whether there is room on each address of `new` that `old` didn't already have.
-    pub fn check_move(&self, old: Option<&Profile>, new: &Profile) -> Result<(), AdmissionError> {
-        for address in new.addresses() {
-            let (place, limit) = (Self::place(address), self.limit(address));
-            let stays = old.is_some_and(|old| old.addresses().any(|had| Self::place(had) == place));
-            if !stays && self.counts.get(&place).is_some_and(|count| *count >= limit) {
-                return Err(AdmissionError::Crowded {
-                    address: address.ip(),
-                    limit,
-                });
-            }
+    /// Whether there is room at an address.
+    pub fn check(&self, address: Option<SocketAddr>) -> Result<(), AdmissionError> {
+        let address = address.ok_or(AdmissionError::NoAddress)?;
+        let limit = self.limit(address);
+        match self.counts.get(&host(address)) {
+            Some(count) if *count >= limit => Err(AdmissionError::Crowded {
+                address: address.ip(),
+                limit,
+            }),
+            _ => Ok(()),
         }
-        Ok(())
     }
 
-    /// Whether two profiles count against the same limits.
-    pub fn same_places(a: &Profile, b: &Profile) -> bool {
-        a.addresses()
-            .map(Self::place)
-            .eq(b.addresses().map(Self::place))
+    /// Whether two profiles' first addresses count against the same limit.
+    pub fn same_host(a: &Profile, b: &Profile) -> bool {
+        a.address().map(host) == b.address().map(host)
     }
 
     fn limit(&self, address: SocketAddr) -> u32 {
@@ -137,14 +147,10 @@ impl Crowding {
             self.per_ipv6_64
         }
     }
+}
 
-    /// What an address counts as: itself, or its IPv6 /64.
-    pub fn place(address: SocketAddr) -> IpAddr {
-        match address.ip() {
-            IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
-            ip => ip,
-        }
-    }
+fn host(address: SocketAddr) -> Prefix {
+    Prefix::of(address.ip(), Width::Host)
 }
 
 /// Why a well-signed descriptor is not admitted.

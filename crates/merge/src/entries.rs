@@ -3,83 +3,95 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use lanternway_format::{
-    Body, Entry, Flags, MAX_ENTRIES, Network, Profile, PublicKey, SignedDescriptor,
-    admission::Crowding,
+    Body, Descriptor, Entry, Fingerprint, Flags, Network, Profile, SignedDescriptor, Standing,
+    admission::{Crowding, params::Rules},
+    limits::MAX_RETIRED,
 };
 
-use crate::{Ballot, Opinion, Upload, continues, is_expired, tally};
+use crate::{
+    Ballot, Opinion, Upload,
+    addresses::{self, Claim},
+    budget::{
+        cost::{self, Vocabulary},
+        size::Size,
+    },
+    continues, is_expired, tally,
+};
 
+/// Fills in the entries and the retired keys of a body that has its header.
 pub(crate) fn merge<'a>(
     network: &Network,
     old: &Body,
-    header: &Body,
+    body: &mut Body,
     ballots: &[Ballot<'_>],
     uploads: impl IntoIterator<Item = Upload<'a>>,
-) -> Vec<Entry> {
-    let uploads = winners(old, uploads);
+) {
+    let rules = Rules::after(network, Some(old));
+    let mut uploads = winners(old, uploads);
+    body.retired = retire(old, &mut uploads);
     let mut merger = Merger {
-        height: header.height,
+        rules: &rules,
         majority_of_seats: tally::majority_of_seats(network),
+        liars: network.founders().liars(),
         ballots,
         opinions: Vec::new(),
         scratch: Vec::new(),
     };
-    let mut room = MAX_ENTRIES.saturating_sub(old.entries.len());
+    let vocabulary = Vocabulary::of(&old.entries);
+    let mut size = Size::of(&old.entries);
     let mut uploads = uploads.into_iter().peekable();
     let mut listed = old.entries.iter().enumerate().peekable();
-    let (mut entries, mut incumbent) = (Vec::with_capacity(old.entries.len()), Vec::new());
+    let (mut entries, mut claims) = (Vec::with_capacity(old.entries.len()), Vec::new());
     loop {
-        let next_listed = listed.peek().map(|(_, entry)| entry.profile.identity);
-        let Some(identity) = next_listed
-            .into_iter()
-            .chain(uploads.peek().map(|(identity, _)| *identity))
-            .min()
-        else {
+        let next_listed = listed.peek().map(|(_, entry)| entry.id());
+        let next_upload = uploads.peek().map(|(id, _)| *id);
+        let Some(id) = next_listed.into_iter().chain(next_upload).min() else {
             break;
         };
-        let parent = listed.next_if(|(_, entry)| entry.profile.identity == identity);
-        let upload = uploads
-            .next_if(|(other, _)| *other == identity)
-            .map(|(_, upload)| upload.profile());
-        if parent.is_none() {
-            let Some(left) = room.checked_sub(1) else {
-                continue;
-            };
-            room = left;
-        }
-        if let Some(entry) = merger.entry(parent, upload) {
-            incumbent.push(parent.is_some_and(|(_, was)| {
-                was.is_usable() && Crowding::same_places(&was.profile, &entry.profile)
-            }));
-            entries.push(entry);
-        }
+        let parent = listed.next_if(|(_, entry)| entry.id() == id);
+        let before = parent.map(|(_, entry)| entry);
+        let upload = uploads.next_if(|(other, _)| *other == id);
+        let upload = upload.map(|(_, upload)| upload.descriptor());
+        // Admission stops so far short that this never binds. If it did, an upload would wait,
+        // where otherwise every authority would sign a list that nobody can read.
+        let upload = upload.filter(|Descriptor { profile, .. }| {
+            let growth = Size::growth(before.map(|entry| &entry.profile), profile);
+            let fits =
+                profile.standing == Standing::Retired || size.has_room(growth, Size::READABLE);
+            if fits && profile.standing != Standing::Retired {
+                size = size.plus(growth);
+            }
+            fits
+        });
+        let mut entry = match (before, upload) {
+            (_, Some(upload)) => apply(&rules, &vocabulary, before, upload),
+            (Some(before), None) => before.clone(),
+            (None, None) => continue,
+        };
+        claims.push(merger.vote_on(parent, &mut entry));
+        entries.push(entry);
     }
-    limit_addresses(
-        Crowding::new(network, Some(header)),
-        &mut entries,
-        &incumbent,
-    );
-    entries
+    let crowding = Crowding::new(&Rules::after(network, Some(body)));
+    addresses::limit(&rules, crowding, &mut entries, &claims);
+    entries.retain_mut(|entry| {
+        let since = entry.idle_since.unwrap_or(body.height);
+        entry.idle_since = (!entry.is_usable()).then_some(since);
+        entry.is_usable() || body.height.saturating_sub(since) < Entry::IDLE_DOCUMENTS
+    });
+    body.entries = entries;
 }
 
-/// Each relay's highest revision, if above the parent's; on a tie the smaller digest.
+/// Each relay's upload of the highest rank, if above the parent's; on a tie the smaller digest.
 fn winners<'a>(
     old: &Body,
     uploads: impl IntoIterator<Item = Upload<'a>>,
-) -> BTreeMap<PublicKey, &'a SignedDescriptor> {
-    let rank = |descriptor: &SignedDescriptor| {
-        (descriptor.profile().revision, Reverse(descriptor.digest()))
-    };
+) -> BTreeMap<Fingerprint, &'a SignedDescriptor> {
+    let rank = |upload: &SignedDescriptor| (upload.profile().rank(), Reverse(upload.digest()));
     let mut winners = BTreeMap::new();
     for Upload { height, descriptor } in uploads {
-        let Profile {
-            identity, revision, ..
-        } = descriptor.profile();
-        let superseded = old
-            .entry(identity)
-            .is_some_and(|entry| entry.profile.revision >= *revision);
-        if !superseded && !is_expired(height, old.height) {
-            let winner = winners.entry(*identity).or_insert(descriptor);
+        let profile = descriptor.profile();
+        if !old.supersedes(profile) && !is_expired(height, old.height) {
+            let winner = winners.entry(profile.identity.id()).or_insert(descriptor);
             if rank(descriptor) > rank(winner) {
                 *winner = descriptor;
             }
@@ -88,75 +100,137 @@ fn winners<'a>(
     winners
 }
 
-/// Past the limit on an address, the newcomers lose `Valid`.
-fn limit_addresses(mut crowding: Crowding, entries: &mut [Entry], incumbent: &[bool]) {
-    for turn in [true, false] {
-        for (entry, _) in entries
-            .iter_mut()
-            .zip(incumbent)
-            .filter(|(_, is)| **is == turn)
-        {
-            if entry.is_usable() && crowding.add(&entry.profile).is_err() {
-                entry.flags -= Flags::VALID;
-            }
+/// The retired keys, with those that these uploads retire. Takes out the uploads of unlisted ones,
+/// which were never probed and get no entry.
+fn retire(
+    old: &Body,
+    uploads: &mut BTreeMap<Fingerprint, &SignedDescriptor>,
+) -> BTreeMap<Fingerprint, u32> {
+    let mut retired = old.retired.clone();
+    uploads.retain(|id, upload| {
+        let profile = upload.profile();
+        if profile.standing != Standing::Retired {
+            return true;
         }
+        let listed = old.entry(&profile.identity);
+        let age = listed.map_or(0, |entry| {
+            (old.height + 1).saturating_sub(entry.listed_since)
+        });
+        retired.insert(*id, u32::try_from(age).unwrap_or(u32::MAX));
+        listed.is_some()
+    });
+    // Those that served the shortest are forgotten first, so that throwaway keys can't push out
+    // one that a thief could make use of.
+    if let Some(excess @ 1..) = retired.len().checked_sub(MAX_RETIRED) {
+        let mut by_age: Vec<_> = retired.iter().map(|(id, age)| (*age, *id)).collect();
+        by_age.sort_unstable();
+        for (_, id) in &by_age[..excess] {
+            retired.remove(id);
+        }
+    }
+    retired
+}
+
+/// An entry as an upload leaves it, before the votes.
+fn apply(
+    rules: &Rules,
+    vocabulary: &Vocabulary,
+    before: Option<&Entry>,
+    upload: &Descriptor,
+) -> Entry {
+    let profile = &upload.profile;
+    let fresh = Entry {
+        listed_since: rules.height(),
+        bandwidth: upload.bandwidth,
+        // A test network's relays needn't own their addresses.
+        second_confirmed: profile.second_address().is_some() && !rules.are_strict(),
+        ..Entry::new(profile.clone())
+    };
+    let Some(before) = before else { return fresh };
+    if profile.standing == Standing::Retired {
+        // A retirement is neither probed nor paid for, so it changes nothing else.
+        let mut entry = before.clone();
+        entry.profile.standing = Standing::Retired;
+        entry.profile.revision = profile.revision.max(before.profile.revision);
+        entry.idle_since = None;
+        return entry;
+    }
+    if before.profile.role != profile.role {
+        // Sanctions belong to the key, or a spell as a cache would lift them.
+        return Entry {
+            flags: before.flags & (Flags::BAD_EXIT | Flags::VALID),
+            allowance: before.allowance,
+            ..fresh
+        };
+    }
+    let bytes = vocabulary.delta_bytes(Some(&before.profile), profile);
+    let keeps_second = before.profile.second_address() == profile.second_address();
+    let mut flags = before.flags;
+    // `Running` belongs to a key at an address.
+    if !continues(&before.profile, profile) {
+        flags -= Flags::RUNNING;
+    }
+    Entry {
+        flags,
+        weight: before.weight,
+        listed_since: before.listed_since,
+        allowance: cost::draw_allowance(rules, before, profile, bytes).unwrap_or(before.allowance),
+        second_confirmed: fresh.second_confirmed || keeps_second && before.second_confirmed,
+        ..fresh
     }
 }
 
 struct Merger<'a> {
-    height: u64,
+    rules: &'a Rules,
     majority_of_seats: usize,
+    liars: usize,
     ballots: &'a [Ballot<'a>],
     opinions: Vec<Opinion>,
     scratch: Vec<u32>,
 }
 
 impl Merger<'_> {
-    fn entry(
-        &mut self,
-        parent: Option<(usize, &Entry)>,
-        upload: Option<&Profile>,
-    ) -> Option<Entry> {
-        let profile = upload.or(parent.map(|(_, entry)| &entry.profile))?;
-        let continued = parent.filter(|(_, entry)| continues(&entry.profile, profile));
-        let (flags, weight) = match parent {
-            Some((_, entry)) if continued.is_some() => (entry.flags, entry.weight),
-            // `Running` belongs to a key at an address.
-            Some((_, entry)) if entry.profile.role == profile.role => {
-                (entry.flags - Flags::RUNNING, entry.weight)
-            }
-            // Sanctions belong to the key, or a spell as a cache would lift them.
-            Some((_, entry)) => (entry.flags & (Flags::BAD_EXIT | Flags::VALID), 0),
-            None => (Flags::empty(), 0),
-        };
+    /// Moves an entry's flags and weight as the votes say.
+    fn vote_on(&mut self, parent: Option<(usize, &Entry)>, entry: &mut Entry) -> Claim {
+        let profile = &entry.profile;
+        let continued = parent.filter(|(_, before)| continues(&before.profile, profile));
+        let index = continued.map(|(index, _)| index);
+        let ballots = self.ballots.iter();
         self.opinions.clear();
-        self.opinions.extend(self.ballots.iter().map(|ballot| {
-            ballot
-                .vote
-                .opinion(continued.map(|(index, _)| index), profile)
-        }));
-        let flags = tally::flags(
-            parent.map(|_| flags),
-            &self.opinions,
-            self.majority_of_seats,
-        );
-        let weight = tally::number(
-            weight,
-            self.opinions.iter().map(|opinion| opinion.weight),
-            &mut self.scratch,
-        );
-        let idle_before = parent
-            .filter(|_| upload.is_none())
-            .and_then(|(_, entry)| entry.idle_since);
-        let idle_since =
-            (!flags.contains(Flags::RUNNING)).then(|| idle_before.unwrap_or(self.height));
-        let dropped = idle_since
-            .is_some_and(|since| self.height.saturating_sub(since) >= Entry::IDLE_DOCUMENTS);
-        (!dropped).then(|| Entry {
-            flags,
-            weight,
-            idle_since,
-            ..Entry::new(profile.clone())
-        })
+        (self.opinions).extend(ballots.map(|ballot| ballot.vote.opinion(index, profile)));
+        let flags = parent.map(|_| entry.flags);
+        entry.flags = tally::flags(flags, &self.opinions, self.majority_of_seats);
+        if profile.standing != Standing::Active {
+            entry.flags -= Flags::RUNNING;
+        }
+        let weights = self.opinions.iter().map(|opinion| opinion.weight);
+        entry.weight = tally::number(entry.weight, weights, &mut self.scratch);
+
+        let verdict = continued.and_then(|(_, before)| self.second_answers(before, profile));
+        entry.second_confirmed &= verdict != Some(false);
+        Claim {
+            is_incumbent: parent.is_some_and(|(_, before)| {
+                before.is_usable() && Crowding::same_host(&before.profile, profile)
+            }),
+            second_answers: verdict == Some(true) && !entry.second_confirmed,
+        }
+    }
+
+    /// Whether the second address answers, by a majority of the authorities that can tell, if
+    /// they are more than the liars. Those without IPv6 have no say, or they could withhold all.
+    fn second_answers(&self, before: &Entry, profile: &Profile) -> Option<bool> {
+        // Opinions are on the parent's address, which is all that every voter knows.
+        let second = before.profile.second_address();
+        if second.is_none() || second != profile.second_address() || !self.rules.are_strict() {
+            return None;
+        }
+        let count = |answers| {
+            let opinions = self.opinions.iter();
+            opinions
+                .filter(|opinion| opinion.second_answers == Some(answers))
+                .count()
+        };
+        let (yes, no) = (count(true), count(false));
+        (yes != no && yes.max(no) > self.liars).then_some(yes > no)
     }
 }

@@ -6,6 +6,8 @@
 
 #![warn(missing_docs)]
 
+mod addresses;
+pub mod budget;
 mod entries;
 mod header;
 mod position;
@@ -19,7 +21,7 @@ use lanternway_format::{
     Body, Digest, Network, Period, Seat, SignedDescriptor, UnverifiedDocument,
 };
 
-pub use position::position_weights;
+pub use position::{position_totals, position_weights};
 pub use quiet::QuietVotes;
 pub use versions::{
     MERGE_VERSION, MergeOffer, Merges, Rules, UnknownVersion, is_pending, plan_after,
@@ -73,7 +75,7 @@ pub fn merge<'a>(
     let old = parent.map_or(&nothing, |parent| parent.unverified_body());
     let mut body = header::merge(network, period, old, &ballots);
     body.parent = parent.map(UnverifiedDocument::id);
-    body.entries = entries::merge(network, old, &body, &ballots, uploads);
+    entries::merge(network, old, &mut body, &ballots, uploads);
     body.position_weights = position_weights(&body.entries);
     body
 }

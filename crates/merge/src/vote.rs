@@ -61,6 +61,8 @@ pub struct Opinion {
     pub set: Flags,
     /// In kB/s. Travels with three significant digits.
     pub weight: Option<u32>,
+    /// Whether the second address of the parent's entry answers.
+    pub second_answers: Option<bool>,
 }
 
 impl Opinion {
@@ -107,6 +109,7 @@ struct Wire {
     known: Bytes,
     flipped: Bytes,
     steps: Bytes,
+    seconds: Bytes,
 }
 
 /// A list that keeps one item more than a vote may have, and passes over the rest. Sorting the
@@ -178,8 +181,11 @@ impl Vote {
     /// Its bytes, given the parent's entries.
     pub fn encode(&self, parent: &[Entry]) -> Vec<u8> {
         let (mut known, mut flipped, mut steps) = (Vec::new(), Vec::new(), Vec::new());
+        let mut seconds = Vec::new();
         let newcomers = self.newcomers.iter().map(|newcomer| &newcomer.opinion);
-        for (opinion, (flags, step)) in self.listed.iter().chain(newcomers).zip(bases(parent)) {
+        for (opinion, (flags, step, second)) in
+            self.listed.iter().chain(newcomers).zip(bases(parent))
+        {
             known.push(
                 opinion.known.bits()
                     | if opinion.weight.is_some() {
@@ -188,6 +194,7 @@ impl Vote {
                         0
                     },
             );
+            seconds.push(answer_bits(opinion.second_answers) ^ second);
             flipped.push(((opinion.set ^ flags) & opinion.known).bits());
             steps.push(
                 opinion
@@ -211,6 +218,7 @@ impl Vote {
             known: compress(&known),
             flipped: compress(&flipped),
             steps: compress(&steps),
+            seconds: compress(&seconds),
         })
     }
 
@@ -240,7 +248,9 @@ impl Vote {
         let known = decompress::<u8>(&wire.known, count)?;
         let flipped = decompress::<u8>(&wire.flipped, count)?;
         let steps = decompress::<i16>(&wire.steps, count)?;
-        let opinion = |(index, (flags, step)): (usize, (Flags, i32))| {
+        let seconds = decompress::<u8>(&wire.seconds, count)?;
+        let opinion = |(index, (flags, step, second)): (usize, (Flags, i32, u8))| {
+            let second = seconds[index] ^ second;
             let weight = (known[index] & HAS_WEIGHT != 0)
                 .then(|| weight::from_step(step + i32::from(steps[index])));
             let known = Flags::from_bits_truncate(known[index]);
@@ -248,6 +258,7 @@ impl Vote {
             Ok(Opinion {
                 known,
                 set,
+                second_answers: (second & 2 != 0).then_some(second & 1 != 0),
                 weight: weight
                     .map(|weight| weight.ok_or(VoteError::Column))
                     .transpose()?,
@@ -282,11 +293,23 @@ impl Vote {
 const HAS_WEIGHT: u8 = 0x80;
 
 /// What each opinion is coded against: the parent's values, then nothing.
-fn bases(parent: &[Entry]) -> impl Iterator<Item = (Flags, i32)> {
-    let listed = parent
-        .iter()
-        .map(|entry| (entry.flags, weight::to_step(entry.weight)));
-    listed.chain(std::iter::repeat((Flags::empty(), 0)))
+fn bases(parent: &[Entry]) -> impl Iterator<Item = (Flags, i32, u8)> {
+    let listed = parent.iter().map(|entry| {
+        let second = entry
+            .profile
+            .second_address()
+            .map(|_| entry.second_confirmed);
+        (
+            entry.flags,
+            weight::to_step(entry.weight),
+            answer_bits(second),
+        )
+    });
+    listed.chain(std::iter::repeat((Flags::empty(), 0, 0)))
+}
+
+fn answer_bits(answer: Option<bool>) -> u8 {
+    answer.map_or(0, |answers| 2 | u8::from(answers))
 }
 
 fn compress<T: Serialize>(column: &[T]) -> Bytes {

@@ -1,125 +1,26 @@
-use std::{collections::BTreeMap, time::Duration};
+mod world;
 
-use lanternway_format::{
-    Body, Digest, Entry, Flags, Period, Position, Seat, SignedDescriptor, Timestamp,
-    UnverifiedDocument,
-    testing::{self, TestNetwork},
-};
-use lanternway_merge::{
-    Ballot, Newcomer, Opinion, Settings, Upload, Vote, VoteError, merge, position_weights,
-    round_weight,
-};
+use std::collections::BTreeMap;
+
+use lanternway_format::{Entry, Flags, Position, testing};
+use lanternway_merge::{Newcomer, Opinion, Vote, VoteError, position_weights, round_weight};
 use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
+use world::{DOWN, UP, World, ballots, newcomer};
 
 const RELAYS: usize = 6;
-const UP: Opinion = Opinion {
-    known: Flags::all(),
-    set: Flags::RUNNING.union(Flags::VALID),
-    weight: Some(1000),
-};
-const DOWN: Opinion = Opinion {
-    known: Flags::RUNNING,
-    set: Flags::empty(),
-    weight: None,
-};
-
-struct World {
-    test: TestNetwork,
-    parent: UnverifiedDocument,
-}
-
-impl World {
-    fn new(entries: impl IntoIterator<Item = Entry>) -> Self {
-        let test = TestNetwork::with(
-            Timestamp::from_secs(1_800_000_000),
-            Duration::from_secs(60),
-            |file| file.test_network = false,
-        );
-        let parent = UnverifiedDocument::new(
-            test.body(Period(1), None, entries.into_iter().collect()),
-            Vec::new(),
-        );
-        Self { test, parent }
-    }
-
-    fn vote(&self, listed: Vec<Opinion>) -> Vote {
-        let certificate = self.test.signers[0].certificate;
-        Vote {
-            certificate,
-            handover: None,
-            uploads: Vec::new(),
-            listed,
-            newcomers: Vec::new(),
-            settings: Settings::default(),
-        }
-    }
-
-    fn upload(
-        &self,
-        relay: u32,
-        edit: impl FnOnce(&mut lanternway_format::Profile),
-    ) -> SignedDescriptor {
-        let mut descriptor = testing::descriptor(relay, Timestamp(0));
-        edit(&mut descriptor.profile);
-        descriptor.sign(&self.test.network, &testing::key("relay", relay.into()))
-    }
-
-    fn merge(&self, votes: &[Vote], uploads: &[(u64, &SignedDescriptor)]) -> Body {
-        self.merge_ballots(&ballots(votes), uploads)
-    }
-
-    fn merge_ballots(&self, ballots: &[Ballot<'_>], uploads: &[(u64, &SignedDescriptor)]) -> Body {
-        let uploads = uploads.iter().map(|(height, descriptor)| Upload {
-            height: *height,
-            descriptor,
-        });
-        merge(
-            &self.test.network,
-            self.parent.period().next(),
-            Some(&self.parent),
-            ballots,
-            uploads,
-        )
-    }
-
-    fn advance(&mut self, votes: &[Vote]) {
-        self.parent = UnverifiedDocument::new(self.merge(votes, &[]), Vec::new());
-    }
-
-    fn entries(&self) -> &[Entry] {
-        &self.parent.unverified_body().entries
-    }
-}
-
-fn ballots(votes: &[Vote]) -> Vec<Ballot<'_>> {
-    (0..)
-        .zip(votes)
-        .map(|(seat, vote)| Ballot {
-            seat: Seat(seat),
-            digest: Digest::of(&[seat]),
-            vote,
-        })
-        .collect()
-}
-
-fn newcomer(upload: &SignedDescriptor) -> Newcomer {
-    Newcomer {
-        identity: upload.profile().identity,
-        address: upload.profile().address(),
-        opinion: UP,
-    }
-}
 
 fn opinion() -> impl Strategy<Value = Opinion> {
     (
         any::<u8>(),
         any::<u8>(),
         proptest::option::of(prop_oneof![0..3000_u32, any::<u32>()]),
+        any::<Option<bool>>(),
     )
-        .prop_map(|(known, set, weight)| Opinion {
+        .prop_map(|(known, set, weight, second_answers)| Opinion {
             known: Flags::from_bits_truncate(known),
             set: Flags::from_bits_truncate(known & set),
             weight: weight.map(round_weight),
+            second_answers,
         })
 }
 

@@ -8,7 +8,7 @@ use lanternway_format::{
     Profile, PublicKey, Receipt, Seat, Signer, Timestamp, Trust, UnverifiedDocument,
     admission::AdmissionError,
 };
-use lanternway_merge::{Opinion, Settings};
+use lanternway_merge::{Opinion, Settings, budget::OverBudget};
 use serde::{Deserialize, Serialize};
 
 use crate::{Equivocation, Evidence};
@@ -129,6 +129,7 @@ pub enum Action {
     Probe {
         identity: PublicKey,
         address: SocketAddr,
+        probe_port: Option<u16>,
     },
     /// Serve this document. Periods only go up.
     Publish(Document),
@@ -185,6 +186,10 @@ pub enum UploadError {
     Revision { known: u32 },
     #[error("the relay is on this authority's reject list")]
     Rejected,
+    #[error("this key has been retired for good")]
+    Retired,
+    #[error("{budget}; come back in {} s", wait.as_secs() + 1)]
+    Budget { budget: OverBudget, wait: Duration },
     #[error("the relay did not answer a probe at {0}")]
     Unreachable(SocketAddr),
     #[error("the relay has too many revisions waiting to be listed; try again next period")]
@@ -206,7 +211,8 @@ impl UploadError {
             Self::Rejected => 403,
             Self::Revision { .. } => 409,
             Self::Unreachable(_) => 422,
-            Self::TooOften => 429,
+            Self::Retired => 410,
+            Self::TooOften | Self::Budget { .. } => 429,
             Self::Full | Self::NotReady | Self::NoQuorum => 503,
         }
     }

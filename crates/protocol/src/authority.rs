@@ -87,7 +87,8 @@ impl Authority {
         let round = Round::restore(&mut cx, &stored)?;
         let entered = records::read(&stored, ENTERED)?.unwrap_or(Period(0));
         let mut ledger = Ledger::new(&cx);
-        ledger.handle_document(&cx);
+        let held = Holdings::restore(&mut cx, &stored)?;
+        ledger.handle_document(&cx, &held);
         Ok(Self {
             clocks: Clocks::new(now.monotonic),
             seating,
@@ -105,7 +106,7 @@ impl Authority {
             origin: Origin::default(),
             acceptor: Acceptor::default(),
             ledger,
-            held: Holdings::restore(&mut cx, &stored)?,
+            held,
             fetcher: Fetcher::default(),
             proofs: Proofs::restore(&mut cx, &stored)?,
             peers: BTreeMap::new(),
@@ -318,7 +319,7 @@ impl Authority {
         }
         self.seating.learn(cx, &document);
         self.held.prune(cx);
-        self.ledger.handle_document(cx);
+        self.ledger.handle_document(cx, &self.held);
         self.origin.handle_document();
         // The vote, the committee and what is worth fetching may all have changed.
         cx.wakeup = cx.now.monotonic;

@@ -95,7 +95,9 @@ impl World<'_> {
                 });
                 return self.checks.replied(&self.facts, host, ticket, result);
             }
-            Action::Probe { identity, address } => {
+            Action::Probe {
+                identity, address, ..
+            } => {
                 let reachable = self.facts.relays.is_running(&identity, self.facts.now);
                 let delay = Duration::from_millis(if reachable {
                     self.rng.random_range(1..300)

@@ -107,6 +107,7 @@ impl Judge for NoisyJudge {
                     Flags::VALID | Flags::RUNNING
                 },
                 weight: Some(HONEST_WEIGHTS.start() + (noise % 100) as u32),
+                second_answers: None,
             }
         };
         subjects.iter().map(judge).collect()

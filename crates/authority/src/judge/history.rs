@@ -3,7 +3,7 @@
 use std::{collections::HashMap, path::Path};
 
 use lanternway_files::{checked, config::FileError};
-use lanternway_format::{Descriptor, Entry, Period, PublicKey, binary};
+use lanternway_format::{Descriptor, Entry, Period, Profile, PublicKey, binary};
 use lanternway_merge::QuietVotes;
 use serde::{Deserialize, Serialize};
 
@@ -123,6 +123,12 @@ impl History {
         self.own_figures
             .get(identity)
             .map(|figure| figure.kilobytes_per_second)
+    }
+
+    /// As [`own_figure`](Self::own_figure), or what the entry shows if this authority has lost it.
+    pub fn own_figure_of(&self, profile: &Profile, listed: Option<&Entry>) -> Option<u32> {
+        let shown = listed.map(|entry| entry.bandwidth);
+        (self.own_figure(&profile.identity)).or(shown.filter(|bandwidth| *bandwidth > 0))
     }
 
     /// How many periods were recorded.

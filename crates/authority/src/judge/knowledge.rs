@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use lanternway_format::{Body, Network};
+use lanternway_format::{Body, Network, admission::params::Rules};
 use tokio::sync::watch;
 
 use super::{History, Policy, Thresholds};
@@ -33,6 +33,11 @@ impl Knowledge {
             thresholds: watch::Sender::new(Thresholds::ENOUGH),
             history: Mutex::default(),
         })
+    }
+
+    /// The rules for the next document.
+    pub fn rules(&self) -> Rules {
+        Rules::after(&self.network, self.list.borrow().as_deref())
     }
 
     pub fn history(&self) -> MutexGuard<'_, History> {

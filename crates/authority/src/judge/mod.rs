@@ -6,10 +6,14 @@ mod knowledge;
 mod rules;
 #[cfg(test)]
 mod tests;
+mod weights;
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 
-use lanternway_format::{Descriptor, Entry, Flags, Period, Profile, Role, Timestamp};
+use lanternway_format::{
+    Descriptor, Entry, Flags, Period, Profile, Role, Timestamp,
+    admission::params::{FULL_WEIGHT_AGE, GUARD_AGE, Rules, UNMEASURED_WEIGHT},
+};
 use lanternway_merge::{Opinion, Settings, round_weight};
 use lanternway_protocol::{Now, Subject};
 use tracing::{debug, warn};
@@ -19,6 +23,10 @@ pub use history::{History, Uptime};
 pub(crate) use knowledge::Knowledge;
 pub use rules::{MAX_CACHE_CAPACITY, MAX_UNMEASURED_WEIGHT, Standing, Thresholds, is_exit};
 
+pub(crate) use weights::earned;
+use weights::{Basis, Claim, Shares};
+
+use crate::prober::Question;
 use crate::{Config, Pattern};
 
 /// With less history than this, an authority leaves `Stable` and `Guard` to the others, unless
@@ -41,65 +49,120 @@ pub(crate) struct Policy {
 
 pub(crate) struct Judge {
     knowledge: Arc<Knowledge>,
-    doubting_since: Option<Period>,
+    /// For each question, since when this authority has doubted its own failures.
+    doubting_since: BTreeMap<Question, Period>,
+}
+
+/// What this authority has found out about a subject.
+struct Case<'a> {
+    subject: &'a Subject<'a>,
+    running: Option<bool>,
+    /// Whether a cache passed its test download.
+    serves: Option<bool>,
+    own_figure: Option<u32>,
+    age: u32,
 }
 
 impl Judge {
     pub fn new(knowledge: Arc<Knowledge>) -> Self {
         Self {
             knowledge,
-            doubting_since: None,
+            doubting_since: BTreeMap::new(),
         }
     }
 
-    /// Whether each subject is running, where this authority can tell.
-    fn reachability(&mut self, subjects: &[Subject<'_>], period: Period) -> Vec<Option<bool>> {
+    /// How each subject answered a question, where this authority can tell.
+    fn answers(
+        &mut self,
+        subjects: &[Subject<'_>],
+        period: Period,
+        question: Question,
+    ) -> Vec<Option<bool>> {
         let Knowledge {
             findings, network, ..
         } = &*self.knowledge;
-        let mut running: Vec<_> = findings.fresh(network, subjects.len(), |answered| {
-            let of = |profile: &Profile| answered(profile.identity, profile.address()?);
+        let mut answers: Vec<_> = findings.fresh(network, subjects.len(), |answered| {
+            let of = |profile: &Profile| {
+                answered(profile.identity, question.address(profile)?, question)
+            };
             subjects.iter().map(|subject| of(subject.profile)).collect()
         });
 
+        let passed_before = |entry: &Entry| match question {
+            Question::First => entry.flags.contains(Flags::RUNNING),
+            Question::Second => entry.second_confirmed,
+            Question::Download => entry.weight > 0,
+        };
         let count = |answered: bool| {
-            let was_running = |subject: &Subject<'_>| {
-                subject
-                    .listed
-                    .is_some_and(|entry| entry.flags.contains(Flags::RUNNING))
-            };
-            let outcomes = subjects.iter().zip(&running);
-            outcomes
-                .filter(|(subject, outcome)| was_running(subject) && **outcome == Some(answered))
+            let outcomes = subjects.iter().zip(&answers);
+            let alike = outcomes.filter(|(_, outcome)| **outcome == Some(answered));
+            alike
+                .filter(|(subject, _)| subject.listed.is_some_and(passed_before))
                 .count()
         };
         let failures = count(false);
         if failures < MIN_SUSPICIOUS_FAILURES || failures <= count(true) {
-            self.doubting_since = None;
-            return running;
+            self.doubting_since.remove(&question);
+            return answers;
         }
-        let since = *self.doubting_since.get_or_insert(period);
-        if period.0 < since.0 + DOUBT_PERIODS || !running.contains(&Some(true)) {
-            warn!(%period, "{failures} running relays failed their probes at once, so this authority abstains on them; check its own network");
-            running
-                .iter_mut()
-                .for_each(|outcome| *outcome = outcome.filter(|answered| *answered));
+        let since = *self.doubting_since.entry(question).or_insert(period);
+        if period.0.abs_diff(since.0) < DOUBT_PERIODS || !answers.contains(&Some(true)) {
+            warn!(%period, "{failures} {question} failed at once, so this authority abstains on them; check its own network");
+            for outcome in &mut answers {
+                *outcome = outcome.filter(|answered| *answered);
+            }
         }
-        running
+        answers
+    }
+
+    /// Adds `Fast`, `Stable` and `Guard` to the opinions on running, valid relays.
+    fn rank(
+        &self,
+        cases: &[Case<'_>],
+        opinions: &mut [Opinion],
+        rules: &Rules,
+        file: Option<&BandwidthFile>,
+    ) -> Thresholds {
+        let history = self.knowledge.history();
+        let mut candidates = Vec::new();
+        for (case, opinion) in cases.iter().zip(opinions) {
+            let Subject { profile, listed } = case.subject;
+            let weight = opinion.weight.or(listed.map(|entry| entry.weight));
+            let usable = opinion.set.contains(Flags::RUNNING | Flags::VALID);
+            if let Some(weight) = weight.filter(|_| usable && profile.role == Role::Relay) {
+                let standing = Standing {
+                    weight,
+                    uptime: history.of(&profile.identity),
+                    is_of_age: case.age >= rules.get(GUARD_AGE),
+                    is_unmeasured: rules.are_strict()
+                        && file.is_some_and(|file| file.get(&profile.identity).is_none()),
+                };
+                candidates.push((opinion, standing));
+            }
+        }
+        let thresholds = Thresholds::among(candidates.iter().map(|(_, standing)| *standing));
+        let needed = MIN_HISTORY_PERIODS.min((rules.height() - 1) / 2);
+        let known = if u64::from(history.periods()) >= needed {
+            Flags::FAST | Flags::STABLE | Flags::GUARD
+        } else {
+            Flags::FAST
+        };
+        for (opinion, standing) in candidates {
+            opinion.known |= known;
+            opinion.set |= known & thresholds.flags(&standing);
+        }
+        thresholds
     }
 }
 
 impl lanternway_protocol::Judge for Judge {
     fn opinions(&mut self, subjects: &[Subject<'_>], now: Now) -> Vec<Opinion> {
         let period = self.knowledge.network.schedule().round_at(now.wall);
-        let running = self.reachability(subjects, period);
+        let [running, seconds, serving] = [Question::First, Question::Second, Question::Download]
+            .map(|question| self.answers(subjects, period, question));
         let policy = self.knowledge.policy.borrow().clone();
-        let height = self
-            .knowledge
-            .list
-            .borrow()
-            .as_ref()
-            .map_or(0, |body| body.height);
+        let rules = self.knowledge.rules();
+        let file = policy.fresh_measurements(now.wall);
 
         let mut history = self.knowledge.history();
         let seen = subjects.iter().zip(&running);
@@ -107,46 +170,38 @@ impl lanternway_protocol::Judge for Judge {
             period,
             seen.filter_map(|(subject, up)| Some((subject.profile.identity, (*up)?))),
         );
-
-        let mut opinions = Vec::with_capacity(subjects.len());
-        let (mut candidates, mut standings) = (Vec::new(), Vec::new());
-        for (subject, running) in subjects.iter().zip(running) {
-            let identity = &subject.profile.identity;
-            let own_figure = history.own_figure(identity);
-            let mut opinion = policy.opinion(subject, running, own_figure, now.wall);
-            let file = policy.measurements.as_ref();
-            let file = file.filter(|file| file.is_fresh(now.wall));
-            if let Some(measured) = file.and_then(|file| file.get(identity))
-                && let Some(Entry { weight, .. }) = subject.listed
-                && subject.profile.role == Role::Relay
-            {
-                opinion.weight = Some(history.quiet.vote(*identity, period, *weight, measured));
-            }
-            let weight = opinion.weight.or(subject.listed.map(|entry| entry.weight));
-            let usable = opinion.set.contains(Flags::RUNNING | Flags::VALID);
-            if let Some(weight) = weight.filter(|_| usable && subject.profile.role == Role::Relay) {
-                candidates.push(opinions.len());
-                standings.push(Standing {
-                    weight,
-                    uptime: history.of(identity),
-                });
-            }
-            opinions.push(opinion);
-        }
-
-        history.quiet.keep_only(period);
-
-        let thresholds = Thresholds::among(&standings);
-        let experienced = u64::from(history.periods()) >= MIN_HISTORY_PERIODS.min(height / 2);
-        let earned = if experienced {
-            Flags::FAST | Flags::STABLE | Flags::GUARD
-        } else {
-            Flags::FAST
+        let case = |(index, subject): (usize, &'_ Subject<'_>)| Case {
+            subject: &subjects[index],
+            running: running[index],
+            serves: serving[index],
+            own_figure: history.own_figure_of(subject.profile, subject.listed),
+            age: rules.age(
+                subject
+                    .listed
+                    .filter(|entry| entry.profile.role == subject.profile.role),
+            ),
         };
-        for (index, standing) in candidates.into_iter().zip(&standings) {
-            opinions[index].known |= earned;
-            opinions[index].set |= earned & thresholds.flags(standing);
+        let cases: Vec<_> = subjects.iter().enumerate().map(case).collect();
+        let weights = policy.weights(&cases, &rules, file);
+        let mut opinions = Vec::with_capacity(cases.len());
+        for ((case, mut weight), second_answers) in cases.iter().zip(weights).zip(seconds) {
+            let Subject { profile, listed } = case.subject;
+            if let Some(measured) = file.and_then(|file| file.get(&profile.identity))
+                && let (Role::Relay, Some(entry)) = (profile.role, listed)
+            {
+                weight =
+                    Some((history.quiet).vote(profile.identity, period, entry.weight, measured));
+            }
+            opinions.push(Opinion {
+                weight: weight.map(round_weight),
+                second_answers,
+                ..policy.verdicts(case)
+            });
         }
+        history.quiet.keep_only(period);
+        drop(history);
+
+        let thresholds = self.rank(&cases, &mut opinions, &rules, file);
         debug!(%period, ?thresholds);
         self.knowledge.thresholds.send_replace(thresholds);
         opinions
@@ -166,18 +221,25 @@ impl lanternway_protocol::Judge for Judge {
 }
 
 impl Policy {
-    /// The part of an opinion that doesn't depend on the other relays.
-    fn opinion(
-        &self,
-        subject: &Subject<'_>,
-        running: Option<bool>,
-        own_figure: Option<u32>,
-        now: Timestamp,
-    ) -> Opinion {
-        let profile = subject.profile;
+    /// The bandwidth file, if it is recent enough to use.
+    pub fn fresh_measurements(&self, now: Timestamp) -> Option<&BandwidthFile> {
+        (self.measurements.as_deref()).filter(|file| file.is_fresh(now))
+    }
+
+    /// The most that an entry of full age gets on its own word.
+    pub fn cap(&self, role: Role) -> u32 {
+        match role {
+            Role::Relay => (self.config.max_unmeasured_weight).unwrap_or(MAX_UNMEASURED_WEIGHT),
+            Role::Cache => self.config.max_cache_capacity.unwrap_or(MAX_CACHE_CAPACITY),
+        }
+    }
+
+    /// The flags that don't depend on the other relays.
+    fn verdicts(&self, case: &Case<'_>) -> Opinion {
+        let profile = case.subject.profile;
         let is_relay = profile.role == Role::Relay;
         let verdicts = [
-            (Flags::RUNNING, running),
+            (Flags::RUNNING, case.running),
             (Flags::VALID, Some(!names(&self.config.reject, profile))),
             (Flags::EXIT, Some(is_relay && is_exit(&profile.policy))),
             (
@@ -185,12 +247,7 @@ impl Policy {
                 Some(is_relay && names(&self.config.bad_exits, profile)),
             ),
         ];
-        let mut opinion = Opinion {
-            weight: self
-                .weight(profile, subject.listed, own_figure, now)
-                .map(round_weight),
-            ..Opinion::default()
-        };
+        let mut opinion = Opinion::default();
         for (flag, verdict) in verdicts {
             opinion.known.set(flag, verdict.is_some());
             opinion.set.set(flag, verdict == Some(true));
@@ -198,31 +255,105 @@ impl Policy {
         opinion
     }
 
-    fn weight(
+    /// Each case's weight, or `None` to abstain.
+    fn weights(
         &self,
-        profile: &Profile,
-        listed: Option<&Entry>,
-        own_figure: Option<u32>,
-        now: Timestamp,
-    ) -> Option<u32> {
-        if profile.role == Role::Cache {
-            return Some(
-                own_figure?.min(self.config.max_cache_capacity.unwrap_or(MAX_CACHE_CAPACITY)),
-            );
+        cases: &[Case<'_>],
+        rules: &Rules,
+        file: Option<&BandwidthFile>,
+    ) -> Vec<Option<u32>> {
+        let wanted: Vec<_> = (cases.iter().map(|case| self.wanted(case, rules, file))).collect();
+        let mut weights: Vec<_> = wanted.iter().map(|(weight, _)| *weight).collect();
+        if !rules.are_strict() {
+            return weights;
         }
-        let cap = self
-            .config
-            .max_unmeasured_weight
-            .unwrap_or(MAX_UNMEASURED_WEIGHT);
-        let listed_weight = listed
-            .filter(|entry| entry.profile.role == Role::Relay)
-            .map(|entry| entry.weight);
-        match self.measurements.as_ref().filter(|file| file.is_fresh(now)) {
-            Some(file) => file
-                .get(&profile.identity)
-                .or_else(|| Some(own_figure.or(listed_weight)?.min(cap))),
-            // Otherwise the loss of one scanner too many would cut every fast relay down at once.
-            None => Some(own_figure?.min(cap.max(listed_weight.unwrap_or(0)))),
+        let relays = (
+            Role::Relay,
+            Shares::RELAYS,
+            weights::relay_totals as weights::Totals,
+        );
+        for (role, shares, totals) in [relays, (Role::Cache, Shares::CACHES, weights::cache_totals)]
+        {
+            let places =
+                (0..cases.len()).filter(|index| cases[*index].subject.profile.role == role);
+            let claim = |index: usize| cases[index].claim(rules, wanted[index]);
+            let claims: Vec<_> = places.clone().map(claim).collect();
+            for (index, weight) in places.zip(weights::share_out(&claims, shares, totals)) {
+                weights[index] = weights[index].and(Some(weight));
+            }
+        }
+        weights
+    }
+
+    /// What a case would get without its neighbours, and whether that was measured.
+    fn wanted(
+        &self,
+        case: &Case<'_>,
+        rules: &Rules,
+        file: Option<&BandwidthFile>,
+    ) -> (Option<u32>, bool) {
+        let profile = case.subject.profile;
+        let cap = self.cap(profile.role);
+        let up_to = |figure: Option<u32>, most: u32| figure.map(|figure| figure.min(most));
+        let earned = earned(rules, case.age, cap);
+        let listed = case.listed_weight();
+        let weight = match (profile.role, file) {
+            (Role::Cache, _) if rules.are_strict() => match case.serves {
+                Some(true) => up_to(case.own_figure, earned),
+                Some(false) => Some(0),
+                None => None,
+            },
+            (Role::Cache, _) => up_to(case.own_figure, earned),
+            (Role::Relay, Some(file)) => match file.get(&profile.identity) {
+                Some(measured) => return (Some(measured), true),
+                None => up_to(
+                    case.own_figure.or(listed),
+                    earned.min(rules.get(UNMEASURED_WEIGHT)),
+                ),
+            },
+            // Only a majority with scanners lifts a weight past the cap. Without this, the loss
+            // of one scanner too many would cut every fast relay down at once.
+            (Role::Relay, None) => match listed.filter(|listed| *listed > cap) {
+                Some(measured) => return (up_to(case.own_figure, measured), true),
+                None => up_to(case.own_figure, earned),
+            },
+        };
+        (weight, false)
+    }
+}
+
+impl Case<'_> {
+    fn listed_weight(&self) -> Option<u32> {
+        let Subject { profile, listed } = self.subject;
+        let same_role = listed.filter(|entry| entry.profile.role == profile.role);
+        same_role.map(|entry| entry.weight)
+    }
+
+    /// All but `wanted` follows from the parent and the uploads, so honest authorities agree on it.
+    fn claim(&self, rules: &Rules, (wanted, is_measured): (Option<u32>, bool)) -> Claim {
+        let Subject { profile, listed } = *self.subject;
+        let listed_weight = self.listed_weight().unwrap_or(0);
+        let is_exit = is_exit(&profile.policy);
+        let second = profile.second_address().map(SocketAddr::V6);
+        let in_use = match listed {
+            Some(entry) => entry.is_usable().then_some(entry.flags),
+            None if is_exit => rules.is_founding().then_some(Flags::EXIT),
+            None => rules.is_founding().then_some(Flags::empty()),
+        };
+        Claim {
+            wanted: wanted.unwrap_or(listed_weight),
+            listed: listed_weight,
+            basis: match self.age >= rules.get(FULL_WEIGHT_AGE) {
+                _ if is_measured => Basis::Measured,
+                true => Basis::Old,
+                false => Basis::Young,
+            },
+            addresses: [
+                profile.address(),
+                second.filter(|_| listed.is_some_and(|entry| entry.second_confirmed)),
+            ],
+            in_use,
+            positions: [self.age >= rules.get(GUARD_AGE), true, is_exit],
         }
     }
 }

@@ -19,6 +19,10 @@ pub struct Standing {
     pub weight: u32,
     /// Its uptime, as this authority saw it.
     pub uptime: Uptime,
+    /// Whether it has been listed for as long as `Guard` needs.
+    pub is_of_age: bool,
+    /// Whether this authority's scanner has yet to measure it.
+    pub is_unmeasured: bool,
 }
 
 /// What a relay must reach for each flag.
@@ -46,8 +50,11 @@ impl Thresholds {
         guard_up_permille: 980,
     };
 
-    /// The thresholds among these running, valid relays.
-    pub fn among(relays: &[Standing]) -> Self {
+    /// The thresholds among these running, valid relays. Only those of age count, and no unmeasured
+    /// ones, or a crowd of newcomers would lower the bar for itself.
+    pub fn among(relays: impl IntoIterator<Item = Standing>) -> Self {
+        let counts = |relay: &Standing| relay.is_of_age && !relay.is_unmeasured;
+        let relays: Vec<_> = relays.into_iter().filter(counts).collect();
         // The figure that all but this many eighths of the relays reach.
         let octile = |eighths: usize, enough: u32, figure: fn(&Standing) -> u32| {
             let mut figures: Vec<_> = relays.iter().map(figure).collect();
@@ -74,9 +81,10 @@ impl Thresholds {
 
     /// Which of `Fast`, `Stable` and `Guard` a running, valid relay earns.
     pub fn flags(&self, relay: &Standing) -> Flags {
-        let fast = relay.weight >= self.fast_weight;
+        let fast = !relay.is_unmeasured && relay.weight >= self.fast_weight;
         let stable = relay.uptime.mean_run_periods() >= self.stable_run_periods;
-        let guard = relay.weight >= self.guard_weight
+        let guard = relay.is_of_age
+            && relay.weight >= self.guard_weight
             && relay.uptime.known_periods() >= self.guard_known_periods
             && relay.uptime.up_permille() >= self.guard_up_permille;
         let mut flags = Flags::empty();

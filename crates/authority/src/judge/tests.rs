@@ -68,8 +68,11 @@ impl Court {
         for (index, Entry { profile, .. }) in self.entries.iter().enumerate() {
             if let Some(answered) = answers(index) {
                 self.judge.knowledge.findings.record(
-                    profile.identity,
-                    profile.address().unwrap(),
+                    (
+                        profile.identity,
+                        profile.address().unwrap(),
+                        Question::First,
+                    ),
                     answered,
                 );
             }

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use lanternway_format::admission::PER_IPV4;
+use lanternway_format::admission::params::PER_IPV4;
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{Body, Document, Entry, Flags, Period, Purpose, Timestamp, binary};
 use lanternway_merge::{Opinion, Settings, Vote};
@@ -46,7 +46,7 @@ fn unanimous(net: &TestNetwork, parent: &Document, flags: Flags) -> Evidence {
     let opinion = Opinion {
         known: Flags::all(),
         set: flags,
-        weight: None,
+        ..Opinion::default()
     };
     let seats = net.network.founders().seats().zip(&net.signers);
     let votes = seats.map(|(seat, signer)| {
@@ -114,7 +114,7 @@ fn a_relay_past_its_address_limit_is_told_why_it_lacks_valid() {
             second.profile.ipv4 = incumbent.profile.ipv4;
             second.flags = Flags::RUNNING;
             body.entries = vec![incumbent, second];
-            body.params.insert(PER_IPV4.0.parse().unwrap(), limit);
+            body.params.insert(PER_IPV4.name.parse().unwrap(), limit);
         });
         let mut flags = explanation["flags"].as_array().unwrap().iter();
         let valid = flags.find(|tally| tally["flag"] == "Valid").unwrap();

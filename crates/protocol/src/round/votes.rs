@@ -5,7 +5,9 @@ use std::{
     sync::Arc,
 };
 
-use lanternway_format::{Digest, DocumentId, Period, PublicKey, Purpose, UnverifiedDocument};
+use lanternway_format::{
+    Digest, DocumentId, Period, PublicKey, Purpose, Standing, UnverifiedDocument,
+};
 use lanternway_merge::{Newcomer, Opinion, Settings, Vote, continues};
 
 use super::Round;
@@ -61,7 +63,10 @@ impl Round {
         for (certified, descriptor) in held.unlisted(body) {
             let profile = descriptor.profile();
             uploads.insert(certified.id);
-
+            // A retirement leaves the entry as it is listed, and gives an unlisted key none.
+            if profile.standing == Standing::Retired {
+                continue;
+            }
             match body.and_then(|body| body.index_of(&profile.identity)) {
                 Some(index) if continues(&entries[index].profile, profile) => {
                     subjects[index].profile = profile

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use lanternway_format::{BatchHeader, Digest, Period, PublicKey, Seat, SignedDescriptor};
+use lanternway_merge::budget::Part;
 
 use super::{Ledger, Target, ledger::Admitted};
 use crate::{
@@ -89,7 +90,7 @@ impl Acceptor {
             for (bit, descriptor) in well_signed(cx, batch) {
                 let probes = self.probes_by_origin.entry(origin).or_default();
                 match (*probes < MAX_PROBES_PER_ORIGIN)
-                    .then(|| ledger.admit(cx, &descriptor, false))
+                    .then(|| ledger.admit(cx, &descriptor, false, Part::Peer))
                 {
                     Some(Ok(Admitted::Now)) => open.mask |= 1 << bit,
                     Some(Ok(Admitted::AfterProbe(target))) => {
@@ -100,7 +101,7 @@ impl Acceptor {
                         open.probes += 1;
                         *probes += 1;
                     }
-                    Some(Err(_)) | None => {}
+                    Some(Ok(Admitted::AfterNeighbours) | Err(_)) | None => {}
                 }
             }
         }
@@ -122,7 +123,7 @@ impl Acceptor {
                 .expect("a batch stays open while it has probes");
             open.probes -= 1;
             *self.probes_by_origin.entry(open.origin.0).or_default() -= 1;
-            if reachable && ledger.admit(cx, &descriptor, true).is_ok() {
+            if reachable && ledger.admit(cx, &descriptor, true, Part::Peer).is_ok() {
                 open.mask |= 1 << bit;
                 open.tell.get_or_insert(cx.after(STRAGGLER_WAIT));
             }

@@ -2,12 +2,14 @@
 //!
 //! An upload is kept until its certificate expires, even once listed: a document that few have seen
 //! may be passed over, and the next vote must then carry the upload again. It goes sooner only when
-//! a certificate at least as young holds the same descriptor or a higher revision, and even then
+//! a certificate at least as young holds the same descriptor or a higher rank, and even then
 //! not before the next document: our vote may name it, and must outlast a crash.
 
 use std::{cmp::Reverse, collections::BTreeMap, mem, sync::Arc};
 
-use lanternway_format::{Body, Digest, PublicKey, SignedDescriptor, binary::BinaryError};
+use lanternway_format::{
+    Body, Digest, Fingerprint, SignedDescriptor, Standing, binary::BinaryError,
+};
 use lanternway_merge::is_expired;
 
 use crate::{
@@ -27,7 +29,7 @@ pub(crate) struct Holdings {
     /// Those that others have come to cover since the newest document.
     covered: BTreeMap<Digest, Arc<Certified>>,
     /// For each relay, the uploads that no other covers. Nearly always one.
-    relays: BTreeMap<PublicKey, Vec<Slot>>,
+    relays: BTreeMap<Fingerprint, Vec<Slot>>,
 }
 
 struct Slot {
@@ -40,12 +42,13 @@ impl Slot {
         &self.certified.descriptors[self.index]
     }
 
-    fn revision(&self) -> u32 {
-        self.descriptor().profile().revision
+    fn rank(&self) -> u64 {
+        self.descriptor().profile().rank()
     }
 
     fn covers(&self, other: &Self) -> bool {
-        (self.revision() > other.revision()
+        (self.rank() > other.rank()
+            || self.descriptor().profile().standing == Standing::Retired
             || self.descriptor().digest() == other.descriptor().digest())
             && self.certified.height >= other.certified.height
             && self.certified.epoch >= other.certified.epoch
@@ -95,7 +98,7 @@ impl Holdings {
             };
             let slots = self
                 .relays
-                .entry(descriptor.profile().identity)
+                .entry(descriptor.profile().identity.id())
                 .or_insert_with(|| Vec::with_capacity(1));
             if !slots.iter().any(|held| held.covers(&slot)) {
                 released.extend(
@@ -142,7 +145,7 @@ impl Holdings {
             for identity in certified
                 .descriptors
                 .iter()
-                .map(|descriptor| descriptor.profile().identity)
+                .map(|descriptor| descriptor.profile().identity.id())
             {
                 if let Some(slots) = self.relays.get_mut(&identity) {
                     slots.retain(|slot| slot.certified.id != id);
@@ -165,13 +168,12 @@ impl Holdings {
         &'a self,
         parent: Option<&'a Body>,
     ) -> impl Iterator<Item = (&'a Arc<Certified>, &'a SignedDescriptor)> {
-        self.relays.iter().filter_map(move |(identity, slots)| {
+        self.relays.values().filter_map(move |slots| {
             let best = slots
                 .iter()
-                .max_by_key(|slot| (slot.revision(), Reverse(slot.descriptor().digest())))?;
-            let listed = parent.and_then(|parent| parent.entry(identity));
-            listed
-                .is_none_or(|entry| entry.profile.revision < best.revision())
+                .max_by_key(|slot| (slot.rank(), Reverse(slot.descriptor().digest())))?;
+            parent
+                .is_none_or(|parent| !parent.supersedes(best.descriptor().profile()))
                 .then(|| (&best.certified, best.descriptor()))
         })
     }

@@ -1,21 +1,28 @@
-//! The rules of admission that need memory: revisions, quotas, crowding and probes.
+//! The rules of admission that need memory: revisions, quotas, crowding, budgets and probes.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    net::SocketAddr,
+    time::Duration,
 };
 
 use lanternway_format::{
-    Digest, Entry, Flags, MAX_ENTRIES, Profile, PublicKey, Seat, SignedDescriptor,
-    admission::{self, AdmissionError, Crowding},
+    Digest, Entry, Fingerprint, Flags, Profile, Seat, SignedDescriptor, Standing,
+    admission::{self, AdmissionError, Crowding, Prefix},
 };
-use lanternway_merge::{CERTIFICATE_DOCUMENTS, continues, is_expired};
+use lanternway_merge::{
+    CERTIFICATE_DOCUMENTS,
+    budget::{Budgets, Change, Charge, OverBudget, Part},
+    continues, is_expired,
+};
 
-use super::Target;
+use super::{Holdings, Target};
 use crate::{Action, UploadError, context::Context};
 
 /// Revisions of one relay that may wait to be listed.
 const MAX_WAITING_REVISIONS: usize = 16;
+
+/// Retirements of unlisted keys that may wait. No address pays for them.
+const MAX_UNLISTED_RETIREMENTS: usize = 64;
 
 /// Descriptors that one origin may pass on between two documents: this many, or
 /// [`QUOTA_PER_ENTRY`] for each entry if that is more.
@@ -26,14 +33,19 @@ const QUOTA_PER_ENTRY: usize = 2;
 /// outlast that receipt's certificate, whose height may be a few documents off ours.
 const MAX_IDLE_FOR_REPEAT: u64 = Entry::IDLE_DOCUMENTS - CERTIFICATE_DOCUMENTS - 4;
 
+/// Room in the list is freed only as entries leave, so relays are told to wait this much longer.
+const PERIODS_FOR_ROOM: u32 = 3;
+
 pub(crate) struct Ledger {
-    /// Accepted and not yet listed, by relay and revision.
-    waiting: BTreeMap<(PublicKey, u32), Waiting>,
-    /// How many of those bring a new identity.
-    new_identities: usize,
+    /// Accepted or certified, and not yet listed, by relay and rank.
+    waiting: BTreeMap<(Fingerprint, u64), Waiting>,
+    unlisted_retirements: usize,
     charged: BTreeMap<Seat, usize>,
     /// Running entries and accepted newcomers.
     crowding: Crowding,
+    budgets: Budgets,
+    /// What we have admitted as the origin and our peers may not have counted yet.
+    under_way: BTreeMap<Digest, (Vec<Prefix>, u32)>,
     probing: BTreeSet<Target>,
 }
 
@@ -41,6 +53,7 @@ struct Waiting {
     digest: Digest,
     height: u64,
     profile: Profile,
+    charge: Charge,
 }
 
 /// What becomes of a descriptor that is not refused.
@@ -48,87 +61,165 @@ struct Waiting {
 pub(crate) enum Admitted {
     Now,
     AfterProbe(Target),
+    /// The origin asks again when one of its uploads has been [settled](Ledger::settle).
+    AfterNeighbours,
 }
 
 impl Ledger {
     pub fn new(cx: &Context) -> Self {
-        let crowding = Crowding::new(cx.network(), None);
+        let budgets = Budgets::new(cx.network());
         Self {
             waiting: BTreeMap::new(),
-            new_identities: 0,
+            unlisted_retirements: 0,
             charged: BTreeMap::new(),
-            crowding,
+            crowding: Crowding::new(budgets.rules()),
+            budgets,
+            under_way: BTreeMap::new(),
             probing: BTreeSet::new(),
         }
     }
 
-    /// Accepts a descriptor whose signature is good, or asks for the probe that it needs first.
-    /// `probed` says that it has just answered one.
+    /// Accepts a descriptor whose signature is good, or says what it needs first. `probed` says
+    /// that it has just answered a probe.
     pub fn admit(
         &mut self,
         cx: &mut Context,
         descriptor: &SignedDescriptor,
         probed: bool,
+        part: Part,
     ) -> Result<Admitted, UploadError> {
         let profile = descriptor.profile();
+        let id = profile.identity.id();
         admission::check(descriptor.descriptor(), cx.network(), cx.now.wall)?;
+        if profile.standing == Standing::Retired {
+            return self.retire(cx, descriptor);
+        }
+        if self.is_retired(cx, id) {
+            return Err(UploadError::Retired);
+        }
         if cx.judge.rejects(profile) {
             return Err(UploadError::Rejected);
         }
-        let listed = cx
-            .newest_body()
-            .and_then(|body| body.entry(&profile.identity));
-        let earlier: Vec<_> = self
-            .waiting
-            .range((profile.identity, 0)..=(profile.identity, u32::MAX))
-            .map(|(_, each)| each)
-            .collect();
+        let listed = listed(cx, profile);
+        let earlier: Vec<_> = self.waiting_of(id).collect();
         if is_repeat(descriptor, listed, &earlier, cx.height())? {
             return Ok(Admitted::Now);
         }
         if earlier.len() >= MAX_WAITING_REVISIONS {
             return Err(UploadError::TooOften);
         }
+        let earlier: Vec<_> = (earlier.iter().map(|each| (&each.profile, each.charge))).collect();
         let known = || {
-            listed
-                .map(|entry| &entry.profile)
-                .into_iter()
-                .chain(earlier.iter().map(|each| &each.profile))
+            let listed = listed.map(|entry| &entry.profile);
+            earlier.iter().map(|(profile, _)| *profile).chain(listed)
         };
-        let is_new_identity = known().next().is_none();
-        if is_new_identity
-            && cx.newest_body().map_or(0, |body| body.entries.len()) + self.new_identities
-                >= MAX_ENTRIES
-        {
-            return Err(UploadError::Full);
-        }
-        let moves_in = !known().any(|other| Crowding::same_places(other, profile));
+        let moves_in = !known().any(|other| Crowding::same_host(other, profile));
         if moves_in {
-            self.crowding.check_move(known().last(), profile)?;
+            self.crowding.check(profile.address())?;
         }
+        let change = self.budgets.price(listed, &earlier, profile);
+        (self.budgets.check(change, part)).map_err(|budget| over_budget(cx, id, budget))?;
+        // Nothing is spent before the probe, or anyone could spend another's budget.
         if !probed && !known().any(|other| continues(other, profile)) {
-            let address = profile.address().ok_or(AdmissionError::NoAddress)?;
-            return Ok(self.probe(cx, profile.identity, address));
+            return self.probe(cx, profile);
+        }
+        if part == Part::Origin && !self.set_off(cx, descriptor.digest(), change) {
+            return Ok(Admitted::AfterNeighbours);
         }
         if moves_in {
-            self.crowding.count(profile);
+            self.crowding.count(profile.address());
         }
-        self.new_identities += usize::from(is_new_identity);
-        let waiting = Waiting {
-            digest: descriptor.digest(),
-            height: cx.height(),
-            profile: profile.clone(),
-        };
-        self.waiting
-            .insert((profile.identity, profile.revision), waiting);
+        self.budgets.spend(change);
+        self.wait_for(descriptor, cx.height(), change.charge);
         Ok(Admitted::Now)
     }
 
-    fn probe(&mut self, cx: &mut Context, identity: PublicKey, address: SocketAddr) -> Admitted {
-        if self.probing.insert((identity, address)) {
-            cx.actions.push_back(Action::Probe { identity, address });
+    /// A retirement needs no probe, budget or new revision, and no reject list stops it: the
+    /// owner of a stolen key may have nothing else left.
+    fn retire(
+        &mut self,
+        cx: &Context,
+        descriptor: &SignedDescriptor,
+    ) -> Result<Admitted, UploadError> {
+        let profile = descriptor.profile();
+        if self.is_retired(cx, profile.identity.id()) {
+            return Ok(Admitted::Now);
         }
-        Admitted::AfterProbe((identity, address))
+        if listed(cx, profile).is_none() {
+            if self.unlisted_retirements >= MAX_UNLISTED_RETIREMENTS {
+                return Err(UploadError::Full);
+            }
+            self.unlisted_retirements += 1;
+        }
+        self.wait_for(descriptor, cx.height(), Charge::default());
+        Ok(Admitted::Now)
+    }
+
+    fn is_retired(&self, cx: &Context, id: Fingerprint) -> bool {
+        let is_remembered = |body: &lanternway_format::Body| body.retired.contains_key(&id);
+        cx.newest_body().is_some_and(is_remembered)
+            || (self.waiting_of(id)).any(|each| each.profile.standing == Standing::Retired)
+    }
+
+    fn waiting_of(&self, id: Fingerprint) -> impl Iterator<Item = &Waiting> {
+        let all = self.waiting.range((id, 0)..=(id, u64::MAX));
+        all.map(|(_, each)| each)
+    }
+
+    fn wait_for(&mut self, descriptor: &SignedDescriptor, height: u64, charge: Charge) {
+        let profile = descriptor.profile();
+        let waiting = || Waiting {
+            digest: descriptor.digest(),
+            height,
+            profile: profile.clone(),
+            charge,
+        };
+        let place = self.waiting.entry((profile.identity.id(), profile.rank()));
+        place.or_insert_with(waiting);
+    }
+
+    /// Counts a change as under way, unless that would pass this origin's share of what its
+    /// prefixes have left. Every other origin may be passing on as much at this moment.
+    fn set_off(&mut self, cx: &Context, digest: Digest, change: Change<'_>) -> bool {
+        let bytes = change.charge.prefix_bytes;
+        let origins = cx.committee.members().len() as u32;
+        let has_share = |prefix: Prefix| {
+            let all = self.under_way.values();
+            let its = all.filter(|(prefixes, _)| prefixes.contains(&prefix));
+            let ahead: u32 = its.map(|(_, bytes)| bytes).sum();
+            ahead == 0 || ahead + bytes <= (self.budgets.left(prefix) + ahead) / origins
+        };
+        let is_limited =
+            |prefix: &Prefix| self.budgets.left(*prefix) != admission::params::UNLIMITED;
+        let prefixes: Vec<_> = change.prefixes().filter(is_limited).collect();
+        if bytes == 0 || prefixes.is_empty() {
+            return true;
+        }
+        let may = prefixes.iter().copied().all(has_share);
+        if may {
+            self.under_way.insert(digest, (prefixes, bytes));
+        }
+        may
+    }
+
+    /// Forgets the uploads that are no longer under way. Returns whether there were any.
+    pub fn settle(&mut self, is_under_way: impl Fn(&Digest) -> bool) -> bool {
+        let before = self.under_way.len();
+        self.under_way.retain(|digest, _| is_under_way(digest));
+        self.under_way.len() < before
+    }
+
+    fn probe(&mut self, cx: &mut Context, profile: &Profile) -> Result<Admitted, UploadError> {
+        let (identity, probe_port) = (profile.identity, profile.probe_port);
+        let address = profile.address().ok_or(AdmissionError::NoAddress)?;
+        if self.probing.insert((identity, address)) {
+            cx.actions.push_back(Action::Probe {
+                identity,
+                address,
+                probe_port,
+            });
+        }
+        Ok(Admitted::AfterProbe((identity, address)))
     }
 
     pub fn handle_probed(&mut self, target: &Target) {
@@ -146,34 +237,62 @@ impl Ledger {
         *self.charged.entry(origin).or_default() += descriptors;
     }
 
-    pub fn handle_document(&mut self, cx: &Context) {
+    /// Counts everything anew, from the newest document and what still waits to be listed.
+    pub fn handle_document(&mut self, cx: &Context, held: &Holdings) {
         let Some(body) = cx.newest_body() else { return };
         self.charged.clear();
-        self.waiting.retain(|(identity, revision), waiting| {
-            !is_expired(waiting.height, body.height)
-                && body
-                    .entry(identity)
-                    .is_none_or(|entry| entry.profile.revision < *revision)
+        self.waiting.retain(|_, waiting| {
+            !is_expired(waiting.height, body.height) && !body.supersedes(&waiting.profile)
         });
-        self.crowding = Crowding::new(cx.network(), Some(body));
-        for entry in body
-            .entries
-            .iter()
-            .filter(|entry| entry.flags.contains(Flags::RUNNING))
-        {
-            self.crowding.count(&entry.profile);
+        // These take room too: what others certified, and what we accepted before a restart.
+        for (certified, descriptor) in held.unlisted(Some(body)) {
+            self.wait_for(descriptor, certified.height, Charge::default());
         }
-        let unlisted = self
-            .waiting
-            .values()
-            .filter(|waiting| body.entry(&waiting.profile.identity).is_none());
-        let newcomers: BTreeMap<_, _> = unlisted
-            .map(|waiting| (waiting.profile.identity, &waiting.profile))
+        let changes = self.waiting.values().map(|waiting| Change {
+            listed: body.entry(&waiting.profile.identity),
+            profile: &waiting.profile,
+            charge: waiting.charge,
+        });
+        let (retirements, changes): (Vec<_>, Vec<_>) =
+            changes.partition(|change| change.profile.standing == Standing::Retired);
+        let is_unlisted = |change: &&Change<'_>| change.listed.is_none();
+        self.unlisted_retirements = retirements.iter().filter(is_unlisted).count();
+        (self.budgets).advance(cx.network(), body, changes.iter().copied());
+
+        self.crowding = Crowding::new(self.budgets.rules());
+        let is_running = |entry: &&Entry| entry.flags.contains(Flags::RUNNING);
+        for entry in body.entries.iter().filter(is_running) {
+            let second = entry.profile.second_address();
+            self.crowding.count(entry.profile.address());
+            (self.crowding).count(second.filter(|_| entry.second_confirmed).map(Into::into));
+        }
+        let newcomers = changes.iter().filter(is_unlisted);
+        let newcomers: BTreeMap<_, _> = newcomers
+            .map(|change| (change.profile.identity.id(), change.profile.address()))
             .collect();
-        newcomers
-            .values()
-            .for_each(|profile| self.crowding.count(profile));
-        self.new_identities = newcomers.len();
+        (newcomers.into_values()).for_each(|address| self.crowding.count(address));
+    }
+}
+
+fn listed<'a>(cx: &'a Context, profile: &Profile) -> Option<&'a Entry> {
+    cx.newest_body()?.entry(&profile.identity)
+}
+
+/// A refusal, with the time when the next document will have refilled the budget. Each relay has
+/// its own moment in the half period after that, so that they don't all come back at once.
+fn over_budget(cx: &Context, id: Fingerprint, budget: OverBudget) -> UploadError {
+    let (schedule, now) = (cx.network().schedule(), cx.now.wall);
+    let round = schedule.round_at(now);
+    let is_open = cx.newest_period() < round && now < schedule.deadline(round);
+    let refilled = schedule.deadline(if is_open { round } else { round.next() });
+    let spread = schedule.length / 512 * u32::from(id.0[0]);
+    let longer = match budget {
+        OverBudget::Delta { .. } => Duration::ZERO,
+        OverBudget::Snapshot { .. } | OverBudget::List => schedule.length * PERIODS_FOR_ROOM,
+    };
+    UploadError::Budget {
+        budget,
+        wait: refilled.since(now) + spread + longer,
     }
 }
 

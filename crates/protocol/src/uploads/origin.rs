@@ -8,6 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use lanternway_format::{BatchHeader, MAX_BATCH_DESCRIPTORS, Period, Seat, SignedDescriptor};
+use lanternway_merge::budget::Part;
 
 use super::{
     Ledger, Target,
@@ -30,11 +31,16 @@ const MAX_OPEN_BATCHES_IN_A_ROUND: usize = 3;
 /// Uploads that may wait for probes.
 const MAX_PROBES: usize = 12_288;
 
+/// How long an upload waits for those of its neighbours before it is sent to another authority.
+const NEIGHBOURS_WAIT: Duration = Duration::from_secs(4);
+
 #[derive(Default)]
 pub(crate) struct Origin {
     unchecked: Vec<Upload>,
     probing: BTreeMap<Target, Vec<Upload>>,
     probes: usize,
+    /// Those that wait for their neighbours' uploads, and whether each has been probed.
+    deferred: VecDeque<(Upload, bool)>,
     /// Those that needed no probe, and those that did: peers answer the first kind at once.
     queues: [Queue; 2],
     tickets: Tickets,
@@ -51,12 +57,17 @@ struct Queue {
 struct Upload {
     ticket: u64,
     descriptor: SignedDescriptor,
+    deferred_until: Option<Duration>,
 }
 
 impl Origin {
     pub fn handle_upload(&mut self, cx: &mut Context, ticket: u64, bytes: Bytes) {
         match SignedDescriptor::parse(bytes) {
-            Ok(descriptor) => self.unchecked.push(Upload { ticket, descriptor }),
+            Ok(descriptor) => self.unchecked.push(Upload {
+                ticket,
+                descriptor,
+                deferred_until: None,
+            }),
             Err(error) => refuse(cx, ticket, error.into()),
         }
     }
@@ -104,10 +115,25 @@ impl Origin {
             }
         }
         self.receipts.tick(cx, &mut self.tickets, next);
+        self.resume(cx, ledger);
         for probed in [false, true] {
             while let Some(descriptors) = self.next_batch(cx, probed) {
                 self.open_batch(cx, ledger, standing, descriptors, probed);
             }
+        }
+    }
+
+    /// Takes up the deferred uploads again, once some that they waited for are over.
+    fn resume(&mut self, cx: &mut Context, ledger: &mut Ledger) {
+        if ledger.settle(|digest| self.tickets.is_waiting(digest)) {
+            for (upload, probed) in mem::take(&mut self.deferred) {
+                self.admit(cx, ledger, upload, probed);
+            }
+        }
+        while let Some((late, _)) = (self.deferred)
+            .pop_front_if(|(upload, _)| upload.deferred_until.is_some_and(|until| cx.is_due(until)))
+        {
+            refuse(cx, late.ticket, UploadError::Full);
         }
     }
 
@@ -140,7 +166,7 @@ impl Origin {
         )
     }
 
-    fn admit(&mut self, cx: &mut Context, ledger: &mut Ledger, upload: Upload, probed: bool) {
+    fn admit(&mut self, cx: &mut Context, ledger: &mut Ledger, mut upload: Upload, probed: bool) {
         let verdict = if self.probes >= MAX_PROBES
             && cx
                 .newest_body()
@@ -148,7 +174,7 @@ impl Origin {
         {
             Err(UploadError::Full)
         } else {
-            ledger.admit(cx, &upload.descriptor, probed)
+            ledger.admit(cx, &upload.descriptor, probed, Part::Origin)
         };
         match verdict {
             Ok(Admitted::Now) => {
@@ -161,6 +187,12 @@ impl Origin {
                         .ready
                         .push_back((upload.descriptor, until));
                 }
+            }
+            Ok(Admitted::AfterNeighbours) => {
+                upload
+                    .deferred_until
+                    .get_or_insert(cx.after(NEIGHBOURS_WAIT));
+                self.deferred.push_back((upload, probed));
             }
             Ok(Admitted::AfterProbe(_)) if self.probes >= 2 * MAX_PROBES => {
                 refuse(cx, upload.ticket, UploadError::Full)

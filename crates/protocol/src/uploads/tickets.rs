@@ -48,6 +48,10 @@ impl Tickets {
         }
     }
 
+    pub fn is_waiting(&self, descriptor: &Digest) -> bool {
+        self.waiting.contains_key(descriptor)
+    }
+
     pub fn take(&mut self, descriptor: Digest) -> Vec<u64> {
         self.waiting.remove(&descriptor).unwrap_or_default()
     }

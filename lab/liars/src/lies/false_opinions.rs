@@ -23,6 +23,7 @@ impl Behaviour for FalseOpinions {
                     known: Flags::all(),
                     set: Flags::BAD_EXIT,
                     weight: Some(number),
+                    second_answers: Some(number != 0),
                 };
                 vote.listed.fill(lie);
                 vote.newcomers

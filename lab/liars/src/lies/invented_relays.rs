@@ -93,6 +93,7 @@ fn invent(cabal: &mut Cabal) -> Option<(Certificate, Newcomer)> {
         known: Flags::all(),
         set: !Flags::BAD_EXIT,
         weight: Some(1_000_000),
+        second_answers: Some(true),
     };
     let newcomer = Newcomer {
         identity: key.public(),

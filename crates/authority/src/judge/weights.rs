@@ -1,0 +1,207 @@
+//! What an entry's own word is worth: it grows with age, and is capped by prefix.
+
+use std::{collections::BTreeMap, net::SocketAddr};
+
+use lanternway_format::{
+    Flags,
+    admission::{
+        Prefix, Width,
+        params::{FULL_WEIGHT_AGE, Rules},
+    },
+};
+use lanternway_merge::position_totals;
+
+/// What a newcomer's word is worth, in kB/s.
+const FIRST_WEIGHT: u32 = 20;
+
+/// How often that doubles before the entry is of age. Each step costs every client a few bytes.
+const DOUBLINGS: u64 = 9;
+
+/// A cap changes the totals that the caps are shares of. This many passes settle them.
+const PASSES: usize = 12;
+
+/// The most that an entry of this age gets on its own word, where `cap` is the most at any age.
+pub fn earned(rules: &Rules, age: u32, cap: u32) -> u32 {
+    let full_age = rules.get(FULL_WEIGHT_AGE);
+    if age >= full_age {
+        return cap;
+    }
+    cap.min(FIRST_WEIGHT << (u64::from(age) * DOUBLINGS / u64::from(full_age)))
+}
+
+/// The most that a prefix gets of a position on its entries' own word.
+#[derive(Clone, Copy)]
+pub struct Shares {
+    width: Width,
+    all: f64,
+    /// For those that aren't of age.
+    young: f64,
+}
+
+impl Shares {
+    /// Each is a little under what is promised, since flags move while the votes are cast.
+    pub const RELAYS: &[Self] = &[Self {
+        width: Width::Wide,
+        all: 0.14,
+        young: 0.04,
+    }];
+    pub const CACHES: &[Self] = &[
+        Self {
+            width: Width::Narrow,
+            all: 0.028,
+            young: 0.028,
+        },
+        Self {
+            width: Width::Wide,
+            all: 0.09,
+            young: 0.09,
+        },
+    ];
+}
+
+/// One entry's claim to weight.
+#[derive(Clone, Copy, Debug)]
+pub struct Claim {
+    /// What it would get without its neighbours.
+    pub wanted: u32,
+    /// Its weight in the parent.
+    pub listed: u32,
+    pub basis: Basis,
+    /// Its first address, and its second if clients know it.
+    pub addresses: [Option<SocketAddr>; 2],
+    /// Its flags, if it is in use. Only then does it add to what the shares are of.
+    pub in_use: Option<Flags>,
+    /// Whether it may be a guard, a middle and an exit in the next document, running or not.
+    pub positions: [bool; 3],
+}
+
+/// What a claim rests on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Basis {
+    /// A scanner's word, which no prefix caps.
+    Measured,
+    Old,
+    Young,
+}
+
+/// The weight for each claim. `totals` gives the weight in each position of a path.
+pub fn share_out(claims: &[Claim], limits: &[Shares], totals: Totals) -> Vec<u32> {
+    let groupings: Vec<_> = (limits.iter())
+        .map(|shares| Grouping::new(claims, *shares))
+        .collect();
+    let mut scales = vec![1.0; claims.len()];
+    for _ in 0..PASSES {
+        let totals = totals(claims, &scales);
+        let before = std::mem::replace(&mut scales, vec![1.0; claims.len()]);
+        for grouping in &groupings {
+            grouping.limit(claims, totals, &mut scales);
+        }
+        if scales == before {
+            break;
+        }
+    }
+    claims.iter().zip(scales).map(steady).collect()
+}
+
+/// A capped weight would follow every change of the totals, at every client's expense. So it aims
+/// a little low, and stays while it is near.
+fn steady((claim, scale): (&Claim, f64)) -> u32 {
+    let most = f64::from(claim.wanted) * scale;
+    if scale >= 1.0 {
+        claim.wanted
+    } else if (0.7 * most..=most).contains(&claim.listed.into()) {
+        claim.listed
+    } else {
+        ((0.85 * most) as u32).max(claim.wanted.min(1))
+    }
+}
+
+pub type Totals = fn(&[Claim], &[f64]) -> [f64; 3];
+
+pub fn relay_totals(claims: &[Claim], scales: &[f64]) -> [f64; 3] {
+    let weights = in_use(claims, scales).map(|(flags, weight)| (flags, weight as u32));
+    position_totals(weights).map(|total| total as f64)
+}
+
+/// Caches have one position.
+pub fn cache_totals(claims: &[Claim], scales: &[f64]) -> [f64; 3] {
+    [in_use(claims, scales).map(|(_, weight)| weight).sum(); 3]
+}
+
+fn in_use(claims: &[Claim], scales: &[f64]) -> impl Iterator<Item = (Flags, f64)> {
+    let weights = claims.iter().zip(scales);
+    weights.filter_map(|(claim, scale)| Some((claim.in_use?, f64::from(claim.wanted) * scale)))
+}
+
+/// The unmeasured claims, by the prefixes of their addresses.
+struct Grouping {
+    shares: Shares,
+    /// Each prefix's claims, by index.
+    groups: Vec<Vec<usize>>,
+    /// What the median prefix wants. A network on few prefixes can't hold each to a small share,
+    /// and trying would take every weight to nothing, so old entries keep this much.
+    ordinary: f64,
+}
+
+impl Grouping {
+    fn new(claims: &[Claim], shares: Shares) -> Self {
+        let mut groups = BTreeMap::<Prefix, Vec<usize>>::new();
+        for (index, claim) in claims.iter().enumerate() {
+            if claim.basis == Basis::Measured {
+                continue;
+            }
+            for address in claim.addresses.iter().flatten() {
+                let prefix = Prefix::of(address.ip(), shares.width);
+                groups.entry(prefix).or_default().push(index);
+            }
+        }
+        let groups: Vec<_> = groups.into_values().collect();
+        Self {
+            shares,
+            ordinary: median(claims, &groups),
+            groups,
+        }
+    }
+
+    /// Lowers the scales of the claims whose prefix has more than its share. The old are served
+    /// first, so that newcomers take nothing from their neighbours.
+    fn limit(&self, claims: &[Claim], totals: [f64; 3], scales: &mut [f64]) {
+        for group in &self.groups {
+            for (position, total) in totals.into_iter().enumerate() {
+                // A position that nobody fills has no shares to keep.
+                if total == 0.0 {
+                    continue;
+                }
+                let mut room = (self.shares.all * total).max(self.ordinary);
+                for basis in [Basis::Old, Basis::Young] {
+                    if basis == Basis::Young {
+                        room = room.min(self.shares.young * total);
+                    }
+                    let is_in = |index: &&usize| {
+                        claims[**index].basis == basis && claims[**index].positions[position]
+                    };
+                    let weight = |index: &usize| f64::from(claims[*index].wanted) * scales[*index];
+                    let wanted: f64 = group.iter().filter(is_in).map(weight).sum();
+                    if wanted > room {
+                        for index in group.iter().filter(is_in) {
+                            scales[*index] *= room / wanted;
+                        }
+                    }
+                    room = (room - wanted).max(0.0);
+                }
+            }
+        }
+    }
+}
+
+fn median(claims: &[Claim], groups: &[Vec<usize>]) -> f64 {
+    let old = |group: &Vec<usize>| {
+        let claims = group.iter().map(|index| &claims[*index]);
+        let old = claims.filter(|claim| claim.basis == Basis::Old);
+        old.map(|claim| u64::from(claim.wanted)).sum::<u64>()
+    };
+    let mut sums: Vec<_> = groups.iter().map(old).filter(|sum| *sum > 0).collect();
+    sums.sort_unstable();
+    let middle = sums.len().saturating_sub(1) / 2;
+    sums.get(middle).map_or(0.0, |sum| *sum as f64)
+}

@@ -1,0 +1,191 @@
+//! What an entry costs clients, in bytes of a delta or a snapshot.
+//!
+//! The figures are upper estimates of what the codec spends on values that can't be guessed. They
+//! are part of the merge's rules, so they don't follow the codec from one version to the next.
+
+use std::collections::{HashMap, HashSet};
+
+use lanternway_format::{
+    Allowance, Entry, ExitPolicy, Fingerprint, Profile, Word,
+    admission::{
+        Prefix,
+        params::{ALLOWANCE_BYTES, ALLOWANCE_DOCUMENTS, Rules},
+    },
+};
+
+/// An id, an onion key, a weight, flags, and a reference to each shared value.
+const ENTRY_BYTES: u32 = 16 + 32 + 8;
+const KEY_BYTES: u32 = 32;
+const IPV4_BYTES: u32 = 6;
+pub(crate) const IPV6_BYTES: u32 = 18;
+/// Saying which entry has changed.
+const POSITION_BYTES: u32 = 2;
+/// Any upload can move a weight or a flag.
+const LEAST_CHANGE_BYTES: u32 = POSITION_BYTES + 1;
+/// Naming a value that the list already holds.
+const REFERENCE_BYTES: u32 = 2;
+
+/// A value that is spelled out once, however many entries have it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Shared {
+    Policy(ExitPolicy),
+    Version(Word),
+    Family(Option<Fingerprint>),
+}
+
+impl Shared {
+    fn of(profile: &Profile) -> [Self; 3] {
+        [
+            Self::Policy(profile.policy.clone()),
+            Self::Version(profile.version.clone()),
+            Self::Family(profile.family.map(|family| family.id())),
+        ]
+    }
+
+    fn bytes(&self) -> u32 {
+        match self {
+            Self::Policy(policy) => policy.as_str().len() as u32 / 2,
+            Self::Version(version) => version.as_str().len() as u32 + 1,
+            Self::Family(family) => family.map_or(0, |id| id.0.len() as u32),
+        }
+    }
+}
+
+/// The shared values of some entries.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Vocabulary(HashSet<Shared>);
+
+impl Vocabulary {
+    pub fn of(entries: &[Entry]) -> Self {
+        let shared = entries.iter().flat_map(|entry| Shared::of(&entry.profile));
+        Self(shared.collect())
+    }
+
+    /// What a delta from these entries spends on a profile that is new, or replaces `old`. A second
+    /// address isn't in it, since the merge rations those itself.
+    pub fn delta_bytes(&self, old: Option<&Profile>, new: &Profile) -> u32 {
+        // To the codec, an entry in another role may be a new one.
+        let Some(old) = old.filter(|old| old.role == new.role) else {
+            return entry_bytes(new) + self.spelling_bytes(new);
+        };
+        let shared = Shared::of(old).into_iter().zip(Shared::of(new));
+        let changed = shared.filter(|(old, new)| old != new);
+        let shared = changed.map(|(_, new)| REFERENCE_BYTES + self.spelling(&new));
+        let when = |changed: bool, bytes: u32| if changed { bytes } else { 0 };
+        let fields = when(old.onion_key != new.onion_key, KEY_BYTES)
+            + when(old.address() != new.address(), address_bytes(new))
+            + shared.sum::<u32>();
+        (POSITION_BYTES + fields).max(LEAST_CHANGE_BYTES)
+    }
+
+    fn spelling_bytes(&self, profile: &Profile) -> u32 {
+        let shared = Shared::of(profile);
+        shared.iter().map(|value| self.spelling(value)).sum()
+    }
+
+    fn spelling(&self, value: &Shared) -> u32 {
+        if self.0.contains(value) {
+            0
+        } else {
+            value.bytes()
+        }
+    }
+}
+
+fn address_bytes(profile: &Profile) -> u32 {
+    profile.ipv4.map_or(IPV6_BYTES, |_| IPV4_BYTES)
+}
+
+fn entry_bytes(profile: &Profile) -> u32 {
+    ENTRY_BYTES + address_bytes(profile)
+}
+
+/// The prefixes that pay for a profile: those of the address on which it is admitted.
+pub(crate) fn prefixes(profile: &Profile) -> impl Iterator<Item = Prefix> + use<> {
+    let address = profile.address().into_iter();
+    address.flat_map(|address| Prefix::budgeted(address.ip()))
+}
+
+/// An entry's allowance once it has paid `bytes` for a new profile, if it may and can. It is kept
+/// for new keys and addresses, so that routine uploads never use it up.
+pub(crate) fn draw_allowance(
+    rules: &Rules,
+    entry: &Entry,
+    new: &Profile,
+    bytes: u32,
+) -> Option<Allowance> {
+    let old = &entry.profile;
+    let is_urgent = old.onion_key != new.onion_key || old.address() != new.address();
+    let Allowance { spent_bytes, since } = allowance(rules, entry);
+    let spent_bytes = spent_bytes.saturating_add(bytes);
+    (is_urgent && spent_bytes <= rules.get(ALLOWANCE_BYTES))
+        .then_some(Allowance { spent_bytes, since })
+}
+
+/// What an entry has spent of its allowance, as of the next document.
+pub fn allowance(rules: &Rules, entry: &Entry) -> Allowance {
+    let Allowance { spent_bytes, since } = entry.allowance;
+    let passed = rules.height().saturating_sub(since);
+    if spent_bytes > 0 && passed < rules.get(ALLOWANCE_DOCUMENTS).into() {
+        return entry.allowance;
+    }
+    Allowance {
+        spent_bytes: 0,
+        since: rules.height(),
+    }
+}
+
+/// What each prefix takes in a snapshot. Each pays for every shared value that it uses, as it
+/// would have to if the others left.
+#[derive(Clone, Debug, Default)]
+pub struct Footprint(HashMap<Prefix, (u32, Vocabulary)>);
+
+impl Footprint {
+    /// That of a list.
+    pub fn of(entries: &[Entry]) -> Self {
+        let mut footprint = Self::default();
+        for entry in entries {
+            footprint.add(None, &entry.profile);
+            let second = entry.profile.second_address();
+            if let Some(second) = second.filter(|_| entry.second_confirmed) {
+                footprint.add_second(Prefix::budgeted((*second.ip()).into()));
+            }
+        }
+        footprint
+    }
+
+    /// The bytes that a prefix takes.
+    pub fn bytes(&self, prefix: Prefix) -> u32 {
+        self.0.get(&prefix).map_or(0, |(bytes, _)| *bytes)
+    }
+
+    /// How many more one of a profile's prefixes would take with it, in place of `old`.
+    pub(crate) fn growth(&self, prefix: Prefix, old: Option<&Profile>, new: &Profile) -> u32 {
+        // A second address counts here from the moment it is claimed, so that it can't be added
+        // to a full prefix's entries afterwards.
+        let whole = |profile: &Profile| {
+            entry_bytes(profile) + profile.second_address().map_or(0, |_| IPV6_BYTES)
+        };
+        let stays = old.filter(|old| prefixes(old).any(|had| had == prefix));
+        let spelling = match self.0.get(&prefix) {
+            Some((_, vocabulary)) => vocabulary.spelling_bytes(new),
+            None => Vocabulary::default().spelling_bytes(new),
+        };
+        whole(new).saturating_sub(stays.map_or(0, whole)) + spelling
+    }
+
+    pub(crate) fn add(&mut self, old: Option<&Profile>, new: &Profile) {
+        for prefix in prefixes(new) {
+            let growth = self.growth(prefix, old, new);
+            let (bytes, vocabulary) = self.0.entry(prefix).or_default();
+            *bytes += growth;
+            vocabulary.0.extend(Shared::of(new));
+        }
+    }
+
+    pub(crate) fn add_second(&mut self, prefixes: [Prefix; 2]) {
+        for prefix in prefixes {
+            self.0.entry(prefix).or_default().0 += IPV6_BYTES;
+        }
+    }
+}

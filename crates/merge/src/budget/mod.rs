@@ -1,0 +1,300 @@
+//! What each range of addresses may add to deltas and snapshots, as one authority counts it.
+//!
+//! Budgets are checked when an upload is admitted, never in the merge: what is acknowledged is
+//! always listed. With two liars a certificate needs only four of seven honest acceptances, so the
+//! network as a whole can admit 7/4 of what each authority does. The defaults leave room for that.
+
+pub(crate) mod cost;
+pub(crate) mod size;
+
+use std::collections::HashMap;
+
+use lanternway_format::{
+    Body, Entry, Network, Profile, Standing,
+    admission::{
+        Prefix, Width,
+        params::{self, Param, Rules, UNLIMITED},
+    },
+};
+
+pub use cost::{Footprint, allowance};
+use {cost::Vocabulary, size::Size};
+
+/// The budgets of one width of prefix.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs, reason = "the parameters explain themselves")]
+pub struct Limits {
+    pub burst: Param,
+    pub rate: Param,
+    pub snapshot: Param,
+}
+
+impl Limits {
+    /// Those that apply to a prefix.
+    pub fn of(prefix: Prefix) -> Self {
+        match prefix.width() {
+            Width::Host | Width::Narrow => Self {
+                burst: params::NARROW_BURST,
+                rate: params::NARROW_RATE,
+                snapshot: params::NARROW_SNAPSHOT,
+            },
+            Width::Wide => Self {
+                burst: params::WIDE_BURST,
+                rate: params::WIDE_RATE,
+                snapshot: params::WIDE_SNAPSHOT,
+            },
+        }
+    }
+}
+
+/// Who pays for an upload's bytes in a delta. Either part, or both, is zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Charge {
+    /// Paid by each of its prefixes.
+    pub prefix_bytes: u32,
+    /// Paid by its entry's own allowance.
+    pub allowance_bytes: u32,
+}
+
+/// A profile that would replace an entry, or be a new one.
+#[derive(Clone, Copy, Debug)]
+pub struct Change<'a> {
+    /// Its entry in the newest document.
+    pub listed: Option<&'a Entry>,
+    /// The new profile.
+    pub profile: &'a Profile,
+    /// From [`Budgets::price`].
+    pub charge: Charge,
+}
+
+impl Change<'_> {
+    /// The prefixes that pay for it.
+    pub fn prefixes(&self) -> impl Iterator<Item = Prefix> + use<> {
+        cost::prefixes(self.profile)
+    }
+
+    fn old(&self) -> Option<&Profile> {
+        self.listed.map(|entry| &entry.profile)
+    }
+
+    fn growth(&self) -> Size {
+        // An idle entry may be dropped, and its room taken, while this waits to be listed.
+        let lasting = self.listed.filter(|entry| entry.idle_since.is_none());
+        Size::growth(lasting.map(|entry| &entry.profile), self.profile)
+    }
+}
+
+/// An authority's part in an upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Part {
+    /// It took the upload from the relay. It stops a little short of each budget, so that what
+    /// several origins pass on at the same moment still fits at all their peers. Otherwise each
+    /// would fill its budget with uploads that too few others accept.
+    Origin,
+    /// It was asked by the origin.
+    Peer,
+}
+
+/// One authority's accounts.
+#[derive(Clone, Debug)]
+pub struct Budgets {
+    rules: Rules,
+    vocabulary: Vocabulary,
+    /// These two count what is listed and what waits to be.
+    footprint: Footprint,
+    size: Size,
+    accounts: HashMap<Prefix, Account>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Account {
+    /// Each document takes the prefix's rate off this.
+    spent_bytes: u32,
+    /// Accepted and not yet listed. A liar can hold certificates back, and bring them all at once.
+    waiting_bytes: u32,
+}
+
+impl Budgets {
+    /// The accounts of a network with no document.
+    pub fn new(network: &Network) -> Self {
+        Self {
+            rules: Rules::after(network, None),
+            vocabulary: Vocabulary::default(),
+            footprint: Footprint::default(),
+            size: Size::default(),
+            accounts: HashMap::new(),
+        }
+    }
+
+    /// The rules for the next document.
+    pub fn rules(&self) -> &Rules {
+        &self.rules
+    }
+
+    /// Moves on to a newer document, beside which these accepted uploads still wait.
+    pub fn advance<'a>(
+        &mut self,
+        network: &Network,
+        body: &Body,
+        waiting: impl IntoIterator<Item = Change<'a>>,
+    ) {
+        let rules = Rules::after(network, Some(body));
+        let documents = rules.height().saturating_sub(self.rules.height());
+        let documents = u32::try_from(documents).unwrap_or(u32::MAX);
+        self.accounts.retain(|prefix, account| {
+            let earned = rules
+                .get(Limits::of(*prefix).rate)
+                .saturating_mul(documents);
+            *account = Account {
+                spent_bytes: account.spent_bytes.saturating_sub(earned),
+                waiting_bytes: 0,
+            };
+            account.spent_bytes > 0
+        });
+        self.rules = rules;
+        self.vocabulary = Vocabulary::of(&body.entries);
+        self.footprint = Footprint::of(&body.entries);
+        self.size = Size::of(&body.entries);
+        waiting.into_iter().for_each(|change| self.hold(change));
+    }
+
+    /// Prices a profile, beside the same relay's earlier ones that wait to be listed.
+    pub fn price<'a>(
+        &self,
+        listed: Option<&'a Entry>,
+        earlier: &[(&Profile, Charge)],
+        profile: &'a Profile,
+    ) -> Change<'a> {
+        let old = listed.map(|entry| &entry.profile);
+        // Any of them may be the one that this replaces.
+        let replaced = earlier.iter().map(|(profile, _)| Some(*profile));
+        let prices = (replaced.chain([old])).map(|old| self.vocabulary.delta_bytes(old, profile));
+        let bytes = prices.max().unwrap_or(0);
+        let drawn: u32 = earlier.iter().map(|(_, paid)| paid.allowance_bytes).sum();
+        let is_own = listed.is_some_and(|entry| {
+            cost::draw_allowance(&self.rules, entry, profile, drawn + bytes).is_some()
+        });
+        let only_leaves = old.is_some_and(|old| {
+            (old.standing, profile.standing) == (Standing::Active, Standing::Leaving)
+                && bytes == self.vocabulary.delta_bytes(Some(old), old)
+        });
+        let mut charge = Charge::default();
+        if is_own {
+            charge.allowance_bytes = bytes;
+        } else if !only_leaves && !self.rules.is_founding() {
+            charge.prefix_bytes = bytes;
+        }
+        Change {
+            listed,
+            profile,
+            charge,
+        }
+    }
+
+    /// Whether every budget has room for a change.
+    pub fn check(&self, change: Change<'_>, part: Part) -> Result<(), OverBudget> {
+        if !self.size.has_room(change.growth(), Size::ADMITTED) {
+            return Err(OverBudget::List);
+        }
+        change.prefixes().try_for_each(|prefix| {
+            self.check_snapshot(prefix, change, part)?;
+            self.check_delta(prefix, change.charge.prefix_bytes, part)
+        })
+    }
+
+    fn check_snapshot(
+        &self,
+        prefix: Prefix,
+        change: Change<'_>,
+        part: Part,
+    ) -> Result<(), OverBudget> {
+        let param = Limits::of(prefix).snapshot;
+        let (limit, taken) = (self.rules.get(param), self.footprint.bytes(prefix));
+        let bytes = self.footprint.growth(prefix, change.old(), change.profile);
+        let is_own = change.charge.allowance_bytes > 0;
+        let stays = change
+            .old()
+            .into_iter()
+            .flat_map(cost::prefixes)
+            .any(|had| had == prefix);
+        // A thirtieth more is kept for listed relays that move in, so that newcomers can't keep
+        // them out. It has an end, or relays admitted elsewhere could fill any prefix.
+        let most = limit.saturating_add(if is_own { limit / 30 } else { 0 });
+        let most = most - if part == Part::Origin { limit / 100 } else { 0 };
+        if bytes == 0 || is_own && stays || taken + bytes <= most {
+            return Ok(());
+        }
+        Err(OverBudget::Snapshot {
+            prefix,
+            param: param.name,
+            limit,
+        })
+    }
+
+    fn check_delta(&self, prefix: Prefix, bytes: u32, part: Part) -> Result<(), OverBudget> {
+        let Limits { burst, rate, .. } = Limits::of(prefix);
+        let burst = self.rules.get(burst);
+        let kept = if part == Part::Origin { burst / 4 } else { 0 };
+        let left = self.left(prefix).saturating_sub(kept);
+        if bytes <= left {
+            return Ok(());
+        }
+        Err(OverBudget::Delta {
+            prefix,
+            bytes,
+            left,
+            param: rate.name,
+            rate: self.rules.get(rate),
+        })
+    }
+
+    /// How many more bytes a prefix may add to the next delta.
+    pub fn left(&self, prefix: Prefix) -> u32 {
+        let account = self.accounts.get(&prefix).copied().unwrap_or_default();
+        match self.rules.get(Limits::of(prefix).burst) {
+            UNLIMITED => UNLIMITED,
+            burst => burst.saturating_sub(account.spent_bytes.max(account.waiting_bytes)),
+        }
+    }
+
+    /// Books an accepted change.
+    pub fn spend(&mut self, change: Change<'_>) {
+        self.hold(change);
+        for prefix in change.prefixes() {
+            let spent = &mut self.accounts.entry(prefix).or_default().spent_bytes;
+            *spent = spent.saturating_add(change.charge.prefix_bytes);
+        }
+    }
+
+    fn hold(&mut self, change: Change<'_>) {
+        self.size = self.size.plus(change.growth());
+        self.footprint.add(change.old(), change.profile);
+        for prefix in change.prefixes() {
+            self.accounts.entry(prefix).or_default().waiting_bytes += change.charge.prefix_bytes;
+        }
+    }
+}
+
+/// Which budget has no room for an upload.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message names its fields")]
+pub enum OverBudget {
+    #[error(
+        "{prefix} has used its budget for changes to the list: this upload costs clients {bytes} bytes, {left} are left, and each period brings {rate} more ({param})"
+    )]
+    Delta {
+        prefix: Prefix,
+        bytes: u32,
+        left: u32,
+        param: &'static str,
+        rate: u32,
+    },
+    #[error("{prefix} has used its budget of {limit} bytes in the whole list ({param})")]
+    Snapshot {
+        prefix: Prefix,
+        param: &'static str,
+        limit: u32,
+    },
+    #[error("the list is as large as its readers can safely take, until other entries leave it")]
+    List,
+}

@@ -1,0 +1,69 @@
+//! How near a list is to the limits of those who read it.
+
+use lanternway_format::{
+    Entry, Profile,
+    limits::{self, MAX_ANNEX_BYTES, MAX_DOCUMENT_BYTES, MAX_ENTRIES},
+};
+
+/// Some entries, at the most that votes can make of them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Size {
+    entries: usize,
+    document_bytes: usize,
+    annex_bytes: usize,
+}
+
+impl Size {
+    /// What every reader takes, less room for the other lines and the retired keys.
+    pub const READABLE: Self = Self {
+        entries: MAX_ENTRIES,
+        document_bytes: MAX_DOCUMENT_BYTES / 8 * 7,
+        annex_bytes: MAX_ANNEX_BYTES / 8 * 7,
+    };
+
+    /// Where each authority stops. A certificate needs only four of seven honest acceptances, so
+    /// together they can admit 7/4 of this, which is still [`Self::READABLE`].
+    pub const ADMITTED: Self = Self {
+        entries: MAX_ENTRIES / 2,
+        document_bytes: MAX_DOCUMENT_BYTES / 2,
+        annex_bytes: MAX_ANNEX_BYTES / 2,
+    };
+
+    pub fn of(entries: &[Entry]) -> Self {
+        let add = |size: Self, entry: &Entry| size.plus(Self::growth(None, &entry.profile));
+        entries.iter().fold(Self::default(), add)
+    }
+
+    /// What a profile adds, in place of `old`. Nothing is freed until a document shows it.
+    pub fn growth(old: Option<&Profile>, new: &Profile) -> Self {
+        let (before, after) = (
+            old.map_or((0, 0), limits::entry_bytes),
+            limits::entry_bytes(new),
+        );
+        Self {
+            entries: old.is_none().into(),
+            document_bytes: after.0.saturating_sub(before.0),
+            annex_bytes: after.1.saturating_sub(before.1),
+        }
+    }
+
+    pub fn plus(self, more: Self) -> Self {
+        Self {
+            entries: self.entries + more.entries,
+            document_bytes: self.document_bytes + more.document_bytes,
+            annex_bytes: self.annex_bytes + more.annex_bytes,
+        }
+    }
+
+    /// Whether it can grow by this much. What doesn't grow always fits.
+    pub fn has_room(self, growth: Self, limit: Self) -> bool {
+        let fits = |now: usize, more: usize, limit: usize| more == 0 || now + more <= limit;
+        fits(self.entries, growth.entries, limit.entries)
+            && fits(
+                self.document_bytes,
+                growth.document_bytes,
+                limit.document_bytes,
+            )
+            && fits(self.annex_bytes, growth.annex_bytes, limit.annex_bytes)
+    }
+}

@@ -1,0 +1,230 @@
+//! The budgets of a real network, and whether their prices cover what the codec spends.
+
+mod world;
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use lanternway_format::{Body, Entry, Network, Profile, PublicKey, Standing, testing};
+use lanternway_merge::budget::{Budgets, Change, Charge, OverBudget, Part};
+use world::World;
+
+/// One authority, whose every accepted upload is in the next document.
+struct Desk {
+    world: World,
+    body: Body,
+    budgets: Budgets,
+    accepted: Vec<(Profile, Charge)>,
+}
+
+impl Desk {
+    /// A founded network with these relays.
+    fn new(profiles: impl IntoIterator<Item = Profile>) -> Self {
+        let world = World::new(
+            profiles
+                .into_iter()
+                .map(Entry::new)
+                .chain([testing::entry(u32::MAX >> 9)]),
+        );
+        let mut desk = Self {
+            body: Body {
+                height: 100,
+                ..Body::clone(world.parent.unverified_body())
+            },
+            budgets: Budgets::new(&world.test.network),
+            accepted: Vec::new(),
+            world,
+        };
+        desk.publish();
+        desk
+    }
+
+    fn network(&self) -> &Network {
+        &self.world.test.network
+    }
+
+    fn upload(&mut self, profile: Profile) -> Result<Charge, OverBudget> {
+        let change = (self.budgets).price(self.body.entry(&profile.identity), &[], &profile);
+        self.budgets.check(change, Part::Origin)?;
+        self.budgets.spend(change);
+        let charge = change.charge;
+        self.accepted.push((profile, charge));
+        Ok(charge)
+    }
+
+    /// Uploads newcomers until one is refused. Returns how many were not, and why.
+    fn fill(&mut self, next: &mut u32, profile: impl Fn(u32) -> Profile) -> (usize, OverBudget) {
+        for count in 0.. {
+            if let Err(refusal) = self.upload(profile(*next)) {
+                return (count, refusal);
+            }
+            *next += 1;
+        }
+        unreachable!()
+    }
+
+    fn publish(&mut self) {
+        let entries = &mut self.body.entries;
+        let accepted = self
+            .accepted
+            .drain(..)
+            .map(|(profile, _)| Entry::new(profile));
+        entries.splice(..0, accepted);
+        entries.sort_by_key(Entry::id);
+        entries.dedup_by_key(|entry| entry.id());
+        self.body.height += 1;
+        (self.budgets).advance(&self.world.test.network, &self.body, []);
+    }
+}
+
+/// Relay `number`, in 127.`wide`.`narrow`.0/24.
+fn relay(number: u32, wide: u8, narrow: u8) -> Profile {
+    let ip = Ipv4Addr::new(127, wide, narrow, number as u8);
+    Profile {
+        ipv4: Some(SocketAddrV4::new(ip, 9001)),
+        ..testing::entry(number).profile
+    }
+}
+
+fn rekeyed(mut profile: Profile) -> Profile {
+    profile.onion_key = PublicKey(profile.onion_key.0.map(|byte| !byte));
+    profile
+}
+
+#[test]
+fn three_hundred_newcomers_in_one_narrow_prefix_are_listed_within_21_documents() {
+    let (mut desk, mut next) = (Desk::new([]), 0);
+    for _ in 0..21 {
+        let (count, refusal) = desk.fill(&mut next, |number| relay(number, 5, 5));
+        assert!(count * 62 * 7 / 4 < 4000);
+        assert!(
+            refusal.to_string().starts_with("127.5.5.0/24 has used"),
+            "{refusal}"
+        );
+        desk.publish();
+    }
+    assert!(next >= 300 && next * 62 * 7 / 4 < 21 * 2000, "{next}");
+}
+
+#[test]
+fn a_wide_prefix_has_a_budget_of_its_own_and_others_are_unaffected() {
+    let mut desk = Desk::new([]);
+    let (count, refusal) = desk.fill(&mut 0, |number| relay(number, 5, number as u8));
+    assert_eq!(count, 6300 / 62);
+    assert!(
+        refusal.to_string().contains("127.5.0.0/16")
+            && refusal.to_string().contains("wide-rate-bytes")
+    );
+    assert!(desk.upload(relay(9000, 6, 0)).is_ok());
+}
+
+#[test]
+fn uploads_that_a_liar_holds_back_keep_their_place_in_the_budget() {
+    let mut desk = Desk::new([]);
+    desk.fill(&mut 0, |number| relay(number, 5, 5));
+    desk.body.height += 10;
+    let waiting = desk.accepted.iter().map(|(profile, charge)| Change {
+        listed: None,
+        profile,
+        charge: *charge,
+    });
+    (desk.budgets).advance(&desk.world.test.network, &desk.body, waiting);
+    assert!(matches!(
+        desk.upload(relay(9000, 5, 5)),
+        Err(OverBudget::Delta { .. })
+    ));
+}
+
+#[test]
+fn a_listed_relay_changes_key_or_address_or_leaves_whatever_its_neighbours_upload() {
+    let listed = [
+        relay(9000, 5, 5),
+        relay(9001, 5, 5),
+        relay(9002, 6, 6),
+        relay(9003, 5, 5),
+    ];
+    let (mut desk, mut next) = (Desk::new(listed), 0);
+    while let (_, OverBudget::Delta { .. }) = desk.fill(&mut next, |number| relay(number, 5, 5)) {
+        desk.publish();
+    }
+    assert!((900..1000).contains(&next), "{next}");
+    let elsewhere = |number| Profile {
+        ipv4: relay(77, 5, 5).ipv4,
+        ..relay(number, 5, 5)
+    };
+    let leaving = Profile {
+        standing: Standing::Leaving,
+        ..relay(9003, 5, 5)
+    };
+    for profile in [
+        rekeyed(relay(9000, 5, 5)),
+        elsewhere(9001),
+        elsewhere(9002),
+        leaving,
+    ] {
+        assert_eq!(
+            desk.upload(profile).map(|charge| charge.prefix_bytes),
+            Ok(0)
+        );
+    }
+}
+
+#[test]
+fn relays_admitted_elsewhere_cannot_move_in_past_64_kilobytes() {
+    let mut desk = Desk::new((0..2000).map(|number| relay(number, number as u8, 0)));
+    let (count, refusal) = desk.fill(&mut 0, |number| relay(number, 5, 5));
+    assert!(matches!(refusal, OverBudget::Snapshot { .. }) && count * 62 < 64_000);
+}
+
+#[test]
+fn waiting_revisions_share_one_allowance() {
+    let old = relay(0, 5, 5);
+    let (desk, new) = (Desk::new([old.clone()]), rekeyed(old.clone()));
+    let listed = desk.body.entry(&old.identity);
+    let own = Charge {
+        prefix_bytes: 0,
+        allowance_bytes: 34,
+    };
+    assert_eq!(desk.budgets.price(listed, &[(&new, own)], &new).charge, own);
+    let third = desk
+        .budgets
+        .price(listed, &[(&new, own), (&new, own)], &new);
+    assert_eq!(
+        third.charge,
+        Charge {
+            prefix_bytes: 34,
+            allowance_bytes: 0
+        }
+    );
+}
+
+#[test]
+fn a_new_network_takes_everyone_at_once_but_stops_at_half_of_what_readers_take() {
+    let ports: Vec<_> = (0..169)
+        .map(|port| (10_000 + 2 * port).to_string())
+        .collect();
+    let policy: lanternway_format::ExitPolicy =
+        format!("accept:{}", ports.join(",")).parse().unwrap();
+    let mut desk = Desk::new([]);
+    desk.body.entries.clear();
+    desk.budgets = Budgets::new(desk.network());
+    let heavy = |number: u32| Profile {
+        policy: policy.clone(),
+        ..relay(number, (number / 500) as u8, 0)
+    };
+    let (count, refusal) = desk.fill(&mut 0, heavy);
+    assert_eq!(refusal, OverBudget::List);
+    let bytes = count * lanternway_format::limits::entry_bytes(&heavy(0)).0;
+    assert_eq!(
+        bytes.div_ceil(1 << 20),
+        lanternway_format::limits::MAX_DOCUMENT_BYTES >> 21
+    );
+
+    desk.publish();
+    assert!(desk.upload(rekeyed(heavy(0))).is_ok());
+    let longer = |number: u32| Profile {
+        version: "2".repeat(40).parse().unwrap(),
+        ..heavy(number * 200)
+    };
+    let grown = (1..80).find_map(|number| desk.upload(longer(number)).err());
+    assert_eq!(grown, Some(OverBudget::List));
+}

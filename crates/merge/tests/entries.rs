@@ -1,0 +1,249 @@
+//! How entries come and go: sanctions, leaving, retiring, second addresses and the list's size.
+
+mod world;
+
+use std::net::{Ipv4Addr, SocketAddrV4, SocketAddrV6};
+
+use lanternway_format::{
+    Body, Entry, Fingerprint, Flags, Profile, SignedDescriptor, Standing, UnverifiedDocument,
+    limits::{MAX_DOCUMENT_BYTES, MAX_RETIRED},
+    testing,
+};
+use lanternway_merge::{Opinion, Vote};
+use world::{UP, World, newcomer};
+
+impl World {
+    /// Moves on with six votes that hold this opinion of everything.
+    fn step(&mut self, opinion: Opinion, uploads: &[&SignedDescriptor]) {
+        self.step_with(&[opinion; 6], uploads);
+    }
+
+    fn step_with(&mut self, opinions: &[Opinion], uploads: &[&SignedDescriptor]) {
+        let mut newcomers: Vec<_> = uploads.iter().map(|upload| newcomer(upload)).collect();
+        newcomers.sort_by_key(|newcomer| newcomer.identity);
+        let vote = |opinion: &Opinion| Vote {
+            newcomers: newcomers.clone(),
+            ..self.vote(vec![*opinion; self.entries().len()])
+        };
+        let votes: Vec<_> = opinions.iter().map(vote).collect();
+        let uploads: Vec<_> = (uploads.iter().map(|each| (self.body().height, *each))).collect();
+        self.parent = UnverifiedDocument::new(self.merge(&votes, &uploads), Vec::new());
+    }
+
+    fn body(&self) -> &Body {
+        self.parent.unverified_body()
+    }
+
+    fn edit(&mut self, edit: impl FnOnce(&mut Body)) {
+        let mut body = self.body().clone();
+        edit(&mut body);
+        self.parent = UnverifiedDocument::new(body, Vec::new());
+    }
+
+    fn revise(&self, revision: u32, standing: Standing) -> SignedDescriptor {
+        self.upload(0, |profile| {
+            (profile.revision, profile.standing) = (revision, standing)
+        })
+    }
+
+    /// For how many more documents its one entry stays, unusable.
+    fn documents_until_dropped(&mut self, opinion: Opinion) -> usize {
+        let stays = |_: &usize| {
+            assert!(!self.entries()[0].is_usable());
+            self.step(opinion, &[]);
+            !self.entries().is_empty()
+        };
+        (0..100).take_while(stays).count() + 1
+    }
+}
+
+fn second(text: &str) -> Option<SocketAddrV6> {
+    Some(text.parse().unwrap())
+}
+
+fn says(second_answers: Option<bool>) -> Opinion {
+    Opinion {
+        second_answers,
+        ..UP
+    }
+}
+
+#[test]
+fn a_rejected_entry_leaves_after_24_documents_though_it_runs() {
+    let mut world = World::new([testing::entry(0)]);
+    let rejected = Opinion {
+        set: Flags::RUNNING,
+        ..UP
+    };
+    world.step(rejected, &[]);
+    assert_eq!(world.documents_until_dropped(rejected), 24);
+}
+
+#[test]
+fn a_leaving_relay_is_out_of_use_at_once_stays_for_24_documents_and_may_return() {
+    let mut world = World::new([testing::entry(0)]);
+    world.step(UP, &[&world.revise(2, Standing::Leaving)]);
+    assert!(!world.entries()[0].is_usable());
+    world.step(UP, &[&world.revise(3, Standing::Active)]);
+    assert!(world.entries()[0].is_usable());
+    world.step(UP, &[&world.revise(4, Standing::Leaving)]);
+    assert_eq!(world.documents_until_dropped(UP), 24);
+}
+
+#[test]
+fn a_retirement_outranks_the_last_revision_and_outlives_the_entry() {
+    let mut world = World::new([testing::entry(0)]);
+    let thief = world.revise(u32::MAX, Standing::Active);
+    world.step(UP, &[&thief]);
+    let owner = world.upload(0, |profile| {
+        profile.standing = Standing::Retired;
+        profile.ipv4 = Some("127.9.9.9:1".parse().unwrap());
+    });
+    world.step(UP, &[&thief, &owner]);
+    let expected = Profile {
+        standing: Standing::Retired,
+        ..thief.profile().clone()
+    };
+    assert_eq!(world.entries()[0].profile, expected);
+    assert_eq!(world.documents_until_dropped(UP), 24);
+    world.step(UP, &[&thief]);
+    assert_eq!(world.entries(), []);
+}
+
+#[test]
+fn an_unlisted_key_is_retired_without_an_entry() {
+    let mut world = World::new([]);
+    world.step(UP, &[&world.revise(1, Standing::Retired)]);
+    world.step(UP, &[&world.revise(2, Standing::Active)]);
+    assert_eq!((world.entries().len(), world.body().retired.len()), (0, 1));
+}
+
+#[test]
+fn throwaway_keys_do_not_push_out_a_retired_one_that_served() {
+    let mut world = World::new([testing::entry(0)]);
+    let throwaway = |number: u128| (Fingerprint((u128::MAX - number).to_be_bytes()), 0);
+    world.edit(|body| body.retired = (0..MAX_RETIRED as u128).map(throwaway).collect());
+    world.step(UP, &[&world.revise(1, Standing::Retired)]);
+    assert_eq!(world.body().retired.len(), MAX_RETIRED);
+    assert!(world.body().retired.contains_key(&testing::entry(0).id()));
+}
+
+#[test]
+fn a_second_address_is_listed_once_three_who_can_probe_it_outnumber_the_others() {
+    let mut world = World::new([]);
+    let claims = |world: &World, revision, address| {
+        world.upload(0, |profile| {
+            (profile.revision, profile.ipv6) = (revision, second(address))
+        })
+    };
+    world.step(says(Some(true)), &[&claims(&world, 1, "[2001:db8::1]:1")]);
+    assert!(!world.entries()[0].second_confirmed);
+    for (yes, no, listed) in [
+        (2, 0, false),
+        (3, 3, false),
+        (3, 2, true),
+        (0, 2, true),
+        (2, 3, false),
+        (3, 0, true),
+    ] {
+        let mut opinions = [says(None); 9];
+        opinions[..yes].fill(says(Some(true)));
+        opinions[yes..yes + no].fill(says(Some(false)));
+        world.step_with(&opinions, &[]);
+        assert_eq!(world.entries()[0].second_confirmed, listed, "{yes} to {no}");
+    }
+    world.step(says(Some(true)), &[&claims(&world, 2, "[2001:db8::2]:1")]);
+    assert!(!world.entries()[0].second_confirmed);
+}
+
+/// Relays of one /24 that claim addresses in one /64.
+fn claimants(count: u32) -> World {
+    World::new((0..count).map(|relay| {
+        let mut entry = testing::entry(relay);
+        entry.profile.ipv6 = second(&format!("[2001:db8::{relay}]:1"));
+        entry
+    }))
+}
+
+fn confirmed(world: &World) -> usize {
+    world
+        .entries()
+        .iter()
+        .filter(|entry| entry.second_confirmed)
+        .count()
+}
+
+#[test]
+fn claims_take_no_room_from_the_owner_and_answers_are_withheld_when_there_is_none() {
+    let mut world = claimants(8);
+    world.edit(|body| {
+        body.params
+            .extend([("max-per-ipv6-64".parse().unwrap(), 3)])
+    });
+    let owner = world.upload(50, |profile| {
+        (profile.ipv4, profile.ipv6) = (None, second("[2001:db8::50]:1"))
+    });
+    world.step(says(Some(false)), &[&owner]);
+    assert!(world.entries().iter().all(Entry::is_usable));
+    world.step(says(Some(true)), &[]);
+    assert_eq!(confirmed(&world), 2);
+    assert!(world.entries().iter().all(Entry::is_usable));
+}
+
+#[test]
+fn a_document_adds_16_second_addresses_for_a_prefix_once_the_network_is_founded() {
+    for (height, expected) in [(1, [40, 40]), (100, [16, 32])] {
+        let mut world = claimants(40);
+        world.edit(|body| body.height = height);
+        let counts = [(); 2].map(|()| {
+            world.step(says(Some(true)), &[]);
+            confirmed(&world)
+        });
+        assert_eq!(counts, expected);
+    }
+}
+
+#[test]
+fn an_entry_keeps_its_age_and_pays_for_two_new_keys_in_168_documents() {
+    let mut world = World::new([]);
+    let mut rekey = |height, revision: u32| {
+        world.edit(|body| body.height = height);
+        let upload = world.upload(0, |profile| {
+            (profile.revision, profile.onion_key.0[0]) = (revision, revision as u8)
+        });
+        world.step(UP, &[&upload]);
+        let entry = &world.entries()[0];
+        (entry.listed_since, entry.allowance.spent_bytes)
+    };
+    let seen = [
+        rekey(9, 1),
+        rekey(10, 2),
+        rekey(11, 3),
+        rekey(177, 4),
+        rekey(178, 5),
+    ];
+    assert_eq!(seen, [(10, 0), (10, 34), (10, 68), (10, 68), (10, 34)]);
+}
+
+#[test]
+fn even_uploads_that_admission_would_refuse_leave_the_list_readable() {
+    let ports: Vec<_> = (0..169)
+        .map(|port| (10_000 + 2 * port).to_string())
+        .collect();
+    let policy: lanternway_format::ExitPolicy =
+        format!("accept:{}", ports.join(",")).parse().unwrap();
+    let mut world = World::new([]);
+    let upload = |relay: u32| {
+        world.upload(relay, |profile| {
+            profile.policy = policy.clone();
+            profile.ipv4 = Some(SocketAddrV4::new(
+                Ipv4Addr::from_bits(0x7f00_0000 + relay),
+                1,
+            ));
+        })
+    };
+    let uploads: Vec<_> = (0..48_000).map(upload).collect();
+    world.step(UP, &uploads.iter().collect::<Vec<_>>());
+    assert!(world.entries().len() > 30_000);
+    assert!(world.parent.text().len() < MAX_DOCUMENT_BYTES);
+}

@@ -1,0 +1,115 @@
+//! A real network's chain of merged documents.
+
+#![allow(dead_code, reason = "each test file uses a part")]
+
+use std::time::Duration;
+
+use lanternway_format::{
+    Body, Digest, Entry, Flags, Period, Seat, SignedDescriptor, Timestamp, UnverifiedDocument,
+    testing::{self, TestNetwork},
+};
+use lanternway_merge::{Ballot, Newcomer, Opinion, Settings, Upload, Vote, merge};
+
+pub const UP: Opinion = Opinion {
+    known: Flags::all(),
+    set: Flags::RUNNING.union(Flags::VALID),
+    weight: Some(1000),
+    second_answers: None,
+};
+pub const DOWN: Opinion = Opinion {
+    known: Flags::RUNNING,
+    set: Flags::empty(),
+    weight: None,
+    second_answers: None,
+};
+
+pub struct World {
+    pub test: TestNetwork,
+    pub parent: UnverifiedDocument,
+}
+
+impl World {
+    pub fn new(entries: impl IntoIterator<Item = Entry>) -> Self {
+        let test = TestNetwork::with(
+            Timestamp::from_secs(1_800_000_000),
+            Duration::from_secs(60),
+            |file| file.test_network = false,
+        );
+        let parent = UnverifiedDocument::new(
+            test.body(Period(1), None, entries.into_iter().collect()),
+            Vec::new(),
+        );
+        Self { test, parent }
+    }
+
+    pub fn vote(&self, listed: Vec<Opinion>) -> Vote {
+        let certificate = self.test.signers[0].certificate;
+        Vote {
+            certificate,
+            handover: None,
+            uploads: Vec::new(),
+            listed,
+            newcomers: Vec::new(),
+            settings: Settings::default(),
+        }
+    }
+
+    pub fn upload(
+        &self,
+        relay: u32,
+        edit: impl FnOnce(&mut lanternway_format::Profile),
+    ) -> SignedDescriptor {
+        let mut descriptor = testing::descriptor(relay, Timestamp(0));
+        edit(&mut descriptor.profile);
+        descriptor.sign(&self.test.network, &testing::key("relay", relay.into()))
+    }
+
+    pub fn merge(&self, votes: &[Vote], uploads: &[(u64, &SignedDescriptor)]) -> Body {
+        self.merge_ballots(&ballots(votes), uploads)
+    }
+
+    pub fn merge_ballots(
+        &self,
+        ballots: &[Ballot<'_>],
+        uploads: &[(u64, &SignedDescriptor)],
+    ) -> Body {
+        let uploads = uploads.iter().map(|(height, descriptor)| Upload {
+            height: *height,
+            descriptor,
+        });
+        merge(
+            &self.test.network,
+            self.parent.period().next(),
+            Some(&self.parent),
+            ballots,
+            uploads,
+        )
+    }
+
+    pub fn advance(&mut self, votes: &[Vote]) {
+        self.parent = UnverifiedDocument::new(self.merge(votes, &[]), Vec::new());
+    }
+
+    pub fn entries(&self) -> &[Entry] {
+        &self.parent.unverified_body().entries
+    }
+}
+
+pub fn ballots(votes: &[Vote]) -> Vec<Ballot<'_>> {
+    (0..)
+        .zip(votes)
+        .map(|(seat, vote)| Ballot {
+            seat: Seat(seat),
+            digest: Digest::of(&[seat]),
+            vote,
+        })
+        .collect()
+}
+
+pub fn newcomer(upload: &SignedDescriptor) -> Newcomer {
+    Newcomer {
+        identity: upload.profile().identity,
+        address: upload.profile().address(),
+        opinion: UP,
+    }
+}
