@@ -31,8 +31,9 @@ fn a_weight_and_a_disputed_flag_are_traced_to_each_vote() {
     let listed = await_explanation(&net, "heron", "the relay", |_| true);
     let id = listed["id"].as_str().unwrap();
 
+    // Each is over a quarter from the next, so all go on being voted once the weight has moved.
     for (node, number) in all.iter().zip(1..) {
-        let line = format!("bw={} master_key_ed25519={id}", number * 20_000);
+        let line = format!("bw={} master_key_ed25519={id}", number * number * 4000);
         let text = format!(
             "{}\nversion=1.4.0\n=====\n{line}\n",
             Timestamp::now().as_secs()
@@ -45,7 +46,7 @@ fn a_weight_and_a_disputed_flag_are_traced_to_each_vote() {
         node.configure(toml::toml! { bandwidth_file = file  bad_exits = bad })
             .unwrap();
     }
-    let measured: Vec<_> = (1..=9).map(|number| number * 20_000).collect();
+    let measured: Vec<_> = (1..=9).map(|number| number * number * 4000).collect();
     let explanation = await_explanation(&net, "heron", "nine measurements", |it| {
         weights(it) == measured
     });
@@ -69,9 +70,9 @@ fn a_weight_and_a_disputed_flag_are_traced_to_each_vote() {
         &format!("explain {NETWORK} {id} --period {}", explanation["period"]),
     )
     .stdout;
-    assert_has(&text, "Weight 100000 kB/s: the median of 20000, 40000,");
+    assert_has(&text, "Weight 100000 kB/s: the median of 4000, 16000,");
     assert_has(&text, "unchanged: 2 voted for a change, which takes 5");
-    assert_has(&text, "measured 180000");
+    assert_has(&text, "measured 324000");
 
     // Losing most scanners freezes the weight, and the explanation says who has none.
     all[..7]
