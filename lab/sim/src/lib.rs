@@ -20,4 +20,4 @@ pub use draw::Family;
 pub use plan::{
     Class, Disk, Fault, Hosts, LinkFault, Plan, Restart, Trigger, Upload, schedule, time_of,
 };
-pub use report::{Counts, Failure, Report};
+pub use report::{Counter, Counts, Failure, Report};

@@ -13,41 +13,82 @@ pub struct Report {
     pub fingerprint: u64,
 }
 
+/// What a run counts. A test names one by its variant, so a misspelt one doesn't compile.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display)]
+#[allow(missing_docs, reason = "each has its description")]
+pub enum Counter {
+    #[strum(to_string = "runs")]
+    Runs,
+    #[strum(to_string = "periods")]
+    Periods,
+    #[strum(to_string = "periods owed by the deadline, and on time")]
+    PeriodsOnTime,
+    #[strum(to_string = "periods owed after a heal, and published late")]
+    PeriodsLateAfterHeal,
+    #[strum(to_string = "messages")]
+    Messages,
+    #[strum(to_string = "starts")]
+    Starts,
+    #[strum(to_string = "starts with an old or empty disk")]
+    StartsWithLostDisk,
+    #[strum(to_string = "documents")]
+    Documents,
+    #[strum(to_string = "documents that pass over the one before")]
+    DocumentsPassingOver,
+    #[strum(to_string = "documents served with more than one set of signatures")]
+    DocumentsWithSplitSignatures,
+    #[strum(to_string = "receipts")]
+    Receipts,
+    #[strum(to_string = "forged receipts refused")]
+    ForgedReceiptsRefused,
+    #[strum(to_string = "receipts excused by the limit on lost disks")]
+    ReceiptsExcused,
+    #[strum(to_string = "stopped relays dropped")]
+    StoppedRelaysDropped,
+    #[strum(to_string = "proofs of equivocation")]
+    ProofsOfEquivocation,
+    #[strum(to_string = "hand-overs approved")]
+    HandoversApproved,
+    #[strum(to_string = "hand-overs completed")]
+    HandoversCompleted,
+    #[strum(to_string = "highest deciding view")]
+    HighestView,
+    #[strum(to_string = "longest from cut to publication when owed, ms")]
+    LongestRoundMs,
+    #[strum(to_string = "most bytes stored by an authority")]
+    MostBytesStored,
+}
+
 /// How often things happened, so that a run that tests nothing shows.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Counts {
-    sums: BTreeMap<&'static str, u64>,
-    maxima: BTreeMap<&'static str, u64>,
+    sums: BTreeMap<Counter, u64>,
+    maxima: BTreeMap<Counter, u64>,
 }
 
 impl Counts {
-    /// The sum or the maximum of this name.
-    pub fn get(&self, name: &str) -> u64 {
-        self.sums
-            .get(name)
-            .or(self.maxima.get(name))
-            .copied()
-            .unwrap_or(0)
+    /// The counter's sum or maximum.
+    pub fn get(&self, counter: Counter) -> u64 {
+        let value = self.sums.get(&counter).or(self.maxima.get(&counter));
+        value.copied().unwrap_or(0)
     }
 
     /// Takes in another run's.
     pub fn absorb(&mut self, other: &Self) {
-        other
-            .sums
-            .iter()
-            .for_each(|(name, count)| self.add(name, *count));
-        other
-            .maxima
-            .iter()
-            .for_each(|(name, value)| self.raise(name, *value));
+        for (counter, count) in &other.sums {
+            self.add(*counter, *count);
+        }
+        for (counter, value) in &other.maxima {
+            self.raise(*counter, *value);
+        }
     }
 
-    pub(crate) fn add(&mut self, name: &'static str, count: u64) {
-        *self.sums.entry(name).or_default() += count;
+    pub(crate) fn add(&mut self, counter: Counter, count: u64) {
+        *self.sums.entry(counter).or_default() += count;
     }
 
-    pub(crate) fn raise(&mut self, name: &'static str, value: u64) {
-        let maximum = self.maxima.entry(name).or_default();
+    pub(crate) fn raise(&mut self, counter: Counter, value: u64) {
+        let maximum = self.maxima.entry(counter).or_default();
         *maximum = value.max(*maximum);
     }
 }

@@ -2,7 +2,7 @@
 
 use clap::ValueEnum as _;
 use lanternway_liars::Lie;
-use lanternway_sim::{Counts, Family};
+use lanternway_sim::{Counter, Counts, Family};
 
 fn run(family: Family, seeds: impl IntoIterator<Item = u64>) -> Counts {
     let mut counts = Counts::default();
@@ -17,10 +17,10 @@ fn run(family: Family, seeds: impl IntoIterator<Item = u64>) -> Counts {
 
 fn assert_every_period_on_time(counts: &Counts) {
     assert_eq!(
-        counts.get("periods owed by the deadline, and on time"),
-        counts.get("periods")
+        counts.get(Counter::PeriodsOnTime),
+        counts.get(Counter::Periods)
     );
-    assert!(counts.get("receipts") > 0);
+    assert!(counts.get(Counter::Receipts) > 0);
 }
 
 #[test]
@@ -35,10 +35,7 @@ fn a_seed_replays_exactly() {
 fn without_faults_every_authority_serves_the_same_file() {
     let counts = run(Family::Calm, 0..2);
     assert_every_period_on_time(&counts);
-    assert_eq!(
-        counts.get("documents served with more than one set of signatures"),
-        0
-    );
+    assert_eq!(counts.get(Counter::DocumentsWithSplitSignatures), 0);
 }
 
 #[test]
@@ -46,13 +43,13 @@ fn no_lie_delays_a_period_even_with_one_authority_down() {
     let lies = Lie::ALL.len() as u64;
     let counts = run(Family::OneLie, lies..2 * lies);
     assert_every_period_on_time(&counts);
-    assert!(counts.get("forged receipts refused") > 0);
+    assert!(counts.get(Counter::ForgedReceiptsRefused) > 0);
 }
 
 #[test]
 fn a_two_faced_vote_leaves_a_proof() {
     let counts = run(Family::OneLie, [Lie::TwoFacedVote as u64]);
-    assert!(counts.get("proofs of equivocation") > 0);
+    assert!(counts.get(Counter::ProofsOfEquivocation) > 0);
 }
 
 #[test]
@@ -67,9 +64,9 @@ fn every_family_keeps_the_promises() {
         counts.absorb(&run(*family, [1]));
     }
     for name in [
-        "starts with an old or empty disk",
-        "hand-overs completed",
-        "stopped relays dropped",
+        Counter::StartsWithLostDisk,
+        Counter::HandoversCompleted,
+        Counter::StoppedRelaysDropped,
     ] {
         assert!(counts.get(name) > 0, "no {name}");
     }

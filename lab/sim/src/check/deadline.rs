@@ -12,7 +12,7 @@ use super::{
     receipts::{Refusal, Request},
 };
 use crate::{
-    Counts, Hosts,
+    Counter, Counts, Hosts,
     plan::{QUORUM, cut},
     schedule,
 };
@@ -59,9 +59,9 @@ impl Deadline {
             .filter_map(|host| self.published.get(&(host, period)))
             .max()
         {
-            counts.add("periods owed by the deadline, and on time", 1);
+            counts.add(Counter::PeriodsOnTime, 1);
             counts.raise(
-                "longest from cut to publication when owed, ms",
+                Counter::LongestRoundMs,
                 last.saturating_sub(cut(period)).as_millis() as u64,
             );
         }
@@ -91,7 +91,7 @@ impl Deadline {
                 .is_some_and(|at| *at > deadline)
         };
         counts.add(
-            "periods owed after a heal, and published late",
+            Counter::PeriodsLateAfterHeal,
             (owing.count() > 0 && owing.iter().all(was_late)).into(),
         );
         Ok(())

@@ -10,7 +10,7 @@ use lanternway_format::{Body, Document, Entry, Flags, Network, Period, Trust, Un
 
 use super::{Facts, Verdict, ensure};
 use crate::{
-    Counts,
+    Counter, Counts,
     plan::{QUORUM, cut},
     relays::HONEST_WEIGHTS,
 };
@@ -100,7 +100,7 @@ impl Documents {
         );
         if known.is_some() {
             counts.add(
-                "documents served with more than one set of signatures",
+                Counter::DocumentsWithSplitSignatures,
                 self.split.insert(period).into(),
             );
             return Ok(false);
@@ -110,9 +110,9 @@ impl Documents {
             .range(..period)
             .next_back()
             .map(|(_, (previous, _))| previous.id());
-        counts.add("documents", 1);
+        counts.add(Counter::Documents, 1);
         counts.add(
-            "documents that pass over the one before",
+            Counter::DocumentsPassingOver,
             (document.body().parent != previous).into(),
         );
         self.is_honest_list(facts, document.body(), counts)?;
@@ -151,7 +151,7 @@ impl Documents {
                 HonestList,
                 "period {period} drops {was:?}"
             );
-            counts.add("stopped relays dropped", 1);
+            counts.add(Counter::StoppedRelaysDropped, 1);
         }
         for entry in &body.entries {
             let fault = fault_in(facts, period, entry, parent.entry(&entry.profile.identity));

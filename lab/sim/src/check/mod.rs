@@ -11,7 +11,7 @@ use lanternway_format::{Document, Network, Period, Receipt, Trust};
 use lanternway_protocol::{Event, Message, UploadError};
 
 use crate::{
-    Counts, Disk, Hosts, Plan, Restart,
+    Counter, Counts, Disk, Hosts, Plan, Restart,
     host::Host,
     plan::{QUORUM, SEATS},
     relays::Relays,
@@ -148,9 +148,9 @@ impl Checks {
             host,
             facts.plan.has_caches && self.documents.newest().is_some(),
         );
-        self.counts.add("starts", 1);
+        self.counts.add(Counter::Starts, 1);
         if restart.disk != Disk::Kept {
-            self.counts.add("starts with an old or empty disk", 1);
+            self.counts.add(Counter::StartsWithLostDisk, 1);
             self.receipts.lost_disk(host);
         }
         self.receipts.started(host);
@@ -233,9 +233,7 @@ impl Checks {
             Event::Handover { handover, from } => {
                 self.deadline.pledged(facts, host, handover.epoch, *from)
             }
-            Event::Decided { view, .. } => {
-                self.counts.raise("highest deciding view", (*view).into())
-            }
+            Event::Decided { view, .. } => self.counts.raise(Counter::HighestView, (*view).into()),
             Event::Equivocation(proof) => {
                 let accused = proof
                     .verify(&facts.trust)
@@ -248,7 +246,7 @@ impl Checks {
                     "host {host} accuses {accused:?} with {:?}",
                     proof.first.claim
                 );
-                self.counts.add("proofs of equivocation", 1);
+                self.counts.add(Counter::ProofsOfEquivocation, 1);
             }
             _ => {}
         }
@@ -256,7 +254,7 @@ impl Checks {
     }
 
     pub fn at_deadline(&mut self, facts: &Facts, period: Period) -> Verdict {
-        self.counts.add("periods", 1);
+        self.counts.add(Counter::Periods, 1);
         for (host, machine) in facts
             .hosts
             .iter()
@@ -264,8 +262,7 @@ impl Checks {
             .filter(|(host, _)| facts.is_honest(*host))
         {
             let bytes = machine.storage.bytes();
-            self.counts
-                .raise("most bytes stored by an authority", bytes);
+            self.counts.raise(Counter::MostBytesStored, bytes);
             ensure!(
                 bytes <= MAX_STORED_BYTES,
                 Robust,
@@ -283,15 +280,15 @@ impl Checks {
     }
 
     pub fn finish(&mut self, facts: &Facts) {
-        self.counts.add("runs", 1);
-        self.counts.add("messages", self.messages);
-        self.counts
-            .add("hand-overs approved", facts.committees.len() as u64 - 1);
-        self.counts
-            .add("hand-overs completed", self.documents.epoch() as u64);
+        self.counts.add(Counter::Runs, 1);
+        self.counts.add(Counter::Messages, self.messages);
         self.counts.add(
-            "receipts excused by the limit on lost disks",
-            self.receipts.excused(),
+            Counter::HandoversApproved,
+            facts.committees.len() as u64 - 1,
         );
+        self.counts
+            .add(Counter::HandoversCompleted, self.documents.epoch() as u64);
+        self.counts
+            .add(Counter::ReceiptsExcused, self.receipts.excused());
     }
 }

@@ -12,7 +12,7 @@ use lanternway_protocol::{Certified, UploadError, message::Certificate};
 
 use super::{Facts, Verdict, documents::IDLE_DOCUMENTS, ensure};
 use crate::{
-    Class, Counts, Hosts,
+    Class, Counter, Counts, Hosts,
     plan::{HOSTS, QUORUM, SEATS},
 };
 
@@ -185,11 +185,11 @@ impl Receipts {
                     TrueReceipt,
                     "host {host} answers upload {ticket}: {error}"
                 );
-                counts.add("forged receipts refused", 1);
+                counts.add(Counter::ForgedReceiptsRefused, 1);
                 return Ok(None);
             }
         };
-        counts.add("receipts", 1);
+        counts.add(Counter::Receipts, 1);
         self.acknowledged[host] = self.acknowledged[host].max(from);
         let selection = BatchHeader::selection(receipt.batch.digest(), receipt.mask);
         Promise {
