@@ -48,17 +48,34 @@ pub fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T, String> {
         let before = &text.as_bytes()[..error.span().map_or(0, |span| span.start.min(text.len()))];
         1 + before.iter().filter(|byte| **byte == b'\n').count()
     };
-    let parsed = toml::Deserializer::parse(text)
-        .map_err(|error| format!("line {}: {}", line(&error), error.message()))?;
-    serde_path_to_error::deserialize(parsed).map_err(|error| match error.path().iter().next() {
-        Some(_) => format!(
-            "line {}, key `{}`: {}",
-            line(error.inner()),
-            error.path(),
-            error.inner().message()
-        ),
-        None => format!("line {}: {}", line(error.inner()), error.inner().message()),
+    let parsed = toml::Deserializer::parse(text).map_err(|error| {
+        let pasted = text.lines().nth(line(&error) - 1).and_then(pasting_fault);
+        let cause = pasted.unwrap_or_else(|| error.message().into());
+        format!("line {}: {cause}", line(&error))
+    })?;
+    serde_path_to_error::deserialize(parsed).map_err(|error| {
+        let (key, cause) = (error.path(), error.inner().message());
+        match key.iter().next() {
+            Some(_) => format!("line {}, key `{key}`: {cause}", line(error.inner())),
+            None if cause.starts_with("missing field") => cause.into(),
+            None => format!("line {}: {cause}", line(error.inner())),
+        }
     })
+}
+
+/// What a web page or a word processor left in a line that looks right.
+fn pasting_fault(line: &str) -> Option<String> {
+    if line.starts_with("```") {
+        return Some("remove the ``` lines, which are not part of the file".into());
+    }
+    let is_lookalike = |c: &char| {
+        !c.is_ascii() && (c.is_whitespace() || matches!(c, '\u{200b}'..='\u{201f}' | '\u{feff}'))
+    };
+    let (code, _) = line.split_once('#').unwrap_or((line, ""));
+    let found = u32::from(code.chars().find(is_lookalike)?);
+    Some(format!(
+        "it has U+{found:04X}, a typographic space, dash or quote; type it again"
+    ))
 }
 
 /// Reads a UTF-8 file of at most `max_bytes`, without its byte-order mark.
@@ -122,4 +139,33 @@ pub(crate) fn folder_of(path: &Path) -> &Path {
 /// Reads and checks a network file.
 pub fn read_network(path: &Path) -> Result<Network, FileError> {
     Network::new(read_toml(path)?).map_err(|error| FileError::new(path, error))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_pasting_leaves_in_a_file_is_named() {
+        for (text, cause) in [
+            ("a = 1\nb\u{a0}= 2", "line 2: it has U+00A0"),
+            ("a = \u{201c}x\u{201d}", "line 1: it has U+201C"),
+            ("```toml\na = 1\n```", "line 1: remove the ```"),
+        ] {
+            let error = parse_toml::<toml::Table>(text).unwrap_err();
+            assert!(error.starts_with(cause), "{error}");
+        }
+    }
+
+    #[test]
+    fn a_failed_write_leaves_the_old_content_and_no_draft() {
+        let folder = tempfile::tempdir().unwrap();
+        let (file, taken) = (folder.path().join("file"), folder.path().join("taken"));
+        write_atomically(&file, b"old").unwrap();
+        write_atomically(&file, b"new").unwrap();
+        assert_eq!(fs::read(&file).unwrap(), b"new");
+        fs::create_dir(&taken).unwrap();
+        assert!(write_atomically(&taken, b"new").is_err() && taken.is_dir());
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), 2);
+    }
 }
