@@ -6,7 +6,7 @@ from .events import Fault, Started, Vote
 from .history import DEAD, History, HistoryError
 
 DOWN = DEAD | {"pause", "full-disk", "silence", "expired-key"}
-HARMLESS = frozenset({"flood", "renew-key", "lie", "bad-cache"})
+HARMLESS = frozenset({"flood", "renew-key", "merge-order", "lie", "bad-cache"})
 # These count according to their size, or only for some links.
 GRADED = frozenset({"throttle", "clock", "delay", "partition"})
 # A link still counts with this share of a period added to it: 250 ms of 60 s.

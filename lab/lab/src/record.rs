@@ -34,6 +34,7 @@ pub enum Event {
     Published {
         period: Period,
         signatures: usize,
+        merge: u32,
     },
     Decided {
         period: Period,

@@ -8,6 +8,7 @@
 mod cabal;
 mod forge;
 mod lies;
+mod next_merge;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -24,6 +25,7 @@ use crate::{
     lies::Behaviour,
 };
 pub use lies::Lie;
+pub use next_merge::{NEXT_MERGE_VERSION, upgraded_merges};
 
 /// How many times a period a liar acts on its own initiative.
 const BEATS_PER_PERIOD: u32 = 30;

@@ -32,6 +32,8 @@ pub struct Round {
     /// Honest authorities that served it before the next cut.
     pub served_by: usize,
     pub signatures: Option<usize>,
+    /// The merge version that made the document.
+    pub merge: Option<u32>,
     /// Distinct files among what honest authorities and caches served for it.
     pub files: usize,
     pub view: Option<u32>,
@@ -117,6 +119,7 @@ struct Tally<'a> {
     authorities: FirstTimes<'a>,
     caches: FirstTimes<'a>,
     signatures: Option<usize>,
+    merge: Option<u32>,
     files: BTreeSet<Digest>,
     view: Option<u32>,
     relays: Option<usize>,
@@ -152,7 +155,8 @@ impl<'a> Tally<'a> {
                 self.signatures.get_or_insert(signatures.lines().count());
                 self.files.insert(*file);
             }
-            Event::Published { .. } => {
+            Event::Published { merge, .. } => {
+                self.merge = Some(*merge);
                 self.published.entry(node).or_insert(time);
             }
             Event::Decided { view, .. } => self.view = self.view.or(Some(*view)),
@@ -250,6 +254,7 @@ fn summarise(
         margin_s: last_served.map(|time| seconds(time, schedule.deadline(period))),
         served_by: tally.authorities.len(),
         signatures: tally.signatures,
+        merge: tally.merge,
         files: tally.files.len(),
         view: tally.view,
         fan_out_s: tally.fan_out(&history.stage, &hindered),

@@ -56,6 +56,7 @@ pub fn wrap(
     seat: usize,
 ) -> anyhow::Result<impl FnOnce(Authority, &Context) -> Box<dyn Node> + Send + use<>> {
     let (mut lies, mut armed, mut accomplices) = (Vec::new(), HashSet::new(), BTreeMap::new());
+    let mut upgrades = BTreeMap::new();
     for episode in plan::episodes(stage)? {
         let Role::Authority(other) = episode.role else {
             continue;
@@ -68,6 +69,11 @@ pub fn wrap(
                 other,
                 stage.prepared.authorities()[other].keyring().signer()?,
             )),
+            (Kind::Upgrade { back }, Start::At(time))
+                if other == seat && time <= Timestamp::now() =>
+            {
+                upgrades.insert(time, !back);
+            }
             (_, Start::Step(period, step, _)) if other == seat => {
                 armed.insert((period, step));
             }
@@ -75,38 +81,43 @@ pub fn wrap(
         }
     }
     let (supervisor, seed) = (Supervisor::connect()?, stage.layout.seed);
-    Ok(move |authority, context: &Context| -> Box<dyn Node> {
-        let mut node: Box<dyn Node> = Box::new(authority);
-        if !lies.is_empty() {
-            let plan = move |now| {
-                lies.iter()
-                    .filter(|(period, _)| *period == now)
-                    .map(|(_, how)| *how)
-                    .collect()
-            };
-            let (network, signer) = (context.network.clone(), context.signer.clone());
-            node = Box::new(Liar::new(
+    Ok(
+        move |mut authority: Authority, context: &Context| -> Box<dyn Node> {
+            if let Some((_, true)) = upgrades.pop_last() {
+                authority = authority.with_merges(lanternway_liars::upgraded_merges());
+            }
+            let mut node: Box<dyn Node> = Box::new(authority);
+            if !lies.is_empty() {
+                let plan = move |now| {
+                    lies.iter()
+                        .filter(|(period, _)| *period == now)
+                        .map(|(_, how)| *how)
+                        .collect()
+                };
+                let (network, signer) = (context.network.clone(), context.signer.clone());
+                node = Box::new(Liar::new(
+                    node,
+                    Plot {
+                        network,
+                        signer,
+                        accomplices: accomplices.into_values().collect(),
+                        seed,
+                        plan: Box::new(plan),
+                    },
+                ));
+            }
+            Box::new(Tap {
                 node,
-                Plot {
-                    network,
-                    signer,
-                    accomplices: accomplices.into_values().collect(),
-                    seed,
-                    plan: Box::new(plan),
-                },
-            ));
-        }
-        Box::new(Tap {
-            node,
-            supervisor,
-            network: context.network.clone(),
-            seat: Seat(seat as u8),
-            armed,
-            now: Now::default(),
-            last_sent: Bytes::new(),
-            round: Round::default(),
-        })
-    })
+                supervisor,
+                network: context.network.clone(),
+                seat: Seat(seat as u8),
+                armed,
+                now: Now::default(),
+                last_sent: Bytes::new(),
+                round: Round::default(),
+            })
+        },
+    )
 }
 
 struct Supervisor {
@@ -219,6 +230,7 @@ impl Node for Tap {
                 self.supervisor.record(Event::Published {
                     period: document.period(),
                     signatures: document.signatures().len(),
+                    merge: document.body().merge_version,
                 });
             }
             Action::Event(event) => self.event(event),

@@ -79,6 +79,14 @@ pub enum Kind {
         revoke: bool,
     },
     ExpiredKey {},
+    /// A restart into a program that also has the next merge version, or `back` into one without.
+    Upgrade {
+        #[serde(default)]
+        back: bool,
+    },
+    MergeOrder {
+        version: u32,
+    },
 }
 
 impl Kind {
@@ -88,6 +96,7 @@ impl Kind {
             self,
             Self::Kill {}
                 | Self::Restart {}
+                | Self::Upgrade { .. }
                 | Self::Reboot {}
                 | Self::OldDisk { .. }
                 | Self::EmptyDisk { .. }
@@ -103,7 +112,8 @@ impl Kind {
 
     /// Whether it is over at once, unless the scenario gives it a length.
     pub fn is_instant(&self) -> bool {
-        (self.kills() && *self != Self::Kill {}) || matches!(self, Self::RenewKey { .. })
+        (self.kills() && *self != Self::Kill {})
+            || matches!(self, Self::RenewKey { .. } | Self::MergeOrder { .. })
     }
 
     pub fn peers(&self) -> Option<&Pick> {
@@ -114,7 +124,7 @@ impl Kind {
     }
 
     fn suits_caches(&self) -> bool {
-        self.kills()
+        (self.kills() && !matches!(self, Self::Upgrade { .. }))
             || matches!(
                 self,
                 Self::FullDisk {}

@@ -313,6 +313,9 @@ impl Supervisor {
                 self.finds.1 = Disk::Old;
             }
             Kind::RenewKey { revoke } => self.renew_key(revoke)?,
+            Kind::MergeOrder { version } => {
+                surroundings.install_merge_order(version, episode.round)?
+            }
             _ => {}
         }
         Ok(())
@@ -411,7 +414,7 @@ fn describe(stage: &Stage, episode: &Episode) -> Event {
         .map(|seat| Role::Authority(*seat).name())
         .collect();
     let (kind, details) = match &episode.kind {
-        Kind::Kill {} | Kind::Restart {} => ("kill", json!({})),
+        Kind::Kill {} | Kind::Restart {} | Kind::Upgrade { .. } => ("kill", json!({})),
         Kind::Reboot {} => ("reboot", json!({})),
         Kind::OldDisk { .. } => ("old-disk", json!({})),
         Kind::EmptyDisk { .. } => ("empty-disk", json!({})),
@@ -434,6 +437,7 @@ fn describe(stage: &Stage, episode: &Episode) -> Event {
         Kind::BadCache { how } => ("bad-cache", json!({ "how": how })),
         Kind::Flood { .. } => ("flood", json!({})),
         Kind::RenewKey { revoke } => ("renew-key", json!({ "revoke": revoke })),
+        Kind::MergeOrder { version } => ("merge-order", json!({ "version": version })),
         Kind::ExpiredKey {} => ("expired-key", json!({})),
     };
     Event::fault(episode.id, kind, details)

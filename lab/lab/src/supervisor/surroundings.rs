@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use lanternway_files::config;
-use lanternway_format::{KeyCertificate, SecretKey, Signer, Timestamp};
+use lanternway_files::{config, merge_order};
+use lanternway_format::{KeyCertificate, MergeOrder, Period, SecretKey, Signer, Timestamp};
 use lanternway_herd::link::Link as ClientLink;
 use lanternway_herd::{BadCache, bad_cache};
 use lanternway_testnet::{Node, Ports};
@@ -236,6 +236,33 @@ impl Surroundings {
         self.node
             .data_dir()
             .with_file_name(format!("backup{}", episode.id))
+    }
+
+    /// Installs an order that the first six authorities approved for this round or any later one.
+    pub fn install_merge_order(&self, version: u32, round: u32) -> anyhow::Result<()> {
+        let (network, from) = (&self.stage.network, self.stage.period(round));
+        let mut order = MergeOrder {
+            version,
+            from,
+            until: Period(from.0 + 1000),
+            approvals: Vec::new(),
+        };
+        let operators = network
+            .founders()
+            .seats()
+            .zip(self.stage.prepared.authorities());
+        for (seat, operator) in operators.take(network.founders().quorum()) {
+            order.approve(
+                network.id(),
+                seat,
+                &config::read_key(&operator.identity_file())?,
+            );
+        }
+        Ok(merge_order::write(
+            &merge_order::installed_path(&self.node.keys_dir()),
+            network,
+            &order,
+        )?)
     }
 
     /// Gives an authority a new signing key, as its operator would.

@@ -5,6 +5,7 @@ mod false_catch_up;
 mod false_clock;
 mod false_opinions;
 mod false_stamps;
+mod false_support;
 mod flood;
 mod forged_proposal;
 mod forged_receipts;
@@ -41,6 +42,8 @@ pub enum Lie {
     FalseOpinions,
     /// Tries to list relays that don't exist, and to revive dropped ones with old certificates.
     InventedRelays,
+    /// Offers a merge version that it can't run.
+    FalseSupport,
     /// Sends each peer a different vote.
     TwoFacedVote,
     /// Names certificates, parents and votes that it gives to few or none.
@@ -93,9 +96,10 @@ pub enum Lie {
 
 impl Lie {
     /// Every lie.
-    pub const ALL: [Self; 25] = [
+    pub const ALL: [Self; 26] = [
         Self::FalseOpinions,
         Self::InventedRelays,
+        Self::FalseSupport,
         Self::TwoFacedVote,
         Self::WithheldData,
         Self::OversizedVote,
@@ -125,6 +129,7 @@ impl Lie {
         match self {
             Self::FalseOpinions => Box::new(false_opinions::FalseOpinions),
             Self::InventedRelays => Box::new(invented_relays::InventedRelays::default()),
+            Self::FalseSupport => Box::new(false_support::FalseSupport),
             Self::TwoFacedVote => Box::new(two_faced_vote::TwoFacedVote),
             Self::WithheldData => Box::new(withheld_data::WithheldData),
             Self::OversizedVote => Box::new(oversized_vote::OversizedVote),
