@@ -18,6 +18,15 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "{{ $value }} periods in a row have no document; run lanternway status" }
+      - alert: LanternwayListExpiring
+        expr: max(lanternway_list_expiry_timestamp_seconds) - time() < 2 * 3600
+        labels: { severity: critical }
+        annotations: { summary: "Clients refuse their list in less than two hours, or already do" }
+      - alert: LanternwayNothingToSpare
+        expr: lanternway_spare_authorities < 1
+        for: 10m
+        labels: { severity: warning }
+        annotations: { summary: "As {{ $labels.instance }} sees it, the network can take no more failures" }
       - alert: LanternwayEquivocation
         expr: max by (authority) (lanternway_peer_equivocations) > 0
         labels: { severity: critical }
@@ -36,10 +45,10 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.authority }} was missing in {{ $value }} rounds in a row" }
       - alert: LanternwayClockOffset
-        expr: abs(lanternway_peer_clock_offset_seconds) > 60
+        expr: abs(lanternway_peer_clock_offset_seconds) > 5
         for: 10m
         labels: { severity: warning }
-        annotations: { summary: "The clocks of {{ $labels.instance }} and {{ $labels.authority }} differ by {{ $value }} s; 120 s are tolerated" }
+        annotations: { summary: "The clocks of {{ $labels.instance }} and {{ $labels.authority }} differ by {{ $value }} s; 10 s are tolerated" }
       - alert: LanternwayKeyExpiring
         expr: max by (authority) (lanternway_peer_key_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: { severity: warning }

@@ -1,7 +1,7 @@
 //! A bounded memory of what happened lately, for status, metrics and audits. It also writes the log.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     fmt,
     sync::Arc,
     time::Duration,
@@ -61,6 +61,8 @@ pub struct Record {
 pub struct PeriodRecord {
     /// Its `Waiting`, `Step`, `View`, `Decided` and `Signed` events, with their times.
     pub events: Vec<(Timestamp, Event)>,
+    /// The peers that told their time while it was the latest.
+    pub heard: BTreeSet<PublicKey>,
     /// Its document, once served.
     pub published: Option<Publication>,
 }
@@ -126,6 +128,8 @@ impl Record {
                 offset_ms,
                 round_trip,
             } => {
+                let round = self.trust.network().schedule().round_at(at);
+                self.period(round).heard.insert(peer);
                 self.clocks.insert(
                     peer,
                     ClockReading {

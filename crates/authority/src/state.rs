@@ -1,8 +1,9 @@
 //! What the authority's threads share.
 
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use lanternway_format::{Body, Network, Signer};
+use lanternway_server::Archive;
 use tokio::sync::watch;
 
 use crate::{
@@ -20,6 +21,7 @@ pub struct State {
     pub policy: watch::Sender<Arc<Policy>>,
     /// The body of the newest document.
     pub list: watch::Sender<Option<Arc<Body>>>,
+    pub archive: OnceLock<Archive>,
     pub inbox: Arc<Inbox>,
     pub findings: Arc<Findings>,
     /// The judge's view, which shares `policy`, `list` and `findings`.
@@ -36,6 +38,7 @@ impl State {
             signer: watch::Sender::new(signer),
             policy: knowledge.policy.clone(),
             list: knowledge.list.clone(),
+            archive: OnceLock::new(),
             inbox: Arc::default(),
             findings: knowledge.findings.clone(),
             knowledge,

@@ -24,28 +24,44 @@ pub(crate) fn choice(
     parent ^ (votes.filter(|vote| *vote == Some(!parent)).count() >= needed)
 }
 
-/// The flags of an entry that had `parent`, or of a new one.
-///
+impl Opinion {
+    /// How many of `merged` opinions it takes to change a flag of an entry that had `parent`, or of a
+    /// new one.
+    pub fn needed_to_change(
+        network: &Network,
+        parent: Option<Flags>,
+        flag: Flags,
+        merged: usize,
+    ) -> usize {
+        needed(parent, flag, merged, majority_of_seats(network))
+    }
+}
+
 /// Lifting a sanction takes `majority_of_seats` votes. Imposing one takes only a majority of those
 /// merged, since a relay that is wrongly shunned for a period endangers nobody.
-pub(crate) fn flags(
-    parent: Option<Flags>,
-    opinions: &[Opinion],
-    majority_of_seats: usize,
-) -> Flags {
+fn needed(parent: Option<Flags>, flag: Flags, merged: usize, majority_of_seats: usize) -> usize {
     let sanctions = parent.map_or(Flags::empty(), |flags| {
         (flags & Flags::BAD_EXIT) | (!flags & Flags::VALID)
     });
-    let parent = parent.unwrap_or_default();
+    if sanctions.contains(flag) {
+        majority_of_seats
+    } else {
+        merged / 2 + 1
+    }
+}
+
+/// The flags of an entry that had `listed`, or of a new one.
+pub(crate) fn flags(
+    listed: Option<Flags>,
+    opinions: &[Opinion],
+    majority_of_seats: usize,
+) -> Flags {
+    let parent = listed.unwrap_or_default();
     let disputed = opinions.iter().fold(Flags::empty(), |all, opinion| {
         all | (opinion.set ^ parent) & opinion.known
     });
     disputed.iter().fold(parent, |mut flags, flag| {
-        let needed = if sanctions.contains(flag) {
-            majority_of_seats
-        } else {
-            opinions.len() / 2 + 1
-        };
+        let needed = needed(listed, flag, opinions.len(), majority_of_seats);
         let votes = opinions.iter().map(|opinion| opinion.on(flag));
         flags.set(flag, choice(parent.contains(flag), votes, needed));
         flags

@@ -53,7 +53,7 @@ pub fn raise(status: &Status, record: &Record) -> Vec<Alert> {
         };
         alerts.add(level, format!("{name} signed two conflicting messages"));
     }
-    let lagging = status.caches.iter().filter(|cache| !cache.is_current());
+    let lagging = status.caches.iter().filter(|cache| !cache.keeps_up());
     if let lagging @ 1.. = lagging.count() {
         let asked = status.caches.len();
         let text = format!("{lagging} of {asked} caches lag or don't answer");

@@ -79,7 +79,7 @@ impl RefusedUploads {
         latest.push_front((descriptor, refusal));
     }
 
-    fn of(&self, state: &State, identity: &PublicKey) -> Option<RefusedUpload> {
+    pub fn of(&self, state: &State, identity: &PublicKey) -> Option<RefusedUpload> {
         let is_its = |(upload, _): &&(SignedDescriptor, _)| upload.profile().identity == *identity;
         let claimed: Vec<_> = self.latest().iter().filter(is_its).cloned().collect();
         let mut claimed = claimed.into_iter();

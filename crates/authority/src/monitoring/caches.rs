@@ -9,7 +9,7 @@ use lanternway_net::{Endpoint, Tcp, http, wire};
 use rand::seq::IteratorRandom as _;
 use tokio::time::{sleep, timeout};
 
-use super::CacheReading;
+use super::{CacheReading, Freshness};
 use crate::state::State;
 
 /// Of more than this many, a different sample is asked each period.
@@ -28,16 +28,18 @@ pub(crate) async fn watch(state: Arc<State>) {
         let Some(list) = list else { continue };
         let sample = known(&state.network, &list).into_iter();
         let sample = sample.choose_multiple(&mut rand::rng(), MAX_ASKED);
-        let asked = sample
-            .into_iter()
-            .map(async |(address, nickname)| CacheReading {
-                periods_behind: (newest_at(&address).await)
-                    .map(|at| list.period.0.saturating_sub(at.0)),
+        let asked = sample.into_iter().map(async |(address, nickname)| {
+            let now = Timestamp::now();
+            let newest = newest_at(&address).await;
+            CacheReading {
+                periods_behind: newest.map(|at| list.period.0.saturating_sub(at.0)),
+                list: newest.map(|period| Freshness::of(&schedule, period, now)),
                 address,
                 nickname,
-            });
+            }
+        });
         let mut readings = join_all(asked).await;
-        readings.sort_by(|a, b| (a.is_current(), &a.address).cmp(&(b.is_current(), &b.address)));
+        readings.sort_by(|a, b| (a.keeps_up(), &a.address).cmp(&(b.keeps_up(), &b.address)));
         state.record().caches = readings;
     }
 }

@@ -9,9 +9,10 @@ use std::{
 
 use bytes::Bytes;
 use lanternway_files::{checked, config::FileError};
-use lanternway_format::{Period, binary};
+use lanternway_format::{Period, Trust, binary};
+use lanternway_protocol::Evidence;
 
-use super::MAX_EVIDENCE_BYTES;
+use super::{MAX_EVIDENCE_BYTES, Merged};
 use crate::state::State;
 
 /// Two days, at hourly periods.
@@ -21,6 +22,8 @@ pub struct EvidenceFolder {
     folder: PathBuf,
     /// Readers of one period share its bytes, so slow ones hold no more memory than the folder does.
     being_sent: Mutex<BTreeMap<Period, Weak<[u8]>>>,
+    /// The merge that was last searched, so that searches repeat it once a period.
+    searched: Mutex<Option<Arc<Merged>>>,
 }
 
 impl EvidenceFolder {
@@ -28,6 +31,7 @@ impl EvidenceFolder {
         Arc::new(Self {
             folder: data_dir.join("evidence"),
             being_sent: Mutex::default(),
+            searched: Mutex::default(),
         })
     }
 
@@ -62,6 +66,31 @@ impl EvidenceFolder {
         Some(Bytes::from_owner(bytes))
     }
 
+    /// The period's document with its votes, if they and the parent are all here.
+    pub fn merged(&self, state: &State, period: Period) -> Option<Arc<Merged>> {
+        let archive = state.archive.get()?;
+        let mut searched = self.searched.lock().expect("no holder panics");
+        searched.take_if(|merged| merged.document.period() != period);
+        if searched.is_none() {
+            let evidence: Evidence = binary::open(&self.get(state, period)?).ok()?;
+            let document = archive.load(period).ok()??;
+            let parent = match document.body().parent {
+                Some(parent) => Some(archive.load(parent.period).ok()??),
+                None => None,
+            };
+            let founders = Trust::new(state.network.clone());
+            let trust = Merged::trust_for(founders, &document, parent.as_ref()).ok()?;
+            let recomputed = evidence.recompute(&trust, parent.as_deref()).ok()?;
+            *searched = Some(Arc::new(Merged {
+                document,
+                parent,
+                recomputed,
+                trust,
+            }));
+        }
+        searched.clone()
+    }
+
     /// Damaged evidence isn't offered, so an audit takes a peer's copy.
     fn read(&self, period: Period) -> Option<Vec<u8>> {
         let path = Some(self.path(period)).filter(|path| path.exists())?;
@@ -73,10 +102,11 @@ impl EvidenceFolder {
         let failed = |error| FileError::new(&self.folder, error);
         fs::create_dir_all(&self.folder).map_err(failed)?;
         checked::write(&self.path(period), evidence)?;
-        self.prune().map_err(failed)
+        self.prune(period).map_err(failed)
     }
 
-    fn prune(&self) -> std::io::Result<()> {
+    /// Periods after `newest` were signed under wrong clocks, and must not crowd out the present.
+    fn prune(&self, newest: Period) -> std::io::Result<()> {
         let mut sizes = BTreeMap::new();
         for file in fs::read_dir(&self.folder)? {
             let file = file?;
@@ -86,6 +116,7 @@ impl EvidenceFolder {
                 Err(_) => fs::remove_file(file.path())?,
             }
         }
+        sizes.retain(|period, _| *period <= newest);
         let mut total_bytes = 0;
         for (newer, (period, bytes)) in sizes.into_iter().rev().enumerate() {
             total_bytes += bytes;

@@ -5,7 +5,7 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 use lanternway_format::{Digest, KeyCertificate, Period, PublicKey, Timestamp, Trust, Word};
 use lanternway_protocol::{Equivocation, Lane, Timing};
 
-use super::{Outcome, Peer, Proof, Refusal, Round, Sample, Span, Status, alerts, rounds};
+use super::{Outcome, Outlook, Peer, Proof, Refusal, Round, Sample, Span, Status, alerts, rounds};
 use crate::{
     link::Links,
     record::{MAX_PERIODS, Record},
@@ -60,7 +60,14 @@ pub fn status(state: &State, links: &Links, now: Timestamp) -> Status {
                 .unwrap_or_default(),
         }
     });
-    let authorities = authorities.collect();
+    let authorities: Vec<_> = authorities.collect();
+    let outlook = Outlook::new(
+        schedule,
+        list.as_deref(),
+        &authorities,
+        committee.quorum(),
+        now,
+    );
     let history = rounds.iter().rev().map(|round| sample(&record, round));
     let history = history.collect();
     rounds.truncate(Status::ROUNDS);
@@ -82,6 +89,7 @@ pub fn status(state: &State, links: &Links, now: Timestamp) -> Status {
         relays: list.as_ref().map_or(0, |list| list.relays().count()),
         merge_version: lanternway_merge::plan_after(list.as_deref()).next,
         unhealthy: alerts::health(state, now).err(),
+        outlook,
         alerts: Vec::new(),
         authorities,
         rounds,

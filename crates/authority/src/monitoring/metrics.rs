@@ -41,7 +41,7 @@ impl Families {
             .iter()
             .rev()
             .find_map(|sample| sample.margin_ms);
-        let lagging = status.caches.iter().filter(|cache| !cache.is_current());
+        let lagging = status.caches.iter().filter(|cache| !cache.keeps_up());
         let pending = status.handovers.iter().skip(status.epoch);
 
         gauge(
@@ -53,6 +53,16 @@ impl Families {
             "relays",
             "Relays in the newest document.",
             count(status.relays),
+        );
+        gauge(
+            "spare_authorities",
+            "How many more authorities may fail; below zero, how many must return.",
+            Some(status.outlook.spare() as f64),
+        );
+        gauge(
+            "list_expiry_timestamp_seconds",
+            "When clients will refuse the document in use.",
+            (status.outlook.in_use.0 > 0).then(|| status.outlook.usable_until.as_secs() as f64),
         );
         gauge(
             "merge_version",

@@ -8,10 +8,13 @@ mod allowance;
 mod assessment;
 pub(crate) mod caches;
 pub(crate) mod evidence;
+mod explanation;
 mod gather;
 mod metrics;
+mod outlook;
 mod page;
 mod plot;
+mod results;
 pub(crate) mod rounds;
 mod search;
 mod status;
@@ -31,7 +34,9 @@ pub(crate) use assessment::RefusedUploads;
 pub use assessment::{Assessment, RefusedUpload};
 pub use caches::newest_period;
 use evidence::EvidenceFolder;
-pub use search::search;
+pub use explanation::{Ballot, Explanation, FlagTally, Merged, WeightTally};
+pub use outlook::Outlook;
+pub use search::{Match, search};
 pub use status::*;
 
 /// An authority's [`Status`], as JSON.
@@ -110,8 +115,9 @@ impl Monitor {
         match route {
             Route::Style => reply("text/css", include_str!("style.css")),
             Route::Page(query) => {
-                let list = self.state.list.borrow().clone();
-                let page = page::render(&status(), list.as_deref(), query);
+                let results = (!query.is_empty()).then(|| self.results(query));
+                let refresh = self.state.network.schedule().length / 2;
+                let page = page::render(&status(), query, results, refresh);
                 reply("text/html; charset=utf-8", page.into_string())
             }
             Route::Status => json(&status()),
@@ -136,6 +142,15 @@ impl Monitor {
                 identity,
             )),
         }
+    }
+
+    fn results(&self, query: &str) -> maud::Markup {
+        let list = self.state.list.borrow().clone();
+        let merged = list
+            .as_ref()
+            .and_then(|list| self.evidence_folder.merged(&self.state, list.period));
+        let refusal_of = |identity: &_| self.refused_uploads.of(&self.state, identity);
+        results::render(list.as_deref(), merged.as_deref(), query, refusal_of)
     }
 
     fn health(&self) -> Response<Bytes> {

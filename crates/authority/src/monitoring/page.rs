@@ -1,17 +1,20 @@
 //! The health page. It has no script, and `maud` escapes every value that is put in it.
 
+use std::time::Duration;
+
 use http::Uri;
-use lanternway_format::{Body, Timestamp};
+use lanternway_format::Timestamp;
 use lanternway_protocol::Step;
 use maud::{DOCTYPE, Markup, html};
 
 use super::{
-    Level, Outcome, PROOF_PREFIX, Part, Round, STATUS_PATH, STYLE_PATH, Span, Status, plot::plot,
-    search, step_noun,
+    Level, Outcome, Outlook, PROOF_PREFIX, Part, Round, STATUS_PATH, STYLE_PATH, Span, Status,
+    plot::plot, step_noun,
 };
 
 const MAX_QUERY_CHARS: usize = 80;
-const MAX_RESULTS: usize = 20;
+const MIN_REFRESH_S: u64 = 5;
+const MAX_REFRESH_S: u64 = 60;
 const MAX_REFUSALS: usize = 8;
 
 /// What the search form asked for.
@@ -21,7 +24,8 @@ pub fn query(uri: &Uri) -> String {
     query.trim().chars().take(MAX_QUERY_CHARS).collect()
 }
 
-pub fn render(status: &Status, list: Option<&Body>, query: &str) -> Markup {
+/// A page with the `results` of a search stays as it is. Any other is loaded anew after `refresh`.
+pub fn render(status: &Status, query: &str, results: Option<Markup>, refresh: Duration) -> Markup {
     let own = status
         .authorities
         .iter()
@@ -33,6 +37,9 @@ pub fn render(status: &Status, list: Option<&Body>, query: &str) -> Markup {
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
+                @if results.is_none() {
+                    meta http-equiv="refresh" content=(refresh.as_secs().clamp(MIN_REFRESH_S, MAX_REFRESH_S));
+                }
                 title { (name) " · " (status.network_name) " health" }
                 link rel="stylesheet" href=(STYLE_PATH);
                 link rel="icon" href="data:,";
@@ -45,12 +52,13 @@ pub fn render(status: &Status, list: Option<&Body>, query: &str) -> Markup {
                     }
                     form action="/" role="search" {
                         input type="search" name="q" value=(query) maxlength=(MAX_QUERY_CHARS)
-                            aria-label="Relay" placeholder="Nickname, identity or address";
+                            aria-label="Relay" placeholder="Nickname, id or address";
                         button { "Find a relay" }
                     }
                 }
                 main {
-                    @if !query.is_empty() { (results(list, query)) }
+                    @if let Some(results) = results { (results) }
+                    (outlook(&status.outlook))
                     (alerts(status))
                     (plots(status))
                     (rounds(status))
@@ -68,32 +76,14 @@ pub fn render(status: &Status, list: Option<&Body>, query: &str) -> Markup {
     }
 }
 
-fn results(list: Option<&Body>, query: &str) -> Markup {
-    let found = list.iter().flat_map(|list| search(list, query));
-    let found: Vec<_> = found.take(MAX_RESULTS + 1).collect();
-    html! {
-        section #results {
-            h2 { "Relays that match “" (query) "”" }
-            @if found.is_empty() { p { "None in the newest list." } } @else {
-                div.scroll { table {
-                    (head(&["Nickname", "Identity", "Address", "Flags", "kB/s", "Version"]))
-                    @for entry in found.iter().take(MAX_RESULTS) {
-                        @let profile = &entry.profile;
-                        tr {
-                            th { (profile.nickname) }
-                            td { code { (profile.identity) } }
-                            td { @for address in profile.addresses() { div { (address) } } }
-                            td { (entry.flags) } td { (entry.weight) } td { (profile.version) }
-                        }
-                    }
-                } }
-            }
-            p.note {
-                @if found.len() > MAX_RESULTS { "These are the first " (MAX_RESULTS) ". " }
-                code { "lanternway explain" } " says why a relay is or isn't listed, vote by vote."
-            }
-        }
-    }
+fn outlook(outlook: &Outlook) -> Markup {
+    let tone = match outlook.spare() {
+        _ if !outlook.is_current() => "critical",
+        ..0 => "critical",
+        0 => "warning",
+        1.. => "good",
+    };
+    html! { p #outlook class=(tone) { (outlook) } }
 }
 
 fn alerts(status: &Status) -> Markup {
@@ -227,12 +217,12 @@ fn caches(status: &Status) -> Markup {
     let lagging: Vec<_> = status
         .caches
         .iter()
-        .filter(|cache| !cache.is_current())
+        .filter(|cache| !cache.keeps_up())
         .collect();
     html! {
         section #caches {
             h2 { "Caches" }
-            p { (status.caches.len() - lagging.len()) " of the " (status.caches.len()) " asked this period are current." }
+            p { (status.cache_summary()) "." }
             @if !lagging.is_empty() {
                 div.scroll { table {
                     (head(&["Address", "Nickname", "State"]))
@@ -292,6 +282,7 @@ mod tests {
     fn what_others_say_stays_text() {
         let hostile = || String::from("\"><b id=x>");
         let status = Status {
+            outlook: Outlook::default(),
             merge_version: 2,
             format: Status::FORMAT,
             network: Digest::default(),
@@ -316,6 +307,7 @@ mod tests {
                 address: hostile(),
                 nickname: Some(hostile()),
                 periods_behind: None,
+                list: None,
             }],
             proofs: Vec::new(),
             refusals: vec![Refusal {
@@ -324,7 +316,8 @@ mod tests {
                 cause: hostile(),
             }],
         };
-        let page = render(&status, None, &hostile()).into_string();
+        let results = crate::monitoring::results::render(None, None, &hostile(), |_| None);
+        let page = render(&status, &hostile(), Some(results), Duration::ZERO).into_string();
         assert_eq!(page.matches("&quot;&gt;&lt;b id=x&gt;").count(), 6);
         assert!(!page.contains("<b id=x"));
     }

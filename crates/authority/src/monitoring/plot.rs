@@ -43,9 +43,17 @@ pub fn plot(
     }
     let lacks_document =
         |sample: &Sample| matches!(sample.outcome, Outcome::Missed | Outcome::Overdue);
+    // An older period's value would pass for the present one's.
+    let latest = samples
+        .iter()
+        .rfind(|sample| sample.outcome != Outcome::Open);
+    let headline = latest.map(|sample| match value(sample) {
+        Some(value) => label(value),
+        None => format!("period {} is {}", sample.period, sample.outcome),
+    });
     html! {
         figure {
-            figcaption { (title) @if let Some(last) = values().next_back() { b { (label(last)) } } }
+            figcaption { (title) @if let Some(headline) = headline { b { (headline) } } }
             svg viewBox={ "0 0 " (WIDTH) " " (HEIGHT) } role="img" aria-label=(title) {
                 @for (index, _) in samples.iter().enumerate().filter(|(_, sample)| lacks_document(sample)) {
                     rect x=(edge(index)) y=(TOP) width=(edge(index + 1) - edge(index)) height=(BOTTOM - TOP) {}

@@ -7,7 +7,8 @@ use lanternway_format::{Digest, Handover, Period, PublicKey, Purpose, Timestamp,
 use lanternway_protocol::{Step, Waiting};
 use serde::{Deserialize, Serialize};
 
-pub use crate::cache_reading::CacheReading;
+use super::Outlook;
+pub use crate::cache_reading::{CacheReading, Freshness};
 
 /// What `/v1/status` gives.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +31,8 @@ pub struct Status {
     pub relays: usize,
     /// The merge version of the round after that document, unless an order sets another.
     pub merge_version: u32,
+    /// What clients have, and what the network has to spare.
+    pub outlook: Outlook,
     /// Why `/health` fails, if it does.
     pub unhealthy: Option<String>,
     /// What needs attention, the most urgent first.
@@ -59,6 +62,27 @@ impl Status {
     /// How many rounds it describes.
     /// Few enough for the status to be a small reply, which a flood of downloads doesn't hold up.
     pub const ROUNDS: usize = 12;
+
+    /// How many of the caches that were asked give clients a current list, and what others give.
+    pub fn cache_summary(&self) -> String {
+        let having = |list| {
+            self.caches
+                .iter()
+                .filter(|cache| cache.list == Some(list))
+                .count()
+        };
+        let (current, asked) = (having(Freshness::Current), self.caches.len());
+        let mut text = format!("{current} of {asked} asked are current");
+        for (list, words) in [
+            (Freshness::Stale, "a stale"),
+            (Freshness::Expired, "no usable"),
+        ] {
+            if let count @ 1.. = having(list) {
+                text += &format!(", {count} with {words} list");
+            }
+        }
+        text
+    }
 }
 
 /// Something that needs attention.
@@ -105,6 +129,13 @@ pub struct Peer {
     pub missed_rounds: usize,
     /// The merge versions that its latest vote offered. Empty if none was seen since the start.
     pub merge_versions: Vec<u32>,
+}
+
+impl Peer {
+    /// Whether the next round can count on it.
+    pub fn is_working(&self) -> bool {
+        self.connected && self.missed_rounds == 0
+    }
 }
 
 /// One period's round. Times are milliseconds after its cut, by the reporter's clock.

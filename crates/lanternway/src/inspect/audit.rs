@@ -14,7 +14,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::{
-    merged::Merged,
+    merged,
     source::{self, Servers, Source},
     table::{joined, printable},
 };
@@ -84,7 +84,7 @@ async fn merge(
     output: &Output,
 ) -> anyhow::Result<()> {
     let (source, newest) = options.open().await?;
-    let merged = Merged::check(&source, newest, period).await?;
+    let merged = merged::check(&source, newest, period).await?;
     let (period, digest) = (merged.document.period(), merged.document.digest());
     let seats = merged.document.body().voters.iter();
     let voters: Vec<_> = seats.map(|seat| &merged.member(*seat).name).collect();

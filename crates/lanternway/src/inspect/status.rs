@@ -121,6 +121,7 @@ impl fmt::Display for Report<'_> {
             "Network {} in period {}, as {reporter} sees it (http://{}/)",
             status.network_name, status.period, self.source
         )?;
+        writeln!(f, "{}", status.outlook)?;
         match status.newest {
             Period(0) => writeln!(f, "There is no document yet\n")?,
             newest => writeln!(
@@ -158,15 +159,8 @@ impl fmt::Display for Report<'_> {
         ];
         writeln!(f, "{}\n", table(&heads, status.rounds.iter().map(round)))?;
 
-        let (current, lagging): (Vec<_>, Vec<_>) =
-            status.caches.iter().partition(|cache| cache.is_current());
-        write!(
-            f,
-            "Caches: {} of {} asked are current",
-            current.len(),
-            status.caches.len()
-        )?;
-        for cache in lagging {
+        write!(f, "Caches: {}", status.cache_summary())?;
+        for cache in status.caches.iter().filter(|cache| !cache.keeps_up()) {
             write!(f, "\n  {}: {cache}", printable(&cache.address))?;
         }
         if !status.proofs.is_empty() {

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use lanternway_format::{Committee, Period, Schedule, Seat, Timestamp, Trust};
-use lanternway_protocol::{Event, Step, Timing};
+use lanternway_protocol::{Event, Step, Timing, Waiting};
 
 use super::{Lapse, Outcome, Part, Round, Span};
 use crate::record::{PeriodRecord, Record};
@@ -143,7 +143,7 @@ impl<'a> Timeline<'a> {
     fn missing(&self, seat: Seat, part: &Part) -> Option<Lapse> {
         // An authority that learns of the decision first rightly skips its prepare and commit.
         let is_owed = |step: &Step| match step {
-            Step::Vote => !part.voted && self.due(seat, *step).is_some(),
+            Step::Vote => !part.voted && (self.due(seat, *step).is_some() || self.is_unheard(seat)),
             Step::Propose => self.failed_to_lead(seat),
             Step::Sign if self.seen.published.is_some() => !part.signed,
             _ => self.stalled_at() == Some(*step) && self.due(seat, *step).is_some(),
@@ -165,6 +165,22 @@ impl<'a> Timeline<'a> {
             missing: true,
             ms: (end - self.due(seat, step).unwrap_or(0)).max(0) as u64,
         })
+    }
+
+    /// An authority that started with too few peers in reach opens no round, and so sees no vote.
+    /// It still knows who didn't answer.
+    fn is_unheard(&self, seat: Seat) -> bool {
+        let lacks_clocks = |(_, event): &(_, Event)| {
+            matches!(
+                event,
+                Event::Waiting {
+                    reason: Waiting::Clock,
+                    ..
+                }
+            )
+        };
+        let identity = &self.committee.members()[seat.index()].identity;
+        self.seen.events.iter().any(lacks_clocks) && !self.seen.heard.contains(identity)
     }
 
     fn failed_to_lead(&self, seat: Seat) -> bool {

@@ -162,3 +162,29 @@ fn an_authority_that_was_away_blames_nobody() {
     seen.1.add_publication(&next, seen.at(61_000));
     assert_eq!(seen.verdict(62_000), (Outcome::Unseen, String::new()));
 }
+
+#[test]
+fn an_authority_that_restarts_during_an_outage_names_the_peers_that_are_away() {
+    let mut seen = Seen::new();
+    let (period, reason) = (PERIOD, Waiting::Clock);
+    seen.1
+        .add_event(Event::Waiting { period, reason }, seen.at(100));
+    for peer in seen.0.signers[1..5].iter().map(|signer| signer.identity) {
+        let (offset_ms, round_trip) = (0, Duration::ZERO);
+        seen.1.add_event(
+            Event::Clock {
+                peer,
+                offset_ms,
+                round_trip,
+            },
+            seen.at(200),
+        );
+    }
+    let hindrance = round(&seen.1, PERIOD, seen.at(20_000)).hindrance();
+    assert!(
+        hindrance
+            .replace("authority", "")
+            .ends_with("missing: 0, 5, 6, 7, 8"),
+        "{hindrance}"
+    );
+}

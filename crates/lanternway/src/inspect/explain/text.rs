@@ -2,25 +2,26 @@
 
 use std::fmt;
 
-use lanternway_authority::monitoring::Assessment;
+use lanternway_authority::monitoring::{Assessment, Ballot};
 use lanternway_format::Flags;
 
-use super::{Ballot, Explanation, Witness};
+use super::{Report, Witness};
 use crate::inspect::table::{or_dash, printable, table};
 
-impl fmt::Display for Explanation {
+impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if let Some(nickname) = self.nickname {
+        let it = &self.explanation;
+        if let Some(nickname) = it.nickname {
             write!(f, "{nickname} ")?;
         }
-        let is = if self.listed { "is" } else { "is not" };
+        let is = if it.listed { "is" } else { "is not" };
         write!(
             f,
             "{} {is} listed in period {}:\n{}",
-            self.id, self.period, self.reason
+            it.id, it.period, it.reason
         )?;
-        if let Some(weight) = &self.weight {
-            let flags = self.flags.iter().map(|tally| {
+        if let Some(weight) = &it.weight {
+            let flags = it.flags.iter().map(|tally| {
                 let counts = [tally.yes, tally.no].map(|count| count.to_string());
                 let [yes, no] = counts;
                 let has = if tally.set { "yes" } else { "no" };
@@ -33,15 +34,15 @@ impl fmt::Display for Explanation {
             )?;
             write!(f, "\n\nWeight {} kB/s: {}", weight.value, weight.reason)?;
         }
-        if self.nickname.is_some() {
+        if it.nickname.is_some() {
             let heads = [&["Signed vote"][..], &Flags::NAMES, &["Weight"]].concat();
-            write!(f, "\n\n{}", table(&heads, self.votes.iter().map(ballot)))?;
+            write!(f, "\n\n{}", table(&heads, it.votes.iter().map(ballot)))?;
         }
         self.write_assessments(f)
     }
 }
 
-impl Explanation {
+impl Report {
     fn write_assessments(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let knows = |witness: &&Witness| {
             witness.assessment.known_periods > 0 || witness.assessment.own_figure.is_some()

@@ -3,13 +3,17 @@ use std::os::unix::fs::MetadataExt;
 use std::process::{Child, Command, Stdio};
 
 use fantoccini::{Client, ClientBuilder, Locator};
-use futures_util::FutureExt;
 use hyper_util::client::legacy::connect::HttpConnector;
+use lanternway_format::Period;
+use lanternway_testnet::{Plan, Ports};
 use serde_json::{Value, json};
+use tokio::runtime::Runtime;
 
-use super::{assert_has, await_alert};
-use crate::net::Net;
+use super::{NETWORK, assert_has, await_alert};
+use crate::net::{Net, PERIOD, await_some};
+use crate::support::{run, succeed};
 
+const PHONE_WIDTH: u32 = 375;
 const HOSTILE: &str = r#""><script>document.title='run'</script><img src=x>"#;
 
 /// `chromedriver`, on a port of its choice.
@@ -37,7 +41,10 @@ impl Driver {
         let flags = flags
             .split_whitespace()
             .chain(is_root.then_some("--no-sandbox"));
-        let options = json!({ "args": flags.collect::<Vec<_>>() });
+        let options = json!({
+            "args": flags.collect::<Vec<_>>(),
+            "mobileEmulation": { "deviceMetrics": { "width": PHONE_WIDTH, "height": 1500, "pixelRatio": 1 } },
+        });
         let mut builder = ClientBuilder::new(HttpConnector::new());
         builder.capabilities(
             [("goog:chromeOptions".into(), options)]
@@ -51,6 +58,68 @@ impl Driver {
 impl Drop for Driver {
     fn drop(&mut self) {
         let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// A browser window the size of a phone's screen.
+pub struct Browser {
+    client: Client,
+    runtime: Runtime,
+    _driver: Driver,
+}
+
+impl Browser {
+    pub fn open(net: &Net) -> Self {
+        let is_root = net.dir().metadata().unwrap().uid() == 0;
+        let (driver, runtime) = (Driver::start(), Runtime::new().unwrap());
+        Self {
+            client: runtime.block_on(driver.browser(is_root)),
+            runtime,
+            _driver: driver,
+        }
+    }
+
+    pub fn show(&self, url: &str) {
+        self.runtime.block_on(self.client.goto(url)).unwrap();
+    }
+
+    /// Waits, without loading the page again, and checks that it needs no scrolling sideways.
+    #[track_caller]
+    pub fn await_text(&self, selector: &str, part: &str) -> String {
+        let script = format!(
+            "return [document.querySelector('{selector}').innerText, document.documentElement.scrollWidth]"
+        );
+        let (text, width) = await_some(&format!("`{part}` in {selector}"), || {
+            let found = self
+                .runtime
+                .block_on(self.client.execute(&script, Vec::new()));
+            let (text, width): (String, u32) = serde_json::from_value(found.ok()?).ok()?;
+            text.contains(part).then_some((text, width))
+        });
+        assert!(
+            width <= PHONE_WIDTH || selector == "body",
+            "{width} pixels wide"
+        );
+        text
+    }
+
+    /// Saves a screenshot in the folder that `LANTERNWAY_SCREENSHOTS` names, if it is set.
+    pub fn photograph(&self, name: &str) {
+        self.runtime.block_on(photograph(&self.client, name));
+    }
+}
+
+impl Drop for Browser {
+    /// Killing the driver would leave the browser running.
+    fn drop(&mut self) {
+        let _ = self.runtime.block_on(self.client.clone().close());
+    }
+}
+
+async fn photograph(browser: &Client, name: &str) {
+    if let Ok(folder) = std::env::var("LANTERNWAY_SCREENSHOTS") {
+        let picture = browser.screenshot().await.unwrap();
+        std::fs::write(format!("{folder}/{name}.png"), picture).unwrap();
     }
 }
 
@@ -76,16 +145,24 @@ async fn evaluate(browser: &Client, expression: &str) -> Value {
         .unwrap()
 }
 
+/// A page of search results doesn't load itself anew in the middle of a test.
+fn still(url: &str) -> String {
+    format!("{url}/?q=nobody")
+}
+
 async fn search(browser: &Client, url: &str, query: &str) -> String {
-    browser.goto(url).await.unwrap();
+    browser.goto(&still(url)).await.unwrap();
     let field = browser.find(Locator::Css("input")).await.unwrap();
+    field.clear().await.unwrap();
     field.send_keys(query).await.unwrap();
     click(browser, "button").await;
+    let changed = Locator::Css("input:not([value=nobody])");
+    browser.wait().for_element(changed).await.unwrap();
     text(browser, "#results").await
 }
 
 async fn browse(browser: &Client, url: &str, relay: &str) {
-    browser.goto(url).await.unwrap();
+    browser.goto(&still(url)).await.unwrap();
     assert_has(&text(browser, "#alerts").await, "authority9 was missing");
     assert_has(
         &text(browser, "#rounds td.critical:last-child").await,
@@ -114,7 +191,12 @@ async fn browse(browser: &Client, url: &str, relay: &str) {
                     { text: 'window.ran = true' })) || window.ran";
     assert_eq!(evaluate(browser, injected).await, Value::Null);
 
-    assert_has(&search(browser, url, "HERO").await, relay);
+    let found = search(browser, url, "HERO").await;
+    photograph(browser, "search").await;
+    for part in [&relay[..16], "Listed: ", "Running yes", "the median of"] {
+        assert_has(&found, part);
+    }
+    assert_has(&search(browser, url, &relay[..2]).await, "heron");
     assert_has(&search(browser, url, relay).await, "heron");
     assert_has(&search(browser, url, HOSTILE).await, HOSTILE);
     assert_eq!(
@@ -126,15 +208,8 @@ async fn browse(browser: &Client, url: &str, relay: &str) {
         HOSTILE
     );
 
-    browser.set_window_size(400, 800).await.unwrap();
-    assert_eq!(
-        evaluate(
-            browser,
-            "document.documentElement.scrollWidth <= innerWidth"
-        )
-        .await,
-        true
-    );
+    let width = evaluate(browser, "document.documentElement.scrollWidth").await;
+    assert_eq!(width, PHONE_WIDTH);
 }
 
 #[test]
@@ -147,14 +222,65 @@ fn the_health_page_works_in_a_browser() {
     net.cluster.process(&all[8]).unwrap().pause();
     await_alert(&net, &all[0], "authority9 was missing");
 
-    let is_root = net.dir().metadata().unwrap().uid() == 0;
-    let driver = Driver::start();
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let (browser, relay) = (driver.browser(is_root).await, relay.to_string());
-        let browsing = std::panic::AssertUnwindSafe(browse(&browser, &all[0].url, &relay));
-        let outcome = browsing.catch_unwind().await;
-        // Killing the driver would leave the browser running.
-        browser.close().await.unwrap();
-        outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-    });
+    let relay = relay.to_string();
+    let browser = Browser::open(&net);
+    browser
+        .runtime
+        .block_on(browse(&browser.client, &all[0].url, &relay));
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn a_page_left_open_follows_an_outage_through_expiry_and_recovery() {
+    let mut net = Net::start(1);
+    let all = net.authorities.clone();
+    let browser = Browser::open(&net);
+    browser.show(&all[0].url);
+    browser.await_text("#outlook", "The network can take 3 more failures");
+    browser.await_text("#outlook.good", "current until");
+    browser.await_text("#caches", "1 of 1 asked are current");
+    browser.photograph("well");
+
+    net.cluster.kill(&all[5..]);
+    browser.await_text(
+        "#outlook.critical",
+        "it takes 6 authorities, and 5 are working",
+    );
+    browser.await_text(
+        "#outlook.critical",
+        "Clients have no usable list: that of period",
+    );
+    browser.await_text("#caches", "0 of 1 asked are current, 1 with no usable list");
+    browser.await_text("#plots figure:last-child b", "period");
+    browser.photograph("expired");
+    let people = run(net.dir(), &format!("status {NETWORK}")).stdout;
+    assert_has(&people, "Clients have no usable list");
+
+    // One that starts now can't even open a round, and still knows why.
+    net.cluster.kill(&all[..1]);
+    net.cluster.start(&all[..1]).unwrap();
+    browser.show(&all[0].url);
+    browser.await_text("#alerts", "authority6, authority7, authority8, authority9");
+    browser.await_text("#outlook", "Clients have no usable list");
+
+    net.cluster.start(&all[5..6]).unwrap();
+    browser.await_text("#outlook.warning", "The network can take no more failures");
+    browser.show(&net.testnet.caches()[0].url);
+    browser.await_text("body", "serving period");
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn the_page_says_until_when_a_stale_list_stays_usable() {
+    let mut ports = Ports::default();
+    let plan = Plan::loopback(PERIOD * 2, 0, &mut ports).unwrap();
+    let mut net = Net::start_as(&plan, ports);
+    let all = net.authorities.clone();
+    let browser = Browser::open(&net);
+    net.cluster.kill(&all[5..]);
+    browser.show(&all[0].url);
+    let line = browser.await_text("#outlook.critical", "Clients have the stale list of period");
+    let newest = succeed(net.dir(), &format!("status {NETWORK}"))["newest"].as_u64();
+    let end = net.schedule().usable_until(Period(newest.unwrap()));
+    assert_has(&line, &format!("usable until {end} (in "));
 }

@@ -1,0 +1,285 @@
+//! A relay's entry, traced back to the signed votes, for the health page and `lanternway explain`.
+
+use lanternway_format::{
+    Document, Entry, Flags, Member, Nickname, Period, Profile, PublicKey, Seat, Trust, Word,
+};
+use lanternway_merge::{Opinion, continues};
+use lanternway_protocol::Recomputed;
+use serde::Serialize;
+
+/// A document, with the votes that make it.
+pub struct Merged {
+    /// The document.
+    pub document: Document,
+    /// The one before it.
+    pub parent: Option<Document>,
+    /// The merge, repeated.
+    pub recomputed: Recomputed,
+    /// From [`Self::trust_for`].
+    pub trust: Trust,
+}
+
+impl Merged {
+    /// What the votes behind `document` are checked against.
+    pub fn trust_for(
+        mut founders: Trust,
+        document: &Document,
+        parent: Option<&Document>,
+    ) -> Result<Trust, lanternway_format::HandoverError> {
+        parent.into_iter().for_each(|parent| founders.learn(parent));
+        founders.extended(&document.body().handovers)
+    }
+
+    /// Who held this seat in the round.
+    pub fn member(&self, seat: Seat) -> &Member {
+        &self.trust.committee().members()[seat.index()]
+    }
+
+    /// Why the relay with this key is listed as it is, or isn't.
+    pub fn explain(&self, identity: PublicKey) -> Explanation {
+        Trace::new(self, identity).explain()
+    }
+}
+
+/// Why a relay is listed as it is, or isn't.
+#[derive(Serialize)]
+#[allow(missing_docs, reason = "named as the manual names them")]
+pub struct Explanation {
+    pub period: Period,
+    pub id: PublicKey,
+    pub nickname: Option<Nickname>,
+    pub listed: bool,
+    /// Why it is or isn't.
+    pub reason: String,
+    pub flags: Vec<FlagTally>,
+    pub weight: Option<WeightTally>,
+    pub votes: Vec<Ballot>,
+}
+
+/// How the votes went on one flag.
+#[derive(Serialize)]
+#[allow(missing_docs, reason = "named as the manual names them")]
+pub struct FlagTally {
+    pub flag: &'static str,
+    pub set: bool,
+    pub before: bool,
+    pub yes: usize,
+    pub no: usize,
+    pub reason: String,
+}
+
+/// How the votes went on the weight.
+#[derive(Serialize)]
+#[allow(missing_docs, reason = "named as the manual names them")]
+pub struct WeightTally {
+    pub value: u32,
+    pub before: u32,
+    pub reason: String,
+}
+
+/// What one signed vote says of the relay.
+#[derive(Serialize)]
+#[allow(missing_docs, reason = "named as the manual names them")]
+pub struct Ballot {
+    pub authority: Word,
+    pub yes: Vec<&'static str>,
+    pub no: Vec<&'static str>,
+    pub weight: Option<u32>,
+    /// Whether the vote names an upload of the relay's.
+    pub has_upload: bool,
+}
+
+/// One relay's way through a merge. Results are read from the document, never worked out again.
+struct Trace<'a> {
+    merged: &'a Merged,
+    id: PublicKey,
+    before: Option<&'a Entry>,
+    after: Option<&'a Entry>,
+}
+
+impl<'a> Trace<'a> {
+    fn new(merged: &'a Merged, id: PublicKey) -> Self {
+        Self {
+            merged,
+            id,
+            before: merged
+                .parent
+                .as_ref()
+                .and_then(|parent| parent.body().entry(&id)),
+            after: merged.document.body().entry(&id),
+        }
+    }
+
+    fn explain(&self) -> Explanation {
+        let profile = self.after.or(self.before).map(|entry| &entry.profile);
+        let opinions = self.opinions(profile);
+        let votes = self.ballots(&opinions);
+        let flags = Flags::all().iter().zip(Flags::NAMES);
+        let tally = |(flag, name)| Some(self.flag(self.after?, flag, name, &opinions));
+        Explanation {
+            period: self.merged.document.period(),
+            id: self.id,
+            nickname: profile.map(|profile| profile.nickname),
+            listed: self.after.is_some(),
+            reason: self.listing(votes.iter().filter(|vote| vote.has_upload).count()),
+            flags: flags.filter_map(tally).collect(),
+            weight: self.after.map(|entry| self.weight(entry, &opinions)),
+            votes,
+        }
+    }
+
+    fn opinions(&self, profile: Option<&Profile>) -> Vec<Opinion> {
+        let parent = self.merged.parent.as_ref().filter(|_| !self.has_moved());
+        let index = parent.and_then(|parent| parent.body().index_of(&self.id));
+        let votes = self.merged.recomputed.votes.iter();
+        votes
+            .map(|(_, vote)| {
+                profile
+                    .map(|profile| vote.opinion(index, profile))
+                    .unwrap_or_default()
+            })
+            .collect()
+    }
+
+    fn has_moved(&self) -> bool {
+        let both = self.before.zip(self.after);
+        both.is_some_and(|(before, after)| !continues(&before.profile, &after.profile))
+    }
+
+    /// The entry whose flags and weight the votes start from.
+    fn start(&self, after: &Entry) -> Option<&Entry> {
+        self.before
+            .filter(|before| before.profile.role == after.profile.role)
+    }
+
+    fn ballots(&self, opinions: &[Opinion]) -> Vec<Ballot> {
+        let recomputed = &self.merged.recomputed;
+        let carries = |certificate| {
+            let mut uploads = recomputed.certificates[certificate].descriptors.iter();
+            uploads.any(|upload| upload.profile().identity == self.id)
+        };
+        let ballots = recomputed.votes.iter().zip(opinions);
+        ballots
+            .map(|((seat, vote), opinion)| Ballot {
+                authority: self.merged.member(*seat).name.clone(),
+                yes: opinion.set.names().collect(),
+                no: (opinion.known - opinion.set).names().collect(),
+                weight: opinion.weight,
+                has_upload: vote.uploads.iter().any(carries),
+            })
+            .collect()
+    }
+
+    fn listing(&self, uploads: usize) -> String {
+        let limit = Entry::IDLE_DOCUMENTS;
+        let Some(after) = self.after else {
+            return match self.before {
+                Some(_) => format!("it was dropped with this document, after {limit} without Running or an upload"),
+                None if uploads > 0 => "votes name an upload of its, but the certificate has expired or the list is full".into(),
+                None => "the previous document doesn't list it, and no vote names a certified upload of its".into(),
+            };
+        };
+        let revision = after.profile.revision;
+        let mut reason = if self
+            .before
+            .is_some_and(|before| before.profile.revision == revision)
+        {
+            format!("revision {revision} is carried over from the previous document")
+        } else {
+            format!("a quorum certified revision {revision}, and {uploads} votes name its uploads")
+        };
+        if !after.is_usable() {
+            let lacks = (Flags::RUNNING | Flags::VALID) - after.flags;
+            reason += &format!("; clients don't use it, since it lacks {lacks}");
+        }
+        if let Some(since) = after.idle_since {
+            let left = (since + limit).saturating_sub(self.merged.document.body().height);
+            reason += "; unless it runs or uploads, it is dropped ";
+            reason += &match left {
+                1 => "from the next document".into(),
+                _ => format!("{left} documents from this one"),
+            };
+        }
+        reason
+    }
+
+    fn flag(
+        &self,
+        after: &Entry,
+        flag: Flags,
+        name: &'static str,
+        opinions: &[Opinion],
+    ) -> FlagTally {
+        let is_reset = flag == Flags::RUNNING && self.has_moved();
+        let before = !is_reset
+            && self
+                .start(after)
+                .is_some_and(|before| before.flags.contains(flag));
+        let set = after.flags.contains(flag);
+        let count = |value| {
+            opinions
+                .iter()
+                .filter(|opinion| opinion.on(flag) == Some(value))
+                .count()
+        };
+        let parent = self.before.map(|entry| entry.flags);
+        let needed =
+            Opinion::needed_to_change(self.merged.trust.network(), parent, flag, opinions.len());
+        let dissent = count(!before);
+        let reason = if set != (before ^ (dissent >= needed)) {
+            "taken away: too many relays share its address".into()
+        } else if set != before {
+            "changed by a majority".into()
+        } else if dissent > 0 {
+            format!("unchanged: {dissent} voted for a change, which takes {needed}")
+        } else {
+            "unchanged".into()
+        };
+        FlagTally {
+            flag: name,
+            set,
+            before,
+            yes: count(true),
+            no: count(false),
+            reason,
+        }
+    }
+
+    fn weight(&self, after: &Entry, opinions: &[Opinion]) -> WeightTally {
+        let (value, before) = (
+            after.weight,
+            self.start(after).map_or(0, |entry| entry.weight),
+        );
+        let mut weights: Vec<_> = opinions
+            .iter()
+            .map(|opinion| opinion.weight.unwrap_or(before))
+            .collect();
+        weights.sort_unstable();
+        let (lower, upper) = (weights[(weights.len() - 1) / 2], weights[weights.len() / 2]);
+        let mut reason = if lower == upper {
+            format!("the median of {}", joined(&weights))
+        } else {
+            format!(
+                "the nearest to the previous {before} between the two medians of {}",
+                joined(&weights)
+            )
+        };
+        if let abstentions @ 1.. = opinions
+            .iter()
+            .filter(|opinion| opinion.weight.is_none())
+            .count()
+        {
+            reason += &format!("; {abstentions} abstained, and count as the previous {before}");
+        }
+        WeightTally {
+            value,
+            before,
+            reason,
+        }
+    }
+}
+
+fn joined(weights: &[u32]) -> String {
+    let weights: Vec<_> = weights.iter().map(u32::to_string).collect();
+    weights.join(", ")
+}
