@@ -259,7 +259,7 @@ impl<'a> World<'a> {
         let after_liar = |seats: usize| (self.liar + seats) % self.hosts.len();
         match Message::decode(bytes) {
             Ok(Message::Propose(proposal)) => {
-                (proposal.signed.claim.period, proposal.signed.claim.slot) == (Period(2), 0)
+                (proposal.signed.claim.period, proposal.signed.claim.view().0) == (Period(2), 0)
             }
             Ok(Message::Vote(vote)) => {
                 vote.signed.claim.period == Period(3)

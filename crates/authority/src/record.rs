@@ -186,7 +186,7 @@ impl Record {
                     Some(peer) if self.may_warn(at) => warn!(%peer, "refused a message: {cause}"),
                     Some(peer) => debug!(%peer, "refused a message: {cause}"),
                 }
-                self.refusals.push_front((at, from, cause));
+                self.refusals.push_front((at, from, cause.to_string()));
                 self.refusals.truncate(MAX_REFUSALS);
             }
         }

@@ -39,6 +39,12 @@ pub fn open<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, BinaryError> {
     }
 }
 
+/// Reads the first part of what [`seal`] wrote, and leaves the rest unread.
+pub fn peek<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    let ((_version, first), _rest) = postcard::take_from_bytes::<(u8, T)>(bytes).ok()?;
+    Some(first)
+}
+
 /// The value alone.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("our types have known lengths")

@@ -11,7 +11,7 @@ use lanternway_format::{
 use lanternway_merge::{Opinion, Settings, budget::OverBudget};
 use serde::{Deserialize, Serialize};
 
-use crate::{Equivocation, Evidence};
+use crate::{Equivocation, Evidence, Offence};
 
 /// An authority's state machine.
 ///
@@ -269,7 +269,7 @@ pub enum Event {
     /// A peer's message, or with no `from` a local input, was refused.
     Refused {
         from: Option<PublicKey>,
-        cause: String,
+        cause: Offence,
     },
 }
 

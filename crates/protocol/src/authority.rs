@@ -78,9 +78,7 @@ impl Authority {
                 seating.learn(&mut cx, &document);
                 cx.push_document(document);
             }
-            Some(Err(error)) => {
-                cx.refuse(None, format!("the stored document is not valid: {error}"))
-            }
+            Some(Err(error)) => cx.refuse(None, error),
             None => {}
         }
         cx.committee = seating.learned().committee().clone();
@@ -156,7 +154,7 @@ impl Authority {
             .max(self.round.period());
         self.open_round(period);
         if let Some(time) = agreed {
-            self.cx.is_due(
+            self.cx.wake_at(
                 self.cx
                     .after(schedule.cut(period.next()).since(time).min(schedule.length)),
             );
@@ -364,22 +362,18 @@ impl Node for Authority {
             }
             Input::Document(document) => {
                 if let Err(error) = self.adopt(document) {
-                    self.cx
-                        .refuse(None, format!("a cache's document is not valid: {error}"));
+                    self.cx.refuse(None, error);
                 }
             }
             Input::MergeOrder(order) => cx.merge_versions.order = Some(order),
             Input::FallbacksChecked => self.fallbacks_checked = true,
             Input::Handover(handover) => {
                 if let Err(error) = self.seating.install(cx, handover) {
-                    cx.refuse(
-                        None,
-                        format!("the installed hand-over is not valid: {error}"),
-                    );
+                    cx.refuse(None, error);
                 }
             }
             Input::NewKey(signer) if signer.identity == cx.identity => cx.add_signer(signer),
-            Input::NewKey(_) => cx.refuse(None, "the new signing key is another authority's"),
+            Input::NewKey(_) => cx.refuse(None, crate::Offence::ForeignKey),
         }
     }
 

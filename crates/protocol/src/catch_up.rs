@@ -60,7 +60,7 @@ impl CatchUp {
     ) -> Result<(), Offence> {
         require(
             certificates.len() <= 2 * MAX_ENTRIES,
-            "it claims more certificates than there can be",
+            Offence::TooManyCertificates(certificates.len()),
         )?;
         if nonce == self.nonce {
             let missing = certificates
@@ -128,8 +128,8 @@ impl CatchUp {
         let since = *self.enough_since.get_or_insert(cx.now.monotonic);
         let slowest = began + cx.network().schedule().skew() + cx.timing.resend + cx.timing.grace;
         let has_heard_all = partial + silent == 0;
-        (partial == 0 || cx.is_due(since + cx.timing.view))
-            && (silent == 0 || cx.is_due(since + cx.timing.grace))
-            && (!is_joining || has_heard_all || cx.is_due(slowest))
+        (partial == 0 || cx.wait_until(since + cx.timing.view))
+            && (silent == 0 || cx.wait_until(since + cx.timing.grace))
+            && (!is_joining || has_heard_all || cx.wait_until(slowest))
     }
 }

@@ -1,34 +1,188 @@
 //! The signed statements of a round, and proofs that an authority contradicted itself.
 
+use std::{fmt, ops::Deref};
+
 use lanternway_format::{
     Digest, Endorsement, EndorsementError, Network, Period, Purpose, Revoked, Seat, Signer,
     Statement, Trust,
 };
 use serde::{Deserialize, Serialize};
 
+/// One leader's turn in a round. A round starts in the first, and moves on when a leader fails.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct View(pub u64);
+
+impl View {
+    /// The view that a round starts in.
+    pub const FIRST: Self = Self(0);
+
+    /// The view after it.
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+}
+
+impl fmt::Display for View {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// The question that a claim answers. Of two of one kind, the later is the greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Topic {
+    /// Which vote it casts on a parent.
+    Vote {
+        /// The parent's period, or zero for a vote on no parent.
+        parent: Period,
+    },
+    /// Which document it proposes as this view's leader.
+    Proposal(View),
+    /// Which proposal it has checked in this view.
+    Prepare(View),
+    /// Which document it has seen a quorum prepare in this view.
+    Commit(View),
+    /// What it had prepared when it asked for this view.
+    ViewChange(View),
+    /// Which document it signs.
+    Document,
+    /// Which hand-over can no longer be replaced.
+    Confirmation,
+    /// For which hand-over it leaves the committee.
+    Release,
+}
+
+impl Topic {
+    /// What a signature on it is labelled with.
+    pub fn purpose(self) -> Purpose {
+        self.encode().0
+    }
+
+    /// The view that it belongs to. What belongs to the whole round counts as the first view's.
+    pub fn view(self) -> View {
+        match self {
+            Self::Proposal(view)
+            | Self::Prepare(view)
+            | Self::Commit(view)
+            | Self::ViewChange(view) => view,
+            Self::Vote { .. } | Self::Document | Self::Confirmation | Self::Release => View::FIRST,
+        }
+    }
+
+    /// As it is signed, sent and stored: a purpose and a number.
+    fn encode(self) -> (Purpose, u64) {
+        match self {
+            Self::Vote { parent } => (Purpose::Vote, parent.0),
+            Self::Proposal(view) => (Purpose::Proposal, view.0),
+            Self::Prepare(view) => (Purpose::Prepare, view.0),
+            Self::Commit(view) => (Purpose::Commit, view.0),
+            Self::ViewChange(view) => (Purpose::ViewChange, view.0),
+            Self::Document => (Purpose::Document, 0),
+            Self::Confirmation => (Purpose::Confirmation, 0),
+            Self::Release => (Purpose::Release, 0),
+        }
+    }
+
+    /// The topic with this purpose and number, if there is one.
+    pub fn decode(purpose: Purpose, number: u64) -> Option<Self> {
+        Some(match (purpose, number) {
+            (Purpose::Vote, parent) => Self::Vote {
+                parent: Period(parent),
+            },
+            (Purpose::Proposal, view) => Self::Proposal(View(view)),
+            (Purpose::Prepare, view) => Self::Prepare(View(view)),
+            (Purpose::Commit, view) => Self::Commit(View(view)),
+            (Purpose::ViewChange, view) => Self::ViewChange(View(view)),
+            // A document's signature doesn't cover the number. If any were allowed, one signature
+            // could pass for many claims.
+            (Purpose::Document, 0) => Self::Document,
+            (Purpose::Confirmation, 0) => Self::Confirmation,
+            (Purpose::Release, 0) => Self::Release,
+            _ => return None,
+        })
+    }
+}
+
 /// What an authority says. An honest one says one `subject` for each value of the other fields.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "EncodedClaim", try_from = "EncodedClaim")]
 pub struct Claim {
-    /// Vote, proposal, prepare, commit, view change, document or release.
-    pub purpose: Purpose,
+    /// What it is about.
+    pub topic: Topic,
     /// The committee.
     pub epoch: u32,
-    /// The round; for a release, the first period released.
+    /// The round. For a release it is the first period released, and for a confirmation the period
+    /// that the hand-over states.
     pub period: Period,
-    /// The view; for a vote, its parent's period; otherwise zero.
-    pub slot: u64,
     /// The digest of a vote, a document, a prepared value or a hand-over.
     pub subject: Digest,
 }
 
+#[derive(Serialize, Deserialize)]
+struct EncodedClaim {
+    purpose: Purpose,
+    epoch: u32,
+    period: Period,
+    #[serde(rename = "slot")]
+    number: u64,
+    subject: Digest,
+}
+
+impl From<Claim> for EncodedClaim {
+    fn from(
+        Claim {
+            topic,
+            epoch,
+            period,
+            subject,
+        }: Claim,
+    ) -> Self {
+        let (purpose, number) = topic.encode();
+        Self {
+            purpose,
+            epoch,
+            period,
+            number,
+            subject,
+        }
+    }
+}
+
+impl TryFrom<EncodedClaim> for Claim {
+    type Error = &'static str;
+
+    fn try_from(encoded: EncodedClaim) -> Result<Self, Self::Error> {
+        Ok(Self {
+            topic: Topic::decode(encoded.purpose, encoded.number).ok_or("no such kind of claim")?,
+            epoch: encoded.epoch,
+            period: encoded.period,
+            subject: encoded.subject,
+        })
+    }
+}
+
 impl Claim {
+    /// Its topic's [`Topic::purpose`].
+    pub fn purpose(&self) -> Purpose {
+        self.topic.purpose()
+    }
+
+    /// Its topic's [`Topic::view`].
+    pub fn view(&self) -> View {
+        self.topic.view()
+    }
+
     /// What is signed. A document's signature covers its digest alone, so that clients can check it.
     pub fn statement(&self, network: &Network) -> Statement {
-        let subject = match self.purpose {
-            Purpose::Document => self.subject,
-            _ => Digest::of_value(&(self.epoch, self.slot, self.subject)),
+        let (purpose, number) = self.topic.encode();
+        let subject = match self.topic {
+            Topic::Document => self.subject,
+            _ => Digest::of_value(&(self.epoch, number, self.subject)),
         };
-        network.statement(self.purpose, self.period, subject)
+        network.statement(purpose, self.period, subject)
     }
 
     /// Signs it as the authority in this seat.
@@ -41,20 +195,37 @@ impl Claim {
 
     /// Whether an honest authority could not sign both.
     pub fn contradicts(&self, other: &Self) -> bool {
-        use Purpose::{Commit, Document, Prepare, Proposal, ViewChange, Vote};
-        matches!(
-            self.purpose,
-            Vote | Proposal | Prepare | Commit | ViewChange | Document
-        ) && self.subject != other.subject
-            && *self
-                == Self {
-                    subject: self.subject,
-                    ..*other
-                }
+        !matches!(self.topic, Topic::Confirmation | Topic::Release)
+            && self.subject != other.subject
+            && (self.topic, self.epoch, self.period) == (other.topic, other.epoch, other.period)
     }
 }
 
-/// A claim and one authority's signature.
+/// Something whose signatures are good. What an authority counts or acts on has this type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Checked<T>(T);
+
+impl<T> Checked<T> {
+    /// For what this authority signed itself, or put together from checked parts.
+    pub(crate) fn without_checking(value: T) -> Self {
+        Self(value)
+    }
+
+    /// The value, to be sent or stored.
+    pub fn into_inner(self) -> T {
+        self.0
+    }
+}
+
+impl<T> Deref for Checked<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.0
+    }
+}
+
+/// A claim and what is said to be one authority's signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signed {
     /// What is said.
@@ -69,17 +240,15 @@ impl Signed {
         self.endorsement.seat
     }
 
-    /// Checks the signature, which no revoked key may have made.
-    pub fn check(&self, trust: &Trust) -> Result<(), EndorsementError> {
-        trust.check(
-            self.claim.epoch,
-            Revoked::ByNow,
-            [(self.claim.statement(trust.network()), &self.endorsement)],
-        )
+    /// Checks the signature, whose key must not be `revoked`.
+    pub fn check(self, trust: &Trust, revoked: Revoked) -> Result<Checked<Self>, EndorsementError> {
+        let signed = [(self.claim.statement(trust.network()), &self.endorsement)];
+        trust.check(self.claim.epoch, revoked, signed)?;
+        Ok(Checked(self))
     }
 }
 
-/// A claim and a quorum's signatures: a prepare or commit certificate.
+/// A claim and what is said to be a quorum's signatures: a prepare or commit certificate.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quorum {
     /// What they say.
@@ -90,13 +259,15 @@ pub struct Quorum {
 
 impl Quorum {
     /// Checks the signatures and their number.
-    pub fn check(&self, trust: &Trust) -> Result<(), EndorsementError> {
+    ///
+    /// An honest peer may have gathered them before it saw our newest document, and may be locked
+    /// on the result. If a revocation in that document made us refuse them, we would refuse every
+    /// view change of that peer's, and with only six left the round would never end.
+    pub fn check(self, trust: &Trust) -> Result<Checked<Self>, EndorsementError> {
         let statement = self.claim.statement(trust.network());
-        trust.check_quorum(
-            self.claim.epoch,
-            Revoked::ByNow,
-            self.endorsements.iter().map(|each| (statement, each)),
-        )
+        let signed = self.endorsements.iter().map(|each| (statement, each));
+        trust.check_quorum(self.claim.epoch, Revoked::ForGood, signed)?;
+        Ok(Checked(self))
     }
 }
 

@@ -56,10 +56,12 @@ impl Clocks {
         } else {
             cx.timing.ping
         };
-        let due = self.last_ping.is_none_or(|last| cx.is_due(last + interval));
+        let due = self
+            .last_ping
+            .is_none_or(|last| cx.wait_until(last + interval));
         if due {
             self.last_ping = Some(cx.now.monotonic);
-            cx.is_due(cx.after(interval));
+            cx.wake_at(cx.after(interval));
             self.ping(cx, &cx.peers());
             self.report(cx);
         }

@@ -1,6 +1,6 @@
 //! What every part of an authority shares: its keys, its documents, the time, and the way out.
 
-use std::{collections::VecDeque, fmt, sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lanternway_format::{
@@ -9,7 +9,9 @@ use lanternway_format::{
 };
 use serde::Serialize;
 
-use crate::{Action, Event, Judge, Message, Now, Place, Timing, merge_versions::MergeVersions};
+use crate::{
+    Action, Event, Judge, Message, Now, Offence, Place, Timing, merge_versions::MergeVersions,
+};
 
 /// Documents kept in memory: the newest, and those that a peer is likely still on.
 const RECENT_DOCUMENTS: usize = 2;
@@ -151,17 +153,23 @@ impl Context {
         self.now.monotonic + wait
     }
 
-    /// Whether the time has come. If not, asks for a tick when it does.
-    pub fn is_due(&mut self, at: Duration) -> bool {
+    /// Asks for a tick by this time, unless it has come.
+    pub fn wake_at(&mut self, at: Duration) {
         if at > self.now.monotonic {
             self.wakeup = self.wakeup.min(at);
         }
+    }
+
+    /// Waits for a time without blocking: asks for a tick then, and returns whether it has come.
+    #[must_use]
+    pub fn wait_until(&mut self, at: Duration) -> bool {
+        self.wake_at(at);
         at <= self.now.monotonic
     }
 
     /// Whether a repeating timer has run out. If so, restarts it.
     pub fn repeats(&mut self, timer: &mut Duration, interval: Duration) -> bool {
-        let due = self.is_due(*timer);
+        let due = self.wait_until(*timer);
         if due {
             *timer = self.after(interval);
             self.wakeup = self.wakeup.min(*timer);
@@ -215,10 +223,10 @@ impl Context {
         self.actions.push_back(Action::Event(event));
     }
 
-    pub fn refuse(&mut self, from: Option<PublicKey>, cause: impl fmt::Display) {
+    pub fn refuse(&mut self, from: Option<PublicKey>, cause: impl Into<Offence>) {
         self.emit(Event::Refused {
             from,
-            cause: cause.to_string(),
+            cause: cause.into(),
         });
     }
 }

@@ -4,14 +4,14 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use lanternway_format::{
-    Committee, Digest, EndorsementError, Handover, HandoverError, Period, Purpose, Revoked, Seat,
-    Trust, UnverifiedDocument,
+    Committee, Digest, EndorsementError, Handover, HandoverError, Period, Revoked, Seat, Trust,
+    UnverifiedDocument,
 };
 use lanternway_merge::{Ballot, Merges, UnknownVersion, Vote, VoteError};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CertificateError, Certified,
+    CertificateError, Certified, Topic,
     message::{Certificate, SignedVote},
 };
 
@@ -93,8 +93,7 @@ pub(crate) fn check_envelope(
         vote.signed.claim,
         vote.parent.map_or(Period(0), |parent| parent.period),
     );
-    let fits = (claim.purpose, claim.epoch, claim.period, claim.slot)
-        == (Purpose::Vote, epoch, period, parent.0)
+    let fits = (claim.topic, claim.epoch, claim.period) == (Topic::Vote { parent }, epoch, period)
         && parent < period
         && vote.content.len() <= Vote::MAX_BYTES
         && claim.subject

@@ -45,7 +45,7 @@ impl Fetcher {
             .asked
             .get(&source)
             .map_or(Duration::ZERO, |asked| asked.again);
-        if source == cx.identity || !cx.is_due(again.max(want.others_wait)) {
+        if source == cx.identity || !cx.wait_until(again.max(want.others_wait)) {
             return;
         }
         let request = self.requests.entry(source).or_default();
@@ -59,7 +59,7 @@ impl Fetcher {
             };
             want.others_wait = cx.after(cx.timing.grace / 2);
         }
-        cx.is_due(cx.after(cx.timing.grace / 2));
+        cx.wake_at(cx.after(cx.timing.grace / 2));
     }
 
     /// Sends this tick's requests, and forgets what is no longer wanted.

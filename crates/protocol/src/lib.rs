@@ -34,9 +34,10 @@ pub use api::{
 };
 pub use authority::Authority;
 pub use certified::{CertificateError, Certified};
-pub use claim::{Claim, Equivocation, EquivocationError, Quorum, Signed};
+pub use claim::{Checked, Claim, Equivocation, EquivocationError, Quorum, Signed, Topic, View};
 pub use evidence::{Evidence, EvidenceError, Recomputed};
 pub use message::{MAX_MESSAGE_BYTES, Message};
+pub use offence::Offence;
 pub use records::StartError;
 pub use round::leader;
 pub use timing::Timing;

@@ -10,7 +10,7 @@ use lanternway_format::{
 use lanternway_merge::Vote;
 use serde::{Deserialize, Serialize};
 
-use crate::{Equivocation, Lane, Quorum, Signed};
+use crate::{Equivocation, Lane, Quorum, Signed, View};
 
 /// The largest message: a vote or a snapshot of the largest list.
 pub const MAX_MESSAGE_BYTES: usize = Vote::MAX_BYTES + (8 << 20);
@@ -19,7 +19,9 @@ pub const MAX_MESSAGE_BYTES: usize = Vote::MAX_BYTES + (8 << 20);
 pub const MAX_SMALL_MESSAGE_BYTES: usize = 256 << 10;
 
 /// One message between authorities.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, strum::EnumDiscriminants)]
+#[strum_discriminants(name(MessageKind), derive(Deserialize))]
+#[strum_discriminants(doc = "Which variant a message is. Its encoding starts with this.")]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Message {
     /// A vote, sent at the cut or fetched.
@@ -67,7 +69,7 @@ pub enum Message {
     Claim(Signed),
     /// From a view's leader.
     Propose(Proposal),
-    /// Asks for the view in the claim's slot.
+    /// Asks for the view that its claim names.
     ViewChange(ViewChange),
     /// Proof that a view has begun.
     NewView(NewView),
@@ -96,12 +98,7 @@ impl Message {
 
     /// Reads a message, refusing one that is large for its kind before looking further.
     pub fn decode(bytes: &[u8]) -> Result<Self, MessageError> {
-        // The byte after the version is the variant's index, and the first three may be large.
-        let limit = if matches!(bytes.get(1), Some(0..3)) {
-            MAX_MESSAGE_BYTES
-        } else {
-            MAX_SMALL_MESSAGE_BYTES
-        };
+        let limit = binary::peek(bytes).map_or(MAX_SMALL_MESSAGE_BYTES, MessageKind::max_bytes);
         if bytes.len() > limit {
             return Err(MessageError::TooLarge {
                 bytes: bytes.len(),
@@ -138,6 +135,16 @@ impl Message {
                 .map(|request| &request.signed.claim),
             Self::Decided(quorum) => Some(&quorum.claim),
             _ => None,
+        }
+    }
+}
+
+impl MessageKind {
+    /// The largest message of this kind.
+    pub fn max_bytes(self) -> usize {
+        match self {
+            Self::Vote | Self::Body | Self::Holdings => MAX_MESSAGE_BYTES,
+            _ => MAX_SMALL_MESSAGE_BYTES,
         }
     }
 }
@@ -204,7 +211,7 @@ pub struct Certificate {
 /// A vote as it travels.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignedVote {
-    /// Its subject is [`Self::subject`], and its slot the parent's period.
+    /// Its subject is [`Self::subject`].
     pub signed: Signed,
     /// The voter's newest document.
     pub parent: Option<DocumentId>,
@@ -227,7 +234,7 @@ impl SignedVote {
 /// A leader's choice of document.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
-    /// Its subject is the document's digest, and its slot the view.
+    /// Its subject is the document's digest.
     pub signed: Signed,
     /// The claims of the votes merged, in order of seat. Empty if a prepared value is repeated.
     pub votes: Vec<Signed>,
@@ -238,10 +245,10 @@ pub struct Proposal {
 /// One authority's signed request for a view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
-    /// Its subject is the digest of `prepared`, and its slot the view asked for.
+    /// Its subject is the digest of `prepared`.
     pub signed: Signed,
     /// The view and document of the highest prepare certificate that it holds.
-    pub prepared: Option<(u64, Digest)>,
+    pub prepared: Option<(View, Digest)>,
 }
 
 /// A request with the proof of what it reports.

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use lanternway_format::{
-    Committee, Document, Handover, HandoverError, Period, PublicKey, Purpose, Seat, Trust,
+    Committee, Document, Handover, HandoverError, Period, PublicKey, Revoked, Seat, Trust,
 };
 use serde::{Deserialize, Serialize};
 
@@ -68,7 +68,7 @@ impl Seating {
         self.refresh(cx);
         // Peers refuse a release whose key is now revoked. Its signer makes another.
         self.releases
-            .retain(|_, release| release.check(&cx.trust).is_ok());
+            .retain(|_, release| release.check(&cx.trust, Revoked::ByNow).is_ok());
     }
 
     pub fn install(&mut self, cx: &mut Context, handover: Handover) -> Result<(), HandoverError> {
@@ -94,7 +94,7 @@ impl Seating {
         self.install(cx, handover)?;
         require(
             releases.len() <= Committee::MAX_MEMBERS,
-            "it has more releases than there are seats",
+            Offence::TooManyReleases(releases.len()),
         )?;
         for release in releases {
             require(
@@ -103,14 +103,14 @@ impl Seating {
                         period: release.claim.period,
                         ..claim
                     },
-                "a release is for another hand-over",
+                Offence::ReleaseOfOtherHandover(release.seat()),
             )?;
             if self
                 .releases
                 .get(&release.seat())
                 .is_none_or(|known| release.claim.period < known.claim.period)
             {
-                release.check(&cx.trust)?;
+                release.check(&cx.trust, Revoked::ByNow)?;
                 self.releases.insert(release.seat(), release);
             }
         }
@@ -222,10 +222,10 @@ impl Seating {
 
     fn release_claim(&self, handover: &Handover, period: Period) -> Claim {
         Claim {
-            purpose: Purpose::Release,
+            topic: crate::Topic::Release,
             epoch: self.epoch(),
             period,
-            slot: 0,
+
             subject: handover.digest(),
         }
     }

@@ -131,8 +131,12 @@ pub fn ever(episodes: &[Episode], test: impl Fn(&Kind) -> bool) -> BTreeSet<Role
 fn choose(stage: &Stage, pick: &Pick, round: u32, lot: &[usize]) -> Vec<usize> {
     let all = lot.len();
     let leader = |view: usize| {
-        lanternway_protocol::leader(stage.network.founders(), stage.period(round), view as u64)
-            .index()
+        lanternway_protocol::leader(
+            stage.network.founders(),
+            stage.period(round),
+            lanternway_protocol::View(view as u64),
+        )
+        .index()
     };
     match pick {
         Pick::All => (0..all).collect(),

@@ -4,11 +4,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lanternway_format::{
-    Digest, DocumentId, Network, Period, PublicKey, Purpose, Schedule, Seat, Signer, Trust,
+    Digest, DocumentId, Network, Period, PublicKey, Schedule, Seat, Signer, Trust,
     UnverifiedDocument,
 };
 use lanternway_protocol::{
-    Action, Certified, Message, Now, Signed, Timing,
+    Action, Certified, Message, Now, Signed, Timing, View,
     message::{Certificate, Item, SignedVote, ViewChange},
 };
 use rand::SeedableRng as _;
@@ -22,7 +22,7 @@ const ROUND_MEMORY: u64 = 3;
 /// Certificates are remembered for this many periods: long enough to outlive a dropped relay.
 const CERTIFICATE_MEMORY: u64 = 40;
 /// Views past this one are an accomplice's flood, and not worth remembering.
-const MAX_VIEW: u64 = 64;
+const MAX_VIEW: View = View(64);
 
 /// A message on its way out.
 pub(crate) struct Letter {
@@ -149,8 +149,7 @@ impl Cabal {
 
     fn note_round(&mut self, message: &Message) {
         let Some(claim) = message.round_claim().filter(|claim| {
-            claim.period.0.abs_diff(self.period.0) <= 1
-                && (claim.purpose == Purpose::Vote || claim.slot <= MAX_VIEW)
+            claim.period.0.abs_diff(self.period.0) <= 1 && claim.view() <= MAX_VIEW
         }) else {
             return;
         };

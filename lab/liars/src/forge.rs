@@ -8,7 +8,7 @@ use lanternway_format::{
 };
 use lanternway_merge::Vote;
 use lanternway_protocol::{
-    Claim, Evidence, Message, Quorum, Signed,
+    Claim, Evidence, Message, Quorum, Signed, Topic, View,
     message::{Batch, Item, NewView, Proposal, Request, SignedVote, ViewChange},
 };
 use rand::{Rng, seq::IndexedRandom as _};
@@ -31,12 +31,11 @@ impl Cabal {
     }
 
     /// A claim about the open round.
-    pub fn claim(&self, purpose: Purpose, slot: u64, subject: Digest) -> Claim {
+    pub fn claim(&self, topic: Topic, subject: Digest) -> Claim {
         Claim {
-            purpose,
+            topic,
             epoch: self.epoch(),
             period: self.period,
-            slot,
             subject,
         }
     }
@@ -102,7 +101,7 @@ impl Cabal {
         else {
             return letter;
         };
-        if signed.claim.purpose != Purpose::Vote || !self.is_own(&signed) {
+        if signed.claim.purpose() != Purpose::Vote || !self.is_own(&signed) {
             return letter;
         }
         let round = self.round(signed.claim.period);
@@ -169,11 +168,11 @@ impl Cabal {
             vote.parent,
             &vote.content,
         );
-        let slot = vote.parent.map_or(0, |parent| parent.period.0);
+        let parent = vote.parent.map(|parent| parent.period).unwrap_or_default();
         Some(SignedVote {
             signed: self.sign(Claim {
                 subject,
-                slot,
+                topic: Topic::Vote { parent },
                 ..claim
             })?,
             ..vote
@@ -256,7 +255,7 @@ impl Cabal {
 
     /// A justification that shows no lock: a true one if enough authorities hold none.
     fn hide_locks(&mut self, proposal: &Claim, honest: &NewView) -> NewView {
-        let unlocked = view_change(*proposal, proposal.slot, None);
+        let unlocked = view_change(*proposal, proposal.view(), None);
         let heard = self
             .round(proposal.period)
             .view_changes
@@ -310,12 +309,12 @@ impl Cabal {
     pub fn request_view(
         &self,
         round: Claim,
-        view: u64,
+        view: View,
         prepared: Option<Quorum>,
     ) -> Option<Message> {
         let lock = prepared
             .as_ref()
-            .map(|quorum| (quorum.claim.slot, quorum.claim.subject));
+            .map(|quorum| (quorum.claim.view(), quorum.claim.subject));
         let request = Request {
             signed: self.sign(view_change(round, view, lock))?,
             prepared: lock,
@@ -342,10 +341,9 @@ impl Cabal {
     }
 }
 
-fn view_change(round: Claim, view: u64, lock: Option<(u64, Digest)>) -> Claim {
+fn view_change(round: Claim, view: View, lock: Option<(View, Digest)>) -> Claim {
     Claim {
-        purpose: Purpose::ViewChange,
-        slot: view,
+        topic: Topic::ViewChange(view),
         subject: Digest::of_value(&lock),
         ..round
     }
@@ -353,7 +351,7 @@ fn view_change(round: Claim, view: u64, lock: Option<(u64, Digest)>) -> Claim {
 
 /// Forged proposals, each made once so that a repeat is not yet another one.
 #[derive(Default)]
-pub(crate) struct Proposals(BTreeMap<(u64, u8), Option<Proposal>>);
+pub(crate) struct Proposals(BTreeMap<(View, u8), Option<Proposal>>);
 
 impl Proposals {
     /// Replaces a proposal in a letter with this variant of it, if that can be made.
@@ -366,7 +364,7 @@ impl Proposals {
         if let Message::Propose(honest) = &letter.message
             && let Some(forged) = self
                 .0
-                .entry((honest.signed.claim.slot, variant))
+                .entry((honest.signed.claim.view(), variant))
                 .or_insert_with(|| make(honest))
         {
             letter.message = Message::Propose(forged.clone());

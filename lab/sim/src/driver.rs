@@ -220,8 +220,8 @@ impl World<'_> {
                     .and_then(|message| message.round_claim().copied());
                 let about = claim.map(|claim| {
                     format!(
-                        "epoch {} period {} slot {} {:.8}",
-                        claim.epoch, claim.period, claim.slot, claim.subject
+                        "epoch {} period {} {:?} {:.8}",
+                        claim.epoch, claim.period, claim.topic, claim.subject
                     )
                 });
                 format!(

@@ -175,7 +175,7 @@ impl Class {
             Message::Decided(_) => Self::Decided,
             Message::Published { .. } => Self::Published,
             Message::Fetch { .. } | Message::Body { .. } | Message::Certificate(_) => Self::Fetch,
-            message => match message.round_claim().map(|claim| claim.purpose) {
+            message => match message.round_claim().map(|claim| claim.purpose()) {
                 Some(Purpose::Vote) => Self::Vote,
                 Some(Purpose::Proposal) => Self::Propose,
                 Some(Purpose::Prepare) => Self::Prepare,

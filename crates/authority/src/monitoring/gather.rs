@@ -141,7 +141,7 @@ fn describe(trust: &Trust, proof: &Equivocation) -> Option<Proof> {
         id: Digest::of_value(proof),
         accused: accused.name.clone(),
         period: claim.period,
-        purpose: claim.purpose,
+        purpose: claim.purpose(),
     })
 }
 

@@ -233,7 +233,7 @@ fn convict(proof: &Equivocation, trust: &Trust) -> anyhow::Result<Conviction> {
         id: Digest::of_value(proof),
         accused: committee.members()[seat.index()].name.clone(),
         period: claim.period,
-        purpose: claim.purpose.label(),
+        purpose: claim.purpose().label(),
         subjects: [claim.subject, proof.second.claim.subject],
     })
 }

@@ -3,7 +3,7 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use lanternway_format::{Digest, DocumentId, Endorsement, PublicKey, Stamp};
+use lanternway_format::{Digest, DocumentId, Endorsement, PublicKey, Purpose, Stamp};
 use lanternway_merge::CERTIFICATE_DOCUMENTS;
 
 use super::Authority;
@@ -121,9 +121,7 @@ impl Authority {
     }
 
     fn handle_round_message(&mut self, from: PublicKey, message: Message) -> Result<(), Offence> {
-        let claim = *message
-            .round_claim()
-            .ok_or(Offence::Rule("its view certificate is empty"))?;
+        let claim = *message.round_claim().ok_or(Offence::EmptyViewCertificate)?;
         let peer = self.peers.entry(from).or_default();
         if claim.period <= self.cx.newest_period() && may_answer(&self.cx, &mut peer.next_published)
         {
@@ -133,14 +131,12 @@ impl Authority {
             self.round.handle(&mut self.cx, from, message)?;
         } else if (claim.period, claim.epoch) > (self.round.period(), self.round.epoch()) {
             let early = &mut self.peers.entry(from).or_default().early;
-            early.retain(|(purpose, other)| {
-                (*purpose, mem::discriminant(other)) != (claim.purpose, mem::discriminant(&message))
-            });
+            // One message of each kind bounds what a liar can make us keep.
+            let kind = (claim.purpose(), mem::discriminant(&message));
+            early.retain(|(purpose, other)| (*purpose, mem::discriminant(other)) != kind);
             // Only a vote is large, and only one that claims to be a vote is worth keeping.
-            if !matches!(message, Message::Vote(_))
-                || claim.purpose == lanternway_format::Purpose::Vote
-            {
-                early.push((claim.purpose, message));
+            if !matches!(message, Message::Vote(_)) || claim.purpose() == Purpose::Vote {
+                early.push((claim.purpose(), message));
             }
         }
         Ok(())
@@ -207,7 +203,10 @@ impl Authority {
             .count();
         require(
             items.len() <= MAX_FETCH_ITEMS && votes <= 2 * self.cx.committee.members().len(),
-            "it asks for too much at once",
+            Offence::FetchTooLarge {
+                items: items.len(),
+                votes,
+            },
         )?;
         let (cx, peer) = (&mut self.cx, self.peers.entry(from).or_default());
         for item in items {
@@ -248,7 +247,10 @@ impl Authority {
         let body = bodies::decode(&self.cx, encoded)?;
         require(
             body.digest() == digest,
-            "it sent another document than the one asked for",
+            Offence::OtherBody {
+                asked: digest,
+                got: body.digest(),
+            },
         )?;
         if self.round.awaits_body(digest) {
             self.round.handle_body(body.clone());
@@ -267,7 +269,7 @@ impl Authority {
     ) -> Result<(), Offence> {
         require(
             signatures.len() <= self.cx.committee.members().len(),
-            "it has more signatures than there are seats",
+            Offence::TooManySignatures(signatures.len()),
         )?;
         match self.round.body(&id.digest) {
             Some(body) if id.period > self.cx.newest_period() => {

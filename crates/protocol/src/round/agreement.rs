@@ -1,11 +1,11 @@
 //! Within one view: propose, prepare, commit.
 
 use bytes::Bytes;
-use lanternway_format::{Digest, PublicKey, Purpose};
+use lanternway_format::{Digest, PublicKey};
 
 use super::Round;
 use crate::{
-    Claim, Event, Message, Quorum, Signed, Step, bodies,
+    Checked, Claim, Event, Message, Quorum, Signed, Step, Topic, View, bodies,
     context::Context,
     fetch::Fetcher,
     message::{Item, NewView, Proposal},
@@ -15,29 +15,31 @@ use crate::{
 
 impl Round {
     pub(super) fn propose(&mut self, cx: &mut Context) {
-        let view = self.said.view;
+        let view = self.progress.view;
         let proposed = self
-            .said
+            .progress
             .proposal
             .as_ref()
-            .is_some_and(|proposal| proposal.signed.claim.slot >= view);
+            .is_some_and(|proposal| proposal.signed.claim.view() >= view);
         if proposed || self.is_leaving_view() || cx.seat() != Some(self.leader(cx, view)) {
             return;
         }
-        let justification = self.said.new_view.clone();
+        let justification = self.progress.new_view.clone();
+        // A document that a quorum prepared may have been decided by somebody, so it must be
+        // proposed again.
         let choice = match justification.as_ref().and_then(NewView::locked) {
             Some(digest) => Some((digest, Vec::new())),
             None => self.choose_votes(cx),
         };
         if let Some((digest, votes)) = choice
-            && let Some(signed) = self.claim(cx, Purpose::Proposal, view, digest)
+            && let Some(signed) = self.claim(cx, Topic::Proposal(view), digest)
         {
             let proposal = Proposal {
                 signed,
                 votes,
                 justification,
             };
-            self.said.proposal = Some(proposal.clone());
+            self.progress.proposal = Some(proposal.clone());
             self.say(cx, Message::Propose(proposal));
         }
     }
@@ -46,8 +48,9 @@ impl Round {
         let mut votes = self.usable_votes(cx);
         // One vote with an order that too few can follow must not stop every view.
         votes.retain(|vote| !self.votes.orders_unknown_merge(cx, vote));
+        // Nothing waits longer than a grace for a seventh vote, as three authorities may be down.
         let is_time = votes.len() == cx.committee.members().len()
-            || cx.is_due(self.votes_held_since? + cx.timing.grace);
+            || cx.wait_until(self.votes_held_since? + cx.timing.grace);
         if votes.len() < cx.committee.quorum() || !is_time {
             return None;
         }
@@ -78,47 +81,46 @@ impl Round {
         from: PublicKey,
         proposal: Proposal,
     ) -> Result<(), Offence> {
-        let Claim {
-            purpose,
-            slot: view,
-            subject,
-            ..
-        } = proposal.signed.claim;
+        let Claim { topic, subject, .. } = proposal.signed.claim;
+        let view = topic.view();
         let leader = self.leader(cx, view);
         require(
-            purpose == Purpose::Proposal && proposal.signed.seat() == leader,
-            "its proposal is not a leader's",
+            topic == Topic::Proposal(view) && proposal.signed.seat() == leader,
+            Offence::ProposalNotByLeader { view, leader },
         )?;
         // The signature doesn't cover the votes, so nobody else may attach them.
         require(
             from == cx.identity_of(leader),
-            "it passes on another's proposal",
+            Offence::ProposalPassedOn { leader },
         )?;
         self.claims.record(cx, from, &proposal.signed)?;
-        if view < self.said.view
-            || view == self.said.view && (self.proposal.is_some() || self.has_prepared())
+        // One proposal a view, and so one prepare. Two quorums share an honest authority, so at
+        // most one document gets a quorum of prepares in a view.
+        if view < self.progress.view
+            || view == self.progress.view && (self.proposal.is_some() || self.has_prepared())
         {
             return Ok(());
         }
-        let justification = proposal.justification.as_ref().filter(|_| view > 0);
+        let justification = (proposal.justification.as_ref()).filter(|_| view > View::FIRST);
         require(
-            justification.map_or(0, NewView::view) == view,
-            "its proposal lacks the certificate for its view",
+            justification.map_or(View::FIRST, NewView::view) == view,
+            Offence::ProposalNotJustified(view),
         )?;
-        if let Some(new_view) =
-            justification.filter(|_| justification != self.said.new_view.as_ref())
-        {
-            self.check_new_view(cx, new_view)?;
-        }
+        let checked = justification
+            .filter(|_| justification != self.progress.new_view.as_ref())
+            .map(|new_view| self.check_new_view(cx, new_view.clone()))
+            .transpose()?;
+        // The followers hold the leader to the prepared document, or a lying leader could undo a
+        // decision that some have already signed.
         match justification.and_then(NewView::locked) {
             Some(locked) => require(
                 subject == locked && proposal.votes.is_empty(),
-                "its proposal ignores a prepared value",
+                Offence::ProposalIgnoresLock(locked),
             )?,
             None => self.check_vote_claims(cx, from, &proposal.votes)?,
         }
-        if let Some(new_view) = justification.filter(|_| view > self.said.view) {
-            self.enter_view(cx, new_view.clone());
+        if let Some(new_view) = checked.filter(|_| view > self.progress.view) {
+            self.enter_view(cx, new_view);
         }
         self.proposal = Some(proposal);
         Ok(())
@@ -130,13 +132,18 @@ impl Round {
         from: PublicKey,
         votes: &[Signed],
     ) -> Result<(), Offence> {
+        // Any quorum of votes includes an honest authority that stamped each receipt. So a leader
+        // can choose among the votes, but not so as to leave an acknowledged upload out.
         let is_quorum =
             votes.len() >= cx.committee.quorum() && votes.is_sorted_by(|a, b| a.seat() < b.seat());
-        require(is_quorum, "its proposal lacks a quorum of votes")?;
+        require(
+            is_quorum,
+            Offence::ProposalLacksVotes(cx.committee.quorum()),
+        )?;
         for vote in votes {
             require(
-                vote.claim.purpose == Purpose::Vote && self.is_for(&vote.claim),
-                "its proposal names a vote of another round",
+                matches!(vote.claim.topic, Topic::Vote { .. }) && self.is_for(&vote.claim),
+                Offence::ProposalNamesOtherVote(vote.seat()),
             )?;
             self.claims.record(cx, from, vote)?;
         }
@@ -165,6 +172,8 @@ impl Round {
                 return;
             }
         } else if !matches!(self.bodies.get(&digest), Some((_, Some(_)))) {
+            // We prepare a fresh document only if our own merge gives it, so no leader can put
+            // anything in the list that the votes don't.
             match self
                 .votes
                 .merge(cx, &proposal.votes, |digest| self.body(&digest))
@@ -176,19 +185,21 @@ impl Round {
                     self.bodies.insert(digest, (body, Some(set)))
                 }
                 Some(merged) => {
-                    let cause = merged.map_or_else(
-                        |error| error.to_string(),
-                        |_| "its votes merge to another document".into(),
-                    );
+                    let cause = merged.map_or_else(Offence::from, |(body, _)| {
+                        Offence::ProposalIsNotTheMerge {
+                            proposed: digest,
+                            merged: body.digest(),
+                        }
+                    });
                     cx.refuse(Some(leader), cause);
                     self.proposal = None;
-                    return self.request_view(cx, self.said.view + 1);
+                    return self.request_view(cx, self.progress.view.next());
                 }
             };
         }
-        if let Some(prepare) = self.claim(cx, Purpose::Prepare, self.said.view, digest) {
+        if let Some(prepare) = self.claim(cx, Topic::Prepare(self.progress.view), digest) {
             self.journal_body(cx, digest);
-            self.said.prepare = Some(prepare);
+            self.progress.prepare = Some(prepare);
             self.say(cx, Message::Claim(prepare));
         }
     }
@@ -224,39 +235,37 @@ impl Round {
     }
 
     pub(super) fn commit(&mut self, cx: &mut Context) {
-        let view = self.said.view;
+        let view = self.progress.view;
+        // Our request for a later view reported what we had prepared. A commit after it could help
+        // decide a document that the next leader is never told of.
         if self.is_leaving_view()
             || self
-                .said
+                .progress
                 .commit
-                .is_some_and(|commit| commit.claim.slot >= view)
+                .is_some_and(|commit| commit.claim.view() >= view)
         {
             return;
         }
         if let Some(prepared) = self
             .claims
-            .quorum(cx, Step::Prepare, |claim| claim.slot == view)
-            && let Some(commit) = self.claim(cx, Purpose::Commit, view, prepared.claim.subject)
+            .quorum(cx, Step::Prepare, |claim| claim.view() == view)
+            && let Some(commit) = self.claim(cx, Topic::Commit(view), prepared.claim.subject)
         {
-            (self.said.prepared, self.said.commit) = (Some(prepared), Some(commit));
+            (self.progress.prepared, self.progress.commit) =
+                (Some(prepared.into_inner()), Some(commit));
             self.say(cx, Message::Claim(commit));
         }
     }
 
-    pub(super) fn decide(&mut self, cx: &mut Context, commits: Quorum) {
-        let Claim {
-            period,
-            slot,
-            subject,
-            ..
-        } = commits.claim;
+    pub(super) fn decide(&mut self, cx: &mut Context, commits: Checked<Quorum>) {
+        let commits = commits.into_inner();
         cx.emit(Event::Decided {
-            period,
-            view: slot as u32,
-            digest: subject,
+            period: commits.claim.period,
+            view: commits.claim.view().0 as u32,
+            digest: commits.claim.subject,
         });
-        self.said.decided = Some(commits.clone());
-        cx.store(ROUND.0, ROUND.1, &self.said);
+        self.progress.decided = Some(commits.clone());
+        cx.store(ROUND.0, ROUND.1, &self.progress);
         cx.send_to(&cx.peers(), Message::Decided(commits));
         self.resend = cx.after(cx.timing.resend);
     }
@@ -265,17 +274,17 @@ impl Round {
     pub(super) fn compare_proposals(&self, cx: &mut Context, peer: PublicKey, prepare: &Claim) {
         let proposal = self
             .claims
-            .get(Step::Propose, self.leader(cx, prepare.slot));
-        if let Some(ours) = proposal
-            .filter(|ours| ours.claim.slot == prepare.slot && ours.claim.subject != prepare.subject)
-        {
+            .get(Step::Propose, self.leader(cx, prepare.view()));
+        if let Some(ours) = proposal.filter(|ours| {
+            ours.claim.view() == prepare.view() && ours.claim.subject != prepare.subject
+        }) {
             cx.send(peer, Message::Claim(*ours));
         }
     }
 
     fn has_prepared(&self) -> bool {
-        self.said
+        self.progress
             .prepare
-            .is_some_and(|prepare| prepare.claim.slot >= self.said.view)
+            .is_some_and(|prepare| prepare.claim.view() >= self.progress.view)
     }
 }

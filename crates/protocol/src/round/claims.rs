@@ -1,18 +1,18 @@
-//! Each authority's latest claim at each step of a round. One slot a step bounds what a liar can
-//! make us keep, and is where a contradiction shows.
+//! Each authority's latest claim at each step of a round. Keeping one a step bounds what a liar can
+//! make us hold, and is where a contradiction shows.
 
 use std::collections::BTreeMap;
 
-use lanternway_format::{PublicKey, Purpose, Seat};
+use lanternway_format::{PublicKey, Revoked, Seat};
 
 use crate::{
-    Claim, Equivocation, Event, Message, Quorum, Signed, Step,
+    Checked, Claim, Equivocation, Event, Message, Quorum, Signed, Step, Topic,
     context::Context,
     offence::{Offence, require},
 };
 
 #[derive(Default)]
-pub(super) struct Claims(BTreeMap<(Step, Seat), Signed>);
+pub(super) struct Claims(BTreeMap<(Step, Seat), Checked<Signed>>);
 
 impl Claims {
     /// Checks a claim's signature and keeps it if it is the latest. Returns whether it was.
@@ -22,59 +22,68 @@ impl Claims {
         from: PublicKey,
         signed: &Signed,
     ) -> Result<bool, Offence> {
-        let step = match signed.claim.purpose {
-            Purpose::Vote => Step::Vote,
-            Purpose::Proposal => Step::Propose,
-            Purpose::Prepare => Step::Prepare,
-            Purpose::Commit => Step::Commit,
-            Purpose::ViewChange => Step::ViewChange,
-            Purpose::Document => Step::Sign,
-            _ => return Err(Offence::Rule("its claim belongs to no step of a round")),
+        let Claim { topic, period, .. } = signed.claim;
+        let step = match topic {
+            Topic::Vote { .. } => Step::Vote,
+            Topic::Proposal(_) => Step::Propose,
+            Topic::Prepare(_) => Step::Prepare,
+            Topic::Commit(_) => Step::Commit,
+            Topic::ViewChange(_) => Step::ViewChange,
+            Topic::Document => Step::Sign,
+            Topic::Confirmation | Topic::Release => return Err(Offence::NotAStep(topic.purpose())),
         };
-        // A document's signature doesn't cover the slot.
-        require(
-            step != Step::Sign || signed.claim.slot == 0,
-            "its signature names a view",
-        )?;
-        let known = self.0.get(&(step, signed.seat())).copied();
+        let mut revoked = Revoked::ByNow;
+        if let Topic::Vote { parent } = topic {
+            // The vote on the latest parent is the one that we keep, so one on a parent that can't
+            // exist would shut out every true vote of its seat.
+            require(
+                parent < period,
+                Offence::ParentNotEarlier { period, parent },
+            )?;
+            // An honest leader that is still on that parent can't know of our newest revocations.
+            if parent < cx.newest_period() {
+                revoked = Revoked::ForGood;
+            }
+        }
+        let known = self.get(step, signed.seat()).copied();
         if known.as_ref() == Some(signed) {
             return Ok(false);
         }
-        if from != cx.identity {
-            signed.check(&cx.trust)?;
-        }
+        let checked = if from == cx.identity {
+            Checked::without_checking(*signed)
+        } else {
+            signed.check(&cx.trust, revoked)?
+        };
         match known {
             None => cx.emit(Event::Step {
-                period: signed.claim.period,
+                period,
                 seat: signed.seat(),
                 step,
             }),
             Some(first) if first.claim.contradicts(&signed.claim) => {
-                cx.send(
-                    cx.identity,
-                    Message::Equivocation(Box::new(Equivocation {
-                        first,
-                        second: *signed,
-                    })),
-                );
+                let proof = Equivocation {
+                    first,
+                    second: *signed,
+                };
+                cx.send(cx.identity, Message::Equivocation(Box::new(proof)));
                 return Ok(false);
             }
-            Some(later) if later.claim.slot >= signed.claim.slot => return Ok(false),
+            Some(later) if later.claim.topic >= topic => return Ok(false),
             Some(_) => {}
         }
-        self.0.insert((step, signed.seat()), *signed);
+        self.0.insert((step, signed.seat()), checked);
         Ok(true)
     }
 
     pub fn get(&self, step: Step, seat: Seat) -> Option<&Signed> {
-        self.0.get(&(step, seat))
+        self.0.get(&(step, seat)).map(|signed| &**signed)
     }
 
     /// In order of seat.
     pub fn of(&self, step: Step) -> impl Iterator<Item = &Signed> + Clone {
         self.0
             .range((step, Seat(0))..=(step, Seat(u8::MAX)))
-            .map(|(_, signed)| signed)
+            .map(|(_, signed)| &**signed)
     }
 
     /// A claim that a quorum makes, with everyone's signature on it.
@@ -83,13 +92,14 @@ impl Claims {
         cx: &Context,
         step: Step,
         wanted: impl Fn(&Claim) -> bool,
-    ) -> Option<Quorum> {
+    ) -> Option<Checked<Quorum>> {
         let agreeing = |claim: Claim| self.of(step).filter(move |other| other.claim == claim);
         let mut claims = self.of(step).map(|signed| signed.claim).filter(wanted);
         let claim = claims.find(|claim| agreeing(*claim).count() >= cx.committee.quorum())?;
-        Some(Quorum {
+        let endorsements = agreeing(claim).map(|signed| signed.endorsement).collect();
+        Some(Checked::without_checking(Quorum {
             claim,
-            endorsements: agreeing(claim).map(|signed| signed.endorsement).collect(),
-        })
+            endorsements,
+        }))
     }
 }

@@ -4,7 +4,7 @@
 //! quorum is the committee's and not `2f + 1`, views are entered on a certificate so that they
 //! can't run away in a partition, and a commit is not yet a signature on the document.
 //!
-//! All that this authority says in a round is in [`Said`], which is journaled before it is sent.
+//! All that this authority says in a round is in its [`Progress`], which is journaled before it is sent.
 
 mod agreement;
 mod claims;
@@ -16,12 +16,12 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lanternway_format::{
-    Committee, Digest, Document, DocumentId, Period, PublicKey, Purpose, Seat, UnverifiedDocument,
+    Committee, Digest, Document, DocumentId, Period, PublicKey, Seat, UnverifiedDocument,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Certified, Claim, Message, Quorum, Signed, Step, Stored, bodies,
+    Certified, Checked, Claim, Message, Quorum, Signed, Step, Stored, Topic, View, bodies,
     context::Context,
     fetch::Fetcher,
     message::{NewView, Proposal, SignedVote, ViewChange},
@@ -33,14 +33,14 @@ use claims::Claims;
 use votes::Votes;
 
 pub(crate) struct Round {
-    said: Said,
+    progress: Progress,
     /// This authority takes part in the agreement once it has voted.
     vote: Option<SignedVote>,
     claims: Claims,
     votes: Votes,
     /// The current view's, until it is prepared or found wrong.
     proposal: Option<Proposal>,
-    requests: BTreeMap<Seat, ViewChange>,
+    requests: BTreeMap<Seat, Checked<ViewChange>>,
     /// Bodies that we merged or fetched, with the votes behind those we merged.
     bodies: BTreeMap<Digest, (UnverifiedDocument, Option<votes::Set>)>,
     journaled_bodies: Vec<String>,
@@ -51,12 +51,14 @@ pub(crate) struct Round {
     resend: Duration,
 }
 
+/// Where this authority stands in a round, and its latest message of each kind. After a crash it
+/// repeats these, where it would otherwise answer the same questions anew, and perhaps differently.
 #[derive(Default, Serialize, Deserialize)]
-struct Said {
+struct Progress {
     period: Period,
     epoch: u32,
     /// The view entered, and the certificate for it.
-    view: u64,
+    view: View,
     new_view: Option<NewView>,
     proposal: Option<Proposal>,
     prepare: Option<Signed>,
@@ -70,10 +72,10 @@ struct Said {
 impl Round {
     pub fn new(period: Period, epoch: u32) -> Self {
         Self {
-            said: Said {
+            progress: Progress {
                 period,
                 epoch,
-                ..Said::default()
+                ..Progress::default()
             },
             vote: None,
             claims: Claims::default(),
@@ -93,8 +95,8 @@ impl Round {
     /// The round in the journal, or an empty one for period zero.
     pub fn restore(cx: &mut Context, stored: &Stored) -> Result<Self, StartError> {
         let mut round = Self::new(Period(0), cx.committee.epoch());
-        if let Some(said) = records::read(stored, ROUND)? {
-            round.said = said;
+        if let Some(progress) = records::read(stored, ROUND)? {
+            round.progress = progress;
         }
         round.vote = records::read::<SignedVote>(stored, VOTE)?
             .filter(|vote| round.is_for(&vote.signed.claim));
@@ -117,11 +119,11 @@ impl Round {
     }
 
     pub fn period(&self) -> Period {
-        self.said.period
+        self.progress.period
     }
 
     pub fn epoch(&self) -> u32 {
-        self.said.epoch
+        self.progress.epoch
     }
 
     pub fn has_voted(&self) -> bool {
@@ -146,7 +148,7 @@ impl Round {
         match message {
             Message::Claim(signed) => {
                 let is_new = self.claims.record(cx, from, &signed)?;
-                if is_new && signed.claim.purpose == Purpose::Prepare {
+                if is_new && matches!(signed.claim.topic, Topic::Prepare(_)) {
                     self.compare_proposals(cx, from, &signed.claim);
                 }
             }
@@ -158,17 +160,16 @@ impl Round {
             _ if self.is_published(cx) => {}
             Message::Propose(proposal) => self.handle_proposal(cx, from, proposal)?,
             Message::ViewChange(change) => self.handle_view_change(cx, from, change)?,
-            Message::NewView(new_view) if new_view.view() > self.said.view => {
-                self.check_new_view(cx, &new_view)?;
+            Message::NewView(new_view) if new_view.view() > self.progress.view => {
+                let new_view = self.check_new_view(cx, new_view)?;
                 self.enter_view(cx, new_view);
             }
-            Message::Decided(quorum) if self.said.decided.is_none() => {
+            Message::Decided(quorum) if self.progress.decided.is_none() => {
                 require(
-                    quorum.claim.purpose == Purpose::Commit,
-                    "its commit certificate is of another kind",
+                    matches!(quorum.claim.topic, Topic::Commit(_)),
+                    Offence::NotACommitCertificate(quorum.claim.purpose()),
                 )?;
-                quorum.check(&cx.trust)?;
-                self.decide(cx, quorum);
+                self.decide(cx, quorum.check(&cx.trust)?);
             }
             _ => {}
         }
@@ -186,13 +187,15 @@ impl Round {
         if self.is_published(cx) {
             return None;
         }
-        if self.said.decided.is_none() {
+        if self.progress.decided.is_none() {
             let (wanted, bodies) = (self.wanted_votes(), &self.bodies);
             self.votes.tick(cx, held, fetcher, &wanted, |digest| {
                 bodies.get(&digest).map(|(body, _)| body)
             });
             self.follow_views(cx);
             if self.has_voted() {
+                // Voting is what records on disk that we entered the round, so nothing else
+                // that binds us comes before it.
                 self.time_view(cx);
                 self.propose(cx);
                 self.prepare(cx, fetcher);
@@ -211,8 +214,8 @@ impl Round {
 
     /// Sends our latest messages again. The vote itself is large, so it is usually only named.
     pub fn repeat(&self, cx: &mut Context, receivers: &[PublicKey], whole_vote: bool) {
-        let said = &self.said;
-        let messages = match (&said.decided, &self.vote) {
+        let progress = &self.progress;
+        let messages = match (&progress.decided, &self.vote) {
             _ if self.is_published(cx) => return,
             (Some(decided), _) => vec![
                 Some(Message::Decided(decided.clone())),
@@ -225,14 +228,16 @@ impl Round {
                 } else {
                     Message::Claim(vote.signed)
                 }),
-                said.new_view.clone().map(Message::NewView),
-                said.proposal
+                progress.new_view.clone().map(Message::NewView),
+                progress
+                    .proposal
                     .clone()
-                    .filter(|proposal| proposal.signed.claim.slot == said.view)
+                    .filter(|proposal| proposal.signed.claim.view() == progress.view)
                     .map(Message::Propose),
-                said.prepare.map(Message::Claim),
-                said.commit.map(Message::Claim),
-                said.request
+                progress.prepare.map(Message::Claim),
+                progress.commit.map(Message::Claim),
+                progress
+                    .request
                     .clone()
                     .filter(|_| self.is_leaving_view())
                     .map(Message::ViewChange),
@@ -252,7 +257,7 @@ impl Round {
     /// what a liar can make us hold.
     pub fn awaits_body(&self, digest: Digest) -> bool {
         let decided = self
-            .said
+            .progress
             .decided
             .as_ref()
             .map(|decided| decided.claim.subject);
@@ -304,33 +309,34 @@ impl Round {
     }
 
     /// Signs a claim in this round, unless no key is good for it.
-    fn claim(&self, cx: &Context, purpose: Purpose, slot: u64, subject: Digest) -> Option<Signed> {
+    fn claim(&self, cx: &Context, topic: Topic, subject: Digest) -> Option<Signed> {
         let (signer, seat) = cx.signer(self.period())?;
         Some(
             Claim {
-                purpose,
+                topic,
                 epoch: self.epoch(),
                 period: self.period(),
-                slot,
                 subject,
             }
             .sign(cx.network(), signer, seat),
         )
     }
 
-    /// Journals what has been said, and only then sends it.
+    /// Journals our progress, and only then sends the message. The other way round, a crash between
+    /// the two would let us give a second answer to a question that peers have heard us answer.
     fn say(&mut self, cx: &mut Context, message: Message) {
-        cx.store(ROUND.0, ROUND.1, &self.said);
+        cx.store(ROUND.0, ROUND.1, &self.progress);
         cx.broadcast(message);
     }
 
-    fn leader(&self, cx: &Context, view: u64) -> Seat {
+    fn leader(&self, cx: &Context, view: View) -> Seat {
         leader(&cx.committee, self.period(), view)
     }
 }
 
-/// Who proposes in a view. The seat moves on by one with each period and with each view.
-pub fn leader(committee: &Committee, period: Period, view: u64) -> Seat {
+/// Who proposes in a view. The seat moves on by one with each period and with each view, so with
+/// three seats lying or down, one of the first four views has a good leader.
+pub fn leader(committee: &Committee, period: Period, view: View) -> Seat {
     let seats = committee.members().len() as u64;
-    Seat(((period.0 % seats + view % seats) % seats) as u8)
+    Seat(((period.0 % seats + view.0 % seats) % seats) as u8)
 }

@@ -1,18 +1,21 @@
 //! After the decision: one signature, and one signature block for everybody.
 
-use lanternway_format::{DocumentId, Purpose, UnverifiedDocument};
+use lanternway_format::{DocumentId, UnverifiedDocument};
 
 use super::Round;
-use crate::{Event, Message, Step, context::Context, fetch::Fetcher, records::SIGNED};
+use crate::{Event, Message, Step, Topic, context::Context, fetch::Fetcher, records::SIGNED};
 
 /// How many graces the others wait for the deciding leader to name the signature block.
 const GRACES_FOR_THE_LEADER: u32 = 3;
 
 impl Round {
-    /// Signs the decided document, and only that. `signed` is the newest that the disk knows of.
+    /// Signs the decided document, and only that. A period has one decision whatever the views, while
+    /// a prepared document may yet be dropped, and a signature can't be taken back.
+    ///
+    /// `signed` is the newest that the disk knows of.
     pub(super) fn sign(&mut self, cx: &mut Context, signed: &mut Option<DocumentId>) {
         let Some(decided) = self
-            .said
+            .progress
             .decided
             .as_ref()
             .filter(|_| self.signature.is_none())
@@ -23,10 +26,11 @@ impl Round {
             period: self.period(),
             digest: decided.claim.subject,
         };
+        // The disk remembers what we signed even when the journal is gone.
         if signed.is_some_and(|before| before.period >= id.period && before != id) {
             return;
         }
-        self.signature = self.claim(cx, Purpose::Document, 0, id.digest);
+        self.signature = self.claim(cx, Topic::Document, id.digest);
         if let Some(signature) = self.signature {
             *signed = Some(id);
             cx.store(SIGNED.0, SIGNED.1, &id);
@@ -46,7 +50,7 @@ impl Round {
         fetcher: &mut Fetcher,
     ) -> Option<UnverifiedDocument> {
         let decided = self
-            .said
+            .progress
             .decided
             .as_ref()
             .filter(|decided| self.has_body(cx, fetcher, decided))?;
@@ -54,12 +58,15 @@ impl Round {
         let signatures = self
             .claims
             .quorum(cx, Step::Sign, |claim| claim.subject == digest)?
+            .into_inner()
             .endorsements;
         let since = *self.signatures_since.get_or_insert(cx.now.monotonic);
-        let is_time = if cx.seat() == Some(self.leader(cx, decided.claim.slot)) {
-            signatures.len() == cx.committee.members().len() || cx.is_due(since + cx.timing.grace)
+        // If the leader names the block and the others adopt it, all serve the same bytes.
+        let is_time = if cx.seat() == Some(self.leader(cx, decided.claim.view())) {
+            signatures.len() == cx.committee.members().len()
+                || cx.wait_until(since + cx.timing.grace)
         } else {
-            cx.is_due(since + cx.timing.grace * GRACES_FOR_THE_LEADER)
+            cx.wait_until(since + cx.timing.grace * GRACES_FOR_THE_LEADER)
         };
         is_time.then(|| self.bodies[&digest].0.with_signatures(signatures))
     }

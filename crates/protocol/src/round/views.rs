@@ -3,11 +3,11 @@
 
 use std::time::Duration;
 
-use lanternway_format::{Digest, PublicKey, Purpose, Revoked};
+use lanternway_format::{Digest, PublicKey, Revoked};
 
 use super::Round;
 use crate::{
-    Event, Message, Quorum,
+    Checked, Event, Message, Quorum, Topic, View,
     context::Context,
     message::{NewView, Request, ViewChange},
     offence::{Offence, require},
@@ -24,50 +24,50 @@ impl Round {
     /// Whether we have asked for a later view. Our request reports what we have prepared, so from
     /// then on we must not add to that.
     pub(super) fn is_leaving_view(&self) -> bool {
-        self.requested_view() > self.said.view
+        self.requested_view() > self.progress.view
     }
 
-    fn requested_view(&self) -> u64 {
-        self.said
+    fn requested_view(&self) -> View {
+        self.progress
             .request
             .as_ref()
-            .map_or(0, |change| change.request.signed.claim.slot)
+            .map_or(View::FIRST, |change| change.request.signed.claim.view())
     }
 
     pub(super) fn time_view(&mut self, cx: &mut Context) {
         if self.votes_held_since.is_none() && self.usable_votes(cx).len() >= cx.committee.quorum() {
             self.votes_held_since = Some(cx.now.monotonic);
         }
-        let view = self.said.view;
-        if self.view_since.is_none() && (view > 0 || self.votes_held_since.is_some()) {
+        let view = self.progress.view;
+        // The first leader can't propose without a quorum of votes, so its time starts with them.
+        if self.view_since.is_none() && (view > View::FIRST || self.votes_held_since.is_some()) {
             self.view_since = Some(cx.now.monotonic);
             cx.emit(Event::View {
                 period: self.period(),
-                view: view as u32,
+                view: view.0 as u32,
                 leader: self.leader(cx, view),
             });
         }
         let timeout = timeout(cx.timing.view, view);
         if self
             .view_since
-            .is_some_and(|since| cx.is_due(since + timeout))
+            .is_some_and(|since| cx.wait_until(since + timeout))
         {
-            self.request_view(cx, view + 1);
+            self.request_view(cx, view.next());
         }
     }
 
-    pub(super) fn request_view(&mut self, cx: &mut Context, view: u64) {
-        if view <= self.requested_view().max(self.said.view) || !self.has_voted() {
+    pub(super) fn request_view(&mut self, cx: &mut Context, view: View) {
+        if view <= self.requested_view().max(self.progress.view) || !self.has_voted() {
             return;
         }
-        let prepared = self.said.prepared.as_ref().map(summary);
-        if let Some(signed) = self.claim(cx, Purpose::ViewChange, view, Digest::of_value(&prepared))
-        {
+        let prepared = self.progress.prepared.as_ref().map(summary);
+        if let Some(signed) = self.claim(cx, Topic::ViewChange(view), Digest::of_value(&prepared)) {
             let change = ViewChange {
                 request: Request { signed, prepared },
-                prepared: self.said.prepared.clone(),
+                prepared: self.progress.prepared.clone(),
             };
-            self.said.request = Some(change.clone());
+            self.progress.request = Some(change.clone());
             self.say(cx, Message::ViewChange(change));
         }
     }
@@ -84,23 +84,25 @@ impl Round {
         let known = self
             .requests
             .get(&signed.seat())
-            .map_or(0, |known| known.request.signed.claim.slot);
-        if signed.claim.slot > known.max(self.said.view) {
+            .map_or(View::FIRST, |known| known.request.signed.claim.view());
+        if signed.claim.view() > known.max(self.progress.view) {
             self.check_prepared(cx, prepared, change.prepared.as_ref())?;
-            self.requests.insert(signed.seat(), change);
+            self.requests
+                .insert(signed.seat(), Checked::without_checking(change));
         }
         Ok(())
     }
 
     pub(super) fn follow_views(&mut self, cx: &mut Context) {
-        let view_of = |change: &ViewChange| change.request.signed.claim.slot;
-        let mut views: Vec<u64> = self
+        let view_of = |change: &Checked<ViewChange>| change.request.signed.claim.view();
+        let mut views: Vec<View> = self
             .requests
             .values()
             .map(view_of)
-            .filter(|view| *view > self.said.view)
+            .filter(|view| *view > self.progress.view)
             .collect();
         views.sort_unstable_by(|a, b| b.cmp(a));
+        // More requests than there are liars include an honest one, so liars alone move nobody.
         if let Some(view) = views.get(cx.committee.liars()) {
             self.request_view(cx, *view);
         }
@@ -113,72 +115,79 @@ impl Round {
                     .values()
                     .filter(|change| view_of(change) == same[0])
             };
+            // A decided document was prepared by four honest authorities, and any quorum of requests
+            // includes one of them. So the highest that is reported is that document.
             let highest = changes().max_by_key(|change| change.request.prepared);
             let prepared = highest.and_then(|change| change.prepared.clone());
+            let requests = changes().map(|change| change.request).collect();
             self.enter_view(
                 cx,
-                NewView {
-                    requests: changes().map(|change| change.request).collect(),
-                    prepared,
-                },
+                Checked::without_checking(NewView { requests, prepared }),
             );
         }
     }
 
-    pub(super) fn enter_view(&mut self, cx: &mut Context, new_view: NewView) {
-        self.said.view = new_view.view();
-        self.said.new_view = Some(new_view.clone());
+    pub(super) fn enter_view(&mut self, cx: &mut Context, new_view: Checked<NewView>) {
+        let new_view = new_view.into_inner();
+        self.progress.view = new_view.view();
+        self.progress.new_view = Some(new_view.clone());
         (self.proposal, self.view_since) = (None, None);
         self.say(cx, Message::NewView(new_view));
     }
 
-    pub(super) fn check_new_view(&self, cx: &Context, new_view: &NewView) -> Result<(), Offence> {
+    pub(super) fn check_new_view(
+        &self,
+        cx: &Context,
+        new_view: NewView,
+    ) -> Result<Checked<NewView>, Offence> {
         for request in &new_view.requests {
             self.check_request(request)?;
             require(
-                request.signed.claim.slot == new_view.view(),
-                "its view certificate mixes views",
+                request.signed.claim.view() == new_view.view(),
+                Offence::MixedViews(new_view.view(), request.signed.claim.view()),
             )?;
         }
         let signed = new_view.requests.iter().map(|Request { signed, .. }| {
             (signed.claim.statement(cx.network()), &signed.endorsement)
         });
+        // As with any quorum that a peer gathered, it may not have known our newest revocations.
         cx.trust
-            .check_quorum(self.epoch(), Revoked::ByNow, signed)?;
+            .check_quorum(self.epoch(), Revoked::ForGood, signed)?;
         let highest = new_view
             .requests
             .iter()
             .filter_map(|request| request.prepared)
             .max();
-        self.check_prepared(cx, highest, new_view.prepared.as_ref())
+        self.check_prepared(cx, highest, new_view.prepared.as_ref())?;
+        Ok(Checked::without_checking(new_view))
     }
 
     fn check_request(&self, Request { signed, prepared }: &Request) -> Result<(), Offence> {
         let claim = &signed.claim;
-        let fits = claim.purpose == Purpose::ViewChange
+        let fits = matches!(claim.topic, Topic::ViewChange(_))
             && self.is_for(claim)
             && claim.subject == Digest::of_value(prepared)
-            && prepared.is_none_or(|(view, _)| view < claim.slot);
-        require(fits, "its request for a view is not what was signed")
+            && prepared.is_none_or(|(view, _)| view < claim.view());
+        require(fits, Offence::RequestNotAsSigned(signed.seat()))
     }
 
     fn check_prepared(
         &self,
         cx: &Context,
-        reported: Option<(u64, Digest)>,
+        reported: Option<(View, Digest)>,
         certificate: Option<&Quorum>,
     ) -> Result<(), Offence> {
         require(
             certificate.map(summary) == reported,
-            "it lacks the prepare certificate that it reports",
+            Offence::PrepareCertificateMissing,
         )?;
         if let Some(certificate) =
-            certificate.filter(|_| certificate != self.said.prepared.as_ref())
+            certificate.filter(|_| certificate != self.progress.prepared.as_ref())
         {
-            let fits =
-                certificate.claim.purpose == Purpose::Prepare && self.is_for(&certificate.claim);
-            require(fits, "its prepare certificate is of another kind or round")?;
-            certificate.check(&cx.trust)?;
+            let fits = matches!(certificate.claim.topic, Topic::Prepare(_))
+                && self.is_for(&certificate.claim);
+            require(fits, Offence::NotAPrepareCertificate)?;
+            certificate.clone().check(&cx.trust)?;
         }
         Ok(())
     }
@@ -186,10 +195,10 @@ impl Round {
 
 impl NewView {
     /// The view that it begins.
-    pub fn view(&self) -> u64 {
+    pub fn view(&self) -> View {
         self.requests
             .first()
-            .map_or(0, |request| request.signed.claim.slot)
+            .map_or(View::FIRST, |request| request.signed.claim.view())
     }
 
     /// The document that the view's leader must propose again.
@@ -201,12 +210,12 @@ impl NewView {
 }
 
 /// Later views get longer, in case the machines or the network are just slow.
-fn timeout(first: Duration, view: u64) -> Duration {
+fn timeout(first: Duration, View(view): View) -> Duration {
     let doubled = first * (1 << (view.saturating_add(1).saturating_sub(SHORT_VIEWS)).min(8));
     let grown = first * (1 + view / (SHORT_VIEWS + 1)).min(4) as u32;
     doubled.min(LONG_VIEW).max(grown)
 }
 
-fn summary(prepared: &Quorum) -> (u64, Digest) {
-    (prepared.claim.slot, prepared.claim.subject)
+fn summary(prepared: &Quorum) -> (View, Digest) {
+    (prepared.claim.view(), prepared.claim.subject)
 }

@@ -5,14 +5,12 @@ use std::{
     sync::Arc,
 };
 
-use lanternway_format::{
-    Digest, DocumentId, Period, PublicKey, Purpose, Standing, UnverifiedDocument,
-};
+use lanternway_format::{Digest, DocumentId, Period, PublicKey, Standing, UnverifiedDocument};
 use lanternway_merge::{Newcomer, Opinion, Settings, Vote, continues};
 
 use super::Round;
 use crate::{
-    Certified, Evidence, EvidenceError, Message, Signed, Step, Subject,
+    Certified, Evidence, EvidenceError, Message, Signed, Step, Subject, Topic,
     context::Context,
     evidence,
     fetch::{Fetcher, MAX_FETCH_ITEMS},
@@ -26,19 +24,21 @@ impl Round {
     /// the same parent, so an authority that learns of a newer one votes again.
     pub fn needs_vote(&self, cx: &Context) -> bool {
         !self.is_published(cx)
-            && self.said.decided.is_none()
+            && self.progress.decided.is_none()
             && self
                 .vote
                 .as_ref()
-                .is_none_or(|vote| vote.signed.claim.slot < cx.newest_period().0)
+                .is_none_or(|vote| is_on_older_parent(cx, &vote.signed))
     }
 
     pub fn cast_vote(&mut self, cx: &mut Context, held: &Holdings) {
         let Some(vote) = self.make_vote(cx, held) else {
             return;
         };
+        // All three are durable before the vote leaves. The first keeps us out of this round after a
+        // reboot, and the others make a restart repeat this very vote.
         cx.store(ENTERED.0, ENTERED.1, &self.period());
-        cx.store(ROUND.0, ROUND.1, &self.said);
+        cx.store(ROUND.0, ROUND.1, &self.progress);
         cx.store(VOTE.0, VOTE.1, &vote);
         self.vote = Some(vote.clone());
         self.resend = cx.after(cx.timing.resend);
@@ -116,7 +116,13 @@ impl Round {
             parent.as_ref().map(|parent| parent.id()),
         );
         let subject = SignedVote::subject(seat, self.period(), parent, &content);
-        let signed = self.claim(cx, Purpose::Vote, cx.newest_period().0, subject)?;
+        let signed = self.claim(
+            cx,
+            Topic::Vote {
+                parent: cx.newest_period(),
+            },
+            subject,
+        )?;
         Some(SignedVote {
             signed,
             parent,
@@ -229,7 +235,7 @@ impl Votes {
     ) {
         for Wanted { signed, leader } in wanted {
             // A vote on an older parent is of use only to a leader that is still on that parent.
-            if leader.is_none() && signed.claim.slot < cx.newest_period().0 {
+            if leader.is_none() && is_on_older_parent(cx, signed) {
                 continue;
             }
             let source = cx.identity_of(leader.unwrap_or(signed.seat()));
@@ -356,6 +362,10 @@ impl Votes {
     pub fn certificate(&self, id: &Digest) -> Option<&Arc<Certified>> {
         self.certificates.get(id)
     }
+}
+
+fn is_on_older_parent(cx: &Context, vote: &Signed) -> bool {
+    matches!(vote.claim.topic, Topic::Vote { parent } if parent < cx.newest_period())
 }
 
 /// A vote's parent, or the digest to fetch. It needs no signatures: a quorum of votes name it, and

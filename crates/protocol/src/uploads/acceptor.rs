@@ -64,7 +64,7 @@ impl Acceptor {
         }
         require(
             cx.committee.seat_of(&from) == Some(origin),
-            "its batch names another origin",
+            Offence::OtherOrigin(origin),
         )?;
         let digest = batch.header.digest();
         if let Some(open) = self.open.get_mut(&digest) {
@@ -82,10 +82,7 @@ impl Acceptor {
             // Each was admitted on its way into the batch.
             open.mask = (0..digests.len()).fold(0, |mask, bit| mask | 1 << bit);
         } else {
-            require(
-                ledger.room(cx, origin) >= digests.len(),
-                "it is past its quota of uploads",
-            )?;
+            require(ledger.room(cx, origin) >= digests.len(), Offence::PastQuota)?;
             ledger.charge(origin, digests.len());
             for (bit, descriptor) in well_signed(cx, batch) {
                 let probes = self.probes_by_origin.entry(origin).or_default();
@@ -134,7 +131,7 @@ impl Acceptor {
         self.open.retain(|batch, open| {
             if open
                 .tell
-                .take_if(|at| open.probes == 0 || cx.is_due(*at))
+                .take_if(|at| open.probes == 0 || cx.wait_until(*at))
                 .is_some()
                 && open.mask != 0
                 && let Some((signer, seat)) = cx.signer(open.period)

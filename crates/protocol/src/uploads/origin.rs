@@ -130,16 +130,18 @@ impl Origin {
                 self.admit(cx, ledger, upload, probed);
             }
         }
-        while let Some((late, _)) = (self.deferred)
-            .pop_front_if(|(upload, _)| upload.deferred_until.is_some_and(|until| cx.is_due(until)))
-        {
+        while let Some((late, _)) = (self.deferred).pop_front_if(|(upload, _)| {
+            upload
+                .deferred_until
+                .is_some_and(|until| cx.wait_until(until))
+        }) {
             refuse(cx, late.ticket, UploadError::Full);
         }
     }
 
     fn next_batch(&mut self, cx: &mut Context, probed: bool) -> Option<Vec<SignedDescriptor>> {
         let queue = &mut self.queues[usize::from(probed)];
-        while let Some((late, _)) = queue.ready.pop_front_if(|(_, until)| cx.is_due(*until)) {
+        while let Some((late, _)) = queue.ready.pop_front_if(|(_, until)| cx.wait_until(*until)) {
             self.tickets.fail(cx, late.digest(), &UploadError::NoQuorum);
         }
         let count = queue.ready.len().min(MAX_BATCH_DESCRIPTORS);
@@ -152,7 +154,7 @@ impl Origin {
         let pause = BATCH_INTERVAL * open.max(1) as u32;
         if count == 0
             || open >= most
-            || count < MAX_BATCH_DESCRIPTORS && !cx.is_due(queue.last_batch + pause)
+            || count < MAX_BATCH_DESCRIPTORS && !cx.wait_until(queue.last_batch + pause)
         {
             return None;
         }

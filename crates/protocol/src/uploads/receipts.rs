@@ -98,7 +98,7 @@ impl Receipts {
         }
         require(
             acceptance.mask & !open.whole() == 0,
-            "it accepts more than the batch holds",
+            Offence::AcceptsBeyondBatch,
         )?;
         if from != cx.identity {
             let BatchHeader { epoch, period, .. } = open.batch.header;
@@ -179,7 +179,7 @@ impl Receipts {
             let whole = open.accepted == open.whole();
             if open
                 .uncertified_since
-                .take_if(|since| whole || cx.is_due(*since + STRAGGLER_WAIT))
+                .take_if(|since| whole || cx.wait_until(*since + STRAGGLER_WAIT))
                 .is_some()
             {
                 let selection = BatchHeader::selection(*digest, open.accepted);
@@ -194,7 +194,7 @@ impl Receipts {
                 self.selections.insert(selection, *digest);
             }
             open.acknowledge(cx, tickets, next);
-            if cx.is_due(open.give_up) {
+            if cx.wait_until(open.give_up) {
                 for bit in bits(mem::take(&mut open.unanswered)) {
                     tickets.fail(
                         cx,

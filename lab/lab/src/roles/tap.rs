@@ -287,7 +287,7 @@ impl Tap {
 
     fn claim(&mut self, signed: &Signed) {
         let period = signed.claim.period;
-        let step = match signed.claim.purpose {
+        let step = match signed.claim.purpose() {
             Purpose::Vote => Step::Vote,
             Purpose::Proposal => Step::Propose,
             Purpose::Prepare => Step::Prepare,

@@ -1,7 +1,7 @@
 //! Everything that a peer might remember or answer, in a new variant each time.
 
-use lanternway_format::{Period, Purpose, testing};
-use lanternway_protocol::{Claim, Message, message::Item};
+use lanternway_format::{Period, testing};
+use lanternway_protocol::{Claim, Message, Topic, View, message::Item};
 use rand::Rng as _;
 
 use super::Behaviour;
@@ -26,8 +26,13 @@ impl Behaviour for Flood {
             Message::CatchUp { nonce },
             Message::Ping { nonce },
         ];
-        for purpose in [Purpose::Vote, Purpose::Prepare, Purpose::Commit] {
-            let claim = cabal.claim(purpose, nonce >> 8, subject);
+        let (parent, view) = (Period(nonce >> 8), View(nonce >> 8));
+        for topic in [
+            Topic::Vote { parent },
+            Topic::Prepare(view),
+            Topic::Commit(view),
+        ] {
+            let claim = cabal.claim(topic, subject);
             let ahead = Claim {
                 period: Period(cabal.period.0 + nonce % 1000),
                 ..claim

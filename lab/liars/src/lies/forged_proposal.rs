@@ -2,9 +2,9 @@
 //! the merge of the liars' votes alone, as a value already prepared, and as one already decided or
 //! published.
 
-use lanternway_format::{Body, Purpose, UnverifiedDocument};
+use lanternway_format::{Body, UnverifiedDocument};
 use lanternway_protocol::{
-    Claim, Message,
+    Claim, Message, Topic, View,
     message::{Item, Proposal},
 };
 use rand::Rng as _;
@@ -21,7 +21,7 @@ pub(super) struct ForgedProposal {
 
 impl Behaviour for ForgedProposal {
     fn beat(&mut self, cabal: &mut Cabal) -> Vec<Letter> {
-        let claim = cabal.claim(Purpose::Commit, 0, Default::default());
+        let claim = cabal.claim(Topic::Commit(View::FIRST), Default::default());
         let Some(document) = self
             .document(cabal, &claim)
             .filter(|_| cabal.rng.random_ratio(1, 4))
@@ -31,7 +31,7 @@ impl Behaviour for ForgedProposal {
         let subject = document.digest();
         let decided = cabal.counterfeit_quorum(Claim { subject, ..claim });
         let signatures = cabal
-            .counterfeit_quorum(cabal.claim(Purpose::Document, 0, subject))
+            .counterfeit_quorum(cabal.claim(Topic::Document, subject))
             .endorsements;
         cabal.to_victims([
             Message::Decided(decided),
@@ -59,8 +59,7 @@ impl Behaviour for ForgedProposal {
             if let Some(justification) = forged.justification.as_mut().filter(|_| votes.is_empty())
             {
                 let prepared = Claim {
-                    purpose: Purpose::Prepare,
-                    slot: claim.slot.saturating_sub(1),
+                    topic: Topic::Prepare(View(claim.view().0.saturating_sub(1))),
                     subject,
                     ..claim
                 };

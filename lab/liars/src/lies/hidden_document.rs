@@ -16,7 +16,7 @@ impl Behaviour for HiddenDocument {
             return Some(letter);
         }
         match &mut letter.message {
-            Message::Claim(signed) if signed.claim.purpose == Purpose::Document => return None,
+            Message::Claim(signed) if signed.claim.purpose() == Purpose::Document => return None,
             Message::Pong { newest, .. } | Message::Holdings { newest, .. } => {
                 *newest = newest.filter(|id| id.period < cabal.period);
             }

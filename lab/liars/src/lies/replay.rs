@@ -1,8 +1,8 @@
 //! Old messages as they were, the same signatures under another period, view or purpose, and the
 //! liars' own claims signed for another network.
 
-use lanternway_format::{Digest, PublicKey, Purpose, Statement};
-use lanternway_protocol::{Claim, Message, Quorum, Signed};
+use lanternway_format::{Digest, PublicKey, Statement};
+use lanternway_protocol::{Claim, Message, Quorum, Signed, Topic};
 use rand::{Rng as _, seq::IndexedRandom as _};
 
 use super::Behaviour;
@@ -59,11 +59,12 @@ impl Behaviour for Replay {
                     ..old.claim
                 },
                 1 => Claim {
-                    slot: old.claim.slot.saturating_add(1),
+                    topic: Topic::decode(old.claim.purpose(), old.claim.view().next().0)
+                        .unwrap_or(old.claim.topic),
                     ..old.claim
                 },
                 2 => Claim {
-                    purpose: Purpose::Commit,
+                    topic: Topic::Commit(old.claim.view()),
                     ..old.claim
                 },
                 _ => old.claim,

@@ -15,7 +15,7 @@ impl Behaviour for Selective {
             .message
             .round_claim()
             .filter(|_| by_step)
-            .map(|claim| (claim.purpose, claim.slot));
+            .map(|claim| claim.topic);
         let is_favoured = cabal.agreed(("favoured", letter.to, step)).random();
         (is_favoured || cabal.is_accomplice(&letter.to)).then_some(letter)
     }

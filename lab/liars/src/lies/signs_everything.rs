@@ -20,7 +20,7 @@ impl Behaviour for SignsEverything {
     fn hear(&mut self, cabal: &mut Cabal, from: PublicKey, message: &Message) -> Vec<Letter> {
         let answers = match message {
             Message::Claim(Signed { claim, .. }) if is_mirrored(claim) => {
-                let decided = (claim.purpose == Purpose::Commit)
+                let decided = (claim.purpose() == Purpose::Commit)
                     .then(|| cabal.complete(*claim))
                     .flatten();
                 vec![
@@ -30,7 +30,7 @@ impl Behaviour for SignsEverything {
             }
             Message::ViewChange(change) => {
                 let claim = change.request.signed.claim;
-                vec![cabal.request_view(claim, claim.slot, None)]
+                vec![cabal.request_view(claim, claim.view(), None)]
             }
             // The node inside votes on its own parent in its own epoch. Others may need a vote too.
             Message::Vote(vote)
@@ -64,7 +64,7 @@ impl Behaviour for SignsEverything {
 
 fn is_mirrored(claim: &Claim) -> bool {
     matches!(
-        claim.purpose,
+        claim.purpose(),
         Purpose::Prepare | Purpose::Commit | Purpose::Document
     )
 }

@@ -18,12 +18,12 @@ impl Behaviour for SplitProposal {
         let Message::Propose(proposal) = &letter.message else {
             return Some(letter);
         };
-        let mut agreed = cabal.agreed(("split", proposal.signed.claim.slot, letter.to));
+        let mut agreed = cabal.agreed(("split", proposal.signed.claim.view(), letter.to));
         let (side, wavers): (bool, bool) = (agreed.random(), agreed.random());
         let variant = u8::from(if wavers { cabal.rng.random() } else { side });
         Some(self.proposals.rewrite(letter, variant, |honest| {
             let mut votes = cabal.candidates(&honest.signed.claim)?;
-            let (count, view) = (votes.len(), honest.signed.claim.slot);
+            let (count, view) = (votes.len(), honest.signed.claim.view().0);
             let own = votes.iter().position(|vote| cabal.is_own(&vote.signed));
             if count > cabal.quorum() {
                 votes.remove((view as usize + usize::from(variant)) % count);

@@ -14,7 +14,7 @@ impl Behaviour for SplitSignatures {
     fn send(&mut self, cabal: &mut Cabal, mut letter: Letter) -> Option<Letter> {
         let mut agreed = cabal.agreed(("signature", letter.to));
         match &mut letter.message {
-            Message::Claim(signed) if signed.claim.purpose == Purpose::Document => {
+            Message::Claim(signed) if signed.claim.purpose() == Purpose::Document => {
                 match agreed.random_range(0..4) {
                     0 => signed.endorsement.signature.0[0] ^= 1,
                     1 => {

@@ -1,8 +1,8 @@
 //! Helps the new committee start as early as it can, while the node inside never hears of the hand-
 //! over. Told with signs-everything, the liar takes part in both committees at once.
 
-use lanternway_format::{PublicKey, Purpose};
-use lanternway_protocol::{Claim, Input, Message};
+use lanternway_format::PublicKey;
+use lanternway_protocol::{Claim, Input, Message, Topic};
 
 use super::Behaviour;
 use crate::cabal::{Cabal, Letter};
@@ -15,10 +15,10 @@ impl Behaviour for StraddledHandover {
             return Vec::new();
         };
         let releases = cabal.sign_by_all(Claim {
-            purpose: Purpose::Release,
+            topic: Topic::Release,
             epoch: handover.epoch.saturating_sub(1),
             period: handover.from,
-            slot: 0,
+
             subject: handover.digest(),
         });
         let mut letter = Letter::new(

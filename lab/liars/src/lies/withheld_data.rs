@@ -18,7 +18,7 @@ impl Behaviour for WithheldData {
             lanternway_format::Digest(agreed.random()),
         );
         let own_vote = |signed: &lanternway_protocol::Signed| {
-            signed.claim.purpose == Purpose::Vote && cabal.is_own(signed)
+            signed.claim.purpose() == Purpose::Vote && cabal.is_own(signed)
         };
         match (&letter.message, kind) {
             (Message::Body { .. } | Message::Certificate(_), _) => return None,

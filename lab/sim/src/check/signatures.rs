@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use lanternway_format::{Digest, Document, Period, Purpose};
-use lanternway_protocol::{Claim, Message, Signed};
+use lanternway_protocol::{Claim, Message, Signed, Topic};
 
 use super::{Facts, Verdict, ensure};
 use crate::{
@@ -12,8 +12,10 @@ use crate::{
     schedule,
 };
 
-/// A claim without its subject: period, purpose, epoch and slot.
-type Question = (Period, u8, u32, u64);
+/// A claim without its subject: period, topic and epoch.
+type Question = (Period, Topic, u32);
+
+const FIRST_TOPIC: Topic = Topic::Vote { parent: Period(0) };
 
 #[derive(Default)]
 pub(crate) struct Signatures {
@@ -79,10 +81,10 @@ impl Signatures {
         );
         let epoch = document.body().handovers.len();
         let claim = Claim {
-            purpose: Purpose::Document,
+            topic: Topic::Document,
             epoch: epoch as u32,
             period,
-            slot: 0,
+
             subject: digest,
         };
         let signers = document
@@ -95,8 +97,8 @@ impl Signatures {
     }
 
     fn said(&mut self, facts: &Facts, host: usize, claim: Claim) -> Verdict {
+        let purpose = claim.purpose();
         let Claim {
-            purpose,
             epoch,
             period,
             subject,
@@ -116,11 +118,11 @@ impl Signatures {
             Purpose::Document => {
                 let is_decided = self
                     .answers
-                    .range((period, 0, 0, 0)..(period.next(), 0, 0, 0))
+                    .range((period, FIRST_TOPIC, 0)..(period.next(), FIRST_TOPIC, 0))
                     .any(|(question, answers)| {
                         // Its own commit may have died with it, unsent.
                         let with_own = |hosts: &Hosts| hosts.iter().chain([host]).collect();
-                        question.1 == Purpose::Commit as u8
+                        matches!(question.1, Topic::Commit(_))
                             && answers
                                 .get(&subject)
                                 .is_some_and(|hosts| facts.is_quorum_with_liars(with_own(hosts)))
@@ -165,11 +167,9 @@ impl Signatures {
     }
 
     fn pool(&mut self, facts: &Facts, host: usize, claim: Claim) -> Verdict {
+        let purpose = claim.purpose();
         let Claim {
-            purpose,
-            period,
-            subject,
-            ..
+            period, subject, ..
         } = claim;
         let answers = self.answers.entry(question(&claim)).or_default();
         let other = answers
@@ -211,5 +211,5 @@ impl Signatures {
 }
 
 fn question(claim: &Claim) -> Question {
-    (claim.period, claim.purpose as u8, claim.epoch, claim.slot)
+    (claim.period, claim.topic, claim.epoch)
 }

@@ -301,10 +301,10 @@ fn a_proof_of_equivocation_is_served_and_verified_and_a_false_one_is_refused() {
     );
     let vote = |subject: &[u8]| {
         let claim = Claim {
-            purpose: Purpose::Vote,
+            topic: lanternway_protocol::Topic::Vote { parent: Period(0) },
             epoch: 0,
             period: Period(1),
-            slot: 0,
+
             subject: Digest::of(subject),
         };
         claim.sign(net.testnet.network(), &signer(&net, 6), Seat(6))
