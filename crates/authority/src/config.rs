@@ -1,5 +1,7 @@
 //! An authority's configuration file.
 
+mod params;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
@@ -92,7 +94,12 @@ impl Config {
 
     /// Reads a file, and makes its paths relative to the working directory.
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        let mut config: Self = config::read_toml(path)?;
+        let text = config::read_text(path, config::MAX_TOML_BYTES)?;
+        let parse = || {
+            params::check(&config::parse_toml(&text)?)?;
+            config::parse_toml(&text)
+        };
+        let mut config: Self = parse().map_err(|cause| FileError::new(path, cause))?;
         let folder = path.parent().unwrap_or(Path::new(""));
         let required = [&mut config.network, &mut config.keys, &mut config.data_dir];
         let optional = [&mut config.runtime_dir, &mut config.bandwidth_file];
@@ -131,6 +138,13 @@ impl Config {
             Some((key, _)) => Err(format!("`{key}` must be above zero")),
             None => Ok(()),
         }
+    }
+
+    /// The parameters that it sets, and that this release doesn't read.
+    pub(crate) fn foreign_params(&self) -> impl Iterator<Item = &Word> {
+        self.params
+            .keys()
+            .filter(|name| !params::is_known(name.as_str()))
     }
 
     pub(crate) fn settings(&self) -> Settings {

@@ -109,6 +109,11 @@ impl Files {
         if config != policy.config {
             info!("took up the changed configuration");
         }
+        for name in config.foreign_params() {
+            warn!(
+                "this release reads no parameter `{name}`; it is voted for all the same, for other software"
+            );
+        }
         if self.started_with.needs_restart_for(&config) {
             warn!(
                 "a changed folder, port or limit of the public port takes effect at the next start"

@@ -114,6 +114,22 @@ fn a_bad_configuration_is_refused_with_its_key() {
             format!("{REQUIRED}max_cache_capacity = 0"),
             "`max_cache_capacity` must be above zero",
         ),
+        (
+            format!("{REQUIRED}[params]\nmax_per_ipv4 = 2"),
+            "did you mean `max-per-ipv4`?",
+        ),
+        (
+            format!("{REQUIRED}[params]\nGaurd-Age = 2"),
+            "did you mean `guard-age`?",
+        ),
+        (
+            format!("{REQUIRED}[params]\nmax_unmeasured_weight = 2"),
+            "`max_unmeasured_weight` is below `[params]`",
+        ),
+        (
+            format!("{REQUIRED}[peer_addresses]\nreject = []"),
+            "`reject` is below `[peer_addresses]`",
+        ),
         (format!("{REQUIRED}{}", params(65)), "at most 64 names"),
         (
             REQUIRED.replace("'keys'", "'data/keys'"),

@@ -7,6 +7,7 @@ mod faults;
 mod inspect;
 mod keys;
 mod net;
+mod real_relay;
 mod relays;
 #[path = "../support/mod.rs"]
 mod support;

@@ -1,0 +1,175 @@
+//! The agent beside software that isn't ours, and what happens to a relay in its life.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::Path;
+
+use lanternway_format::{Entry, Period, PublicKey};
+use lanternway_testnet::{Ports, Process};
+
+use crate::net::{Net, await_some, relay_command};
+use crate::support::{command, fail, succeed};
+
+const KEYS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../relay/tests/fixtures");
+
+/// A running agent, and its log.
+struct Agent<'a> {
+    net: &'a Net,
+    name: &'static str,
+    _process: Process,
+}
+
+impl<'a> Agent<'a> {
+    fn start(net: &'a Net, name: &'static str, options: &str) -> Self {
+        let mut relay = command(net.dir(), &format!("{} {options}", relay_command(name)));
+        let log = fs::File::create(net.dir().join(format!("{name}.log"))).unwrap();
+        relay.stdout(log.try_clone().unwrap()).stderr(log);
+        let _process = Process::spawn(relay).unwrap();
+        Self {
+            net,
+            name,
+            _process,
+        }
+    }
+
+    #[track_caller]
+    fn await_log(&self, words: &str) {
+        let path = self.net.dir().join(format!("{}.log", self.name));
+        await_some(words, || {
+            fs::read_to_string(&path)
+                .ok()?
+                .contains(words)
+                .then_some(())
+        });
+    }
+}
+
+#[track_caller]
+fn await_entry(net: &Net, what: &str, accept: impl Fn(&Entry) -> bool) -> Entry {
+    let document = net.await_document(&net.authorities[0], what, |document| {
+        document.body().relays().any(&accept)
+    });
+    document
+        .body()
+        .relays()
+        .find(|entry| accept(entry))
+        .unwrap()
+        .clone()
+}
+
+#[test]
+fn it_runs_beside_a_server_that_owns_the_relays_port() {
+    let net = Net::start(0);
+    for name in ["ed25519_master_id_secret_key", "onion.pub.pem"] {
+        fs::copy(Path::new(KEYS).join(name), net.dir().join(name)).unwrap();
+    }
+    for authority in &net.authorities {
+        authority
+            .configure(toml::toml! { recommended_versions = ["0.4.9.11"] })
+            .unwrap();
+    }
+    // It knows nothing of the directory, and never says a word.
+    let mut ports = Ports::default();
+    let address = ports.free().unwrap();
+    let server = TcpListener::bind(address).unwrap();
+    let taken = relay_command("other").replace("127.0.0.1:0", &address.to_string());
+    fail(net.dir(), &taken, 1, "add --probe-port");
+
+    let options = format!(
+        "--address {address} --probe-port --identity-key ed25519_master_id_secret_key \
+         --onion-key onion.pub.pem --relay-version 0.4.8.1 --contact <admin@example.org>"
+    );
+    let agent = Agent::start(&net, "tor", &options);
+    let profile = await_entry(&net, "Running", Entry::is_usable).profile;
+    let public = fs::read(Path::new(KEYS).join("ed25519_master_id_public_key")).unwrap();
+    assert!(public.ends_with(&profile.identity.0));
+    assert_eq!(
+        (profile.address(), profile.version.as_str()),
+        (Some(address), "0.4.8.1")
+    );
+    assert_eq!(profile.contact.unwrap().as_str(), "<admin@example.org>");
+    assert!(
+        !net.dir().join("tor/identity.key").exists() && !net.dir().join("tor/onion.key").exists()
+    );
+    agent.await_log("version 0.4.8.1 is not recommended; move to 0.4.9.11");
+
+    let rotated = PublicKey([9; 32]);
+    fs::write(net.dir().join("onion.pub.pem"), rotated.to_string()).unwrap();
+    await_entry(&net, "the new onion key", |entry| {
+        entry.profile.onion_key == rotated
+    });
+
+    drop(server);
+    await_entry(&net, "the loss of Running", |entry| !entry.is_usable());
+    agent.await_log(&format!(
+        "the relay's own port, {address}, takes no connection"
+    ));
+    let _server = TcpListener::bind(address).unwrap();
+    await_entry(&net, "Running again", Entry::is_usable);
+
+    for authority in &net.authorities {
+        authority
+            .configure(toml::toml! { reject = ["127.0.0.1"] })
+            .unwrap();
+    }
+    agent.await_log("it lacks Valid, since most authorities have its key or address");
+}
+
+#[test]
+fn a_relay_leaves_returns_and_is_retired() {
+    let net = Net::start(0);
+    let agent = Agent::start(&net, "mine", "");
+    let entry = await_entry(&net, "Running", Entry::is_usable);
+    let withdraw = |options: &str| {
+        let line = format!("relay --network network.toml {options}");
+        let from = Period(succeed(net.dir(), &line)["listed_from"].as_u64().unwrap());
+        let first = await_some("that document", || net.document(&net.authorities[0], from));
+        assert!(!first.body().relays().any(Entry::is_usable));
+    };
+    drop(agent);
+    withdraw("--dir mine --leave");
+    let thief = Agent::start(&net, "mine", "");
+    await_entry(&net, "its return", Entry::is_usable);
+
+    // The owner has only a copy of the key.
+    let retire = "--dir rescue --identity-key mine/identity.key --retire";
+    let wrong = format!(
+        "relay --network network.toml {retire} {}",
+        PublicKey([1; 32]).id()
+    );
+    fail(net.dir(), &wrong, 1, "nothing was retired");
+    withdraw(&format!("{retire} {}", entry.id()));
+    thief.await_log("retired for good");
+    drop(thief);
+    fail(
+        net.dir(),
+        &format!("{} --once", relay_command("mine")),
+        1,
+        "retired",
+    );
+    fail(
+        net.dir(),
+        "relay --network network.toml --dir typo --leave",
+        1,
+        "identity.key",
+    );
+}
+
+#[test]
+fn a_relay_notices_its_copy_and_takes_its_entry_back_when_that_stops() {
+    let net = Net::start(0);
+    let original = Agent::start(&net, "original", "");
+    let home = await_entry(&net, "Running", Entry::is_usable)
+        .profile
+        .address();
+    let copy = Agent::start(&net, "copy", "--identity-key original/identity.key");
+    let away = await_entry(&net, "the copy", |entry| entry.profile.address() != home);
+    original.await_log(&format!(
+        "another copy of this key is listed at {}",
+        away.profile.address().unwrap()
+    ));
+    drop(copy);
+    await_entry(&net, "its return", |entry| {
+        entry.is_usable() && entry.profile.address() == home
+    });
+}
