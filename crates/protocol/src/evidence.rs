@@ -38,12 +38,13 @@ pub struct Recomputed {
 }
 
 impl Evidence {
-    /// Checks every signature and repeats the merge. `trust` must know the document's epoch.
-    pub fn recompute(
+    /// Checks every signature, and returns the uploads by the digests that votes name. It works for any
+    /// merge version, since it doesn't read the votes. `trust` must know the document's epoch.
+    pub fn check_signatures(
         &self,
         trust: &Trust,
         parent: Option<&UnverifiedDocument>,
-    ) -> Result<Recomputed, EvidenceError> {
+    ) -> Result<BTreeMap<Digest, Arc<Certified>>, EvidenceError> {
         let epoch = self.votes.first().map_or(0, |vote| vote.signed.claim.epoch);
         let signed = self.votes.iter().map(|vote| {
             (
@@ -56,15 +57,33 @@ impl Evidence {
             Revoked::ByHeight(parent.map_or(0, |parent| parent.unverified_body().height)),
             signed,
         )?;
-        let mut votes = Vec::new();
         for vote in &self.votes {
             check_envelope(vote, epoch, self.period)?;
-            votes.push((vote.signed.seat(), open(vote, trust, parent)?));
         }
         let mut certificates = BTreeMap::new();
         for certificate in &self.certificates {
             let certified = Certified::check(certificate, trust)?;
             certificates.insert(certified.id, Arc::new(certified));
+        }
+        Ok(certificates)
+    }
+
+    /// What the `votes` line of a document merged from these votes has.
+    pub fn votes_digest(&self) -> Digest {
+        let subjects = self.votes.iter().map(|vote| vote.signed.claim.subject);
+        Digest::of_value(&subjects.collect::<Vec<_>>())
+    }
+
+    /// Checks every signature and repeats the merge.
+    pub fn recompute(
+        &self,
+        trust: &Trust,
+        parent: Option<&UnverifiedDocument>,
+    ) -> Result<Recomputed, EvidenceError> {
+        let certificates = self.check_signatures(trust, parent)?;
+        let mut votes = Vec::new();
+        for vote in &self.votes {
+            votes.push((vote.signed.seat(), open(vote, trust, parent)?));
         }
         let opened: Vec<_> = self
             .votes

@@ -14,7 +14,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::{
-    merged,
+    merged::{self, Audited},
     source::{self, Servers, Source},
     table::{joined, printable},
 };
@@ -84,21 +84,33 @@ async fn merge(
     output: &Output,
 ) -> anyhow::Result<()> {
     let (source, newest) = options.open().await?;
-    let merged = merged::check(&source, newest, period).await?;
-    let (period, digest) = (merged.document.period(), merged.document.digest());
-    let seats = merged.document.body().voters.iter();
-    let voters: Vec<_> = seats.map(|seat| &merged.member(*seat).name).collect();
-    let certificates = merged.recomputed.certificates.values();
-    let uploads: usize = certificates.map(|each| each.descriptors.len()).sum();
-    let bytes = merged.recomputed.document.text().len();
+    let audited = Audited::find(&source, newest, period).await?;
+    let (period, digest) = (audited.document.period(), audited.document.digest());
+    let voters = audited.voters();
+    let (certificates, bytes) = if audited.is_from_first_release() {
+        (audited.check_signatures(&source).await?, None)
+    } else {
+        let recomputed = merged::repeat(&source, audited).await?.recomputed;
+        (
+            recomputed.certificates,
+            Some(recomputed.document.text().len()),
+        )
+    };
+    let uploads: usize = certificates
+        .values()
+        .map(|each| each.descriptors.len())
+        .sum();
+    let verdict = match bytes {
+        Some(bytes) => format!("merge to the same {bytes} bytes that were signed"),
+        None => "are properly signed. Only release 0.1 can repeat their merge".into(),
+    };
     output.report(
         &json!({
             "period": period, "digest": digest, "voters": voters, "uploads": uploads,
-            "body_bytes": bytes, "faults": source.faults(),
+            "repeated": bytes.is_some(), "body_bytes": bytes, "faults": source.faults(),
         }),
         format_args!(
-            "Period {period}: {} votes and {uploads} uploads merge to the same {bytes} bytes that were signed\n\
-             Digest {digest}\nVoters {}",
+            "Period {period}: {} votes and {uploads} uploads {verdict}\nDigest {digest}\nVoters {}",
             voters.len(),
             joined(&voters)
         ),

@@ -1,11 +1,98 @@
 //! A document, with the votes that have been shown to make it.
 
+use std::{collections::BTreeMap, sync::Arc};
+
 use anyhow::{Context, bail, ensure};
 use lanternway_authority::monitoring::Merged;
-use lanternway_format::{Document, Period, Trust, binary};
-use lanternway_protocol::Evidence;
+use lanternway_format::{Digest, Document, Period, Trust, UnverifiedDocument, Word, binary};
+use lanternway_merge::Merges;
+use lanternway_protocol::{Certified, Evidence, EvidenceError};
 
 use super::source::Source;
+
+/// A document, and what its evidence is checked against.
+pub struct Audited {
+    pub document: Document,
+    parent: Option<Document>,
+    trust: Trust,
+}
+
+impl Audited {
+    /// The document of `period`, or else `newest`.
+    pub async fn find(
+        source: &Source<'_>,
+        newest: Document,
+        period: Option<u64>,
+    ) -> anyhow::Result<Self> {
+        let document = match period.map(Period) {
+            Some(period) if period != newest.period() => source.document(period).await?,
+            _ => newest,
+        };
+        let (period, body) = (document.period(), document.body());
+        let parent = source.parent(&document).await?;
+        ensure!(
+            parent.is_some() == body.parent.is_some(),
+            "the parent of period {period} is not to be had"
+        );
+        let trust = Merged::trust_for(
+            Trust::new(source.network.clone()),
+            &document,
+            parent.as_ref(),
+        )?;
+
+        Ok(Self {
+            document,
+            parent,
+            trust,
+        })
+    }
+
+    /// The names of those whose votes it merges.
+    pub fn voters(&self) -> Vec<Word> {
+        let (members, seats) = (
+            self.trust.committee().members(),
+            &self.document.body().voters,
+        );
+        seats
+            .iter()
+            .filter_map(|seat| Some(members.get(seat.index())?.name.clone()))
+            .collect()
+    }
+
+    /// Whether release 0.1 made it, by rules that this release doesn't have. The parent counts too, so
+    /// that a later document can't escape the audit by naming version 1.
+    pub fn is_from_first_release(&self) -> bool {
+        let mut both = self.parent.iter().chain([&self.document]);
+        both.all(|document| document.body().merge_version == 1)
+    }
+
+    /// Checks that its votes and uploads are signed, and returns the uploads.
+    pub async fn check_signatures(
+        &self,
+        source: &Source<'_>,
+    ) -> anyhow::Result<BTreeMap<Digest, Arc<Certified>>> {
+        self.check_evidence(source, Evidence::check_signatures)
+            .await
+    }
+
+    async fn check_evidence<T>(
+        &self,
+        source: &Source<'_>,
+        check: fn(&Evidence, &Trust, Option<&UnverifiedDocument>) -> Result<T, EvidenceError>,
+    ) -> anyhow::Result<T> {
+        let check = |bytes: &[u8]| {
+            let evidence: Evidence = binary::open(bytes).context("the evidence can't be read")?;
+            let checked = check(&evidence, &self.trust, self.parent.as_deref())?;
+            // Any other quorum of true votes would merge differently, through no fault of the document.
+            ensure!(
+                evidence.votes_digest() == self.document.body().votes,
+                "these are not the votes that the document names"
+            );
+            Ok(checked)
+        };
+        source.evidence(self.document.period(), check).await
+    }
+}
 
 /// Repeats the merge of `period`, or else of `newest`, and fails unless the bytes are the same.
 pub async fn check(
@@ -13,34 +100,24 @@ pub async fn check(
     newest: Document,
     period: Option<u64>,
 ) -> anyhow::Result<Merged> {
-    let document = match period.map(Period) {
-        Some(period) if period != newest.period() => source.document(period).await?,
-        _ => newest,
-    };
-    let (period, body) = (document.period(), document.body());
-    let parent = source.parent(&document).await?;
-    ensure!(
-        parent.is_some() == body.parent.is_some(),
-        "the parent of period {period} is not to be had"
-    );
-    let trust = Merged::trust_for(
-        Trust::new(source.network.clone()),
-        &document,
-        parent.as_ref(),
-    )?;
+    repeat(source, Audited::find(source, newest, period).await?).await
+}
 
-    let recompute = |bytes: &[u8]| {
-        let evidence: Evidence = binary::open(bytes).context("the evidence can't be read")?;
-        let recomputed = evidence.recompute(&trust, parent.as_deref())?;
-        // Any other quorum of true votes would merge differently, through no fault of the document.
-        let votes = recomputed.document.unverified_body().votes;
-        ensure!(
-            votes == body.votes,
-            "these are not the votes that the document names"
-        );
-        Ok(recomputed)
-    };
-    let recomputed = source.evidence(period, recompute).await?;
+pub async fn repeat(source: &Source<'_>, audited: Audited) -> anyhow::Result<Merged> {
+    let (period, version) = (
+        audited.document.period(),
+        audited.document.body().merge_version,
+    );
+    ensure!(
+        Merges::default().can_run(version),
+        "period {period} was made by merge version {version}, which this release can't run"
+    );
+    let recomputed = audited.check_evidence(source, Evidence::recompute).await?;
+    let Audited {
+        document,
+        parent,
+        trust,
+    } = audited;
     if recomputed.document.digest() != document.digest() {
         let ours = String::from_utf8_lossy(recomputed.document.text());
         let theirs = String::from_utf8_lossy(document.text());
