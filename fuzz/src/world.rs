@@ -294,6 +294,7 @@ impl Judge for Approving {
         Settings {
             params: [("max-per-ipv4".parse().unwrap(), 4)].into(),
             recommended_versions: Some(["0.1.0".parse().unwrap()].into()),
+            ..Settings::default()
         }
     }
 

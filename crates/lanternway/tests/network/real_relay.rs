@@ -34,13 +34,11 @@ impl<'a> Agent<'a> {
 
     #[track_caller]
     fn await_log(&self, words: &str) {
-        let path = self.net.dir().join(format!("{}.log", self.name));
-        await_some(words, || {
-            fs::read_to_string(&path)
-                .ok()?
-                .contains(words)
-                .then_some(())
-        });
+        await_some(words, || self.log().contains(words).then_some(()));
+    }
+
+    fn log(&self) -> String {
+        fs::read_to_string(self.net.dir().join(format!("{}.log", self.name))).unwrap()
     }
 }
 
@@ -172,4 +170,36 @@ fn a_relay_notices_its_copy_and_takes_its_entry_back_when_that_stops() {
     await_entry(&net, "its return", |entry| {
         entry.is_usable() && entry.profile.address() == home
     });
+}
+
+#[test]
+fn a_relay_over_its_budget_is_told_when_to_return_and_does() {
+    let net = Net::start(0);
+    for authority in &net.authorities {
+        let settings = toml::toml! { params = { founding-documents = 1, narrow-burst-bytes = 120, narrow-rate-bytes = 30 } };
+        authority.configure(settings).unwrap();
+    }
+    net.upload_once("founder", "");
+    net.await_document(&net.authorities[0], "the budget", |document| {
+        document.body().param("narrow-rate-bytes").is_some()
+            && document.body().relays().count() == 1
+    });
+    let agents = ["a", "b", "c", "d"].map(|name| Agent::start(&net, name, ""));
+    net.await_document(&net.authorities[0], "all five", |document| {
+        document.body().relays().count() == 5
+    });
+    let logs = agents.map(|agent| agent.log());
+    let waits = logs
+        .iter()
+        .flat_map(|log| log.lines())
+        .filter(|line| line.contains("postponed"));
+    // Without the wait, each would ask four times a period.
+    assert!(
+        (1..=12).contains(
+            &waits
+                .filter(|line| line.contains("trying again at 2"))
+                .count()
+        ),
+        "{logs:#?}"
+    );
 }
