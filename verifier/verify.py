@@ -47,15 +47,17 @@ def verify(network: dict[str, Any], document: bytes, now: float) -> tuple[int, s
     identity = sha256(founding.encode()).digest()
 
     text = document.decode("ascii")
-    require(text.startswith(f"lanternway-directory 1\nnetwork {identity.hex()}\n"), "not a document")
+    require(text.startswith(("lanternway-directory 1\n", "lanternway-directory 2\n")), "not a document")
     require(text.endswith("\n"), "cut short")
     body, *signed = re.split(r"(?m)^(?=signature )", text)
     lines = [line.split(" ") for line in body.split("\n")]
     require(signed, "0 signatures count")
-    period = int(lines[2][1])
+    header = {line[0]: line[1:] for line in lines}
+    require(header["network"] == [identity.hex()], "another network's")
+    period = int(header["period"][0])
     start, end = genesis + (period - 1) * length, genesis + period * length
     stamps = [f"{datetime.fromtimestamp(time, UTC):%Y-%m-%dT%H:%M:%SZ}" for time in (start, end)]
-    require(lines[3:5] == [["valid-after", stamps[0]], ["valid-until", stamps[1]]], "wrong times")
+    require(header["valid-after"] + header["valid-until"] == stamps, "wrong times")
 
     last = 0
     for epoch, words in enumerate((line[1:] for line in lines if line[0] == "handover"), 1):

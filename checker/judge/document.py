@@ -2,10 +2,12 @@
 
 import hashlib
 import re
+from base64 import b64decode, b64encode
 from dataclasses import dataclass
 
 from .network import Network, milliseconds
 
+ENTRY_STARTS = ("relay ", "cache ")
 FIRST_ENTRY = re.compile(rb"^(?:relay|cache) ", re.MULTILINE)
 
 
@@ -21,6 +23,7 @@ class Header:
     parent: tuple[int, str] | None
     floors: dict[int, int]
     entry_count: int
+    annex: str
 
 
 def read_header(network: Network, body: bytes) -> Header:
@@ -30,7 +33,7 @@ def read_header(network: Network, body: bytes) -> Header:
         lines = [line.split(" ") for line in body[:end].decode("ascii").splitlines()]
         values = {words[0]: words[1:] for words in lines}
         period = int(values["period"][0])
-        if lines[0] != ["lanternway-directory", "1"] or values["network"] != [network.identity]:
+        if lines[0] != ["lanternway-directory", "2"] or values["network"] != [network.identity]:
             raise NotADocument("it is of another format or network")
         validity = [milliseconds(values[name][0]) for name in ("valid-after", "valid-until")]
         if validity != [network.valid_after_ms(period), network.valid_after_ms(period + 1)]:
@@ -43,7 +46,8 @@ def read_header(network: Network, body: bytes) -> Header:
             height=int(values["height"][0]),
             parent=(int(values["parent"][0]), values["parent"][1]) if "parent" in values else None,
             floors={int(words[1]): int(words[2]) for words in lines if words[0] == "key"},
-            entry_count=body.count(b"\n", end),
+            entry_count=body.count(b"\nrelay ") + body.count(b"\ncache "),
+            annex=values["annex"][0],
         )
     except (ValueError, KeyError, IndexError) as error:
         raise NotADocument(f"its header is malformed: {error!r}") from error
@@ -62,11 +66,15 @@ def check_signatures(network: Network, header: Header, block: str) -> None:
         raise NotADocument(f"it has {counted} signatures that count")
 
 
-def read_entries(body: bytes) -> dict[str, tuple[int, int | None]]:
-    """Each identity's revision, and the height since which it is idle."""
-    entries = {}
-    for line in body.decode("ascii").splitlines():
-        if line.startswith(("relay ", "cache ")):
-            words = line.split(" ")
-            entries[words[2]] = (int(words[11]), None if words[12] == "-" else int(words[12]))
-    return entries
+def read_ids(body: bytes) -> list[str]:
+    return [line.split(" ")[1] for line in body.decode("ascii").splitlines() if line.startswith(ENTRY_STARTS)]
+
+
+def read_entries(body: bytes, annex: bytes) -> dict[str, tuple[int, int | None]]:
+    """Each identity's revision, and the height since which it is idle, from the annex that the body names."""
+    if f"\nannex {hashlib.sha256(annex).hexdigest()}\n".encode() not in body:
+        raise NotADocument("its annex has another digest")
+    lines = [line.split(" ") for line in annex.decode("ascii").splitlines() if line.startswith("entry ")]
+    if read_ids(body) != [b64encode(b64decode(words[1] + "=")[:16]).decode().rstrip("=") for words in lines]:
+        raise NotADocument("its annex has other entries")
+    return {words[1]: (int(words[3]), None if words[8] == "-" else int(words[8])) for words in lines}

@@ -25,7 +25,7 @@ def check(history: History, catalogue: Catalogue) -> Finding:
             fresh.append(waiting.pop()[1])
         if not fresh and not owed:
             continue
-        entries = read_entries(history.body(header.digest))
+        entries = read_entries(history.body(header.digest), history.body(header.annex))
         for relay, since in idle_since.items():
             if relay not in entries and header.height - since >= IDLE_DOCUMENTS:
                 del owed[relay]

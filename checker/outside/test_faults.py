@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from judge.document import read_entries
+from judge.document import read_ids
 
 from .testnet import Node, Testnet, now_ms, sleep_until, wait_for
 
@@ -30,7 +30,7 @@ def test_an_upload_at_any_time_outlives_its_origin_and_its_disk(net: Testnet) ->
         shutil.rmtree(origin.data_dir)
         period = receipt["listed_from"]
         assert net.network.cut_ms(period - 1) - net.network.skew_ms <= acknowledged_ms
-        assert receipt["id"] in read_entries(net.on_time(period, others))
+        assert receipt["id"] in read_ids(net.on_time(period, others))
         net.restart(origin)
 
 
@@ -42,7 +42,7 @@ def test_a_stream_of_uploads_outlives_a_crash_of_all_nine(net: Testnet) -> None:
         node.kill()
     for node in net.authorities:
         net.restart(node)
-    entries = read_entries(net.on_time(net.next_round(), net.authorities))
+    entries = read_ids(net.on_time(net.next_round(), net.authorities))
     assert all(receipt["id"] in entries for receipt in receipts)
 
 
@@ -54,7 +54,7 @@ def test_six_carry_on_through_every_leader(net: Testnet, stop: signal.Signals) -
     receipt = net.upload("relay", stopped[0])
     first = net.next_round()
     for period in range(first, first + 9):
-        assert receipt["id"] in read_entries(net.on_time(period, running))
+        assert receipt["id"] in read_ids(net.on_time(period, running))
         sleep_until(net.network.valid_after_ms(period) + 50)
         assert net.fetch(f"cold{period}")["period"] == net.fetch("warm")["period"] == period
     # The three come back, and are needed at once.
@@ -114,7 +114,7 @@ def test_disks_lost_three_at_a_time_lose_no_relay(net: Testnet) -> None:
     for start in (0, 3, 6):
         wipe(net, net.authorities[start : start + 3])
         file = net.on_time(net.next_round(), net.authorities)
-    assert receipt["id"] in read_entries(file)
+    assert receipt["id"] in read_ids(file)
     assert file.count(b",Running,") + file.count(b" Running,") > 280
 
 
@@ -152,7 +152,7 @@ def test_up_stops_every_node_and_resumes(net: Testnet, stop: signal.Signals) -> 
     assert net.authorities[0].document(period) == file
     period = net.next_round()
     resumed = net.on_time(period, net.authorities)
-    assert receipt["id"] in read_entries(resumed)
+    assert receipt["id"] in read_ids(resumed)
     assert 290 < resumed.count(b"\nrelay ") < 310
     assert net.fetch("client")["via"] == "delta"
 

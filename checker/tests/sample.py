@@ -80,12 +80,16 @@ class Sample:
 
     def body(self, period: int, revision: int | None = 2, idle: str = "-", height: int | None = None) -> str:
         parent = f"parent {period - 1} {self.digests[period - 1]}\n" if period - 1 in self.digests else ""
-        entry = f"relay a {RELAY} {RELAY} 127.0.0.1:1 - Valid 1 1 reject:1-65535 - {revision} {idle}\n"
+        entry = f"relay {RELAY[:22]} {RELAY} 127.0.0.1:1 - Valid 1 1 reject:1-65535 -\n"
+        annex = "lanternway-annex 2\n"
+        if revision:
+            annex += f"entry {RELAY} a {revision} active - - - {idle} 0 0 0 0 -\n"
+        (self.folder / "bodies" / sha256(annex)).write_text(annex)
         return (
-            f"lanternway-directory 1\nnetwork {self.network.identity}\nperiod {period}\n"
+            f"lanternway-directory 2\nnetwork {self.network.identity}\nperiod {period}\n"
             f"valid-after {rfc3339(self.network.valid_after_ms(period))}\n"
             f"valid-until {rfc3339(self.network.valid_after_ms(period + 1))}\n"
-            f"height {height or period + 100}\n{parent}{entry if revision else ''}"
+            f"height {height or period + 100}\n{parent}annex {sha256(annex)}\n{entry if revision else ''}"
         )
 
     def line(self, seat: int, period: int, digest: str) -> str:

@@ -83,9 +83,8 @@ impl Search {
 
     async fn fetch(&self, cache: &Endpoint) -> Result<Option<Document>, Failure> {
         let held = self.newest();
-        let request = http::get(&wire::update_path(
-            held.as_ref().map_or(0, |held| held.period().0),
-        ));
+        let path = wire::next_path(held.as_ref().map_or(0, |held| held.period().0));
+        let request = http::get(&format!("{path}?{}", wire::NOW_QUERY));
         let reply = timeout(HEAD_TIMEOUT, http::send(&Tcp, cache, request)).await??;
         match reply.status() {
             StatusCode::OK => {}

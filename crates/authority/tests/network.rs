@@ -7,7 +7,7 @@ use lanternway_announce::UploadError;
 use lanternway_files::config;
 use lanternway_format::{
     Body, Document, Flags, KeyCertificate, SecretKey, SignedDescriptor, Signer, Timestamp, Trust,
-    UnverifiedDocument, testing,
+    UnverifiedLean, testing,
 };
 use lanternway_net::{
     Tcp,
@@ -92,9 +92,13 @@ impl Network {
         until(what, async || {
             let reply = self.request(seat, http::get(wire::DOCUMENT_PATH)).await;
             let text = (reply.status() == StatusCode::OK).then_some(reply.body())?;
+            let lean = UnverifiedLean::parse(text).unwrap();
+            let annex = self
+                .request(seat, http::get(&wire::annex_path(lean.period().0)))
+                .await;
             let document = self
                 .trust()
-                .verify(UnverifiedDocument::parse(text).unwrap())
+                .verify(lean.with_annex(annex.body()).ok()?)
                 .unwrap();
             holds(document.body()).then_some(document)
         })

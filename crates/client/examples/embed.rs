@@ -12,7 +12,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     loop {
         let path = directory.path(None, 443, &mut rand::rng())?;
-        let hops = [path.guard, path.middle, path.exit].map(|relay| relay.profile.nickname);
+        let hops = [path.guard, path.middle, path.exit].map(|relay| relay.id);
         println!("period {}: {hops:?}", directory.period());
         directory = client.directory_after(Some(directory.period())).await;
     }

@@ -1,7 +1,7 @@
 //! The real [`Receiver`]: rebuilds documents from updates and verifies them.
 
 use bytes::Bytes;
-use lanternway_format::{Document, Period, Trust};
+use lanternway_format::{LeanDocument, Period, Trust};
 
 use crate::Via;
 use crate::download::{Receiver, Rejection, ReplyHead};
@@ -9,7 +9,7 @@ use lanternway_net::Endpoint;
 
 pub(crate) struct Assembler<F> {
     trust: Trust,
-    base: Option<Document>,
+    base: Option<LeanDocument>,
     /// Gets each newer document as soon as it is verified, since the download may go on for long.
     adopt: F,
     via: Via,
@@ -27,8 +27,8 @@ pub(crate) struct Part {
     bytes: Vec<u8>,
 }
 
-impl<F: FnMut(Document)> Assembler<F> {
-    pub fn new(trust: Trust, base: Option<Document>, adopt: F) -> Self {
+impl<F: FnMut(LeanDocument)> Assembler<F> {
+    pub fn new(trust: Trust, base: Option<LeanDocument>, adopt: F) -> Self {
         Self {
             trust,
             base,
@@ -44,14 +44,11 @@ impl<F: FnMut(Document)> Assembler<F> {
         (self.via, self.liars)
     }
 
-    fn rebuild(&self, update: &[u8]) -> Result<(Document, Via), Rejection> {
+    fn rebuild(&self, update: &[u8]) -> Result<(LeanDocument, Via), Rejection> {
         let via = lanternway_codec::peek(update)?
             .base
             .map_or(Via::Snapshot, |_| Via::Delta);
-        let document = match &self.base {
-            Some(base) => lanternway_codec::apply(base, update)?,
-            None => lanternway_codec::decode(None, update)?,
-        };
+        let document = lanternway_codec::decode_lean(self.base.as_deref(), update)?;
         Ok((self.trust.verify(document)?, via))
     }
 
@@ -69,7 +66,7 @@ impl<F: FnMut(Document)> Assembler<F> {
     }
 }
 
-impl<F: FnMut(Document)> Receiver for Assembler<F> {
+impl<F: FnMut(LeanDocument)> Receiver for Assembler<F> {
     type Part = Part;
 
     fn begin(&mut self, head: &ReplyHead<'_>) -> Part {

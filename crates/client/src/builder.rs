@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use lanternway_files::config::FileError;
-use lanternway_format::{Document, Network, Timestamp, Trust};
+use lanternway_format::{LeanDocument, Network, Timestamp, Trust};
 
 use crate::Client;
 use crate::clock::Clock;
@@ -17,7 +17,7 @@ use lanternway_net::{Endpoint, Tcp, Transport};
 pub struct Builder {
     settings: Settings,
     state_dir: Option<PathBuf>,
-    holding: Option<Document>,
+    holding: Option<LeanDocument>,
 }
 
 pub(crate) struct Settings {
@@ -90,7 +90,8 @@ impl Builder {
     ///
     /// # Panics
     /// If the document was verified for another network.
-    pub fn holding(mut self, document: Document) -> Self {
+    pub fn holding(mut self, document: impl Into<LeanDocument>) -> Self {
+        let document = document.into();
         assert_eq!(
             document.body().network,
             self.settings.network.id(),

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use lanternway_files::config::FileError;
-use lanternway_format::{AgeError, Document, Network, Period, Schedule, Timestamp, Trust};
+use lanternway_format::{AgeError, LeanDocument, Network, Period, Schedule, Timestamp, Trust};
 use serde::Serialize;
 use tokio::sync::Notify;
 
@@ -35,9 +35,9 @@ pub(crate) struct Shared {
 struct Held {
     trust: Trust,
     /// The newest document whose period has begun. It is kept when expired, as a base for deltas.
-    current: Option<Document>,
+    current: Option<LeanDocument>,
     /// A newer one, whose period hasn't.
-    next: Option<Document>,
+    next: Option<LeanDocument>,
     avoid: Vec<Endpoint>,
 }
 
@@ -75,8 +75,8 @@ impl Client {
     pub(crate) fn new(
         settings: Settings,
         trust: Trust,
-        stored: Vec<Document>,
-        given: Option<Document>,
+        stored: Vec<LeanDocument>,
+        given: Option<LeanDocument>,
     ) -> Self {
         let saved = tokio::sync::Mutex::new(stored.last().map(|document| document.period()));
         let held = Mutex::new(Held {
@@ -101,7 +101,7 @@ impl Client {
     /// The list in use at this instant. It is cheap, so call it for each path.
     pub fn directory(&self) -> Result<Directory, Unusable> {
         let held = self.held();
-        let judge = |document: &Document| {
+        let judge = |document: &LeanDocument| {
             let Settings { network, clock, .. } = &self.0.settings;
             let directory = Directory {
                 document: document.clone(),
@@ -192,7 +192,7 @@ impl Client {
         self.directory()
     }
 
-    fn adopt(&self, document: Document) {
+    fn adopt(&self, document: LeanDocument) {
         self.0
             .settings
             .clock
@@ -279,7 +279,7 @@ impl Client {
 }
 
 impl Held {
-    fn newest(&self) -> Option<&Document> {
+    fn newest(&self) -> Option<&LeanDocument> {
         self.next.as_ref().or(self.current.as_ref())
     }
 }

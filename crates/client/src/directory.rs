@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use lanternway_format::{
-    AgeError, Document, Entry, Network, Period, Position, PositionWeights, PublicKey,
+    AgeError, LeanDocument, LeanEntry, Network, Period, Position, PositionWeights, PublicKey,
 };
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -17,7 +17,7 @@ use crate::clock::Clock;
 /// Cloning is cheap. It doesn't change: ask the [`Client`](crate::Client) again for the next.
 #[derive(Clone)]
 pub struct Directory {
-    pub(crate) document: Document,
+    pub(crate) document: LeanDocument,
     pub(crate) network: Arc<Network>,
     pub(crate) clock: Clock,
 }
@@ -40,11 +40,11 @@ pub enum Hop {
 #[derive(Clone, Copy, Debug)]
 pub struct Path<'a> {
     /// The first hop.
-    pub guard: &'a Entry,
+    pub guard: &'a LeanEntry,
     /// The second hop.
-    pub middle: &'a Entry,
+    pub middle: &'a LeanEntry,
     /// The last hop.
-    pub exit: &'a Entry,
+    pub exit: &'a LeanEntry,
 }
 
 /// Why no relay was chosen.
@@ -70,7 +70,7 @@ impl Directory {
     }
 
     /// The whole signed document.
-    pub fn document(&self) -> Result<&Document, AgeError> {
+    pub fn document(&self) -> Result<&LeanDocument, AgeError> {
         self.network
             .schedule()
             .check_usable(self.period(), self.clock.now())?;
@@ -78,7 +78,7 @@ impl Directory {
     }
 
     /// The relays that paths may use: those that are `Running` and `Valid`.
-    pub fn relays(&self) -> Result<impl Iterator<Item = &Entry>, AgeError> {
+    pub fn relays(&self) -> Result<impl Iterator<Item = &LeanEntry>, AgeError> {
         Ok(self
             .document()?
             .body()
@@ -87,16 +87,14 @@ impl Directory {
     }
 
     /// The relay with this identity, if paths may use it. This is how a kept guard is found again.
-    pub fn relay(&self, identity: &PublicKey) -> Result<Option<&Entry>, AgeError> {
-        Ok(self
-            .relays()?
-            .find(|relay| relay.profile.identity == *identity))
+    pub fn relay(&self, identity: &PublicKey) -> Result<Option<&LeanEntry>, AgeError> {
+        Ok(self.relays()?.find(|relay| relay.id == identity.id()))
     }
 
     /// A path to this destination port, from a kept `guard` or a newly chosen one.
     pub fn path<'a>(
         &'a self,
-        guard: Option<&'a Entry>,
+        guard: Option<&'a LeanEntry>,
         port: u16,
         rng: &mut impl Rng,
     ) -> Result<Path<'a>, ChoiceError> {
@@ -118,10 +116,10 @@ impl Directory {
     pub fn choose(
         &self,
         hop: Hop,
-        apart_from: &[&Entry],
+        apart_from: &[&LeanEntry],
         rng: &mut impl Rng,
-    ) -> Result<&Entry, ChoiceError> {
-        let apart = |relay: &&Entry| {
+    ) -> Result<&LeanEntry, ChoiceError> {
+        let apart = |relay: &&LeanEntry| {
             apart_from
                 .iter()
                 .all(|other| !self.are_related(relay, other))
@@ -132,7 +130,7 @@ impl Directory {
             .filter(apart)
             .collect();
         let shares = &self.document.body().position_weights;
-        let weight = |relay: &&Entry| {
+        let weight = |relay: &&LeanEntry| {
             u64::from(relay.weight) * u64::from(shares.share(relay.flags, hop.position()))
         };
         // If none gives any weight to this position, an even choice is better than no path.
@@ -143,13 +141,12 @@ impl Directory {
         chosen.copied().ok_or(ChoiceError::NoRelay(hop))
     }
 
-    fn are_related(&self, a: &Entry, b: &Entry) -> bool {
-        let (a, b) = (&a.profile, &b.profile);
+    fn are_related(&self, a: &LeanEntry, b: &LeanEntry) -> bool {
         let neighbours = || {
             a.addresses()
                 .any(|x| b.addresses().any(|y| share_subnet(x, y)))
         };
-        a.identity == b.identity
+        a.id == b.id
             || a.family.is_some() && a.family == b.family
             || !self.network.is_test() && neighbours()
     }
@@ -172,12 +169,12 @@ impl Hop {
         }
     }
 
-    fn admits(self, relay: &Entry) -> bool {
+    fn admits(self, relay: &LeanEntry) -> bool {
         let (guard, exit) = PositionWeights::ends(relay.flags);
         match self {
             Self::Guard => guard,
             Self::Middle => true,
-            Self::Exit { port } => exit && relay.profile.policy.allows(port),
+            Self::Exit { port } => exit && relay.policy.allows(port),
         }
     }
 }

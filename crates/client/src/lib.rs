@@ -11,6 +11,7 @@
 
 #![warn(missing_docs)]
 
+mod annex;
 mod assembler;
 mod builder;
 mod client;
@@ -23,12 +24,13 @@ mod network;
 pub mod pace;
 mod store;
 
+pub use annex::AnnexError;
 pub use builder::Builder;
 pub use client::{Client, Refresh, Via};
 pub use clock::WrongClock;
 pub use directory::{ChoiceError, Directory, Hop, Path};
 pub use error::{NoList, RefreshError, Unusable};
-pub use lanternway_format::{self as format, Entry, Period};
+pub use lanternway_format::{self as format, Fingerprint, LeanEntry, Period};
 pub use lanternway_net::{
     Connecting, Endpoint, EndpointError, Host, Socks5, Stream, Tcp, Transport,
 };

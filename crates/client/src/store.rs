@@ -9,7 +9,7 @@ use std::{fs, io};
 
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{
-    Document, MAX_DOCUMENT_BYTES, Period, Timestamp, Trust, UnverifiedDocument, VerifyError,
+    LeanDocument, MAX_DOCUMENT_BYTES, Period, Timestamp, Trust, UnverifiedLean, VerifyError,
 };
 
 const PREFIX: &str = "document-";
@@ -28,7 +28,7 @@ impl Store {
     }
 
     /// The newest good document and, if that isn't valid yet, the one before it. Oldest first.
-    pub fn load(&self, trust: &Trust, now: Timestamp) -> Result<Vec<Document>, FileError> {
+    pub fn load(&self, trust: &Trust, now: Timestamp) -> Result<Vec<LeanDocument>, FileError> {
         let mut files = self.files()?;
         files.retain(|(period, path)| *path == self.path(*period));
         files.sort_unstable();
@@ -46,7 +46,7 @@ impl Store {
         Ok(documents)
     }
 
-    pub fn save(&self, document: &Document) -> Result<(), FileError> {
+    pub fn save(&self, document: &LeanDocument) -> Result<(), FileError> {
         config::write_atomically(&self.path(document.period()), document.text())
     }
 
@@ -87,10 +87,9 @@ impl Store {
 }
 
 /// A damaged file only costs a download. Another network's is somebody's state, and is left alone.
-fn read(path: &Path, trust: &Trust) -> Result<Option<Document>, FileError> {
-    let parsed = config::read_bytes(path, MAX_DOCUMENT_BYTES as u64).and_then(|text| {
-        UnverifiedDocument::parse(&text).map_err(|error| FileError::new(path, error))
-    });
+fn read(path: &Path, trust: &Trust) -> Result<Option<LeanDocument>, FileError> {
+    let parsed = config::read_bytes(path, MAX_DOCUMENT_BYTES as u64)
+        .and_then(|text| UnverifiedLean::parse(&text).map_err(|error| FileError::new(path, error)));
     let damage = match parsed.map(|document| trust.verify(document)) {
         Ok(Ok(document)) => return Ok(Some(document)),
         Ok(Err(error @ VerifyError::OtherNetwork { .. })) => {

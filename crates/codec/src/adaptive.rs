@@ -1,8 +1,12 @@
 //! Distributions that learn from what they code: a bit, one of 16 symbols, a number, a 16-bit word.
 
+use lanternway_format::limits::MAX_LINE_BYTES;
 use wide::i16x16;
 
-use crate::coder::{Coder, Distribution, PRECISION};
+use crate::{
+    DecodeError,
+    coder::{Coder, Distribution, PRECISION},
+};
 
 const TOTAL: u16 = 1 << PRECISION;
 
@@ -154,6 +158,29 @@ impl Number {
         }
         let rest = length.min(64) as u32 - 1;
         1 << rest | coder.bits(rest, value)
+    }
+
+    /// Codes the length of up to a line and its end, and passes its bytes as they are.
+    pub(crate) fn code_bytes(
+        &mut self,
+        coder: &mut impl Coder,
+        bytes: &[u8],
+    ) -> Result<Vec<u8>, DecodeError> {
+        let length = self.code(coder, bytes.len() as u64);
+        if length > MAX_LINE_BYTES as u64 + 1 {
+            return Err(DecodeError::Invalid("length of a line"));
+        }
+        coder.raw_bytes(length as usize, bytes)
+    }
+
+    /// As [`code_bytes`](Self::code_bytes), for text.
+    pub(crate) fn code_text(
+        &mut self,
+        coder: &mut impl Coder,
+        text: &str,
+    ) -> Result<String, DecodeError> {
+        String::from_utf8(self.code_bytes(coder, text.as_bytes())?)
+            .map_err(|_| DecodeError::Invalid("text"))
     }
 
     /// Codes `value` by its distance from `guess`, in either direction.

@@ -36,6 +36,9 @@ pub(crate) trait Coder {
     /// Passes bytes that no model could shrink, such as a key, around the range coder.
     fn raw<const N: usize>(&mut self, value: &[u8; N]) -> [u8; N];
 
+    /// As [`raw`](Self::raw), for a length that both ends know.
+    fn raw_bytes(&mut self, length: usize, value: &[u8]) -> Result<Vec<u8>, DecodeError>;
+
     /// Fails if anything read so far was missing or impossible. Every loop whose length was read calls this.
     fn check(&self) -> Result<(), DecodeError>;
 
@@ -92,9 +95,21 @@ impl Coder for Encoder {
         *value
     }
 
+    fn raw_bytes(&mut self, _: usize, value: &[u8]) -> Result<Vec<u8>, DecodeError> {
+        self.raw.extend_from_slice(value);
+        Ok(value.to_vec())
+    }
+
     fn check(&self) -> Result<(), DecodeError> {
         Ok(())
     }
+}
+
+/// What a [`Decoder`] reads.
+#[derive(Clone, Copy)]
+pub(crate) struct Sections<'a> {
+    pub(crate) coded: &'a [[u8; 4]],
+    pub(crate) raw: &'a [u8],
 }
 
 pub(crate) struct Decoder<'a> {
@@ -104,7 +119,7 @@ pub(crate) struct Decoder<'a> {
 }
 
 impl<'a> Decoder<'a> {
-    pub(crate) fn new(coded: &[[u8; 4]], raw: &'a [u8]) -> Self {
+    pub(crate) fn new(Sections { coded, raw }: Sections<'a>) -> Self {
         let words: Vec<u32> = coded.iter().copied().map(u32::from_be_bytes).collect();
         Self {
             range: DefaultRangeDecoder::from_compressed(words).unwrap_infallible(),
@@ -155,6 +170,14 @@ impl Coder for Decoder<'_> {
         };
         self.raw = rest;
         *bytes
+    }
+
+    fn raw_bytes(&mut self, length: usize, _: &[u8]) -> Result<Vec<u8>, DecodeError> {
+        Ok(self
+            .raw
+            .split_off(..length)
+            .ok_or(DecodeError::Truncated)?
+            .to_vec())
     }
 
     #[inline]

@@ -1,7 +1,7 @@
 //! Why a delta is refused.
 
 use lanternway_format::{
-    FieldError, MAX_DOCUMENT_BYTES, MAX_ENTRIES, Period, limits::MAX_DELTA_BYTES,
+    FieldError, MAX_DOCUMENT_BYTES, MAX_ENTRIES, ParseError, Period, limits::MAX_DELTA_BYTES,
 };
 
 use crate::frame::VERSION;
@@ -14,6 +14,10 @@ pub enum DecodeError {
     TooLarge(usize),
     #[error("the delta has format version {0}, and this release reads version {VERSION}")]
     Version(u8),
+    #[error("the delta is from release 0.1, of which this release reads only snapshots")]
+    OldDelta,
+    #[error("the delta is damaged, or was made from another base: {0}")]
+    Annex(ParseError),
     #[error("the delta is cut short")]
     Truncated,
     #[error("the delta has bytes left over at the end of a section")]

@@ -1,15 +1,18 @@
-//! The outside of a delta: what it rebuilds from what, its two sections, and the signatures.
+//! The outside of a delta: what it rebuilds from what, its two sections, the signatures and any annex.
 
 use lanternway_format::{
-    Body, Endorsement, KeyCertificate, Period, Seat, UnverifiedDocument, binary,
-    limits::MAX_DELTA_BYTES,
+    Endorsement, Format, KeyCertificate, KeyRecord, Period, Seat, Signature, UnverifiedLean,
+    binary, limits::MAX_DELTA_BYTES,
 };
 use serde::Deserialize;
 
-use crate::DecodeError;
+use crate::{
+    DecodeError,
+    coder::{Encoder, Sections},
+};
 
 /// The format's version, and a delta's first byte.
-pub(crate) const VERSION: u8 = 1;
+pub(crate) const VERSION: u8 = Format::V2 as u8;
 
 const MAX_SIGNATURES: usize = 255;
 
@@ -25,98 +28,109 @@ pub struct Summary {
     pub base: Option<Period>,
 }
 
-/// Reads the start of a delta. The first 22 bytes are always enough.
+/// Reads the start of a delta, or of an annex's. The first 22 bytes are always enough.
 pub fn peek(mut bytes: &[u8]) -> Result<Summary, DecodeError> {
-    take_summary(&mut bytes)
+    Ok(take_summary(&mut bytes)?.1)
 }
 
 /// Where the signatures of a whole delta start. Every source of one body sends the same bytes up to there.
 pub fn signatures_offset(bytes: &[u8]) -> Result<usize, DecodeError> {
-    Ok(bytes.len() - Frame::read(bytes)?.signatures.len())
+    Ok(Frame::read(bytes)?.signatures_offset)
 }
 
-pub(crate) fn write(
-    summary: Summary,
-    coded: &[u8],
-    raw: &[u8],
-    target: &UnverifiedDocument,
-) -> Vec<u8> {
-    let start = binary::encode(&(
-        VERSION,
+/// A delta without its annex. That of a snapshot is the lean snapshot.
+pub fn lean_part(bytes: &[u8]) -> Result<&[u8], DecodeError> {
+    Ok(&bytes[..bytes.len() - Frame::read(bytes)?.annex.len()])
+}
+
+pub(crate) fn write(summary: Summary, encoder: Encoder, target: &UnverifiedLean) -> Vec<u8> {
+    let body = target.unverified_body();
+    let mut bytes = binary::encode(&(
+        body.format as u8,
         summary.period,
         summary.base,
         checksum(target),
-        coded.len(),
-        raw.len(),
     ));
-    let mut signatures = binary::encode(&target.signatures().len());
+    put_sections(encoder, &mut bytes);
+    bytes.extend(binary::encode(&target.signatures().len()));
     for endorsement @ Endorsement {
         seat,
         certificate,
         signature,
     } in target.signatures()
     {
-        let usual = seat.0 != WHOLE_SIGNATURE
-            && certificate_of(target.unverified_body(), *seat) == Some(*certificate);
-        signatures.extend(if usual {
+        let usual =
+            seat.0 != WHOLE_SIGNATURE && certificate_of(&body.keys, *seat) == Some(*certificate);
+        bytes.extend(if usual {
             binary::encode(&(seat, signature))
         } else {
             binary::encode(&(WHOLE_SIGNATURE, endorsement))
         });
     }
-    [&start, coded, raw, &signatures].concat()
+    bytes
+}
+
+pub(crate) fn write_annex(summary: Summary, encoder: Encoder) -> Vec<u8> {
+    let mut bytes = binary::encode(&(VERSION, summary.period, summary.base));
+    put_sections(encoder, &mut bytes);
+    bytes
+}
+
+pub(crate) fn read_annex(mut bytes: &[u8]) -> Result<(Summary, Sections<'_>), DecodeError> {
+    let (format, summary) = take_summary(&mut bytes)?;
+    let sections = take_sections(&mut bytes)?;
+    match (format, bytes) {
+        (Format::V1, _) => Err(DecodeError::Version(format as u8)),
+        (Format::V2, []) => Ok((summary, sections)),
+        (Format::V2, _) => Err(DecodeError::TrailingBytes),
+    }
 }
 
 pub(crate) struct Frame<'a> {
+    pub(crate) format: Format,
     pub(crate) summary: Summary,
-    pub(crate) coded: &'a [[u8; 4]],
-    pub(crate) raw: &'a [u8],
+    pub(crate) sections: Sections<'a>,
+    /// All that follows the signatures.
+    pub(crate) annex: &'a [u8],
     checksum: [u8; 4],
-    signatures: &'a [u8],
+    signatures_offset: usize,
+    /// One that uses its seat's certificate in the body comes without it.
+    signatures: Vec<(Seat, Option<KeyCertificate>, Signature)>,
 }
 
 impl<'a> Frame<'a> {
-    pub(crate) fn read(mut bytes: &'a [u8]) -> Result<Self, DecodeError> {
-        if bytes.len() > MAX_DELTA_BYTES {
-            return Err(DecodeError::TooLarge(bytes.len()));
+    pub(crate) fn read(whole: &'a [u8]) -> Result<Self, DecodeError> {
+        if whole.len() > MAX_DELTA_BYTES {
+            return Err(DecodeError::TooLarge(whole.len()));
         }
-        let summary = take_summary(&mut bytes)?;
-        let (checksum, coded_bytes, raw_bytes): (_, usize, usize) = take(&mut bytes)?;
-        let coded = bytes
-            .split_off(..coded_bytes)
-            .ok_or(DecodeError::Truncated)?;
-        let raw = bytes.split_off(..raw_bytes).ok_or(DecodeError::Truncated)?;
-        let (coded, []) = coded.as_chunks() else {
-            return Err(DecodeError::Invalid("section length"));
-        };
+        let bytes = &mut &*whole;
+        let (format, summary) = take_summary(bytes)?;
         Ok(Self {
+            format,
             summary,
-            coded,
-            raw,
-            checksum,
-            signatures: bytes,
+            checksum: take(bytes)?,
+            sections: take_sections(bytes)?,
+            signatures_offset: whole.len() - bytes.len(),
+            signatures: take_signatures(bytes)?,
+            annex: bytes,
         })
     }
 
-    pub(crate) fn signatures(&self, body: &Body) -> Result<Vec<Endorsement>, DecodeError> {
-        let mut bytes = self.signatures;
-        let count: usize = take(&mut bytes)?;
-        if count > MAX_SIGNATURES {
-            return Err(DecodeError::Invalid("number of signatures"));
-        }
-        let signatures = (0..count)
-            .map(|_| take_signature(&mut bytes, body))
-            .collect::<Result<_, _>>()?;
-        if bytes.is_empty() {
-            Ok(signatures)
-        } else {
-            Err(DecodeError::TrailingBytes)
-        }
+    pub(crate) fn signatures(&self, keys: &[KeyRecord]) -> Result<Vec<Endorsement>, DecodeError> {
+        let complete = |&(seat, certificate, signature): &(_, Option<_>, _)| {
+            let certificate = certificate.or_else(|| certificate_of(keys, seat));
+            Ok(Endorsement {
+                seat,
+                certificate: certificate.ok_or(DecodeError::Invalid("signer"))?,
+                signature,
+            })
+        };
+        self.signatures.iter().map(complete).collect()
     }
 
     /// Tells damage and a wrong base from a forgery. It is no defence: the signatures are.
     #[allow(unexpected_cfgs, reason = "cargo-fuzz sets `fuzzing`")]
-    pub(crate) fn check(&self, rebuilt: &UnverifiedDocument) -> Result<(), DecodeError> {
+    pub(crate) fn check(&self, rebuilt: &UnverifiedLean) -> Result<(), DecodeError> {
         if checksum(rebuilt) == self.checksum || cfg!(fuzzing) {
             Ok(())
         } else {
@@ -125,27 +139,50 @@ impl<'a> Frame<'a> {
     }
 }
 
-fn take_summary(bytes: &mut &[u8]) -> Result<Summary, DecodeError> {
-    match take(bytes)? {
-        VERSION => Ok(Summary {
-            period: take(bytes)?,
-            base: take(bytes)?,
-        }),
-        version => Err(DecodeError::Version(version)),
-    }
+fn take_summary(bytes: &mut &[u8]) -> Result<(Format, Summary), DecodeError> {
+    let format = match take(bytes)? {
+        1 => Format::V1,
+        VERSION => Format::V2,
+        version => return Err(DecodeError::Version(version)),
+    };
+    let (period, base) = take(bytes)?;
+    Ok((format, Summary { period, base }))
 }
 
-fn take_signature(bytes: &mut &[u8], body: &Body) -> Result<Endorsement, DecodeError> {
-    let seat = Seat(take(bytes)?);
-    if seat.0 == WHOLE_SIGNATURE {
-        return take(bytes);
+fn put_sections(encoder: Encoder, bytes: &mut Vec<u8>) {
+    let (coded, raw) = encoder.finish();
+    bytes.extend(binary::encode(&(coded.len(), raw.len())));
+    bytes.extend(coded);
+    bytes.extend(raw);
+}
+
+fn take_sections<'a>(bytes: &mut &'a [u8]) -> Result<Sections<'a>, DecodeError> {
+    let (coded_bytes, raw_bytes): (usize, usize) = take(bytes)?;
+    let coded = bytes
+        .split_off(..coded_bytes)
+        .ok_or(DecodeError::Truncated)?;
+    let raw = bytes.split_off(..raw_bytes).ok_or(DecodeError::Truncated)?;
+    let (coded, []) = coded.as_chunks() else {
+        return Err(DecodeError::Invalid("section length"));
+    };
+    Ok(Sections { coded, raw })
+}
+
+fn take_signatures(
+    bytes: &mut &[u8],
+) -> Result<Vec<(Seat, Option<KeyCertificate>, Signature)>, DecodeError> {
+    let count: usize = take(bytes)?;
+    if count > MAX_SIGNATURES {
+        return Err(DecodeError::Invalid("number of signatures"));
     }
-    let certificate = certificate_of(body, seat).ok_or(DecodeError::Invalid("signer"))?;
-    Ok(Endorsement {
-        seat,
-        certificate,
-        signature: take(bytes)?,
-    })
+    let signature = |_| match take(bytes)? {
+        WHOLE_SIGNATURE => {
+            let whole: Endorsement = take(bytes)?;
+            Ok((whole.seat, Some(whole.certificate), whole.signature))
+        }
+        seat => Ok((Seat(seat), None, take(bytes)?)),
+    };
+    (0..count).map(signature).collect()
 }
 
 fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, DecodeError> {
@@ -157,14 +194,13 @@ fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, DecodeError> 
     Ok(value)
 }
 
-fn certificate_of(body: &Body, seat: Seat) -> Option<KeyCertificate> {
-    body.keys
-        .iter()
+fn certificate_of(keys: &[KeyRecord], seat: Seat) -> Option<KeyCertificate> {
+    keys.iter()
         .find(|key| key.seat == seat)
         .map(|key| key.certificate)
 }
 
-fn checksum(document: &UnverifiedDocument) -> [u8; 4] {
+fn checksum(document: &UnverifiedLean) -> [u8; 4] {
     let [a, b, c, d, ..] = document.digest().0;
     [a, b, c, d]
 }

@@ -1,10 +1,12 @@
 //! All of a body but its entries, as changes to the base's.
+//!
+//! The few values that change in each period have models. The other lines travel as text, so a line that this release
+//! doesn't know travels as any other does.
 
 use lanternway_format::{
-    Body, Digest, DocumentId, Endorsement, Period, PositionWeights, Timestamp, UnverifiedDocument,
-    binary,
+    Body, Committee, Digest, DocumentId, Endorsement, Format, LeanBody, Period, PositionWeights,
+    Seat, Timestamp, UnverifiedLean, limits::MAX_OTHER_LINES,
 };
-use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     DecodeError,
@@ -12,81 +14,167 @@ use crate::{
     coder::Coder,
 };
 
-/// The most parameters, versions, hand-overs, keys or voters.
-const MAX_ITEMS: u64 = 4096;
-
-/// The largest of them, a hand-over with 32 approvals and two long addresses, takes under 3,000.
-const MAX_ITEM_BYTES: u64 = 4096;
-
-/// Codes the header of `new`, which is for `period`, and returns it as a body with no entries.
-pub(crate) fn code(
-    coder: &mut impl Coder,
-    old: &Body,
+/// Codes the header of `new`, which is for `period`, and its annex's digest. Returns a body with no entries.
+pub(crate) fn code<C: Coder>(
+    coder: &mut C,
+    (old, old_digest): (&LeanBody, Option<Digest>),
     period: Period,
-    new: &Body,
-) -> Result<Body, DecodeError> {
-    let mut header = Header {
-        coder,
-        same: Bit::NEW,
-        number: Number::NEW,
+    (new, annex): (&LeanBody, Digest),
+) -> Result<(LeanBody, Digest), DecodeError> {
+    let mut header = Header::new(coder);
+    let [old_text, new_text] = [old, new].map(lasting_text);
+    let [old_lines, new_lines] = [&old_text, &new_text].map(|text| {
+        text.text()
+            .split_inclusive(|byte| *byte == b'\n')
+            .collect::<Vec<_>>()
+    });
+    let text = header.lines(&old_lines, &new_lines)?.concat();
+    let lasting = UnverifiedLean::parse(&text).map_err(|_| DecodeError::Invalid("header"))?;
+    if lasting.unverified_body().format != Format::V2
+        || !lasting.unverified_body().entries.is_empty()
+    {
+        return Err(DecodeError::Invalid("header"));
+    }
+
+    let (valid_after, valid_until, height) = header.times(old, period, new);
+    let base = old_digest.map(|digest| DocumentId {
+        period: old.period,
+        digest,
+    });
+    let parent = if header.choice(base.is_some() && new.parent == base) {
+        Some(base.ok_or(DecodeError::Invalid("parent"))?)
+    } else {
+        header.parent(period, new.parent)
     };
-    let periods = period.0.wrapping_sub(old.period.0);
-    let length = old.valid_until.0.wrapping_sub(old.valid_after.0);
-    let network = header.item(Some(&old.network), Some(&new.network))?;
-    let valid_after = header.near(
-        old.valid_after.0.wrapping_add(periods.wrapping_mul(length)),
-        new.valid_after.0,
-    );
-    let valid_until = header.near(valid_after.wrapping_add(length), new.valid_until.0);
-    Ok(Body {
-        network,
+    let body = Body {
         period,
-        valid_after: Timestamp(valid_after),
-        valid_until: Timestamp(valid_until),
-        height: header.near(old.height.wrapping_add(periods), new.height),
-        parent: header.parent(period, new.parent),
-        merge_version: header.near(old.merge_version.into(), new.merge_version.into()) as u32,
-        voters: header.list(old.voters.iter().copied(), new.voters.iter().copied())?,
+        valid_after,
+        valid_until,
+        height,
+        parent,
+        voters: header.voters(&old.voters, &new.voters)?,
         votes: Digest(header.coder.raw(&new.votes.0)),
-        params: header.list(old.params.clone(), new.params.clone())?,
-        recommended_versions: header.list(
-            old.recommended_versions.clone(),
-            new.recommended_versions.clone(),
-        )?,
         position_weights: header.position_weights(old.position_weights, new.position_weights),
-        handovers: header.list(old.handovers.clone(), new.handovers.clone())?,
-        keys: header.list(old.keys.clone(), new.keys.clone())?,
-        earlier_revocations: Vec::new(),
-        next_handover: None,
-        merge_plan: None,
-        retired: Default::default(),
-        entries: Vec::new(),
-    })
+        ..lasting.unverified_body().with_entries(Vec::new())
+    };
+    Ok((body, Digest(header.coder.raw(&annex.0))))
 }
 
-/// Refuses a header that its own text would not give back, such as one with a line break in an address. Signatures
+/// The header as format 2 spells it, with zeros for the values that have models.
+fn lasting_text(body: &LeanBody) -> UnverifiedLean {
+    let zeroed = Body {
+        format: Format::V2,
+        period: Period(0),
+        valid_after: Timestamp(0),
+        valid_until: Timestamp(0),
+        height: 0,
+        parent: body.parent.map(|_| DocumentId {
+            period: Period(0),
+            digest: Digest::default(),
+        }),
+        voters: Vec::new(),
+        votes: Digest::default(),
+        position_weights: PositionWeights::default(),
+        ..body.with_entries(Vec::new())
+    };
+    UnverifiedLean::new(zeroed, Digest::default(), Vec::new(), None)
+}
+
+/// Refuses a header that its own text would not give back, such as one with a time between two seconds. Signatures
 /// cover the text, so they would pass for fields that the authorities never signed.
-pub(crate) fn check_spelling(header: &Body, signatures: &[Endorsement]) -> Result<(), DecodeError> {
-    let written = UnverifiedDocument::new(header.clone(), signatures.to_vec());
-    match UnverifiedDocument::parse(written.text()) {
+pub(crate) fn check_spelling(
+    header: &LeanBody,
+    signatures: &[Endorsement],
+) -> Result<(), DecodeError> {
+    let written = UnverifiedLean::new(header.clone(), Digest::default(), signatures.to_vec(), None);
+    match UnverifiedLean::parse(written.text()) {
         Ok(read) if **read.unverified_body() == *header => Ok(()),
         _ => Err(DecodeError::Invalid("header")),
     }
 }
 
-struct Header<'a, C> {
-    coder: &'a mut C,
-    same: Bit,
+/// The header's models: one for all its numbers, and one for all its choices.
+pub(crate) struct Header<'a, C> {
+    pub(crate) coder: &'a mut C,
+    choice: Bit,
     number: Number,
 }
 
-impl<C: Coder> Header<'_, C> {
-    fn near(&mut self, guess: u64, value: u64) -> u64 {
+impl<'a, C: Coder> Header<'a, C> {
+    pub(crate) fn new(coder: &'a mut C) -> Self {
+        Self {
+            coder,
+            choice: Bit::NEW,
+            number: Number::NEW,
+        }
+    }
+
+    pub(crate) fn choice(&mut self, value: bool) -> bool {
+        self.choice.code(self.coder, value)
+    }
+
+    pub(crate) fn near(&mut self, guess: u64, value: u64) -> u64 {
         self.number.code_near(self.coder, guess, value)
     }
 
-    fn parent(&mut self, period: Period, parent: Option<DocumentId>) -> Option<DocumentId> {
-        if !self.same.code(self.coder, parent.is_some()) {
+    pub(crate) fn bytes(&mut self, bytes: &[u8]) -> Result<Vec<u8>, DecodeError> {
+        self.number.code_bytes(self.coder, bytes)
+    }
+
+    /// Codes each line as a later one of `old` than the last that was used, or else whole.
+    pub(crate) fn lines(
+        &mut self,
+        mut old: &[&[u8]],
+        new: &[&[u8]],
+    ) -> Result<Vec<Vec<u8>>, DecodeError> {
+        let count = self.near(old.len() as u64, new.len() as u64);
+        if count > MAX_OTHER_LINES as u64 {
+            return Err(DecodeError::Invalid("number of header lines"));
+        }
+        let line = |index: usize| {
+            let wanted = new
+                .get(index)
+                .copied()
+                .filter(|_| C::ENCODING)
+                .unwrap_or_default();
+            let found = old.iter().position(|line| *line == wanted);
+            if self.choice(found != Some(0)) {
+                if !self.choice(found.is_some()) {
+                    return self.bytes(wanted);
+                }
+                let skip = self.number.code(self.coder, found.unwrap_or(0) as u64);
+                old = old.get(skip as usize..).unwrap_or_default();
+            }
+            let line = old
+                .split_off_first()
+                .ok_or(DecodeError::Invalid("reference to a header line"))?;
+            Ok(line.to_vec())
+        };
+        (0..count as usize).map(line).collect()
+    }
+
+    /// Codes `valid-after`, `valid-until` and `height`.
+    pub(crate) fn times<E>(
+        &mut self,
+        old: &Body<E>,
+        period: Period,
+        new: &Body<E>,
+    ) -> (Timestamp, Timestamp, u64) {
+        let periods = period.0.wrapping_sub(old.period.0);
+        let length = old.valid_until.0.wrapping_sub(old.valid_after.0);
+        let expected = old.valid_after.0.wrapping_add(periods.wrapping_mul(length));
+        let valid_after = self.near(expected, new.valid_after.0);
+        let valid_until = self.near(valid_after.wrapping_add(length), new.valid_until.0);
+        let height = self.near(old.height.wrapping_add(periods), new.height);
+        (Timestamp(valid_after), Timestamp(valid_until), height)
+    }
+
+    pub(crate) fn parent(
+        &mut self,
+        period: Period,
+        parent: Option<DocumentId>,
+    ) -> Option<DocumentId> {
+        if !self.choice(parent.is_some()) {
             return None;
         }
         let (parent_period, digest) =
@@ -98,7 +186,11 @@ impl<C: Coder> Header<'_, C> {
         })
     }
 
-    fn position_weights(&mut self, old: PositionWeights, new: PositionWeights) -> PositionWeights {
+    pub(crate) fn position_weights(
+        &mut self,
+        old: PositionWeights,
+        new: PositionWeights,
+    ) -> PositionWeights {
         let mut share = |old: u16, new: u16| self.near(old.into(), new.into()) as u16;
         PositionWeights {
             guard_as_guard: share(old.guard_as_guard, new.guard_as_guard),
@@ -108,42 +200,20 @@ impl<C: Coder> Header<'_, C> {
         }
     }
 
-    fn list<T: Clone + PartialEq + Serialize + DeserializeOwned, List: FromIterator<T>>(
-        &mut self,
-        old: impl IntoIterator<Item = T, IntoIter: ExactSizeIterator>,
-        new: impl IntoIterator<Item = T, IntoIter: ExactSizeIterator>,
-    ) -> Result<List, DecodeError> {
-        let (mut old, mut new) = (old.into_iter(), new.into_iter());
+    fn voters(&mut self, old: &[Seat], new: &[Seat]) -> Result<Vec<Seat>, DecodeError> {
+        if !self.choice(old != new) {
+            return Ok(old.to_vec());
+        }
         let count = self.near(old.len() as u64, new.len() as u64);
-        if count > MAX_ITEMS {
-            return Err(DecodeError::Invalid("number of header lines"));
+        if count > Committee::MAX_MEMBERS as u64 {
+            return Err(DecodeError::Invalid("number of voters"));
         }
-        (0..count)
-            .map(|_| self.item(old.next().as_ref(), new.next().as_ref()))
-            .collect()
-    }
-
-    /// These change rarely, so one that does travels whole.
-    fn item<T: Clone + PartialEq + Serialize + DeserializeOwned>(
-        &mut self,
-        old: Option<&T>,
-        new: Option<&T>,
-    ) -> Result<T, DecodeError> {
-        if let Some(old) = old
-            && self.same.code(self.coder, Some(old) == new)
-        {
-            return Ok(old.clone());
-        }
-        let mut bytes = new.map(binary::encode).unwrap_or_default();
-        let length = self.number.code(self.coder, bytes.len() as u64);
-        if length > MAX_ITEM_BYTES {
-            return Err(DecodeError::Invalid("length of a header line"));
-        }
-        bytes.resize(length as usize, 0);
-        for byte in &mut bytes {
-            [*byte] = self.coder.raw(&[*byte]);
-        }
-        self.coder.check()?;
-        binary::decode(&bytes).map_err(|_| DecodeError::Invalid("header line"))
+        let mut next = 0;
+        let seat = |index: usize| {
+            let seat = self.near(next, new.get(index).map_or(0, |seat| seat.0.into())) as u8;
+            next = u64::from(seat) + 1;
+            Seat(seat)
+        };
+        Ok((0..count as usize).map(seat).collect())
     }
 }

@@ -1,7 +1,8 @@
 //! Deltas and snapshots: the form in which documents travel.
 //!
-//! A *delta* rebuilds a document, byte for byte and with its signature lines, from the body of any other. A *snapshot*
-//! is the delta from nothing. `docs/formats/delta.md` specifies the bytes.
+//! A *delta* rebuilds a document, byte for byte and with its signature lines, from any other. A *snapshot* is the delta
+//! from nothing. Clients get *lean* ones. Between servers, each is followed by its annex's. `docs/formats/delta.md`
+//! specifies the bytes.
 //!
 //! ```
 //! use lanternway_format::{Period, Timestamp, testing};
@@ -10,8 +11,8 @@
 //! let old = network.sign(network.body(Period(1), None, (0..100).map(testing::entry).collect()));
 //! let new = network.sign(network.body(Period(2), Some(&old), (1..101).map(testing::entry).collect()));
 //!
-//! let delta = lanternway_codec::encode(Some(old.body()), &new);
-//! let rebuilt = lanternway_codec::apply(&old, &delta)?;
+//! let delta = lanternway_codec::encode_lean(Some(&old), &new);
+//! let rebuilt = lanternway_codec::decode_lean(Some(&old), &delta)?;
 //! assert_eq!(network.trust().verify(rebuilt)?.text(), new.text());
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
@@ -19,111 +20,140 @@
 #![warn(missing_docs)]
 
 mod adaptive;
+mod annex;
 mod coder;
 mod entries;
 mod error;
+mod families;
 mod frame;
 mod header;
 mod model;
 mod newcomers;
+mod v1;
 
-use lanternway_format::{Body, Endorsement, MAX_DOCUMENT_BYTES, Period, UnverifiedDocument};
+pub use lanternway_format::limits::MAX_DELTA_BYTES;
+use lanternway_format::{
+    Body, Digest, Format, LeanBody, MAX_DOCUMENT_BYTES, Period, UnverifiedDocument, UnverifiedLean,
+};
 
+pub use crate::{
+    annex::{decode_annex, encode_annex},
+    error::DecodeError,
+    frame::{Summary, lean_part, peek, signatures_offset},
+};
 use crate::{
     coder::{Decoder, Encoder},
     frame::Frame,
 };
-pub use crate::{
-    error::DecodeError,
-    frame::{Summary, peek, signatures_offset},
-};
-pub use lanternway_format::limits::MAX_DELTA_BYTES;
 
-/// The delta from `base` to `target`, or without a base its snapshot.
+/// The delta from `base` to `target` with its annex, or without a base its snapshot.
 ///
-/// The same inputs give the same bytes. The signatures come last, and nothing before them depends on them.
+/// The same inputs give the same bytes. A document of format 1 always travels as a snapshot.
 pub fn encode(base: Option<&Body>, target: &UnverifiedDocument) -> Vec<u8> {
-    let (nothing, body) = (Body::default(), target.unverified_body());
-    let old = base.unwrap_or(&nothing);
-    let mut encoder = Encoder::default();
-    // Only a body that has no text of its own can fail here, and then `decode` refuses what is written.
-    let _ = header::code(&mut encoder, old, body.period, body)
-        .and_then(|_| entries::encode(&mut encoder, old, body));
-    for (entry, index) in body.entries.iter().zip(0u32..) {
-        let additions = entry.additions();
-        if additions
-            != old
-                .entry(&entry.profile.identity)
-                .and_then(|old| old.additions())
-        {
-            for byte in lanternway_format::binary::encode(&(index, additions.unwrap_or_default())) {
-                coder::Coder::raw(&mut encoder, &[byte]);
-            }
-        }
+    if target.unverified_body().format == Format::V1 {
+        return v1::encode(target);
     }
-    let (coded, raw) = encoder.finish();
-    let summary = Summary {
-        period: body.period,
-        base: base.map(|base| base.period),
-    };
-    frame::write(summary, &coded, &raw, target)
+    let mut bytes = write(base.map(Body::lean).as_ref(), None, target);
+    bytes.extend(encode_annex(base, target));
+    bytes
 }
 
-/// Rebuilds a document. `base` is the body that [`peek`] names; a snapshot ignores it.
+/// The delta from `base` to `target` as a client gets it, or without a base its snapshot.
 ///
-/// The result is always what [`UnverifiedDocument::parse`] would make of its text, so signatures on the text vouch for
-/// every field. Time and memory are linear in the sizes of `base` and `bytes`.
+/// The same inputs give the same bytes. The signatures come last, and nothing before them depends on them.
+pub fn encode_lean(base: Option<&UnverifiedLean>, target: &UnverifiedLean) -> Vec<u8> {
+    if target.unverified_body().format == Format::V1 {
+        // Its text holds all of it, so this fails only for a body that has no text of its own.
+        return target
+            .with_annex(&[])
+            .map(|whole| v1::encode(&whole))
+            .unwrap_or_default();
+    }
+    let old = base.map(|base| &**base.unverified_body());
+    write(old, base.map(UnverifiedLean::digest), target)
+}
+
+/// Rebuilds a document and its annex. `base` is the body that [`peek`] names; a snapshot ignores it.
+///
+/// The result is always what [`UnverifiedDocument::parse`] would make of its texts, so signatures on the document vouch
+/// for every field. Time and memory are linear in the sizes of `base` and `bytes`.
 pub fn decode(base: Option<&Body>, bytes: &[u8]) -> Result<UnverifiedDocument, DecodeError> {
-    rebuild(base, bytes, UnverifiedDocument::new)
+    let frame = Frame::read(bytes)?;
+    if frame.format == Format::V1 {
+        return v1::decode(&frame);
+    }
+    let old = named_base(base, frame.summary.base)?.map(Body::lean);
+    decode_annex(&rebuild(&frame, old.as_ref(), None)?, base, frame.annex)
 }
 
 /// As [`decode`] from the body of `base`, but faster, because it copies the lines that haven't changed.
 pub fn apply(base: &UnverifiedDocument, bytes: &[u8]) -> Result<UnverifiedDocument, DecodeError> {
-    rebuild(Some(base.unverified_body()), bytes, |body, signatures| {
-        base.successor(body, signatures)
-    })
+    let (lean, annex) = bytes.split_at(lean_part(bytes)?.len());
+    decode_annex(
+        &decode_lean(Some(base), lean)?,
+        Some(base.unverified_body()),
+        annex,
+    )
 }
 
-fn rebuild(
-    base: Option<&Body>,
+/// Rebuilds a document without its annex. `base` is the one that [`peek`] names; a snapshot ignores it.
+///
+/// The result is always what [`UnverifiedLean::parse`] would make of its text.
+pub fn decode_lean(
+    base: Option<&UnverifiedLean>,
     bytes: &[u8],
-    write: impl FnOnce(Body, Vec<Endorsement>) -> UnverifiedDocument,
-) -> Result<UnverifiedDocument, DecodeError> {
+) -> Result<UnverifiedLean, DecodeError> {
     let frame = Frame::read(bytes)?;
-    let nothing = Body::default();
-    let old = match frame.summary.base {
-        None => &nothing,
-        Some(needed) => named_base(base, needed)?,
+    if frame.format == Format::V1 {
+        return Ok(UnverifiedLean::clone(&*v1::decode(&frame)?));
+    }
+    if !frame.annex.is_empty() {
+        return Err(DecodeError::TrailingBytes);
+    }
+    let old = named_base(
+        base.map(|base| &**base.unverified_body()),
+        frame.summary.base,
+    )?;
+    rebuild(&frame, old, old.and(base))
+}
+
+/// With the base's digest, that of a parent which is the base needn't be sent.
+fn write(base: Option<&LeanBody>, digest: Option<Digest>, target: &UnverifiedLean) -> Vec<u8> {
+    let (nothing, body) = (Body::default().lean(), target.unverified_body());
+    let old = base.unwrap_or(&nothing);
+    let mut encoder = Encoder::default();
+    let annex = target.annex_digest().unwrap_or_default();
+    // Only a body that has no text of its own can fail here, and then decoding refuses what is written.
+    let _ = header::code(&mut encoder, (old, digest), body.period, (body, annex))
+        .and_then(|_| entries::encode(&mut encoder, &old.entries, &body.entries));
+    let summary = Summary {
+        period: body.period,
+        base: base.map(|base| base.period),
     };
-    let mut decoder = Decoder::new(frame.coded, frame.raw);
-    let mut body = header::code(&mut decoder, old, frame.summary.period, &nothing)?;
-    let signatures = frame.signatures(&body)?;
+    frame::write(summary, encoder, target)
+}
+
+/// `held` is the document whose body is `base`, if it is at hand.
+fn rebuild(
+    frame: &Frame<'_>,
+    base: Option<&LeanBody>,
+    held: Option<&UnverifiedLean>,
+) -> Result<UnverifiedLean, DecodeError> {
+    let nothing = Body::default().lean();
+    let old = base.unwrap_or(&nothing);
+    let mut decoder = Decoder::new(frame.sections);
+    let (mut body, annex) = header::code(
+        &mut decoder,
+        (old, held.map(UnverifiedLean::digest)),
+        frame.summary.period,
+        (&nothing, Digest::default()),
+    )?;
+    let signatures = frame.signatures(&body.keys)?;
     header::check_spelling(&body, &signatures)?;
-    body.entries = entries::decode(&mut decoder, old, body.height)?;
-    let damaged = || DecodeError::Invalid("addition");
-    for entry in &mut body.entries {
-        let additions = old
-            .entry(&entry.profile.identity)
-            .and_then(|old| old.additions());
-        entry
-            .set_additions(&additions.unwrap_or_default())
-            .ok_or_else(damaged)?;
-    }
-    let rest: Vec<u8> = (0..decoder.raw_left())
-        .map(|_| coder::Coder::raw(&mut decoder, &[0])[0])
-        .collect();
-    let mut rest = &rest[..];
-    while !rest.is_empty() {
-        let (index, additions): (usize, Vec<u8>);
-        ((index, additions), rest) = postcard::take_from_bytes(rest).map_err(|_| damaged())?;
-        body.entries
-            .get_mut(index)
-            .and_then(|entry| entry.set_additions(&additions))
-            .ok_or_else(damaged)?;
-    }
+    body.entries = entries::decode(&mut decoder, &old.entries)?;
     decoder.finish()?;
 
-    let document = write(body, signatures);
+    let document = UnverifiedLean::new(body, annex, signatures, held);
     if document.text().len() > MAX_DOCUMENT_BYTES {
         return Err(DecodeError::DocumentTooLarge);
     }
@@ -131,8 +161,14 @@ fn rebuild(
     Ok(document)
 }
 
-fn named_base(base: Option<&Body>, needed: Period) -> Result<&Body, DecodeError> {
+fn named_base<E>(
+    base: Option<&Body<E>>,
+    needed: Option<Period>,
+) -> Result<Option<&Body<E>>, DecodeError> {
     let held = base.map(|base| base.period);
-    base.filter(|base| base.period == needed)
-        .ok_or(DecodeError::WrongBase { needed, held })
+    match needed {
+        None => Ok(None),
+        Some(_) if held == needed => Ok(base),
+        Some(needed) => Err(DecodeError::WrongBase { needed, held }),
+    }
 }

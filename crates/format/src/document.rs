@@ -1,159 +1,13 @@
-//! The signed list.
+//! What the authorities sign.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fmt,
-    ops::Deref,
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Endorsement, Entry, Fingerprint, Flags, Handover, KeyRecord, NextHandover, ParseError,
-    Period, PublicKey, Revocation, Role, Seat, Timestamp, Word, text,
+    Digest, Entry, Fingerprint, Flags, Handover, KeyRecord, Listed, NextHandover, Period,
+    PublicKey, Revocation, Role, Seat, Timestamp, UnknownLine, Word,
 };
-
-/// A document with a quorum of good signatures. Only [`Trust::verify`](crate::Trust::verify) makes
-/// one. Its age is not checked: see [`Schedule::check_usable`](crate::Schedule::check_usable).
-///
-/// Cloning is cheap.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Document(pub(crate) UnverifiedDocument);
-
-impl Document {
-    /// What was signed.
-    pub fn body(&self) -> &Arc<Body> {
-        &self.0.body
-    }
-}
-
-impl Deref for Document {
-    type Target = UnverifiedDocument;
-
-    fn deref(&self) -> &UnverifiedDocument {
-        &self.0
-    }
-}
-
-/// A body, any signature lines, and their exact text. Cloning is cheap.
-#[derive(Clone)]
-pub struct UnverifiedDocument {
-    body: Arc<Body>,
-    signatures: Vec<Endorsement>,
-    text: Bytes,
-    /// Where each entry's line starts in `text`, then where the body ends.
-    line_bounds: Arc<[usize]>,
-    digest: Digest,
-}
-
-impl UnverifiedDocument {
-    /// Writes out and hashes a document.
-    pub fn new(body: impl Into<Arc<Body>>, signatures: Vec<Endorsement>) -> Self {
-        Self::write(body.into(), signatures, std::iter::empty())
-    }
-
-    /// As [`new`](Self::new), but faster for a body that has most of this document's entries.
-    #[must_use]
-    pub fn successor(&self, body: impl Into<Arc<Body>>, signatures: Vec<Endorsement>) -> Self {
-        let lines = self
-            .line_bounds
-            .windows(2)
-            .map(|bounds| &self.text[bounds[0]..bounds[1]]);
-        Self::write(body.into(), signatures, self.body.entries.iter().zip(lines))
-    }
-
-    fn write<'a>(
-        body: Arc<Body>,
-        signatures: Vec<Endorsement>,
-        known: impl Iterator<Item = (&'a Entry, &'a [u8])>,
-    ) -> Self {
-        let mut text = text::render_header(&body);
-        let line_bounds = text::render_entries(&body.entries, known, &mut text);
-        let digest = Digest::of(&text);
-        text::render_signatures(&signatures, &mut text);
-        Self {
-            body,
-            signatures,
-            text: text.into(),
-            line_bounds,
-            digest,
-        }
-    }
-
-    /// Reads a document's text, which has exactly one spelling.
-    pub fn parse(text: &[u8]) -> Result<Self, ParseError> {
-        text::parse(text)
-    }
-
-    /// The same body with other signature lines.
-    #[must_use]
-    pub fn with_signatures(&self, signatures: Vec<Endorsement>) -> Self {
-        let mut lines = Vec::new();
-        text::render_signatures(&signatures, &mut lines);
-        let body_bytes = self.line_bounds[self.body.entries.len()];
-        let text = [&self.text[..body_bytes], &lines].concat().into();
-        Self {
-            signatures,
-            text,
-            ..self.clone()
-        }
-    }
-
-    /// The body, which nobody may have signed.
-    pub fn unverified_body(&self) -> &Arc<Body> {
-        &self.body
-    }
-
-    /// The signature lines.
-    pub fn signatures(&self) -> &[Endorsement] {
-        &self.signatures
-    }
-
-    /// The whole file: the body, then the signature lines.
-    pub fn text(&self) -> &Bytes {
-        &self.text
-    }
-
-    /// The SHA-256 of the body's text.
-    pub fn digest(&self) -> Digest {
-        self.digest
-    }
-
-    /// The period that it is for.
-    pub fn period(&self) -> Period {
-        self.body.period
-    }
-
-    /// Its period and digest.
-    pub fn id(&self) -> DocumentId {
-        DocumentId {
-            period: self.period(),
-            digest: self.digest,
-        }
-    }
-}
-
-impl PartialEq for UnverifiedDocument {
-    fn eq(&self, other: &Self) -> bool {
-        self.digest == other.digest && self.signatures == other.signatures
-    }
-}
-
-impl Eq for UnverifiedDocument {}
-
-impl fmt::Debug for UnverifiedDocument {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            f,
-            "document {} of period {}, {} signatures",
-            self.digest,
-            self.period(),
-            self.signatures.len()
-        )
-    }
-}
 
 /// Names a document. Orders by period.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -164,9 +18,22 @@ pub struct DocumentId {
     pub digest: Digest,
 }
 
-/// What the authorities sign. It holds all the state that the next merge needs.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Body {
+/// The version of a document's text.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Format {
+    /// What release 0.1 signed. It is only read.
+    V1 = 1,
+    /// A document and its annex.
+    #[default]
+    V2 = 2,
+}
+
+/// What the authorities sign, joined with its annex: all the state that the next merge needs. A
+/// [`LeanBody`](crate::LeanBody) has lean entries, and nothing of the annex.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Body<E = Entry> {
+    /// How it is spelled.
+    pub format: Format,
     /// [`Network::id`](crate::Network::id).
     pub network: Digest,
     /// The period that it is for.
@@ -202,38 +69,107 @@ pub struct Body {
     pub earlier_revocations: Vec<Revocation>,
     /// The hand-over that is about to start.
     pub next_handover: Option<NextHandover>,
+    /// Header lines of a later release.
+    pub unknown_lines: Vec<UnknownLine>,
+    /// Lines of a later release at the start of the annex.
+    pub unknown_annex_lines: Vec<String>,
     /// Keys that are retired for good, each with its age then, in documents. Only the annex has them.
     pub retired: BTreeMap<Fingerprint, u32>,
-    /// Relays and caches, in order of identity bytes.
-    pub entries: Vec<Entry>,
+    /// Relays and caches, in order of id.
+    pub entries: Vec<E>,
 }
 
-impl Body {
+impl Default for Body {
+    fn default() -> Self {
+        Self {
+            format: Default::default(),
+            network: Default::default(),
+            period: Default::default(),
+            valid_after: Default::default(),
+            valid_until: Default::default(),
+            height: Default::default(),
+            parent: Default::default(),
+            merge_version: Default::default(),
+            merge_plan: Default::default(),
+            voters: Default::default(),
+            votes: Default::default(),
+            params: Default::default(),
+            recommended_versions: Default::default(),
+            position_weights: Default::default(),
+            handovers: Default::default(),
+            keys: Default::default(),
+            earlier_revocations: Default::default(),
+            next_handover: Default::default(),
+            unknown_lines: Default::default(),
+            unknown_annex_lines: Default::default(),
+            retired: Default::default(),
+            entries: Default::default(),
+        }
+    }
+}
+
+impl<E: Listed> Body<E> {
     /// The entry with this identity.
-    pub fn entry(&self, identity: &PublicKey) -> Option<&Entry> {
-        self.index_of(identity).map(|index| &self.entries[index])
+    pub fn entry(&self, identity: &PublicKey) -> Option<&E> {
+        self.find(identity.id())
     }
 
-    /// Where in `entries` this identity is. Keys with one [`Fingerprint`] are
-    /// one relay.
+    /// The entry with this id.
+    pub fn find(&self, id: Fingerprint) -> Option<&E> {
+        self.position(id).map(|index| &self.entries[index])
+    }
+
+    /// Where in `entries` this identity is. Keys with one [`Fingerprint`] are one relay.
     pub fn index_of(&self, identity: &PublicKey) -> Option<usize> {
-        self.entries
-            .binary_search_by_key(&identity.id(), Entry::id)
-            .ok()
+        self.position(identity.id())
     }
 
     /// The listed relays, usable or not.
-    pub fn relays(&self) -> impl Iterator<Item = &Entry> {
+    pub fn relays(&self) -> impl Iterator<Item = &E> {
         self.entries
             .iter()
-            .filter(|entry| entry.profile.role == Role::Relay)
+            .filter(|entry| entry.role() == Role::Relay)
     }
 
     /// The listed caches, usable or not.
-    pub fn caches(&self) -> impl Iterator<Item = &Entry> {
+    pub fn caches(&self) -> impl Iterator<Item = &E> {
         self.entries
             .iter()
-            .filter(|entry| entry.profile.role == Role::Cache)
+            .filter(|entry| entry.role() == Role::Cache)
+    }
+
+    fn position(&self, id: Fingerprint) -> Option<usize> {
+        self.entries.binary_search_by_key(&id, E::id).ok()
+    }
+}
+
+impl<E> Body<E> {
+    /// The document's header with other entries, and nothing of the annex.
+    pub fn with_entries<F>(&self, entries: Vec<F>) -> Body<F> {
+        Body {
+            format: self.format,
+            network: self.network,
+            period: self.period,
+            valid_after: self.valid_after,
+            valid_until: self.valid_until,
+            height: self.height,
+            parent: self.parent,
+            merge_version: self.merge_version,
+            merge_plan: self.merge_plan,
+            voters: self.voters.clone(),
+            votes: self.votes,
+            params: self.params.clone(),
+            recommended_versions: self.recommended_versions.clone(),
+            position_weights: self.position_weights,
+            handovers: self.handovers.clone(),
+            keys: self.keys.clone(),
+            earlier_revocations: self.earlier_revocations.clone(),
+            next_handover: self.next_handover.clone(),
+            unknown_lines: self.unknown_lines.clone(),
+            unknown_annex_lines: Default::default(),
+            retired: Default::default(),
+            entries,
+        }
     }
 
     /// A network parameter, if it is set.

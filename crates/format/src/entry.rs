@@ -8,9 +8,10 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Contact, ExitPolicy, FieldError, Fingerprint, Nickname, PublicKey, Word};
+use crate::{Contact, ExitPolicy, Extension, FieldError, Fingerprint, Nickname, PublicKey, Word};
 
-/// What a relay says of itself, and what the authorities say of it.
+/// What a relay says of itself, and what the authorities say of it: its lines of the document and
+/// of the annex together.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
     /// From its newest certified descriptor.
@@ -29,6 +30,10 @@ pub struct Entry {
     pub allowance: Allowance,
     /// Whether [`Profile::second_address`] has answered. Clients learn of it only then.
     pub second_confirmed: bool,
+    /// Flags and fields of a later release, in the document.
+    pub extension: Extension,
+    /// Fields of a later release, in the annex.
+    pub annex_extension: Extension,
 }
 
 /// Bytes that an entry's uploads have added to deltas.
@@ -67,51 +72,14 @@ impl Entry {
             listed_since: 0,
             bandwidth: 0,
             allowance: Allowance::default(),
+            extension: Extension::default(),
+            annex_extension: Extension::default(),
         }
     }
 
     /// Its name in the document.
     pub fn id(&self) -> Fingerprint {
         self.profile.identity.id()
-    }
-
-    /// The fields that format 1 lacks, if any is set, until the annex carries them.
-    #[doc(hidden)]
-    pub fn additions(&self) -> Option<Vec<u8>> {
-        let profile = &self.profile;
-        let unusual = self.second_confirmed != profile.second_address().is_some();
-        let fields = (
-            profile.probe_port,
-            profile.contact.clone(),
-            profile.standing,
-            self.listed_since,
-            self.bandwidth,
-            self.allowance,
-            unusual,
-        );
-        (fields != Default::default()).then(|| crate::binary::encode(&fields))
-    }
-
-    /// Reads what `additions` wrote.
-    #[doc(hidden)]
-    pub fn set_additions(&mut self, bytes: &[u8]) -> Option<()> {
-        let (profile, unusual): (_, bool);
-        profile = &mut self.profile;
-        (
-            profile.probe_port,
-            profile.contact,
-            profile.standing,
-            self.listed_since,
-            self.bandwidth,
-            self.allowance,
-            unusual,
-        ) = if bytes.is_empty() {
-            Default::default()
-        } else {
-            crate::binary::decode(bytes).ok()?
-        };
-        self.second_confirmed = unusual != profile.second_address().is_some();
-        Some(())
     }
 
     /// How many documents list an entry after it last ran or uploaded.
@@ -168,11 +136,17 @@ impl Profile {
 
     /// Its addresses, IPv4 first.
     pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> + use<> {
-        self.ipv4
-            .map(SocketAddr::V4)
-            .into_iter()
-            .chain(self.ipv6.map(SocketAddr::V6))
+        addresses(self.ipv4, self.ipv6)
     }
+}
+
+pub(crate) fn addresses(
+    ipv4: Option<SocketAddrV4>,
+    ipv6: Option<SocketAddrV6>,
+) -> impl Iterator<Item = SocketAddr> {
+    ipv4.map(SocketAddr::V4)
+        .into_iter()
+        .chain(ipv6.map(SocketAddr::V6))
 }
 
 /// What an entry does.
@@ -222,6 +196,11 @@ impl Flags {
         "BadExit", "Exit", "Fast", "Guard", "Running", "Stable", "Valid",
     ];
 
+    pub(crate) fn named(name: &str) -> Option<Self> {
+        let bit = Self::NAMES.iter().position(|known| *known == name)?;
+        Some(Self::from_bits_retain(1 << bit))
+    }
+
     /// The names of the flags that are set.
     pub fn names(self) -> impl Iterator<Item = &'static str> {
         let set =
@@ -249,9 +228,7 @@ impl FromStr for Flags {
             return Ok(Self::empty());
         }
         text.split(',').try_fold(Self::empty(), |flags, name| {
-            let bit = Self::NAMES.iter().position(|known| *known == name);
-            let bit = bit.ok_or_else(|| FieldError::new("a flag", name))?;
-            Ok(flags | Self::from_bits_retain(1 << bit))
+            Ok(flags | Self::named(name).ok_or_else(|| FieldError::new("a flag", name))?)
         })
     }
 }

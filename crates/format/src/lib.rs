@@ -2,11 +2,13 @@
 //!
 //! A [`Network`] names the authorities. [`Trust`] starts from it, turns an
 //! [`UnverifiedDocument`] into a [`Document`], and follows hand-overs and revocations.
+//! A client needs no annex, so it holds a [`LeanDocument`].
 //! A relay uploads a [`SignedDescriptor`] and gets a [`Receipt`].
 
 #![warn(missing_docs)]
 
 pub mod admission;
+mod annex;
 pub mod binary;
 mod certificate;
 mod committee;
@@ -14,36 +16,43 @@ mod descriptor;
 mod descriptor_v1;
 mod document;
 mod entry;
+mod extension;
 mod field;
 mod keys;
+mod lean;
 pub mod limits;
 mod merge_order;
 mod network;
 pub mod probe;
 mod receipt;
 mod revocation;
+mod signed;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod text;
 mod time;
 mod trust;
 
+pub use annex::AnnexEntry;
 pub use certificate::{Endorsement, KeyCertificate, KeyRecord, Signer};
 pub use committee::{
     Committee, CommitteeError, Handover, HandoverError, Member, NextHandover, Seat,
 };
 pub use descriptor::{Descriptor, DescriptorError, SignedDescriptor};
-pub use document::{Body, Document, DocumentId, Position, PositionWeights, UnverifiedDocument};
+pub use document::{Body, DocumentId, Format, Position, PositionWeights};
 pub use entry::{Allowance, Entry, Flags, Profile, Role, Standing};
+pub use extension::{Extension, UnknownLine};
 pub use field::{Contact, ExitPolicy, FieldError, Nickname, Word};
 pub use keys::{
     Digest, Fingerprint, PublicKey, Purpose, SecretKey, Signature, Statement, verify_all,
 };
+pub use lean::{LeanBody, LeanEntry, Listed};
 pub use limits::{MAX_DESCRIPTOR_BYTES, MAX_DOCUMENT_BYTES, MAX_ENTRIES};
 pub use merge_order::{MergeOrder, MergeOrderError, MergePlan};
 pub use network::{Network, NetworkError, NetworkFile, VoidPeriods};
 pub use receipt::{BatchHeader, MAX_BATCH_DESCRIPTORS, Receipt, ReceiptError, Stamp};
 pub use revocation::{MAX_BATCH_LEAD, Revocation, Revoked};
+pub use signed::{Document, LeanDocument, UnverifiedDocument, UnverifiedLean, Verified};
 pub use text::ParseError;
 pub use time::{AgeError, Period, STALE_PERIODS, Schedule, Timestamp, rfc3339};
 pub use trust::{EndorsementError, Trust, VerifyError};

@@ -8,8 +8,11 @@ use crate::{Flags, Profile};
 /// The most relays and caches in a document.
 pub const MAX_ENTRIES: usize = 250_000;
 
-/// The most lines of a document that are not entries.
+/// The most lines before a document's entries.
 pub const MAX_OTHER_LINES: usize = 4096;
+
+/// The longest line that this release doesn't know, and the most that it doesn't know of an entry.
+pub const MAX_LINE_BYTES: usize = 4096;
 
 /// The most retired keys that an annex remembers.
 pub const MAX_RETIRED: usize = 100_000;

@@ -49,7 +49,7 @@ pub(crate) struct Revocations {
 }
 
 impl Revocations {
-    pub fn of(body: &Body, committee: &Committee) -> Self {
+    pub fn of<E>(body: &Body<E>, committee: &Committee) -> Self {
         let identified = |each: Revocation| Some((committee.member(each.seat)?.identity, each));
         // A document that few have seen may be passed over. Its parent can't be, unless a period
         // lies between the two in which a rival could be made. Rival chains last only while liars
@@ -79,7 +79,7 @@ impl Revocations {
     }
 }
 
-impl Body {
+impl<E> Body<E> {
     /// Each authority's latest revocation, then the earlier ones that still matter.
     pub fn revocations(&self) -> impl Iterator<Item = Revocation> {
         let latest = self.keys.iter().filter_map(crate::KeyRecord::revocation);

@@ -2,32 +2,37 @@
 //!
 //! The writer defines the one spelling: the parser writes out what it read and compares.
 
+pub(crate) mod annex;
 mod entry_line;
+mod header;
+pub(crate) mod v1;
 
 use std::{
-    io::Write as _,
     iter::{Peekable, once},
-    str::FromStr,
-    str::Split,
+    str::{FromStr, Split},
     sync::Arc,
 };
 
+use self::header::{ANNEX, read_header_line, read_signature};
+pub(crate) use self::header::{render_header, render_signatures};
 use crate::{
-    Body, Committee, DocumentId, Endorsement, Entry, FieldError, Handover, KeyCertificate,
-    KeyRecord, MAX_DOCUMENT_BYTES, MAX_ENTRIES, NextHandover, Period, PositionWeights, Profile,
-    Revocation, Role, Seat, UnverifiedDocument, limits::MAX_OTHER_LINES,
+    Body, Digest, Endorsement, FieldError, Format, LeanBody, LeanEntry, Role, UnknownLine,
+    UnverifiedLean,
+    limits::{MAX_DOCUMENT_BYTES, MAX_ENTRIES, MAX_LINE_BYTES, MAX_OTHER_LINES},
 };
 
-const FIRST_LINE: &str = "lanternway-directory 1";
+const FIRST_WORD: &str = "lanternway-directory";
 
-/// Why text is not a document.
+/// Why text is not a document, or not its annex.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each message names its fields")]
 pub enum ParseError {
     #[error("it is larger than the limit of {MAX_DOCUMENT_BYTES} bytes or {MAX_ENTRIES} entries")]
     TooLarge,
-    #[error("it is not a document: its first line is not exactly `{FIRST_LINE}`")]
+    #[error("it is not a document: its first line is not exactly `{FIRST_WORD} 2`")]
     NotADocument,
+    #[error("it has format {0}, and this release is too old to read it")]
+    NewerFormat(u32),
     #[error(
         "it has a byte-order mark or CRLF line ends; signed bytes are exact, so copy it unchanged"
     )]
@@ -38,83 +43,20 @@ pub enum ParseError {
     Field { line: usize, cause: FieldError },
     #[error("line {line} is missing, out of order or not in its one allowed spelling")]
     Spelling { line: usize },
-}
-
-macro_rules! line {
-    ($out:expr, $($format:tt)*) => {
-        writeln!($out, $($format)*).expect("writing to memory")
-    };
-}
-
-/// Writes a body's lines before its entries, with room for the rest of the document.
-pub(crate) fn render_header(body: &Body) -> Vec<u8> {
-    let mut out = Vec::with_capacity(8192 + body.entries.len() * 240);
-    line!(out, "{FIRST_LINE}");
-    line!(out, "network {}", body.network);
-    line!(out, "period {}", body.period);
-    line!(out, "valid-after {}", body.valid_after);
-    line!(out, "valid-until {}", body.valid_until);
-    line!(out, "height {}", body.height);
-    if let Some(parent) = body.parent {
-        line!(out, "parent {} {}", parent.period, parent.digest);
-    }
-    line!(out, "merge {}", body.merge_version);
-    if let Some(plan) = body.merge_plan {
-        line!(out, "merge-plan {plan}");
-    }
-    let voters: String = body.voters.iter().map(|seat| format!(" {seat}")).collect();
-    line!(out, "votes {}{voters}", body.votes);
-    for (name, value) in &body.params {
-        line!(out, "param {name} {value}");
-    }
-    for version in &body.recommended_versions {
-        line!(out, "recommended-version {version}");
-    }
-    let PositionWeights {
-        guard_as_guard,
-        exit_as_exit,
-        both_as_guard,
-        both_as_exit,
-    } = body.position_weights;
-    line!(
-        out,
-        "position-weights {guard_as_guard} {exit_as_exit} {both_as_guard} {both_as_exit}"
-    );
-    for handover in &body.handovers {
-        line!(out, "handover {handover}");
-    }
-    for KeyRecord {
-        seat,
-        floor,
-        floor_since,
-        certificate,
-    } in &body.keys
-    {
-        line!(out, "key {seat} {floor} {floor_since} {certificate}");
-    }
-    for Revocation { seat, below, since } in &body.earlier_revocations {
-        line!(out, "revoked {seat} {below} {since}");
-    }
-    if let Some(NextHandover { named_in, handover }) = &body.next_handover {
-        line!(out, "next-handover {named_in} {handover}");
-    }
-    out
+    #[error("the annex is not the one that the document names")]
+    OtherAnnex,
 }
 
 /// Writes the entries' lines, and returns where each starts and the last ends. A line that is
-/// among `known`, in order of identity, is copied: that takes a fraction of the time.
+/// among `known`, in order of id, is copied: that takes a fraction of the time.
 pub(crate) fn render_entries<'a>(
-    entries: &[Entry],
-    known: impl Iterator<Item = (&'a Entry, &'a [u8])>,
+    entries: &[LeanEntry],
+    known: impl Iterator<Item = (&'a LeanEntry, &'a [u8])>,
     out: &mut Vec<u8>,
 ) -> Arc<[usize]> {
     let (start, mut known) = (out.len(), known.peekable());
-    let write = |entry: &Entry| {
-        let identity = &entry.profile.identity;
-        let is_gone = |(old, _): &(&Entry, _)| {
-            old.profile.identity != *identity && old.profile.identity < *identity
-        };
-        while known.next_if(is_gone).is_some() {}
+    let write = |entry: &LeanEntry| {
+        while known.next_if(|(old, _)| old.id < entry.id).is_some() {}
         match known.next_if(|(old, _)| *old == entry) {
             Some((_, line)) => out.extend_from_slice(line),
             None => entry_line::write(entry, out),
@@ -124,170 +66,144 @@ pub(crate) fn render_entries<'a>(
     once(start).chain(entries.iter().map(write)).collect()
 }
 
-pub(crate) fn render_signatures(signatures: &[Endorsement], out: &mut Vec<u8>) {
-    for Endorsement {
-        seat,
-        certificate,
-        signature,
-    } in signatures
-    {
-        line!(out, "signature {seat} {certificate} {signature}");
-    }
-}
-
-pub(crate) fn parse(bytes: &[u8]) -> Result<UnverifiedDocument, ParseError> {
+/// Checks a document's size, and reads its first line.
+pub(crate) fn format_of(bytes: &[u8]) -> Result<Format, ParseError> {
     if bytes.len() > MAX_DOCUMENT_BYTES {
         return Err(ParseError::TooLarge);
     }
-    let mut lines = bytes.split_inclusive(|byte| *byte == b'\n');
-    let first = lines.next().unwrap_or_default();
+    let first = bytes
+        .split_inclusive(|byte| *byte == b'\n')
+        .next()
+        .unwrap_or_default();
     if first.starts_with("\u{feff}".as_bytes()) || first.ends_with(b"\r\n") {
         return Err(ParseError::Resaved);
     }
-    if first.strip_suffix(b"\n") != Some(FIRST_LINE.as_bytes()) {
-        return Err(ParseError::NotADocument);
+    let version = str::from_utf8(first).ok().and_then(|line| {
+        let version = line.strip_prefix(FIRST_WORD)?.strip_prefix(' ')?;
+        version.strip_suffix('\n')?.parse().ok()
+    });
+    match version {
+        Some(1) => Ok(Format::V1),
+        Some(2) => Ok(Format::V2),
+        Some(newer @ 3..) => Err(ParseError::NewerFormat(newer)),
+        _ => Err(ParseError::NotADocument),
     }
-    let (mut body, mut signatures) = (Body::default(), Vec::new());
-    for (line, text) in (2..).zip(lines) {
-        let text = String::from_utf8_lossy(text.strip_suffix(b"\n").ok_or(ParseError::Truncated)?);
-        Fields::whole(&text, |fields| {
-            read_line(fields, &mut body, &mut signatures)
-        })
-        .map_err(|cause| ParseError::Field { line, cause })?;
-        if let [.., before, last] = &body.entries[..]
-            && before.profile.identity >= last.profile.identity
+}
+
+pub(crate) fn parse(bytes: &[u8]) -> Result<UnverifiedLean, ParseError> {
+    let mut reader = Reader {
+        body: Body::default().with_entries(Vec::new()),
+        annex: Digest::default(),
+        signatures: Vec::new(),
+    };
+    for numbered in numbered_lines(bytes) {
+        let (line, text) = numbered?;
+        Fields::whole(text, |fields| reader.read(line, text, fields))
+            .map_err(|cause| ParseError::Field { line, cause })?;
+        let entries = &reader.body.entries;
+        if let [.., before, last] = &entries[..]
+            && before.id >= last.id
         {
             return Err(ParseError::Spelling { line });
         }
-        if body.entries.len() > MAX_ENTRIES || line - body.entries.len() > MAX_OTHER_LINES {
+        let others = if entries.is_empty() {
+            line
+        } else {
+            reader.signatures.len()
+        };
+        if entries.len() > MAX_ENTRIES || others > MAX_OTHER_LINES {
             return Err(ParseError::TooLarge);
         }
     }
-    let document = UnverifiedDocument::new(body, signatures);
-    if document.text() != bytes {
-        let same = bytes
-            .iter()
-            .zip(document.text())
-            .take_while(|(a, b)| a == b);
-        return Err(ParseError::Spelling {
-            line: 1 + same.filter(|(byte, _)| **byte == b'\n').count(),
-        });
-    }
+    LeanEntry::name_families(&mut reader.body.entries);
+    let document = UnverifiedLean::new(reader.body, reader.annex, reader.signatures, None);
+    check_spelling(bytes, document.text())?;
     Ok(document)
 }
 
-fn read_line(
-    fields: &mut Fields<'_>,
-    body: &mut Body,
-    signatures: &mut Vec<Endorsement>,
-) -> Result<(), FieldError> {
-    match fields.word() {
-        "relay" => body.entries.push(read_entry(Role::Relay, fields)?),
-        "cache" => body.entries.push(read_entry(Role::Cache, fields)?),
-        "network" => body.network = fields.next("a digest")?,
-        "period" => body.period = Period(fields.next("a period")?),
-        "valid-after" => body.valid_after = fields.next("an RFC 3339 time")?,
-        "valid-until" => body.valid_until = fields.next("an RFC 3339 time")?,
-        "height" => body.height = fields.next("a height")?,
-        "parent" => {
-            body.parent = Some(DocumentId {
-                period: Period(fields.next("a period")?),
-                digest: fields.next("a digest")?,
-            });
-        }
-        "merge" => body.merge_version = fields.next("a merge version")?,
-        "merge-plan" => body.merge_plan = Some(crate::MergePlan::read(fields)?),
-        "votes" => {
-            body.votes = fields.next("a digest")?;
-            while !fields.is_done() && body.voters.len() < Committee::MAX_MEMBERS {
-                body.voters.push(Seat(fields.next("a seat")?));
-            }
-        }
-        "param" => {
-            body.params
-                .insert(fields.next("a parameter's name")?, fields.next("a number")?);
-        }
-        "recommended-version" => {
-            body.recommended_versions.insert(fields.next("a version")?);
-        }
-        "position-weights" => {
-            body.position_weights = PositionWeights {
-                guard_as_guard: fields.next("a share")?,
-                exit_as_exit: fields.next("a share")?,
-                both_as_guard: fields.next("a share")?,
-                both_as_exit: fields.next("a share")?,
-            };
-        }
-        "handover" => body.handovers.push(Handover::read(fields)?),
-        "key" => body.keys.push(KeyRecord {
-            seat: Seat(fields.next("a seat")?),
-            floor: fields.next("a serial number")?,
-            floor_since: fields.next("a height")?,
-            certificate: KeyCertificate::read(fields)?,
-        }),
-        "revoked" => body.earlier_revocations.push(Revocation {
-            seat: Seat(fields.next("a seat")?),
-            below: fields.next("a serial number")?,
-            since: fields.next("a height")?,
-        }),
-        "next-handover" => {
-            body.next_handover = Some(NextHandover {
-                named_in: Period(fields.next("a period")?),
-                handover: Handover::read(fields)?,
-            });
-        }
-        "signature" => signatures.push(Endorsement {
-            seat: Seat(fields.next("a seat")?),
-            certificate: KeyCertificate::read(fields)?,
-            signature: fields.next("a signature")?,
-        }),
-        other => return Err(FieldError::new("a known keyword", other)),
-    }
-    Ok(())
+struct Reader {
+    body: LeanBody,
+    annex: Digest,
+    signatures: Vec<Endorsement>,
 }
 
-fn read_entry(role: Role, fields: &mut Fields<'_>) -> Result<Entry, FieldError> {
-    let nickname = fields.next("a nickname")?;
-    let identity = fields.next("an identity key")?;
-    let onion_key = fields.next("an onion key")?;
-    let ipv4 = fields.optional("an IPv4 address and port")?;
-    let ipv6 = fields.optional("an IPv6 address and port")?;
-    let flags = fields.next("flags")?;
-    let weight = fields.next("a weight")?;
-    let version = fields.next("a version")?;
-    let policy = fields.next("an exit policy")?;
-    let family = fields.optional("a family key")?;
-    let revision = fields.next("a revision")?;
-    let idle_since = fields.optional("a height")?;
-    let profile = Profile {
-        role,
-        identity,
-        revision,
-        nickname,
-        onion_key,
-        ipv4,
-        ipv6,
-        version,
-        policy,
-        family,
-        probe_port: None,
-        contact: None,
-        standing: crate::Standing::Active,
-    };
-    let mut entry = Entry {
-        flags,
-        weight,
-        idle_since,
-        ..Entry::new(profile)
-    };
-    if !fields.is_done() {
-        let word = fields.word();
-        hex::decode(word)
-            .ok()
-            .and_then(|bytes| entry.set_additions(&bytes))
-            .ok_or_else(|| FieldError::new("the end of the line", word))?;
+impl Reader {
+    fn read(&mut self, line: usize, text: &str, fields: &mut Fields<'_>) -> Result<(), FieldError> {
+        let body = &mut self.body;
+        match (fields.word(), body.entries.last_mut()) {
+            ("relay", _) => body.entries.push(entry_line::read(Role::Relay, fields)?),
+            ("cache", _) => body.entries.push(entry_line::read(Role::Cache, fields)?),
+            ("signature", _) => self.signatures.push(read_signature(fields)?),
+            (_, Some(entry)) if is_unknown_line(text) => {
+                fields.rest();
+                entry.extension = format!("{}\n{text}", entry.extension.as_str()).parse()?;
+            }
+            (_, None) if is_unknown_line(text) => {
+                fields.rest();
+                let after = line - 1 - body.unknown_lines.len();
+                body.unknown_lines.push(UnknownLine {
+                    after,
+                    text: text.into(),
+                });
+            }
+            (ANNEX, None) => self.annex = fields.next("a digest")?,
+            (_, Some(_)) => return Err(FieldError::new("an entry or a signature", text)),
+            (keyword, None) => {
+                if !read_header_line(keyword, fields, body)? {
+                    return Err(FieldError::new(
+                        "at most 4096 bytes of printable ASCII words",
+                        text,
+                    ));
+                }
+            }
+        }
+        Ok(())
     }
-    Ok(entry)
+}
+
+/// Whether this line is well formed, and has a keyword that this release doesn't know.
+pub(crate) fn is_unknown_line(line: &str) -> bool {
+    let keyword = line.split(' ').next().unwrap_or_default();
+    let is_header = || {
+        let read =
+            |fields: &mut Fields<'_>| read_header_line(fields.word(), fields, &mut Body::default());
+        Fields::whole(keyword, read) != Ok(false)
+    };
+    !matches!(
+        keyword,
+        FIRST_WORD | ANNEX | "relay" | "cache" | "signature"
+    ) && !is_header()
+        && line.len() <= MAX_LINE_BYTES
+        && is_words(line)
+}
+
+/// Whether this is words of printable ASCII, with one space between each and the next.
+pub(crate) fn is_words(text: &str) -> bool {
+    let is_word = |word: &str| !word.is_empty() && word.bytes().all(|byte| byte.is_ascii_graphic());
+    text.split(' ').all(is_word)
+}
+
+/// The lines after the first, without their ends.
+fn numbered_lines(bytes: &[u8]) -> impl Iterator<Item = Result<(usize, &str), ParseError>> {
+    let lines = bytes.split_inclusive(|byte| *byte == b'\n');
+    (1..).zip(lines).skip(1).map(|(line, text)| {
+        let text = text.strip_suffix(b"\n").ok_or(ParseError::Truncated)?;
+        let text = str::from_utf8(text).map_err(|_| {
+            let cause = FieldError::new("ASCII text", &String::from_utf8_lossy(text));
+            ParseError::Field { line, cause }
+        })?;
+        Ok((line, text))
+    })
+}
+
+fn check_spelling(read: &[u8], written: &[u8]) -> Result<(), ParseError> {
+    if read == written {
+        return Ok(());
+    }
+    let same = read.iter().zip(written).take_while(|(a, b)| a == b);
+    Err(ParseError::Spelling {
+        line: 1 + same.filter(|(byte, _)| **byte == b'\n').count(),
+    })
 }
 
 /// The space-separated fields of a line.
@@ -315,11 +231,21 @@ impl<'a> Fields<'a> {
         self.0.peek().is_none()
     }
 
+    /// Passes the next word if it is this one.
+    fn take(&mut self, word: &str) -> bool {
+        self.0.next_if_eq(&word).is_some()
+    }
+
+    /// The words that are left, each after its space.
+    fn rest(&mut self) -> String {
+        self.0.by_ref().flat_map(|word| [" ", word]).collect()
+    }
+
     fn optional<T: FromStr>(&mut self, expected: &'static str) -> Result<Option<T>, FieldError> {
-        match self.0.next_if_eq(&"-") {
-            Some(_) => Ok(None),
-            None => self.next(expected).map(Some),
+        if self.take("-") {
+            return Ok(None);
         }
+        self.next(expected).map(Some)
     }
 
     fn word(&mut self) -> &'a str {

@@ -6,8 +6,8 @@ use std::{
 };
 
 use crate::{
-    Committee, Digest, Document, Endorsement, Handover, HandoverError, KeyCertificate, Network,
-    Period, PublicKey, Purpose, Revoked, Seat, Statement, UnverifiedDocument, Word,
+    Committee, Digest, Endorsement, Handover, HandoverError, KeyCertificate, Network, Period,
+    PublicKey, Purpose, Revoked, Seat, Statement, UnverifiedLean, Verified, Word,
     revocation::Revocations, verify_all,
 };
 
@@ -46,7 +46,15 @@ impl Trust {
     ///
     /// One bad signature line refuses the file, since it is then not what its source published.
     /// A good signature by a revoked key is merely not counted.
-    pub fn verify(&self, document: UnverifiedDocument) -> Result<Document, VerifyError> {
+    pub fn verify<D: AsRef<UnverifiedLean>>(
+        &self,
+        document: D,
+    ) -> Result<Verified<D>, VerifyError> {
+        self.check_document(document.as_ref())?;
+        Ok(Verified(document))
+    }
+
+    fn check_document(&self, document: &UnverifiedLean) -> Result<(), VerifyError> {
         let body = document.unverified_body();
         let (period, schedule) = (body.period, self.network.schedule());
         if body.network != self.network.id() {
@@ -120,12 +128,12 @@ impl Trust {
                 revoked: signatures.len() - got,
             });
         }
-        Ok(Document(document))
+        Ok(())
     }
 
     /// Takes up the hand-overs and revocations of a document, if it is the newest so far.
-    pub fn learn(&mut self, document: &Document) {
-        let body = document.body();
+    pub fn learn<D: AsRef<UnverifiedLean>>(&mut self, document: &Verified<D>) {
+        let body = document.0.as_ref().unverified_body();
         if body.period <= self.newest {
             return;
         }

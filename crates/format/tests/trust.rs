@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use lanternway_format::{
     AgeError, Body, Committee, CommitteeError, EndorsementError, Handover, HandoverError,
-    KeyCertificate, ParseError, Period, Purpose, Seat, Signer, Timestamp, UnverifiedDocument,
+    KeyCertificate, ParseError, Period, Purpose, Seat, Signer, Timestamp, UnverifiedLean,
     VerifyError,
     testing::{self, TestNetwork},
 };
@@ -85,17 +85,12 @@ fn no_change_of_one_byte_verifies() {
         test.trust(),
         test.sign_by(body(&test, 1), 0..7).text().to_vec(),
     );
-    assert!(
-        trust
-            .verify(UnverifiedDocument::parse(&text).unwrap())
-            .is_ok()
-    );
+    assert!(trust.verify(UnverifiedLean::parse(&text).unwrap()).is_ok());
     for index in 0..text.len() {
         let mut altered = text.clone();
         altered[index] ^= 1;
         assert!(
-            !UnverifiedDocument::parse(&altered)
-                .is_ok_and(|document| trust.verify(document).is_ok()),
+            !UnverifiedLean::parse(&altered).is_ok_and(|document| trust.verify(document).is_ok()),
             "byte {index}"
         );
     }
@@ -105,7 +100,7 @@ fn no_change_of_one_byte_verifies() {
 fn a_resaved_or_cut_file_is_refused_by_name() {
     let test = network();
     let text = String::from_utf8(test.sign(body(&test, 1)).text().to_vec()).unwrap();
-    let parse = |text: &str| UnverifiedDocument::parse(text.as_bytes()).unwrap_err();
+    let parse = |text: &str| UnverifiedLean::parse(text.as_bytes()).unwrap_err();
     assert_eq!(parse(&text.replace('\n', "\r\n")), ParseError::Resaved);
     assert_eq!(parse(&format!("\u{feff}{text}")), ParseError::Resaved);
     assert_eq!(parse(text.trim_end()), ParseError::Truncated);

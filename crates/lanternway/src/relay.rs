@@ -151,7 +151,7 @@ fn report(outcome: &Outcome, standing: Standing, output: &Output) -> anyhow::Res
         listed_from,
         listed_at,
     } = outcome;
-    let id = identity;
+    let id = identity.id();
     let state = match standing {
         Standing::Active => "listed",
         Standing::Leaving => "out of use",

@@ -234,6 +234,7 @@ fn show_lists_a_document_and_compares_two() {
         body.keys[8].floor = period as u32 - 1;
         let document = site.test.sign_by(body, 0..4 + period as u8);
         fs::write(dir.join(file), document.text()).unwrap();
+        fs::write(dir.join(format!("{file}.annex")), document.annex_text()).unwrap();
     }
     let listing = succeed(dir, "show --network network.toml new");
     assert_eq!(

@@ -82,11 +82,7 @@ fn verify_gives_each_vector_its_verdict() {
 #[test]
 fn a_state_folder_of_the_first_release_opens() {
     let state = tempfile::tempdir().unwrap();
-    fs::copy(
-        vector("nine-signatures.txt"),
-        state.path().join("document-2"),
-    )
-    .unwrap();
+    fs::copy(vector("format-1.txt"), state.path().join("document-2")).unwrap();
     let network = lanternway_files::read_network(&vector("network.toml")).unwrap();
     let now = network.schedule().valid_after(Period(2));
     let client = Client::builder(network)

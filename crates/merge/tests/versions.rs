@@ -58,8 +58,9 @@ impl Chain {
             .merges
             .merge(&self.test.network, period, parent, &ballots, &[])?;
         let version = body.merge_version;
-        let text = UnverifiedDocument::new(body, Vec::new()).text().to_vec();
-        self.newest = Some(UnverifiedDocument::parse(&text).unwrap());
+        let written = UnverifiedDocument::new(body, Vec::new());
+        self.newest =
+            Some(UnverifiedDocument::parse(written.text(), &written.annex_text()).unwrap());
         Ok(version)
     }
 }

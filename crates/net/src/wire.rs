@@ -8,11 +8,17 @@ use http::{HeaderMap, HeaderName};
 
 /// The document in use as text; with `/N`, that of period N.
 pub const DOCUMENT_PATH: &str = "/v1/document";
+/// Followed by a period: that document's annex as text.
+pub const ANNEX_PREFIX: &str = "/v1/annex/";
+/// Followed by a recent period, a slash, and the period whose annex is held, or 0: the first's annex
+/// as a delta from the second's.
+pub const ANNEX_UPDATE_PREFIX: &str = "/v1/annex-update/";
 /// Followed by the period held, or 0: the document in use as a delta from it, else the next one.
 pub const UPDATE_PREFIX: &str = "/v1/update/";
-/// Followed by the period held, or 0: waits for a newer document, and gives the newest as a delta.
+/// Followed by the period held, or 0: waits for a newer document, and gives the newest as a
+/// delta with its annex.
 pub const NEXT_PREFIX: &str = "/v1/next/";
-/// Followed by a period: that document's parent, as a delta from it.
+/// Followed by a period: that document's parent, as a delta from it with its annex.
 pub const BEFORE_PREFIX: &str = "/v1/before/";
 /// The query that turns a long poll into a plain question.
 pub const NOW_QUERY: &str = "now";
@@ -54,6 +60,16 @@ pub fn next_path(held: u64) -> String {
 /// The path of one period's document as text.
 pub fn document_path(period: u64) -> String {
     format!("{DOCUMENT_PATH}/{period}")
+}
+
+/// The path of one period's annex as text.
+pub fn annex_path(period: u64) -> String {
+    format!("{ANNEX_PREFIX}{period}")
+}
+
+/// The path of a period's annex as a delta from that of period `held`, or from nothing if it is 0.
+pub fn annex_update_path(period: u64, held: u64) -> String {
+    format!("{ANNEX_UPDATE_PREFIX}{period}/{held}")
 }
 
 /// The value of a header that holds one number, such as [`PERIOD`], [`WAIT`] or [`REVISION`].

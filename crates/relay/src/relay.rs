@@ -13,11 +13,12 @@ use lanternway_announce::{
 use lanternway_client::Client;
 use lanternway_files::config;
 use lanternway_format::{
-    Descriptor, Document, Fingerprint, Network, Period, PublicKey, Role, Standing, Timestamp,
-    Trust, Word,
+    Descriptor, Document, Fingerprint, LeanDocument, Network, Period, PublicKey, Role, Standing,
+    Timestamp, Trust, Word,
 };
 use lanternway_net::Endpoint;
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 use tracing::{debug, info, warn};
 
 use crate::folder::Folder;
@@ -31,6 +32,8 @@ pub struct Relay {
     folder: Folder,
     key: Arc<dyn Identity>,
     client: OnceLock<Client>,
+    /// The newest document whose annex has come.
+    newest: watch::Sender<Option<Document>>,
     authority: Option<Word>,
 }
 
@@ -69,6 +72,7 @@ impl Relay {
             network,
             folder,
             authority: None,
+            newest: watch::Sender::default(),
         })
     }
 
@@ -149,7 +153,7 @@ impl Relay {
         descriptor.profile.revision = descriptor.profile.revision.saturating_add(1);
         descriptor.published = Timestamp::now();
         tokio::select! {
-            never = follow(self.client()?.clone()) => match never {},
+            never = self.follow(self.client()?) => match never {},
             outcome = self.first_receipt(self.agent(descriptor.into()), limit) => outcome,
         }
     }
@@ -164,7 +168,6 @@ impl Relay {
                 .and_then(|document| document.body().entry(&identity));
             entry
                 .ok_or(RelayError::Unknown(self.id()))?
-                .profile
                 .addresses()
                 .collect()
         } else {
@@ -212,7 +215,7 @@ impl Relay {
         });
         tokio::select! {
             never = probes => match never {},
-            never = follow(self.client()?.clone()) => match never {},
+            never = self.follow(self.client()?) => match never {},
             never = addresses.follow(&description) => match never {},
             never = follow_onion_key(settings.onion_key.as_deref(), &description) => match never {},
             result = work(agent) => result,
@@ -318,33 +321,43 @@ impl Relay {
         Ok(self.client.get_or_init(|| client))
     }
 
-    async fn fetch(&self) -> Result<Option<Document>, RelayError> {
-        Ok(self
-            .client()?
-            .refresh()
-            .await
-            .ok()
-            .and_then(|_| self.newest()))
+    async fn fetch(&self) -> Result<Option<LeanDocument>, RelayError> {
+        let refresh = self.client()?.refresh().await.ok();
+        Ok(refresh.and_then(|refresh| refresh.directory.document().ok().cloned()))
     }
 
     fn newest(&self) -> Option<Document> {
-        self.client
-            .get()?
-            .directory()
-            .ok()?
-            .document()
-            .ok()
-            .cloned()
+        self.newest.borrow().clone()
     }
-}
 
-/// A network that has published nothing yet still takes uploads, so no list is no fault.
-async fn follow(client: Client) -> Infallible {
-    let following = client.follow_with(|refresh| match refresh {
-        Ok(refresh) => refresh.log(),
-        Err(error) => debug!("{error}"),
-    });
-    following.await
+    /// A network that has published nothing yet still takes uploads, so no list is no fault.
+    async fn follow(&self, client: &Client) -> Infallible {
+        let following = client.clone().follow_with(|refresh| match refresh {
+            Ok(refresh) => refresh.log(),
+            Err(error) => debug!("{error}"),
+        });
+        tokio::select! {
+            never = following => never,
+            never = self.follow_annex(client) => never,
+        }
+    }
+
+    /// Only the annex shows the relay's revision. After the first, each comes as a small delta.
+    async fn follow_annex(&self, client: &Client) -> Infallible {
+        loop {
+            let base = self.newest();
+            let directory = client
+                .directory_after(base.as_ref().map(|base| base.period()))
+                .await;
+            match client.with_annex(&directory, base.as_ref()).await {
+                Ok(document) => drop(self.newest.send_replace(Some(document))),
+                Err(error) => {
+                    debug!("{error}");
+                    tokio::time::sleep(self.network.schedule().length / 8).await;
+                }
+            }
+        }
+    }
 }
 
 /// Announces each new key. While the file is missing or half written, the last good key stays.

@@ -149,7 +149,7 @@ fn a_scanners_error_is_its_own_and_lasts_until_the_weight_changes() {
     assert!(file("a") != file("b"));
 }
 
-/// Tor's relays of 2025 take about 80 bytes each without policies and families.
+/// Tor's relays of 2025 take about 53 bytes each without policies and families.
 #[test]
 fn a_list_of_them_is_no_easier_to_compress_than_a_real_one() {
     let network = TestNetwork::new(Timestamp::from_secs(1 << 30), Duration::from_secs(60));
@@ -159,12 +159,12 @@ fn a_list_of_them_is_no_easier_to_compress_than_a_real_one() {
         network.sign(network.body(Period(period), None, population.entries()))
     });
     let (old, new) = (documents.nth(30).unwrap(), documents.next().unwrap());
-    let snapshot = lanternway_codec::encode(None, &new).len();
-    let delta = lanternway_codec::encode(Some(old.body()), &new).len();
+    let snapshot = lanternway_codec::encode_lean(None, &new).len();
+    let delta = lanternway_codec::encode_lean(Some(&old), &new).len();
     println!("{snapshot} {delta} {}", new.body().entries.len());
     assert_within(
         "bytes a relay",
         snapshot / new.body().entries.len(),
-        82..=95,
+        57..=66,
     );
 }

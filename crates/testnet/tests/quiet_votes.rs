@@ -133,7 +133,8 @@ fn run(trouble: Trouble, notice: f64, quiet: bool) -> Figures {
         }
         if height > WARM_UP {
             let signed = test.sign_by(body.clone(), 0..9);
-            delta_bytes += lanternway_codec::encode(last.as_ref(), &signed).len() as f64;
+            let base = last.clone().map(|last| test.sign_by(last, []));
+            delta_bytes += lanternway_codec::encode_lean(base.as_deref(), &signed).len() as f64;
             let distances = relays.iter().zip(&body.entries).map(|(relay, entry)| {
                 (f64::from(entry.weight.max(1)) / f64::from(relay.weight))
                     .ln()

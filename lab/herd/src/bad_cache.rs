@@ -15,7 +15,7 @@ use http_body_util::StreamBody;
 use hyper::body::{Frame, Incoming};
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
-use lanternway_format::{MAX_DOCUMENT_BYTES, UnverifiedDocument};
+use lanternway_format::{MAX_DOCUMENT_BYTES, UnverifiedLean};
 use lanternway_net::http::header::{CONTENT_LENGTH, RANGE};
 use lanternway_net::http::{self, Request, Response, StatusCode};
 use lanternway_net::{Tcp, wire};
@@ -189,14 +189,14 @@ impl Proxy {
 
     async fn forge(&self, how: BadCache, held: u64) -> anyhow::Result<Forged> {
         let mut text = self.ask(http::get(wire::DOCUMENT_PATH)).await?.into_body();
-        let mut document = UnverifiedDocument::parse(&text)?;
+        let mut document = UnverifiedLean::parse(&text)?;
         if how == BadCache::FiveSignatures {
             if document.period().0 == held {
                 text = self
                     .ask(http::get(&wire::document_path(held + 1)))
                     .await?
                     .into_body();
-                document = UnverifiedDocument::parse(&text)?;
+                document = UnverifiedLean::parse(&text)?;
             }
             let five = document.signatures().iter().take(5).cloned().collect();
             document = document.with_signatures(five);
@@ -204,7 +204,7 @@ impl Proxy {
         Ok(Forged {
             how,
             period: document.period().0,
-            snapshot: lanternway_codec::encode(None, &document).into(),
+            snapshot: lanternway_codec::encode_lean(None, &document).into(),
         })
     }
 

@@ -160,8 +160,8 @@ pub(crate) fn body_bytes(
             update.target.period() == period && update.via() == via
         });
         let encode = || {
-            let base = base.as_ref().map(|base| &**base.document.body());
-            lanternway_codec::encode(base, &target.document).len()
+            let base = base.as_ref().map(|base| &*base.document);
+            lanternway_codec::encode_lean(base, &target.document).len()
         };
         (
             behind,

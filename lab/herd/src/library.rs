@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 use lanternway_client::download::Caches;
 use lanternway_codec::DecodeError;
-use lanternway_format::{Digest, Document, Network, Period, Trust, UnverifiedDocument};
+use lanternway_format::{Digest, LeanDocument, Network, Period, Trust, UnverifiedLean};
 
 use crate::Via;
 
@@ -30,7 +30,7 @@ struct Contents {
 
 /// A document that clients hold, and the caches that it lets them choose from.
 pub(crate) struct Held {
-    pub document: Document,
+    pub document: LeanDocument,
     pub caches: Caches,
 }
 
@@ -53,7 +53,7 @@ impl Library {
     }
 
     /// Verifies a document and keeps it, unless one of its period is kept already.
-    pub fn add(&self, document: UnverifiedDocument) -> anyhow::Result<Arc<Held>> {
+    pub fn add(&self, document: UnverifiedLean) -> anyhow::Result<Arc<Held>> {
         let document = Trust::new(self.network.clone()).verify(document)?;
         let mut contents = self.contents();
         let held = contents
@@ -141,11 +141,8 @@ impl Library {
 }
 
 impl Held {
-    pub fn apply(base: Option<&Self>, update: &[u8]) -> Result<UnverifiedDocument, DecodeError> {
-        match base {
-            Some(base) => lanternway_codec::apply(&base.document, update),
-            None => lanternway_codec::decode(None, update),
-        }
+    pub fn apply(base: Option<&Self>, update: &[u8]) -> Result<UnverifiedLean, DecodeError> {
+        lanternway_codec::decode_lean(base.map(|base| &*base.document), update)
     }
 
     pub fn period(&self) -> Period {

@@ -81,8 +81,8 @@ impl Preloader {
             let bases = (oldest.0..period.0).rev().take(MAX_REHEARSED);
             let bases = bases.filter_map(|old| self.library.at_or_before(Period(old)));
             for base in [None].into_iter().chain(bases.map(Some)) {
-                let body = base.as_ref().map(|base| &**base.document.body());
-                let bytes = lanternway_codec::encode(body, &target.document);
+                let held = base.as_ref().map(|base| &*base.document);
+                let bytes = lanternway_codec::encode_lean(held, &target.document);
                 let update = self.library.verify(base.as_deref(), bytes.into());
                 update.map_err(anyhow::Error::msg)?;
             }
@@ -138,8 +138,14 @@ impl Preloader {
         )
         .await??;
         let library = self.library.clone();
-        let held =
-            spawn_blocking(move || library.add(Held::apply(base.as_deref(), &update)?)).await??;
+        // Servers ask by these paths, so the reply has an annex, which no client needs.
+        let add = move || {
+            library.add(Held::apply(
+                base.as_deref(),
+                lanternway_codec::lean_part(&update)?,
+            )?)
+        };
+        let held = spawn_blocking(add).await??;
         *self.helpful() = Some(cache);
         Ok(Some(held))
     }

@@ -1,4 +1,4 @@
-//! The bodies that a host saw served, kept small enough to fetch from many hosts.
+//! The bodies and annexes that a host saw served, kept small enough to fetch from many hosts.
 //!
 //! Each is compressed against the one before it. The product's own codec would be smaller still,
 //! but a record that is to judge that codec mustn't depend on it.
@@ -22,7 +22,8 @@ const WINDOW_LOG: u32 = 27;
 /// Writes files named `PERIOD-DIGEST.zst`, or `PERIOD-DIGEST-BASE.zst`.
 pub struct Bodies {
     dir: PathBuf,
-    written: Mutex<Written>,
+    documents: Mutex<Written>,
+    annexes: Mutex<Written>,
 }
 
 #[derive(Default)]
@@ -60,15 +61,26 @@ impl Bodies {
         std::fs::create_dir_all(&dir).with_context(|| dir.display().to_string())?;
         Ok(Self {
             dir,
-            written: Mutex::default(),
+            documents: Mutex::default(),
+            annexes: Mutex::default(),
         })
     }
 
     /// As [`describe`], and keeps the body.
     pub fn served(&self, period: Period, text: &[u8]) -> anyhow::Result<Event> {
         let (body, _) = split(text);
+        self.keep(&self.documents, period, body)?;
+        Ok(describe(period, text))
+    }
+
+    /// Keeps an annex, which the checker finds by the digest that its document names.
+    pub fn annex(&self, period: Period, text: &[u8]) -> anyhow::Result<()> {
+        self.keep(&self.annexes, period, text)
+    }
+
+    fn keep(&self, series: &Mutex<Written>, period: Period, body: &[u8]) -> anyhow::Result<()> {
         let digest = Digest::of(body);
-        let mut written = self.written.lock().expect("no holder panics");
+        let mut written = series.lock().expect("no holder panics");
         if written.digests.insert(digest) {
             let base = written
                 .newest
@@ -94,7 +106,7 @@ impl Bodies {
             )?;
             written.newest = Some((period, digest, body.to_vec()));
         }
-        Ok(describe(period, text))
+        Ok(())
     }
 }
 

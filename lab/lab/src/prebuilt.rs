@@ -67,6 +67,7 @@ pub fn build(
         body.position_weights = position_weights(&body.entries);
         let document = signing.sign(body);
         if let Some((bodies, recorder)) = record {
+            bodies.annex(period, &document.annex_text())?;
             recorder.record_at(
                 stage.schedule().cut(period).min(Timestamp::now()),
                 bodies.served(period, document.text())?,

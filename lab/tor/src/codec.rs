@@ -3,8 +3,8 @@
 use std::{fmt, fs, path::PathBuf};
 
 use anyhow::Context;
-use lanternway_codec::{decode, encode};
-use lanternway_format::{Body, Document};
+use lanternway_codec::{decode_annex, decode_lean, encode_annex, encode_lean};
+use lanternway_format::Document;
 use serde::Serialize;
 
 use crate::{Chain, Consensus, Microdescriptors};
@@ -19,7 +19,7 @@ pub struct Command {
     pub old: PathBuf,
     /// The consensus that it wants
     pub new: PathBuf,
-    /// Write the files `document`, `delta` and `snapshot` into this folder
+    /// Write the files `document`, `annex`, `delta` and `snapshot` into this folder
     #[arg(long, value_name = "DIR")]
     pub out: Option<PathBuf>,
     /// Take exit policies and families from this file of microdescriptors
@@ -37,7 +37,7 @@ pub struct Report {
     pub relays: usize,
     /// Those that the new consensus lists. The others have left since the old one.
     pub running: usize,
-    /// Whether the delta and the snapshot each rebuilt the document's bytes.
+    /// Whether the delta and the snapshot each rebuilt the bytes of the document and its annex.
     pub exact: bool,
 }
 
@@ -47,11 +47,12 @@ pub fn run(command: &Command) -> anyhow::Result<Report> {
     let old = chain.push(&Consensus::load(&command.old)?);
     let new = chain.push(&Consensus::load(&command.new)?);
     let ((delta, delta_is_exact), (snapshot, snapshot_is_exact)) =
-        (round_trip(Some(old.body()), &new), round_trip(None, &new));
+        (round_trip(Some(&old), &new), round_trip(None, &new));
     if let Some(folder) = &command.out {
         fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
         for (name, bytes) in [
             ("document", &new.text()[..]),
+            ("annex", &new.annex_text()),
             ("delta", &delta),
             ("snapshot", &snapshot),
         ] {
@@ -69,10 +70,15 @@ pub fn run(command: &Command) -> anyhow::Result<Report> {
     })
 }
 
-/// The encoding, and whether it rebuilds the document.
-pub(crate) fn round_trip(base: Option<&Body>, target: &Document) -> (Vec<u8>, bool) {
-    let bytes = encode(base, target);
-    let exact = decode(base, &bytes).is_ok_and(|rebuilt| rebuilt.text() == target.text());
+/// What a client is sent, and whether that and the annex's encoding rebuild both texts.
+pub(crate) fn round_trip(base: Option<&Document>, target: &Document) -> (Vec<u8>, bool) {
+    let (lean, body) = (base.map(|base| &***base), base.map(|base| &**base.body()));
+    let bytes = encode_lean(lean, target);
+    let exact = decode_lean(lean, &bytes)
+        .and_then(|rebuilt| decode_annex(&rebuilt, body, &encode_annex(body, target)))
+        .is_ok_and(|rebuilt| {
+            rebuilt.text() == target.text() && rebuilt.annex_text() == target.annex_text()
+        });
     (bytes, exact)
 }
 

@@ -109,7 +109,7 @@ pub fn run(command: &Command) -> anyhow::Result<Report> {
 }
 
 fn exact_bytes(base: Option<&Document>, target: &Document) -> anyhow::Result<usize> {
-    let (bytes, exact) = round_trip(base.map(|base| &**base.body()), target);
+    let (bytes, exact) = round_trip(base, target);
     ensure!(
         exact,
         "the codec did not rebuild the document of {}",

@@ -3,7 +3,7 @@
 use std::fs;
 
 use base64_simd::STANDARD_NO_PAD as BASE64;
-use lanternway_format::{Digest, Document, Entry, Flags, UnverifiedDocument};
+use lanternway_format::{Digest, Document, Entry, Flags, UnverifiedLean};
 use lanternway_tor::{Addresses, Chain, Consensus, Importer, Microdescriptors, codec, refusals};
 
 /// Relay `number`, whose microdescriptor has this digest.
@@ -46,7 +46,7 @@ fn a_relay_keeps_its_addresses_flags_version_and_weight() {
     let text = str::from_utf8(document.text()).unwrap();
     assert!(
         text.contains(
-            " 11.0.0.1:9001 [2a00::1]:443 Fast,Running,Valid 9100 0.4.8.17 reject:1-65535 - "
+            " 11.0.0.1:9001 [2a00::1]:443 Fast,Running,Valid 9100 0.4.8.17 reject:1-65535 -\n"
         ),
         "{text}"
     );
@@ -233,7 +233,7 @@ fn the_command_reports_the_files_that_it_writes() {
         (delta.len(), snapshot.len())
     );
     assert_eq!(
-        lanternway_codec::decode(None, &snapshot).unwrap(),
-        UnverifiedDocument::parse(&document).unwrap()
+        lanternway_codec::decode_lean(None, &snapshot).unwrap(),
+        UnverifiedLean::parse(&document).unwrap()
     );
 }

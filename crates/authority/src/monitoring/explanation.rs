@@ -46,7 +46,9 @@ impl Merged {
 #[allow(missing_docs, reason = "named as the manual names them")]
 pub struct Explanation {
     pub period: Period,
-    pub id: PublicKey,
+    pub id: lanternway_format::Fingerprint,
+    /// Its whole key, if it is or just was listed.
+    pub identity: Option<PublicKey>,
     pub nickname: Option<Nickname>,
     pub listed: bool,
     /// Why it is or isn't.
@@ -118,7 +120,8 @@ impl<'a> Trace<'a> {
         let tally = |(flag, name)| Some(self.flag(self.after?, flag, name, &opinions));
         Explanation {
             period: self.merged.document.period(),
-            id: self.id,
+            id: self.id.id(),
+            identity: profile.map(|profile| profile.identity),
             nickname: profile.map(|profile| profile.nickname),
             listed: self.after.is_some(),
             reason: self.listing(votes.iter().filter(|vote| vote.has_upload).count()),

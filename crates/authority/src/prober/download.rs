@@ -81,8 +81,8 @@ impl Expected {
         if right.contains(&digest) {
             return true;
         }
-        let base = self.base.as_ref().map(|base| &**base.body());
-        let is_right = lanternway_codec::decode(base, reply).is_ok_and(|rebuilt| {
+        let base = self.base.as_ref().map(|base| &***base);
+        let is_right = lanternway_codec::decode_lean(base, reply).is_ok_and(|rebuilt| {
             rebuilt.digest() == self.document.digest()
                 && Trust::new(network.clone()).verify(rebuilt).is_ok()
         });

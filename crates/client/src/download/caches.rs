@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use lanternway_format::{Body, Network, admission};
+use lanternway_format::{LeanBody, Network, admission};
 use rand::Rng;
 
 use lanternway_net::Endpoint;
@@ -24,12 +24,12 @@ pub struct Caches {
 
 impl Caches {
     /// What a client knows from the network file and, unless it is cold, its newest document.
-    pub fn new(network: &Arc<Network>, newest: Option<&Body>) -> Self {
+    pub fn new(network: &Arc<Network>, newest: Option<&LeanBody>) -> Self {
         let entries = newest
             .iter()
             .flat_map(|body| body.caches())
             .filter(|entry| entry.is_usable());
-        let listed = entries.filter_map(|entry| Some((entry.profile.address()?, entry.weight)));
+        let listed = entries.filter_map(|entry| Some((entry.address()?, entry.weight)));
         let mut authorities: Vec<_> = network.founders().members().iter().collect();
         for handover in newest.iter().flat_map(|body| &body.handovers) {
             if let Some(member) = authorities.get_mut(handover.seat.index()) {
@@ -61,6 +61,17 @@ impl Caches {
             fallbacks: Table::new([(server, 1)]),
             ..Self::default()
         }
+    }
+
+    /// A few listed caches by capacity, then a few fallbacks, then a few authorities.
+    pub(crate) fn some_of_each(&self) -> Vec<Endpoint> {
+        let mut servers = Vec::new();
+        for table in [&self.listed, &self.fallbacks, &self.authorities] {
+            for _ in 0..3 {
+                servers.extend(table.draw(&mut rand::rng(), |server| !servers.contains(server)));
+            }
+        }
+        servers
     }
 
     pub(super) fn allows_hints(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use lanternway_client::{ChoiceError, Client, Directory, Hop};
 use lanternway_format::testing::{TestNetwork, entry, key};
-use lanternway_format::{Entry, Flags, Period, Role, Timestamp};
+use lanternway_format::{Entry, Flags, LeanEntry, Period, Role, Timestamp};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
@@ -14,6 +14,7 @@ const WEB: Hop = Hop::Exit { port: 443 };
 fn relay(number: u8, flags: Flags, weight: u32) -> Entry {
     let mut relay = Entry {
         weight,
+        second_confirmed: true,
         ..entry(number.into())
     };
     relay.flags |= flags;
@@ -34,19 +35,11 @@ fn directory(entries: Vec<Entry>) -> Directory {
 }
 
 /// How often in 10,000 draws each of the relays numbered from 0 is chosen.
-fn tally<const N: usize>(directory: &Directory, hop: Hop, apart_from: &[&Entry]) -> [u32; N] {
+fn tally<const N: usize>(directory: &Directory, hop: Hop, apart_from: &[&LeanEntry]) -> [u32; N] {
     let (mut rng, mut counts) = (SmallRng::seed_from_u64(1), [0; N]);
     for _ in 0..10_000 {
-        let name = directory
-            .choose(hop, apart_from, &mut rng)
-            .unwrap()
-            .profile
-            .nickname;
-        counts[name
-            .as_str()
-            .trim_start_matches("relay")
-            .parse::<usize>()
-            .unwrap()] += 1;
+        let chosen = directory.choose(hop, apart_from, &mut rng).unwrap();
+        counts[usize::from(chosen.ipv4.unwrap().ip().octets()[1])] += 1;
     }
     counts
 }
@@ -99,9 +92,10 @@ fn a_family_or_subnet_is_not_used_twice() {
     entries[1].profile.family = entries[0].profile.family;
     entries[2].profile.ipv4 = Some("127.0.200.7:9001".parse().unwrap());
     entries[3].profile.ipv6 = Some("[2001:db8:2::1]:9001".parse().unwrap());
-    let taken = entries[0].clone();
+    let directory = directory(entries);
+    let taken = directory.relay(&key("relay", 0).public()).unwrap().unwrap();
     assert_eq!(
-        tally(&directory(entries), Hop::Middle, &[&taken]),
+        tally(&directory, Hop::Middle, &[taken]),
         [0, 0, 0, 0, 10_000]
     );
 }

@@ -139,7 +139,7 @@ async fn a_bad_cache_is_left_for_one_that_the_document_lists() {
 #[tokio::test]
 async fn an_older_document_never_replaces_a_newer_one() {
     let world = World::new([]);
-    let older = lanternway_codec::encode(None, &world.document(98));
+    let older = lanternway_codec::encode_lean(None, &world.document(98));
     let claims_to_be_new: Content = std::sync::Arc::new(move |_| (100, Some(older.clone().into())));
     let cache = serve(claims_to_be_new, Honest).await;
     let client = world

@@ -110,7 +110,7 @@ async fn proxy_once(listener: TcpListener, cache: SocketAddr) -> Vec<u8> {
 #[tokio::test(start_paused = true)]
 async fn an_exchange_keeps_to_its_limits() {
     let (world, links) = (World::new([]), Links::default());
-    let length = lanternway_codec::encode(None, &world.document(100)).len();
+    let length = lanternway_codec::encode_lean(None, &world.document(100)).len();
     let exchange = async |conduct, limit_bytes| {
         links.put(0, Cache::new(&world.up_to(100), conduct));
         http::exchange(

@@ -66,7 +66,10 @@ impl World {
 
     /// Serves `target`, whatever is held.
     pub fn only(&self, target: &UnverifiedDocument) -> Content {
-        let (period, snapshot) = (target.period().0, lanternway_codec::encode(None, target));
+        let (period, snapshot) = (
+            target.period().0,
+            lanternway_codec::encode_lean(None, target),
+        );
         Arc::new(move |_| (period, Some(snapshot.clone().into())))
     }
 
@@ -82,8 +85,8 @@ impl World {
             let target = if held < in_use { in_use } else { newest };
             let update = (held < target).then(|| {
                 let base = (held > 0).then(|| world.document(held));
-                lanternway_codec::encode(
-                    base.as_ref().map(|base| &**base.body()),
+                lanternway_codec::encode_lean(
+                    base.as_ref().map(|base| &***base),
                     &world.document(target),
                 )
                 .into()

@@ -44,7 +44,7 @@ impl Model {
         let ((like, _), (common, rare)) = (split(like), split(new));
         let model = match likeness {
             Likeness::Nothing | Likeness::Provider => &mut self.common[0][0],
-            Likeness::Host | Likeness::NameAndHost => &mut self.common[1][like],
+            Likeness::Host | Likeness::OperatorAndHost => &mut self.common[1][like],
             _ => &mut self.common[2][like],
         };
         let common = model.code(coder, common);

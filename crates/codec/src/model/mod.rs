@@ -4,18 +4,21 @@ pub(crate) mod flags;
 mod ipv4;
 mod ipv6;
 pub(crate) mod nickname;
-mod shared;
+pub(crate) mod shared;
 pub(crate) mod weight;
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 
-use lanternway_format::{Entry, ExitPolicy, MAX_DOCUMENT_BYTES, Profile, PublicKey, Role, Word};
+use lanternway_format::{
+    ExitPolicy, Extension, Fingerprint, Flags, LeanEntry, MAX_DOCUMENT_BYTES, PublicKey, Role, Word,
+};
 
 use self::shared::{Policies, Shared};
 use crate::{
     DecodeError,
     adaptive::{Bit, Number},
     coder::Coder,
+    families,
 };
 
 /// What an entry is known to have in common with the one that predicts it.
@@ -28,11 +31,11 @@ pub(crate) enum Likeness {
     Subnet,
     /// All 32.
     Host,
-    /// The start of the nickname.
-    Namesake,
-    /// The start of the nickname, and they are neighbours.
-    NameAndNeighbour,
-    NameAndHost,
+    /// Their operator, by all appearance.
+    Operator,
+    /// Their operator, and they are neighbours.
+    OperatorAndNeighbour,
+    OperatorAndHost,
     /// It is the same entry in the base.
     Itself,
 }
@@ -40,10 +43,10 @@ pub(crate) enum Likeness {
 impl Likeness {
     pub(crate) const COUNT: usize = 8;
 
-    pub(crate) fn of_addresses(a: Option<Ipv4Addr>, b: Option<Ipv4Addr>) -> Self {
+    pub(crate) fn of_addresses(a: Option<Ipv4Addr>, b: Option<SocketAddrV4>) -> Self {
         match a
             .zip(b)
-            .map(|(a, b)| (a.to_bits() ^ b.to_bits()).leading_zeros())
+            .map(|(a, b)| (a.to_bits() ^ b.ip().to_bits()).leading_zeros())
         {
             Some(32) => Self::Host,
             Some(24..) => Self::Subnet,
@@ -52,10 +55,10 @@ impl Likeness {
         }
     }
 
-    pub(crate) fn with_like_name(self) -> Self {
+    pub(crate) fn with_one_operator(self) -> Self {
         match self {
-            Self::Nothing | Self::Provider | Self::Subnet => Self::NameAndNeighbour,
-            Self::Host => Self::NameAndHost,
+            Self::Nothing | Self::Provider | Self::Subnet => Self::OperatorAndNeighbour,
+            Self::Host => Self::OperatorAndHost,
             other => other,
         }
     }
@@ -66,49 +69,41 @@ pub(crate) struct Fields<'a> {
     pub(crate) flags: flags::Model,
     pub(crate) ipv4: ipv4::Model,
     pub(crate) ipv6: ipv6::Model,
-    pub(crate) nickname: nickname::Model,
     pub(crate) weight: weight::Model,
     version: Shared<'a, Word>,
     policy: Shared<'a, ExitPolicy>,
-    family: Shared<'a, Option<PublicKey>>,
+    family: Shared<'a, Option<Fingerprint>>,
+    extension: Shared<'a, Extension>,
     policies: Policies,
-    /// Policies are the only long field, so their total refuses a delta that is too large long before it is written out.
-    policy_bytes: usize,
+    /// The total of the long fields refuses a delta that is too large long before it is written out.
+    long_bytes: usize,
     has_family: Bit,
+    new_families: usize,
+    extension_length: Number,
     is_cache: Bit,
     has_onion_key: [Bit; 2],
-    height: u64,
-    is_idle: [Bit; 2],
-    idle_is_same: Bit,
-    idle_age: Number,
 }
 
 impl<'a> Fields<'a> {
-    /// Models that have seen nothing, for the document at this height.
-    pub(crate) fn new(base: &'a [Entry], height: u64) -> Self {
+    /// Models that have seen nothing.
+    pub(crate) fn new(base: &'a [LeanEntry]) -> Self {
         Self {
             flags: flags::Model::new(),
             ipv4: ipv4::Model::new(),
             ipv6: ipv6::Model::new(),
-            nickname: nickname::Model::new(),
             weight: weight::Model::new(),
-            version: Shared::new(base, |profile| &profile.version),
-            policy: Shared::new(base, |profile| &profile.policy),
-            family: Shared::new(base, |profile| &profile.family),
+            version: Shared::with_base(base, |entry| &entry.version),
+            policy: Shared::with_base(base, |entry| &entry.policy),
+            family: Shared::with_base(base, |entry| &entry.family),
+            extension: Shared::with_base(base, |entry| &entry.extension),
             policies: Policies::new(),
-            policy_bytes: 0,
+            long_bytes: 0,
             has_family: Bit::NEW,
+            new_families: 0,
+            extension_length: Number::NEW,
             is_cache: Bit::NEW,
             has_onion_key: [Bit::NEW; 2],
-            height,
-            is_idle: [Bit::NEW; 2],
-            idle_is_same: Bit::NEW,
-            idle_age: Number::NEW,
         }
-    }
-
-    pub(crate) fn height(&self) -> u64 {
-        self.height
     }
 
     pub(crate) fn code_role(&mut self, coder: &mut impl Coder, role: Role) -> Role {
@@ -134,52 +129,94 @@ impl<'a> Fields<'a> {
         }
     }
 
-    pub(crate) fn code_idle(
+    #[inline]
+    pub(crate) fn code_version(
         &mut self,
         coder: &mut impl Coder,
-        running: bool,
-        old: Option<u64>,
-        new: Option<u64>,
-    ) -> Option<u64> {
-        if !self.is_idle[usize::from(running)].code(coder, new.is_some()) {
-            return None;
-        }
-        if old.is_some() && self.idle_is_same.code(coder, new == old) {
-            return old;
-        }
-        let age = self
-            .idle_age
-            .code(coder, self.height.wrapping_sub(new.unwrap_or(0)));
-        Some(self.height.wrapping_sub(age))
+        likeness: Likeness,
+        like: &Word,
+        new: &Word,
+    ) -> Result<Word, DecodeError> {
+        self.version
+            .code(coder, (likeness, false), like, new, shared::code_word)
     }
 
-    /// Codes the version, policy and family. `other_kind` says that just one of the two entries is an exit.
-    pub(crate) fn code_shared<C: Coder>(
+    /// The context says also whether just one of the two entries is an exit.
+    #[inline]
+    pub(crate) fn code_policy<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        context: (Likeness, bool),
+        like: &ExitPolicy,
+        new: &ExitPolicy,
+    ) -> Result<ExitPolicy, DecodeError> {
+        let spell = |coder: &mut C, policy: &ExitPolicy| self.policies.code(coder, policy);
+        let policy = self.policy.code(coder, context, like, new, spell)?;
+        self.count_long(policy.as_str())?;
+        Ok(policy)
+    }
+
+    #[inline]
+    pub(crate) fn code_family<C: Coder>(
         &mut self,
         coder: &mut C,
         likeness: Likeness,
-        other_kind: bool,
-        like: &Profile,
-        new: &Profile,
-    ) -> Result<(Word, ExitPolicy, Option<PublicKey>), DecodeError> {
-        let version = self
-            .version
-            .code(coder, likeness, false, like, new, shared::code_word)?;
-        let spell = |coder: &mut C, policy: &ExitPolicy| self.policies.code(coder, policy);
-        let policy = self
-            .policy
-            .code(coder, likeness, other_kind, like, new, spell)?;
-        let spell = |coder: &mut C, family: &Option<PublicKey>| {
+        like: Option<Fingerprint>,
+        new: Option<Fingerprint>,
+    ) -> Result<Option<Fingerprint>, DecodeError> {
+        // Each end makes up its own name for a new family, since only which entries share it matters.
+        let spell = |coder: &mut C, family: &Option<Fingerprint>| {
+            self.new_families += 1;
             let present = self.has_family.code(coder, family.is_some());
-            Ok(present.then(|| PublicKey(coder.raw(&family.unwrap_or_default().0))))
+            Ok(if C::ENCODING {
+                *family
+            } else {
+                present.then(|| families::made_up(self.new_families))
+            })
         };
-        let family = self
-            .family
-            .code(coder, likeness, like.family.is_some(), like, new, spell)?;
-        self.policy_bytes += policy.as_str().len();
-        if self.policy_bytes > MAX_DOCUMENT_BYTES {
+        self.family
+            .code(coder, (likeness, like.is_some()), &like, &new, spell)
+    }
+
+    /// `flags` are the entry's own.
+    pub(crate) fn code_extension<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        likeness: Likeness,
+        flags: Flags,
+        like: &Extension,
+        new: &Extension,
+    ) -> Result<Extension, DecodeError> {
+        let spell = |coder: &mut C, extension: &Extension| {
+            Ok(self
+                .extension_length
+                .code_text(coder, extension.as_str())?
+                .parse()?)
+        };
+        let extension = self
+            .extension
+            .code(coder, (likeness, false), like, new, spell)?;
+        self.count_long(extension.as_str())?;
+        check_flags(flags, &extension)?;
+        Ok(extension)
+    }
+
+    fn count_long(&mut self, field: &str) -> Result<(), DecodeError> {
+        self.long_bytes += field.len();
+        if self.long_bytes > MAX_DOCUMENT_BYTES {
             return Err(DecodeError::DocumentTooLarge);
         }
-        Ok((version, policy, family))
+        Ok(())
     }
+}
+
+/// Where an entry has an unknown flag, its text shows the extension's list. Other flags beside that would be unsigned.
+pub(crate) fn check_flags(flags: Flags, extension: &Extension) -> Result<(), DecodeError> {
+    if extension
+        .known_flags()
+        .is_some_and(|spelled| spelled != flags)
+    {
+        return Err(DecodeError::Invalid("list of flags"));
+    }
+    Ok(())
 }

@@ -126,7 +126,7 @@ impl Model {
     }
 }
 
-pub(crate) fn shared_prefix(a: &Nickname, b: &Nickname) -> usize {
+fn shared_prefix(a: &Nickname, b: &Nickname) -> usize {
     a.as_bytes()
         .iter()
         .zip(b.as_bytes())

@@ -1,8 +1,8 @@
-//! Fields whose values many entries share: versions, exit policies and families. Each value is spelled out once.
+//! Fields whose values many entries share: versions, exit policies, families and the like. Each value is spelled out once.
 
 use std::{collections::HashMap, fmt::Write as _, hash::Hash};
 
-use lanternway_format::{Entry, ExitPolicy, Profile, Word};
+use lanternway_format::{ExitPolicy, LeanEntry, Word};
 
 use super::Likeness;
 use crate::{
@@ -11,10 +11,12 @@ use crate::{
     coder::Coder,
 };
 
+type Field<T> = fn(&LeanEntry) -> &T;
+
 /// A value is that of the like entry, one sent before, that of an entry of the base, or new.
 pub(crate) struct Shared<'a, T> {
-    base: &'a [Entry],
-    field: fn(&Profile) -> &T,
+    /// The base's entries, and which of their fields this is. It is absent if there are none.
+    base: Option<(&'a [LeanEntry], Field<T>)>,
     sent: Vec<T>,
     /// The encoder's index of `sent`.
     numbers: HashMap<T, usize>,
@@ -28,10 +30,16 @@ pub(crate) struct Shared<'a, T> {
 }
 
 impl<'a, T: Clone + Eq + Hash> Shared<'a, T> {
-    pub(crate) fn new(base: &'a [Entry], field: fn(&Profile) -> &T) -> Self {
+    pub(crate) fn with_base(base: &'a [LeanEntry], field: Field<T>) -> Self {
         Self {
-            base,
-            field,
+            base: (!base.is_empty()).then_some((base, field)),
+            ..Self::new()
+        }
+    }
+
+    pub(crate) fn new() -> Self {
+        Self {
+            base: None,
             sent: Vec::new(),
             numbers: HashMap::new(),
             holders: HashMap::new(),
@@ -48,13 +56,11 @@ impl<'a, T: Clone + Eq + Hash> Shared<'a, T> {
     pub(crate) fn code<C: Coder>(
         &mut self,
         coder: &mut C,
-        likeness: Likeness,
-        hint: bool,
-        like: &Profile,
-        new: &Profile,
+        (likeness, hint): (Likeness, bool),
+        like: &T,
+        new: &T,
         spell: impl FnOnce(&mut C, &T) -> Result<T, DecodeError>,
     ) -> Result<T, DecodeError> {
-        let (like, new) = ((self.field)(like), (self.field)(new));
         if self.same[likeness as usize][usize::from(hint)].code(coder, C::ENCODING && like == new) {
             return Ok(like.clone());
         }
@@ -71,16 +77,11 @@ impl<'a, T: Clone + Eq + Hash> Shared<'a, T> {
                 .ok_or(DecodeError::Invalid("reference to an earlier value"));
         }
         let holder = if C::ENCODING { self.holder(new) } else { None };
-        let value = if !self.base.is_empty() && self.in_base.code(coder, holder.is_some()) {
-            let holder = self
-                .base
-                .get(coder.index(self.base.len(), holder.unwrap_or(0)));
-            (self.field)(
-                &holder
-                    .ok_or(DecodeError::Invalid("reference to the base"))?
-                    .profile,
-            )
-            .clone()
+        let value = if let Some((base, field)) = self.base
+            && self.in_base.code(coder, holder.is_some())
+        {
+            let holder = base.get(coder.index(base.len(), holder.unwrap_or(0)));
+            field(holder.ok_or(DecodeError::Invalid("reference to the base"))?).clone()
         } else {
             spell(coder, new)?
         };
@@ -112,9 +113,9 @@ impl<'a, T: Clone + Eq + Hash> Shared<'a, T> {
         if let Some(index) = self.holders.get(value) {
             return Some(*index);
         }
-        let mut previous = None;
-        for entry in &self.base[self.indexed..] {
-            let (held, index) = ((self.field)(&entry.profile), self.indexed);
+        let ((base, field), mut previous) = (self.base?, None);
+        for entry in &base[self.indexed..] {
+            let (held, index) = (field(entry), self.indexed);
             self.indexed += 1;
             // Most entries have the commonest value, and comparing is cheaper than hashing.
             if previous.replace(held) != Some(held) {

@@ -2,7 +2,7 @@
 //!
 //! Equal ratios are about equal steps of rank, and a weight with three significant digits leaves one digit over.
 
-use lanternway_format::{Entry, Flags};
+use lanternway_format::Flags;
 
 use super::Likeness;
 use crate::{
@@ -49,17 +49,17 @@ impl Model {
         &mut self,
         coder: &mut impl Coder,
         likeness: Likeness,
-        like: &Entry,
+        (like_flags, like_weight): (Flags, u32),
         flags: Flags,
         new: u32,
     ) -> u32 {
         let speed = Flags::FAST | Flags::GUARD;
         let alike = matches!(
             likeness,
-            Likeness::Host | Likeness::NameAndHost | Likeness::NameAndNeighbour
+            Likeness::Host | Likeness::OperatorAndHost | Likeness::OperatorAndNeighbour
         );
-        let rank = if alike && flags & speed == like.flags & speed {
-            self.near[likeness as usize].code_near(coder, rank(like.weight), rank(new))
+        let rank = if alike && flags & speed == like_flags & speed {
+            self.near[likeness as usize].code_near(coder, rank(like_weight), rank(new))
         } else {
             let coarse = self.rank.code(
                 coder,

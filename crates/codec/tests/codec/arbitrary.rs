@@ -164,6 +164,7 @@ fn body() -> impl Strategy<Value = Body> {
                 keys,
                 retired: BTreeMap::new(),
                 entries: entries.into_values().collect(),
+                ..Body::default()
             }
         },
     )

@@ -1,6 +1,6 @@
 //! What is encoded comes back, and small changes are small.
 
-use lanternway_codec::{Summary, apply, decode, encode, peek};
+use lanternway_codec::{Summary, apply, decode, encode, encode_lean, peek};
 use lanternway_format::{Body, Period, UnverifiedDocument};
 use proptest::prelude::*;
 
@@ -30,7 +30,7 @@ proptest! {
 
     #[test]
     fn a_document_read_from_text_gives_the_same_delta((old, new) in arbitrary::pair()) {
-        let [old_copy, new_copy] = [&old, &new].map(|document| UnverifiedDocument::parse(document.text()).unwrap());
+        let [old_copy, new_copy] = [&old, &new].map(|document| UnverifiedDocument::parse(document.text(), &document.annex_text()).unwrap());
         prop_assert_eq!(encode(Some(old_copy.unverified_body()), &new_copy), encode(Some(old.unverified_body()), &new));
     }
 }
@@ -49,10 +49,10 @@ fn a_snapshot_ignores_the_document_held() {
 #[test]
 fn sources_with_other_signatures_differ_only_in_them() {
     let (_, new) = pair(50);
-    let unsigned = encode(None, &new.with_signatures(Vec::new()));
+    let unsigned = encode_lean(None, &new.with_signatures(Vec::new()));
     let shared = &unsigned[..unsigned.len() - 1];
     for seats in [0..9, 3..9] {
-        let snapshot = encode(
+        let snapshot = encode_lean(
             None,
             &network().sign_by(Body::clone(new.body()), seats.clone()),
         );

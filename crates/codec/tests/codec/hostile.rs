@@ -2,7 +2,7 @@
 
 use lanternway_codec::{DecodeError, MAX_DELTA_BYTES, decode, encode};
 use lanternway_format::{
-    Body, Handover, MAX_ENTRIES, Period, PublicKey, Seat, UnverifiedDocument, testing,
+    Body, Handover, MAX_ENTRIES, ParseError, Period, PublicKey, Seat, UnverifiedDocument, testing,
 };
 use proptest::{collection::vec, prelude::*, sample::Index};
 
@@ -74,7 +74,10 @@ fn a_delta_needs_the_base_that_it_names() {
         .entries
         .iter_mut()
         .for_each(|entry| entry.profile.revision += 1);
-    assert_eq!(decode(Some(&other), &delta), Err(DecodeError::Mismatch));
+    assert_eq!(
+        decode(Some(&other), &delta),
+        Err(DecodeError::Annex(ParseError::OtherAnnex))
+    );
 }
 
 #[test]
@@ -135,7 +138,7 @@ fn two_entries_with_one_identity_are_refused() {
     let snapshot = encode(None, &UnverifiedDocument::new(body, Vec::new()));
     assert_eq!(
         decode(None, &snapshot),
-        Err(DecodeError::Invalid("second entry with one identity"))
+        Err(DecodeError::Invalid("second entry with one id"))
     );
 }
 
@@ -167,7 +170,11 @@ fn a_field_cannot_swallow_the_signed_lines_after_it() {
         .unwrap();
     forged.handovers[0].member.peer += &format!("\n{relay_line}");
     let forged = UnverifiedDocument::new(forged, Vec::new());
-    assert_eq!(forged.text(), signed.text());
+    assert!(
+        forged
+            .text()
+            .ends_with(format!("\n{relay_line}\n").as_bytes())
+    );
     assert_eq!(
         decode(None, &encode(None, &forged)),
         Err(DecodeError::Invalid("header"))

@@ -1,39 +1,56 @@
-//! Bytes of version 1, which every release must read and write alike.
+//! Stored bytes, which every release must read alike.
 
-use lanternway_codec::{apply, decode, encode};
-use lanternway_format::{Digest, UnverifiedDocument};
+use lanternway_codec::{DecodeError, apply, decode, decode_lean, encode, encode_lean};
+use lanternway_format::{Body, Document, Format, Period, UnverifiedLean};
 
 use crate::network;
 
-#[test]
-fn the_vector_in_the_specification_is_what_the_codec_does() {
-    let page = include_str!("../../../../docs/formats/delta.md");
-    let (_, vector) = page.split_once("## Test vector").unwrap();
-    let blocks: Vec<_> = vector
-        .split("```text\n")
-        .skip(1)
-        .map(|block| block.split("```").next().unwrap())
-        .collect();
-    let [base, document] =
-        [0, 1].map(|index| UnverifiedDocument::parse(blocks[index].as_bytes()).unwrap());
-    let delta = hex::decode(blocks[2].replace('\n', "")).unwrap();
-    assert_eq!(apply(&base, &delta).unwrap().text(), document.text());
-    assert_eq!(encode(Some(base.unverified_body()), &document), delta);
+fn stored_by_release_0_1() -> Document {
+    let snapshot = include_bytes!("../fixtures/snapshot-v1.bin");
+    network()
+        .trust()
+        .verify(decode(None, snapshot).unwrap())
+        .unwrap()
 }
 
 #[test]
-fn a_stored_snapshot_and_delta_give_signed_documents_and_the_same_bytes_again() {
-    let (snapshot, delta) = (
-        include_bytes!("../fixtures/snapshot-v1.bin"),
-        include_bytes!("../fixtures/delta-v1.bin"),
-    );
-    let trust = network().trust();
-    let old = trust.verify(decode(None, snapshot).unwrap()).unwrap();
-    let new = trust.verify(apply(&old, delta).unwrap()).unwrap();
+fn a_snapshot_of_version_1_gives_a_signed_document_that_still_travels() {
+    let old = stored_by_release_0_1();
+    assert!(old.text().starts_with(b"lanternway-directory 1\n"));
     assert_eq!(
-        Digest::of(new.text()).to_string(),
-        "e4a9b160498bc5ada3884938180ee620ec6c1925265ce6255823b30f4e1ebd01"
+        decode(None, &encode(Some(old.body()), &old))
+            .unwrap()
+            .unverified_body(),
+        old.body()
     );
-    assert_eq!(encode(None, &old), snapshot);
-    assert_eq!(encode(Some(old.body()), &new), delta);
+    assert_eq!(
+        decode_lean(None, &encode_lean(None, &old)).unwrap().text(),
+        old.text()
+    );
+    let delta = include_bytes!("../fixtures/delta-v1.bin");
+    assert_eq!(apply(&old, delta), Err(DecodeError::OldDelta));
+}
+
+#[test]
+fn a_document_of_format_1_is_a_base_for_the_first_of_format_2() {
+    let old = stored_by_release_0_1();
+    let new = network().sign(network().body(
+        Period(old.period().0 + 1),
+        Some(&old),
+        old.body().entries.clone(),
+    ));
+    assert_eq!(new.body().format, Format::V2);
+    let rebuilt = apply(&old, &encode(Some(old.body()), &new)).unwrap();
+    assert_eq!(
+        Body::clone(rebuilt.unverified_body()).entries,
+        old.body().entries
+    );
+
+    let stored = UnverifiedLean::parse(old.text()).unwrap();
+    let delta = encode_lean(Some(&old), &new);
+    assert!(delta.len() < 1000, "{} bytes", delta.len());
+    assert_eq!(
+        decode_lean(Some(&stored), &delta).unwrap().text(),
+        new.text()
+    );
 }

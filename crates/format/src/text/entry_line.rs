@@ -1,5 +1,5 @@
-//! Writes an entry's line. Every client does this for every entry each period, to hash the text,
-//! so it appends fields directly: `format!` would take several times as long as the hash.
+//! An entry's line. A client writes one for every entry of a snapshot, to hash the text, so the
+//! writer appends fields directly: `format!` would take several times as long as the hash.
 
 use std::{
     io::Write as _,
@@ -9,52 +9,72 @@ use std::{
 
 use base64_simd::STANDARD_NO_PAD as BASE64;
 
-use crate::{Entry, Flags, Profile, PublicKey};
+use super::Fields;
+use crate::{Extension, FieldError, Flags, LeanEntry, Role};
 
 /// The spelling of each set of flags, by its bits.
 static FLAGS: LazyLock<[String; 256]> =
     LazyLock::new(|| std::array::from_fn(|bits| Flags::from_bits_truncate(bits as u8).to_string()));
 
-pub(super) fn write(entry: &Entry, out: &mut Vec<u8>) {
-    let Profile {
+pub(super) fn write(entry: &LeanEntry, out: &mut Vec<u8>) {
+    let (all_flags, unknown) = entry.extension.parts();
+    let mut line = Line::start(out, entry.role.keyword());
+    line.base64(&entry.id.0);
+    line.base64(&entry.onion_key.0);
+    line.optional(entry.ipv4, Line::ipv4);
+    line.optional(entry.ipv6, Line::ipv6);
+    match all_flags {
+        "" => line.flags(entry.flags),
+        list => line.text(list.as_bytes()),
+    }
+    line.number(entry.weight);
+    line.text(entry.version.as_str().as_bytes());
+    line.text(entry.policy.as_str().as_bytes());
+    line.optional(entry.family, |line, id| line.base64(&id.0));
+    line.end(unknown);
+}
+
+pub(super) fn read(role: Role, fields: &mut Fields<'_>) -> Result<LeanEntry, FieldError> {
+    let (id, onion_key) = (fields.next("an id")?, fields.next("an onion key")?);
+    let ipv4 = fields.optional("an IPv4 address and port")?;
+    let ipv6 = fields.optional("an IPv6 address and port")?;
+    let list = fields.word();
+    let (weight, version) = (fields.next("a weight")?, fields.next("a version")?);
+    let (policy, family) = (fields.next("an exit policy")?, fields.optional("an id")?);
+    let (flags, extension) = match list.parse() {
+        Ok(flags) => (flags, fields.rest().parse()?),
+        Err(_) => {
+            let extension: Extension = (list.to_owned() + &fields.rest()).parse()?;
+            (extension.known_flags().unwrap_or_default(), extension)
+        }
+    };
+    Ok(LeanEntry {
         role,
-        identity,
-        revision,
-        nickname,
+        id,
         onion_key,
         ipv4,
         ipv6,
+        flags,
+        weight,
         version,
         policy,
         family,
-        ..
-    } = &entry.profile;
-    out.extend_from_slice(role.keyword().as_bytes());
-    let mut line = Line(out);
-    line.text(nickname.as_bytes());
-    line.key(identity);
-    line.key(onion_key);
-    line.optional(*ipv4, Line::ipv4);
-    line.optional(*ipv6, Line::ipv6);
-    line.text(FLAGS[usize::from(entry.flags.bits())].as_bytes());
-    line.number(b' ', entry.weight);
-    line.text(version.as_str().as_bytes());
-    line.text(policy.as_str().as_bytes());
-    line.optional(family.as_ref(), Line::key);
-    line.number(b' ', *revision);
-    line.optional(entry.idle_since, |line, height| line.number(b' ', height));
-    if let Some(additions) = entry.additions() {
-        line.text(hex::encode(additions).as_bytes());
-    }
-    out.push(b'\n');
+        extension,
+    })
 }
 
-/// Each method appends a separator and a field.
-struct Line<'a>(&'a mut Vec<u8>);
+/// Appends a line to a text. Each method but the first and last appends a space and a field.
+pub(super) struct Line<'a>(&'a mut Vec<u8>);
 
-impl Line<'_> {
+impl<'a> Line<'a> {
     #[inline]
-    fn optional<T>(&mut self, field: Option<T>, write: impl FnOnce(&mut Self, T)) {
+    pub(super) fn start(out: &'a mut Vec<u8>, keyword: &str) -> Self {
+        out.extend_from_slice(keyword.as_bytes());
+        Self(out)
+    }
+
+    #[inline]
+    pub(super) fn optional<T>(&mut self, field: Option<T>, write: impl FnOnce(&mut Self, T)) {
         match field {
             Some(field) => write(self, field),
             None => self.0.extend_from_slice(b" -"),
@@ -62,36 +82,52 @@ impl Line<'_> {
     }
 
     #[inline]
-    fn text(&mut self, text: &[u8]) {
+    pub(super) fn text(&mut self, text: &[u8]) {
         self.0.push(b' ');
         self.0.extend_from_slice(text);
     }
 
     #[inline]
-    fn key(&mut self, key: &PublicKey) {
+    pub(super) fn flags(&mut self, flags: Flags) {
+        self.text(FLAGS[usize::from(flags.bits())].as_bytes());
+    }
+
+    #[inline]
+    pub(super) fn base64(&mut self, bytes: &[u8]) {
         self.0.push(b' ');
-        BASE64.encode_append(key.0, self.0);
+        BASE64.encode_append(bytes, self.0);
     }
 
     #[inline]
-    fn number(&mut self, separator: u8, number: impl itoa::Integer) {
-        self.0.push(separator);
-        self.0
-            .extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
+    pub(super) fn number(&mut self, number: impl itoa::Integer) {
+        self.number_after(b' ', number);
     }
 
     #[inline]
-    fn ipv4(&mut self, address: SocketAddrV4) {
+    pub(super) fn ipv4(&mut self, address: SocketAddrV4) {
         for (separator, octet) in b" ...".iter().zip(address.ip().octets()) {
-            self.number(*separator, octet);
+            self.number_after(*separator, octet);
         }
-        self.number(b':', address.port());
+        self.number_after(b':', address.port());
     }
 
     /// A scope means nothing on another machine, so it has no spelling.
     #[inline]
-    fn ipv6(&mut self, address: SocketAddrV6) {
+    pub(super) fn ipv6(&mut self, address: SocketAddrV6) {
         write!(self.0, " [{}]", address.ip()).expect("writing to memory");
-        self.number(b':', address.port());
+        self.number_after(b':', address.port());
+    }
+
+    #[inline]
+    pub(super) fn end(self, unknown: &str) {
+        self.0.extend_from_slice(unknown.as_bytes());
+        self.0.push(b'\n');
+    }
+
+    #[inline]
+    fn number_after(&mut self, separator: u8, number: impl itoa::Integer) {
+        self.0.push(separator);
+        self.0
+            .extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
     }
 }

@@ -7,11 +7,13 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use clap::Args;
 use lanternway_client::download::Policy;
-use lanternway_client::{Client, Directory, Via};
+use lanternway_client::{AnnexError, Client, Directory, Via};
 use lanternway_files::config;
+use lanternway_format::Document;
 use lanternway_net::{Endpoint, Socks5};
 use serde::Serialize;
 
+use super::annex_beside;
 use super::view::Summary;
 use crate::output::Output;
 
@@ -29,6 +31,9 @@ pub struct Options {
     /// Write the document in use to this file
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
+    /// Also fetch its annex, which has nicknames, and write that beside it as FILE.annex
+    #[arg(long, requires = "out")]
+    annex: bool,
     /// Connect through this SOCKS5 proxy, which also resolves host names: HOST:PORT, or
     /// socks5h://USER:PASSWORD@HOST:PORT
     #[arg(long, value_name = "PROXY")]
@@ -48,8 +53,12 @@ struct Fetched {
 }
 
 pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
-    let refresh = options.client()?.refresh().await?;
+    let client = options.client()?;
+    let refresh = client.refresh().await?;
     refresh.log();
+    options
+        .deliver_annex(&client, &refresh.directory, &mut None)
+        .await?;
     let report = &refresh.report;
     let fetched = Fetched {
         summary: options.deliver(&refresh.directory)?,
@@ -83,7 +92,7 @@ async fn deliver_each(
     options: &Options,
     output: &Output,
 ) -> anyhow::Result<Infallible> {
-    let mut period = None;
+    let (mut period, mut whole) = (None, None);
     loop {
         let directory = client.directory_after(period).await;
         period = Some(directory.period());
@@ -92,6 +101,10 @@ async fn deliver_each(
             // It expired in this very instant.
             Err(_) if directory.document().is_err() => {}
             Err(error) => return Err(error),
+        }
+        match options.deliver_annex(client, &directory, &mut whole).await {
+            Err(error) if error.is::<AnnexError>() => tracing::warn!("{error}"),
+            written => written?,
         }
     }
 }
@@ -109,6 +122,19 @@ impl Options {
                 .policy(Policy::TUNNELLED);
         }
         Ok(builder.build()?)
+    }
+
+    async fn deliver_annex(
+        &self,
+        client: &Client,
+        directory: &Directory,
+        held: &mut Option<Document>,
+    ) -> anyhow::Result<()> {
+        let Some(path) = self.out.as_ref().filter(|_| self.annex) else {
+            return Ok(());
+        };
+        let whole = client.with_annex(directory, held.as_ref()).await?;
+        write_out(&annex_beside(path), &held.insert(whole).annex_text())
     }
 
     fn deliver(&self, directory: &Directory) -> anyhow::Result<Summary> {

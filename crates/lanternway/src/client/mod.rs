@@ -5,12 +5,12 @@ mod show;
 mod verify;
 mod view;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use clap::Subcommand;
 use lanternway_files::config;
-use lanternway_format::{MAX_DOCUMENT_BYTES, UnverifiedDocument};
+use lanternway_format::{MAX_DOCUMENT_BYTES, UnverifiedLean};
 
 use crate::output::Output;
 use crate::signals::until_stopped;
@@ -50,7 +50,12 @@ pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     }
 }
 
-fn read_document(path: &Path) -> anyhow::Result<UnverifiedDocument> {
+/// Where `fetch --annex` puts the annex of a document, and where `show` looks for it.
+fn annex_beside(document: &Path) -> PathBuf {
+    document.with_added_extension("annex")
+}
+
+fn read_document(path: &Path) -> anyhow::Result<UnverifiedLean> {
     let text = config::read_bytes(path, MAX_DOCUMENT_BYTES as u64)?;
-    UnverifiedDocument::parse(&text).with_context(|| path.display().to_string())
+    UnverifiedLean::parse(&text).with_context(|| path.display().to_string())
 }

@@ -6,12 +6,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use clap::Args;
-use lanternway_format::{Nickname, PublicKey, Trust, UnverifiedDocument};
+use lanternway_files::config;
+use lanternway_format::limits::MAX_ANNEX_BYTES;
+use lanternway_format::{Fingerprint, Nickname, Trust, UnverifiedDocument, UnverifiedLean};
 use serde::Serialize;
 use serde_json::{Map, Value};
 
-use super::read_document;
 use super::view::{Header, Row};
+use super::{annex_beside, read_document};
 use crate::output::Output;
 
 #[derive(Args)]
@@ -22,7 +24,7 @@ pub struct Options {
     /// Leave out the lines of relays and caches
     #[arg(long)]
     brief: bool,
-    /// A document
+    /// A document. Nicknames are shown if its annex is beside it, as FILE.annex
     file: PathBuf,
     /// A later document, to show how it differs from the first
     later: Option<PathBuf>,
@@ -62,8 +64,8 @@ struct Entries<'a> {
 
 #[derive(Serialize)]
 struct Changed {
-    nickname: Nickname,
-    id: PublicKey,
+    nickname: Option<Nickname>,
+    id: Fingerprint,
     fields: Changes,
 }
 
@@ -73,6 +75,37 @@ type Changes = BTreeMap<String, Change>;
 struct Change {
     old: Value,
     new: Value,
+}
+
+/// A document, and its annex if that is at hand.
+struct Shown {
+    lean: UnverifiedLean,
+    whole: Option<UnverifiedDocument>,
+}
+
+impl Shown {
+    fn with_any_annex(lean: UnverifiedLean, path: &Path) -> anyhow::Result<Self> {
+        let path = annex_beside(path);
+        let annex = match lean.annex_digest() {
+            None => Some(Vec::new()),
+            Some(_) if path.exists() => Some(config::read_bytes(&path, MAX_ANNEX_BYTES as u64)?),
+            Some(_) => None,
+        };
+        let whole = annex.map(|annex| lean.with_annex(&annex)).transpose();
+        let whole =
+            whole.inspect_err(|error| tracing::warn!("ignoring {}: {error}", path.display()));
+        Ok(Self {
+            lean,
+            whole: whole.unwrap_or_default(),
+        })
+    }
+
+    fn rows(&self, with_annex: bool) -> impl Iterator<Item = Row<'_>> {
+        let whole = self.whole.iter().filter(move |_| with_annex);
+        let mut whole = whole.flat_map(|whole| &whole.unverified_body().entries);
+        let lines = self.lean.unverified_body().entries.iter();
+        lines.map(move |line| Row::new(line, whole.next()))
+    }
 }
 
 pub fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
@@ -89,27 +122,19 @@ pub fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
                 .verify(document.clone())
                 .with_context(|| path.display().to_string())?;
         }
-        anyhow::Ok(document)
+        Shown::with_any_annex(document, path)
     };
     let (document, verified) = (read(&options.file)?, trust.is_some());
     let Some(later) = options.later.as_deref().map(read).transpose()? else {
-        let rows = || {
-            document
-                .unverified_body()
-                .entries
-                .iter()
-                .map(Row::from)
-                .collect()
-        };
         let listing = Listing {
             verified,
-            header: Header::new(&document),
-            entries: (!options.brief).then(rows),
+            header: Header::new(&document.lean),
+            entries: (!options.brief).then(|| document.rows(true).collect()),
         };
         return output.report(&listing, &listing);
     };
     let entries = compare_entries(&document, &later);
-    let [old, new] = Header::pair(&document, &later);
+    let [old, new] = Header::pair(&document.lean, &later.lean);
     let difference = Difference {
         verified,
         header: changes(&old, &new),
@@ -123,29 +148,22 @@ pub fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
     output.report(&difference, &difference)
 }
 
-fn compare_entries<'a>(old: &'a UnverifiedDocument, new: &'a UnverifiedDocument) -> Entries<'a> {
-    let (old, new) = (old.unverified_body(), new.unverified_body());
+fn compare_entries<'a>(old: &'a Shown, new: &'a Shown) -> Entries<'a> {
+    let with_annex = old.whole.is_some() && new.whole.is_some();
+    let mut gone: BTreeMap<_, _> = old.rows(with_annex).map(|row| (row.id, row)).collect();
     let mut entries = Entries::default();
-    for entry in &new.entries {
-        let row = Row::from(entry);
-        match old.entry(&row.id) {
+    for row in new.rows(with_annex) {
+        match gone.remove(&row.id) {
             None => entries.added.push(row),
-            Some(before) if before == entry => {}
-            Some(before) => {
-                let fields = changes(&Row::from(before), &row);
-                entries.changed.push(Changed {
-                    nickname: row.nickname,
-                    id: row.id,
-                    fields,
-                });
-            }
+            Some(before) if before == row => {}
+            Some(before) => entries.changed.push(Changed {
+                nickname: row.nickname,
+                id: row.id,
+                fields: changes(&before, &row),
+            }),
         }
     }
-    let gone = old
-        .entries
-        .iter()
-        .filter(|entry| new.entry(&entry.profile.identity).is_none());
-    entries.removed = gone.map(Row::from).collect();
+    entries.removed = gone.into_values().collect();
     entries
 }
 
@@ -240,6 +258,7 @@ impl fmt::Display for Difference<'_> {
                     .iter()
                     .map(|(name, change)| format!("{name} {change}"))
                     .collect();
+                let nickname = nickname.as_ref().map_or("-", Nickname::as_str);
                 write!(f, "\n~ {nickname:25} {id} {}", fields.join("; "))
             },
         )

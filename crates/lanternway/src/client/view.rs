@@ -5,8 +5,8 @@ use std::fmt;
 use std::net::{SocketAddrV4, SocketAddrV6};
 
 use lanternway_format::{
-    Digest, Document, Entry, ExitPolicy, KeyRecord, Nickname, Period, PositionWeights, PublicKey,
-    Role, Seat, UnverifiedDocument, Word,
+    Contact, Digest, Entry, ExitPolicy, Fingerprint, KeyRecord, LeanDocument, LeanEntry, Nickname,
+    Period, PositionWeights, PublicKey, Role, Seat, Standing, UnverifiedLean, Word,
 };
 use serde::Serialize;
 
@@ -44,12 +44,13 @@ pub struct Header<'a> {
     flags: BTreeMap<&'static str, usize>,
 }
 
-/// A relay or a cache.
-#[derive(Serialize)]
+/// A relay or a cache. Without the annex, the fields that only it has are null.
+#[derive(PartialEq, Serialize)]
 pub struct Row<'a> {
     role: Role,
-    pub nickname: Nickname,
-    pub id: PublicKey,
+    pub nickname: Option<Nickname>,
+    pub id: Fingerprint,
+    identity: Option<PublicKey>,
     onion_key: PublicKey,
     ipv4: Option<SocketAddrV4>,
     ipv6: Option<SocketAddrV6>,
@@ -57,13 +58,17 @@ pub struct Row<'a> {
     weight: u32,
     version: &'a Word,
     policy: &'a ExitPolicy,
-    family: Option<PublicKey>,
-    revision: u32,
+    family: Option<Fingerprint>,
+    family_key: Option<PublicKey>,
+    revision: Option<u32>,
+    standing: Option<Standing>,
+    contact: Option<&'a Contact>,
+    listed_since: Option<u64>,
     idle_since: Option<u64>,
 }
 
 impl Summary {
-    pub fn new(document: &Document, stale: bool) -> Self {
+    pub fn new(document: &LeanDocument, stale: bool) -> Self {
         Self {
             period: document.period(),
             digest: document.digest(),
@@ -76,7 +81,7 @@ impl Summary {
 }
 
 impl<'a> Header<'a> {
-    pub fn new(document: &'a UnverifiedDocument) -> Self {
+    pub fn new(document: &'a UnverifiedLean) -> Self {
         let body = document.unverified_body();
         let mut flags = BTreeMap::new();
         for name in body.relays().flat_map(|relay| relay.flags.names()) {
@@ -118,7 +123,7 @@ impl<'a> Header<'a> {
     }
 
     /// The headers of two documents, less the signing keys that they share.
-    pub fn pair(old: &'a UnverifiedDocument, new: &'a UnverifiedDocument) -> [Self; 2] {
+    pub fn pair(old: &'a UnverifiedLean, new: &'a UnverifiedLean) -> [Self; 2] {
         let [mut old, mut new] = [old, new].map(Self::new);
         let before = old.signing_keys.clone();
         old.signing_keys
@@ -136,23 +141,28 @@ fn signing_key(key: &KeyRecord) -> String {
     }
 }
 
-impl<'a> From<&'a Entry> for Row<'a> {
-    fn from(entry: &'a Entry) -> Self {
-        let profile = &entry.profile;
+impl<'a> Row<'a> {
+    pub fn new(line: &'a LeanEntry, whole: Option<&'a Entry>) -> Self {
+        let profile = whole.map(|entry| &entry.profile);
         Self {
-            role: profile.role,
-            nickname: profile.nickname,
-            id: profile.identity,
-            onion_key: profile.onion_key,
-            ipv4: profile.ipv4,
-            ipv6: profile.ipv6,
-            flags: entry.flags.names().collect(),
-            weight: entry.weight,
-            version: &profile.version,
-            policy: &profile.policy,
-            family: profile.family,
-            revision: profile.revision,
-            idle_since: entry.idle_since,
+            role: line.role,
+            nickname: profile.map(|profile| profile.nickname),
+            id: line.id,
+            identity: profile.map(|profile| profile.identity),
+            onion_key: line.onion_key,
+            ipv4: line.ipv4,
+            ipv6: line.ipv6,
+            flags: line.flags.names().collect(),
+            weight: line.weight,
+            version: &line.version,
+            policy: &line.policy,
+            family: line.family,
+            family_key: profile.and_then(|profile| profile.family),
+            revision: profile.map(|profile| profile.revision),
+            standing: profile.map(|profile| profile.standing),
+            contact: profile.and_then(|profile| profile.contact.as_ref()),
+            listed_since: whole.map(|entry| entry.listed_since),
+            idle_since: whole.and_then(|entry| entry.idle_since),
         }
     }
 }
@@ -176,12 +186,8 @@ impl fmt::Display for Summary {
 
 impl fmt::Display for Row<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self {
-            nickname,
-            id,
-            weight,
-            ..
-        } = self;
+        let Self { id, weight, .. } = self;
+        let nickname = self.nickname.as_ref().map_or("-", Nickname::as_str);
         let address = self
             .ipv4
             .map(|v4| v4.to_string())

@@ -21,6 +21,7 @@ use lanternway_authority::monitoring::{
 use lanternway_files::config;
 use lanternway_format::{
     Committee, Document, MAX_DOCUMENT_BYTES, Network, Period, Trust, UnverifiedDocument,
+    UnverifiedLean,
 };
 use lanternway_net::wire::{BEFORE_PREFIX, NOW_QUERY};
 use lanternway_net::{
@@ -39,6 +40,7 @@ const HEAD_TIMEOUT: Duration = Duration::from_secs(10);
 const BODY_TIMEOUT: Duration = Duration::from_secs(120);
 const BUSY_PAUSE: Duration = Duration::from_millis(100);
 
+const ANNEX: &str = "annex";
 const DOCUMENT: &str = "txt";
 const EVIDENCE: &str = "evidence";
 
@@ -238,8 +240,28 @@ impl Source<'_> {
 
     pub async fn document_if_held(&self, period: Period) -> anyhow::Result<Option<Document>> {
         let path = wire::document_path(period.0);
-        let check = |text: &[u8]| self.verify(UnverifiedDocument::parse(text)?, period);
-        self.first_good(period, DOCUMENT, &path, check).await
+        let check = |text: &[u8]| {
+            let lean = UnverifiedLean::parse(text)?;
+            ensure!(
+                lean.period() == period,
+                "it is for period {}",
+                lean.period()
+            );
+            Ok(Trust::new(self.network.clone()).verify(lean)?)
+        };
+        let Some(lean) = self.first_good(period, DOCUMENT, &path, check).await? else {
+            return Ok(None);
+        };
+        let join = |annex: &[u8]| self.verify(lean.with_annex(annex)?, period);
+        if lean.annex_digest().is_none() {
+            return join(&[]).map(Some);
+        }
+        let whole = self
+            .first_good(period, ANNEX, &wire::annex_path(period.0), join)
+            .await?;
+        whole
+            .with_context(|| format!("the annex of period {period} is not to be had"))
+            .map(Some)
     }
 
     /// The document of the period that `child` names as its parent's, if there is one to be had.
@@ -322,6 +344,7 @@ impl Source<'_> {
         );
         let document = Trust::new(self.network.clone()).verify(document)?;
         self.save(period, DOCUMENT, document.text())?;
+        self.save(period, ANNEX, &document.annex_text())?;
         Ok(document)
     }
 

@@ -11,7 +11,7 @@ use lanternway_files::config::{self, FileError};
 use lanternway_files::founding;
 use lanternway_files::keyring::{Keyring, handover_text, read_handover};
 use lanternway_format::{
-    Handover, MAX_DOCUMENT_BYTES, Period, Timestamp, Trust, UnverifiedDocument, Word,
+    Handover, MAX_DOCUMENT_BYTES, Period, Timestamp, Trust, UnverifiedLean, Word,
 };
 use serde_json::json;
 
@@ -180,12 +180,12 @@ impl Current {
 
     pub(super) fn load_with_document(
         &self,
-    ) -> anyhow::Result<(Trust, lanternway_format::Document)> {
+    ) -> anyhow::Result<(Trust, lanternway_format::LeanDocument)> {
         let mut trust = Trust::new(lanternway_files::read_network(&self.network)?);
         let text = config::read_bytes(&self.document, MAX_DOCUMENT_BYTES as u64)?;
         let name = || self.document.display().to_string();
         let document = trust
-            .verify(UnverifiedDocument::parse(&text).with_context(name)?)
+            .verify(UnverifiedLean::parse(&text).with_context(name)?)
             .with_context(name)?;
         trust.learn(&document);
         Ok((trust, document))

@@ -10,7 +10,7 @@ use clap::Subcommand;
 use lanternway_files::config::{self, FileError};
 use lanternway_files::keyring::Keyring;
 use lanternway_files::merge_order;
-use lanternway_format::{Document, MergeOrder, Period, Timestamp, Trust};
+use lanternway_format::{LeanDocument, MergeOrder, Period, Timestamp, Trust};
 use lanternway_merge::{Merges, is_pending, plan_after};
 use serde_json::json;
 
@@ -104,7 +104,7 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     describe(&trust, &order, &path, output)
 }
 
-fn draft(trust: &Trust, document: &Document, version: u32) -> MergeOrder {
+fn draft(trust: &Trust, document: &LeanDocument, version: u32) -> MergeOrder {
     let schedule = trust.network().schedule();
     MergeOrder {
         version,
@@ -146,7 +146,7 @@ fn combine(trust: &Trust, paths: &[PathBuf]) -> anyhow::Result<MergeOrder> {
 }
 
 /// Refuses an order that an authority would pass over.
-fn check_usable(trust: &Trust, document: &Document, order: &MergeOrder) -> anyhow::Result<()> {
+fn check_usable(trust: &Trust, document: &LeanDocument, order: &MergeOrder) -> anyhow::Result<()> {
     let merges = Merges::default();
     ensure!(
         merges.can_run(order.version),
@@ -155,7 +155,10 @@ fn check_usable(trust: &Trust, document: &Document, order: &MergeOrder) -> anyho
         merges.versions()
     );
     ensure!(
-        is_pending(order, &plan_after(Some(document.body()))),
+        is_pending(
+            order,
+            &plan_after(Some(&document.body().with_entries(Vec::new())))
+        ),
         "this order, or a later one, has been carried out already"
     );
     ensure!(

@@ -34,6 +34,10 @@ fn explain(relay: &str, flags: Flags, edit_parent: impl FnOnce(&mut Body)) -> Va
     save("network.toml", net.network.file().to_toml().as_bytes());
     for document in [&parent, &child] {
         save(&format!("{}.txt", document.period()), document.text());
+        save(
+            &format!("{}.annex", document.period()),
+            &document.annex_text(),
+        );
     }
     let name = format!("{}.evidence", child.period());
     save(&name, &binary::seal(&evidence));

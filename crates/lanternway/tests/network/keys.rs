@@ -64,7 +64,7 @@ fn operators_found_a_network_with_three_commands_each() {
         .unwrap()
     });
 
-    let id = succeed(dir, &format!("{} --once", relay_command("relay")))["id"]
+    let id = succeed(dir, &format!("{} --once", relay_command("relay")))["identity"]
         .as_str()
         .unwrap()
         .parse()

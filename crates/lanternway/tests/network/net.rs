@@ -101,7 +101,7 @@ impl Net {
             &format!("{} --once {options}", relay_command(name)),
         );
         (
-            receipt["id"].as_str().unwrap().parse().unwrap(),
+            receipt["identity"].as_str().unwrap().parse().unwrap(),
             Period(receipt["listed_from"].as_u64().unwrap()),
         )
     }
@@ -171,10 +171,9 @@ fn await_document_from(
 /// What the server has for this period, verified from the network file alone.
 pub fn document(network: &Network, url: &str, period: Period) -> Option<Document> {
     let reply = request(url, http::get(&format!("/v1/document/{period}")))?;
-    let parse = || UnverifiedDocument::parse(reply.body()).unwrap();
-    reply
-        .status()
-        .is_success()
+    let annex = request(url, http::get(&format!("/v1/annex/{period}")))?;
+    let parse = || UnverifiedDocument::parse(reply.body(), annex.body()).unwrap();
+    (reply.status().is_success() && annex.status().is_success())
         .then(|| Trust::new(network.clone()).verify(parse()).unwrap())
 }
 

@@ -44,7 +44,7 @@ fn an_upload_reaches_a_client_through_a_cache() {
         String::from_utf8(file)
             .unwrap()
             .lines()
-            .any(|line| line.starts_with("relay ") && line.contains(&relay.to_string()))
+            .any(|line| line.starts_with("relay ") && line.contains(&relay.id().to_string()))
     );
     succeed(net.dir(), "verify --network network.toml list");
 

@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex};
 
+use bytes::Bytes;
 use lanternway_files::config::FileError;
 use lanternway_format::{Document, Network, Period, Schedule, Trust};
 use tokio::sync::{oneshot, watch};
@@ -126,7 +127,7 @@ impl Archive {
             return Ok(false);
         }
         let written = if later < DOCUMENTS_IN_MEMORY {
-            write(&self.publish(document, parent).bytes)
+            write(&self.publish(document, parent))
         } else {
             // An old document is served from the disk, so it must be there first.
             write(&lanternway_codec::encode(None, &document))?;
@@ -201,7 +202,8 @@ impl Archive {
             .in_use(current)
             .filter(|in_use| held < *in_use)
             .or_else(after)?;
-        Some(index.item(held, target))
+        let form = index.base(held).map_or(Form::Snapshot, Form::DeltaFrom);
+        Some(Item { target, form })
     }
 
     /// The newest document, if it is later than `held`.
@@ -211,7 +213,10 @@ impl Archive {
             .recent
             .last_key_value()
             .filter(|(newest, _)| held < **newest)?;
-        Some(index.item(held, newest))
+        Some(Item {
+            target: newest,
+            form: Form::WholeFrom(index.base(held)),
+        })
     }
 
     /// The parent of `child` as a delta from it, if both are held.
@@ -221,7 +226,20 @@ impl Archive {
             .parents
             .get(&child)
             .filter(|parent| index.parents.contains_key(parent))?;
-        Some(index.item(child, *parent))
+        Some(Item {
+            target: *parent,
+            form: Form::WholeFrom(Some(child)),
+        })
+    }
+
+    /// The annex of a document that is in memory, for one who holds that of `held`.
+    pub(crate) fn annex(&self, target: Period, held: Period) -> Option<Item> {
+        let index = self.shared.index();
+        let form = Form::AnnexFrom(index.base(held));
+        index
+            .recent
+            .contains_key(&target)
+            .then_some(Item { target, form })
     }
 
     /// The latest of the newest `depth` documents whose parent should be held, and isn't.
@@ -287,8 +305,8 @@ impl Archive {
         self.jobs.send(job).expect("the worker doesn't panic");
     }
 
-    /// Starts serving a document from memory, and returns its snapshot.
-    fn publish(&self, document: Document, parent: Period) -> Arc<Finished> {
+    /// Starts serving a document from memory, and returns its snapshot with its annex.
+    fn publish(&self, document: Document, parent: Period) -> Bytes {
         let target = document.period();
         let snapshot = Item {
             target,
@@ -297,7 +315,7 @@ impl Archive {
         let previous = self.newest_period().filter(|newest| *newest < target);
         let step = previous.map(|base| Item {
             target,
-            form: Form::DeltaFrom(base),
+            form: Form::WholeFrom(Some(base)),
         });
         let mut index = self.shared.index();
         index.parents.insert(target, parent);
@@ -313,12 +331,11 @@ impl Archive {
         if let Some(step) = step {
             self.shared.build(step);
         }
-        let finished = Finished::new(target, lanternway_codec::encode(None, &document).into());
-        self.shared
-            .index()
-            .replies
-            .finish(snapshot, Some(finished.clone()));
-        finished
+        let whole = Bytes::from(lanternway_codec::encode(None, &document));
+        let lean = lanternway_codec::lean_part(&whole).ok();
+        let finished = lean.map(|lean| Finished::new(target, Bytes::copy_from_slice(lean)));
+        self.shared.index().replies.finish(snapshot, finished);
+        whole
     }
 
     fn tidy(&self) {

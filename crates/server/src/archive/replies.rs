@@ -21,9 +21,14 @@ pub(crate) struct Item {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Form {
+    /// This and the next are for clients, and leave out the annex.
     Snapshot,
     DeltaFrom(Period),
+    /// For servers: a delta with its annex, or from no base a snapshot.
+    WholeFrom(Option<Period>),
+    AnnexFrom(Option<Period>),
     Text,
+    AnnexText,
 }
 
 /// A body, with the headers that depend on it alone.
@@ -86,9 +91,10 @@ impl Item {
     /// Smaller for the items that more clients want.
     fn rarity(self) -> u64 {
         match self.form {
-            Form::Snapshot | Form::Text => 1,
-            Form::DeltaFrom(base) if base < self.target => self.target.0 - base.0,
-            Form::DeltaFrom(_) => u64::MAX,
+            Form::DeltaFrom(base) | Form::WholeFrom(Some(base)) | Form::AnnexFrom(Some(base)) => {
+                self.target.0.checked_sub(base.0).unwrap_or(u64::MAX)
+            }
+            _ => 1,
         }
     }
 }

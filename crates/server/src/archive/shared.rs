@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use lanternway_format::{Document, Period, Timestamp, Trust, UnverifiedDocument};
+use lanternway_codec::{decode_lean, encode, encode_annex, encode_lean, lean_part};
+use lanternway_format::{Document, Period, Timestamp, Trust, UnverifiedDocument, UnverifiedLean};
 use tokio::sync::watch;
 
 use super::disk::Disk;
@@ -71,26 +72,44 @@ impl Shared {
             ..
         } = &mut *index;
         replies.retain(|Item { target, form }| match form {
-            Form::DeltaFrom(child) if target < child => parents.contains_key(&target),
-            Form::Text => recent.contains_key(&target),
+            Form::WholeFrom(Some(child)) if target < child => parents.contains_key(&target),
+            Form::Text | Form::AnnexText | Form::AnnexFrom(_) => recent.contains_key(&target),
             _ => Some(target) == in_use || Some(target) > in_use && recent.contains_key(&target),
         });
     }
 
     pub(super) fn build(&self, item: Item) {
         let read = |period| self.read(period).ok().flatten();
+        let body = |base: Option<Period>| match base {
+            Some(base) => Some(Some(read(base)?.unverified_body().clone())),
+            None => Some(None),
+        };
         let bytes = || {
             let target = read(item.target)?;
             Some(match item.form {
                 Form::Text => target.text().clone(),
-                Form::Snapshot => lanternway_codec::encode(None, &target).into(),
-                Form::DeltaFrom(base) => {
-                    lanternway_codec::encode(Some(read(base)?.unverified_body()), &target).into()
-                }
+                Form::AnnexText => target.annex_text().into(),
+                Form::Snapshot => encode_lean(None, &target).into(),
+                Form::DeltaFrom(base) => encode_lean(Some(&self.read_lean(base)?), &target).into(),
+                Form::WholeFrom(base) => encode(body(base)?.as_deref(), &target).into(),
+                Form::AnnexFrom(base) => encode_annex(body(base)?.as_deref(), &target).into(),
             })
         };
         let finished = bytes().map(|bytes| Finished::new(item.target, bytes));
         self.index().replies.finish(item, finished);
+    }
+
+    /// As [`read`](Self::read), in a fraction of the time.
+    fn read_lean(&self, period: Period) -> Option<UnverifiedLean> {
+        let stored = || {
+            let snapshot = self.disk.read(period).ok()?;
+            let document = decode_lean(None, lean_part(&snapshot).ok()?).ok()?;
+            (document.period() == period).then_some(document)
+        };
+        let is_in_memory = self.index().recent.contains_key(&period);
+        // Reading it whole also finds out what is wrong with a file, and sets it aside.
+        let whole = || Some(UnverifiedLean::clone(&*self.read(period).ok()??));
+        (!is_in_memory).then(stored).flatten().or_else(whole)
     }
 
     pub(super) fn read(&self, period: Period) -> Result<Option<UnverifiedDocument>, ArchiveError> {
@@ -156,12 +175,8 @@ impl Index {
             .map(|(period, _)| *period)
     }
 
-    pub(super) fn item(&self, held: Period, target: Period) -> Item {
-        let form = if self.parents.contains_key(&held) {
-            Form::DeltaFrom(held)
-        } else {
-            Form::Snapshot
-        };
-        Item { target, form }
+    /// The period, if a delta can be made from it.
+    pub(super) fn base(&self, held: Period) -> Option<Period> {
+        self.parents.contains_key(&held).then_some(held)
     }
 }

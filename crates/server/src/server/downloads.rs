@@ -43,7 +43,9 @@ pub(super) struct Downloads {
 pub(super) enum Download {
     TextInUse,
     Text(Period),
+    AnnexText(Period),
     Update(Period),
+    AnnexUpdate { target: Period, held: Period },
     Next { held: Period, wait: bool },
     Before(Period),
     NoPeriod,
@@ -64,6 +66,13 @@ impl Download {
                 held,
                 wait: uri.query() != Some(NOW_QUERY),
             }),
+            wire::ANNEX_PREFIX => period.map(Self::AnnexText),
+            _ if let Some(target) = prefix.strip_prefix(wire::ANNEX_UPDATE_PREFIX) => {
+                let target = target.trim_end_matches('/').parse().ok().map(Period);
+                target
+                    .zip(period)
+                    .map(|(target, held)| Self::AnnexUpdate { target, held })
+            }
             BEFORE_PREFIX => period.map(Self::Before),
             _ if prefix.strip_suffix('/') == Some(wire::DOCUMENT_PATH) => period.map(Self::Text),
             _ => return None,
@@ -121,11 +130,24 @@ impl Downloads {
                     return self.refuse(StatusCode::NOT_FOUND, "no document is in use yet");
                 };
                 match schedule.check_usable(period, now) {
-                    Ok(()) => self.text(period, self.while_in_use(period), request).await,
+                    Ok(()) => {
+                        self.text(period, Form::Text, self.while_in_use(period), request)
+                            .await
+                    }
                     Err(expired) => self.refuse(StatusCode::NOT_FOUND, &expired.to_string()),
                 }
             }
-            Download::Text(period) => self.text(period, FOR_EVER, request).await,
+            Download::Text(period) => self.text(period, Form::Text, FOR_EVER, request).await,
+            Download::AnnexText(period) => {
+                self.text(period, Form::AnnexText, FOR_EVER, request).await
+            }
+            Download::AnnexUpdate { target, held } => match self.archive.annex(target, held) {
+                Some(item) => self.send(item, FOR_EVER, request).await,
+                None => self.refuse(
+                    StatusCode::NOT_FOUND,
+                    "only the annexes of the newest two documents are sent as deltas",
+                ),
+            },
         }
     }
 
@@ -169,12 +191,13 @@ impl Downloads {
     async fn text(
         &self,
         period: Period,
+        form: Form,
         lifetime: HeaderValue,
         request: &Parts,
     ) -> Response<Paced> {
         let item = Item {
             target: period,
-            form: Form::Text,
+            form,
         };
         if self.archive.is_in_memory(period) {
             return self.send(item, lifetime, request).await;
@@ -188,7 +211,11 @@ impl Downloads {
             return self.shed("busy", false);
         };
         let load = move |archive: &Archive| {
-            let text = archive.load(period).ok()??.text().clone();
+            let document = archive.load(period).ok()??;
+            let text = match form {
+                Form::AnnexText => document.annex_text().into(),
+                _ => document.text().clone(),
+            };
             Some(Finished::new(
                 period,
                 Bytes::from_owner(OldText {
@@ -239,7 +266,7 @@ impl Downloads {
         };
         let bytes = finished.bytes.slice(range.clone().unwrap_or(0..total));
         // A client that is sent a delta holds a list, and with it every cache's address.
-        let is_cold = item.form == Form::Snapshot;
+        let is_cold = matches!(item.form, Form::Snapshot | Form::WholeFrom(None));
         let sent_bytes = if request.method == Method::HEAD {
             0
         } else {
@@ -285,9 +312,13 @@ impl Downloads {
             None => {}
         }
         match item.form {
-            Form::Snapshot => self.metrics.snapshots.inc(),
-            Form::DeltaFrom(_) => self.metrics.deltas.inc(),
-            Form::Text => {
+            Form::Snapshot | Form::WholeFrom(None) | Form::AnnexFrom(None) => {
+                self.metrics.snapshots.inc()
+            }
+            Form::DeltaFrom(_) | Form::WholeFrom(_) | Form::AnnexFrom(_) => {
+                self.metrics.deltas.inc()
+            }
+            Form::Text | Form::AnnexText => {
                 self.metrics.texts.inc();
                 headers.insert(CONTENT_TYPE, PLAIN_TEXT);
             }

@@ -186,5 +186,10 @@ fn a_folder_of_format_1_opens() {
     let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/archive-1");
     let archive = Archive::open(fixture.as_ref(), &network().network).unwrap();
     assert_eq!(archive.periods(), [1, 2].map(Period));
-    assert_eq!(archive.newest(), chain(&network(), 1..=2, relays(3)).pop());
+    let (stored, same) = (
+        archive.newest().unwrap(),
+        &chain(&network(), 2..=2, relays(3))[0],
+    );
+    assert!(stored.digest().to_string().starts_with("8c6b8f5eb276ffa3"));
+    assert_eq!(stored.body().entries, same.body().entries);
 }

@@ -157,7 +157,13 @@ pub fn assert_rebuilds(reply: &Response<Bytes>, base: Option<&Document>, target:
         lanternway_codec::peek(reply.body()).unwrap().base,
         base.map(|base| base.period())
     );
-    let rebuilt = lanternway_codec::decode(base.map(|base| &**base.body()), reply.body()).unwrap();
+    let (lean, annex) = reply
+        .body()
+        .split_at(lanternway_codec::lean_part(reply.body()).unwrap().len());
+    let rebuilt = lanternway_codec::decode_lean(base.map(|base| &***base), lean).unwrap();
+    if !annex.is_empty() {
+        lanternway_codec::decode_annex(&rebuilt, base.map(|base| &**base.body()), annex).unwrap();
+    }
     assert_eq!(rebuilt.text(), target.text());
 }
 

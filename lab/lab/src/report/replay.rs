@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lanternway_format::{Entry, UnverifiedDocument};
+use lanternway_format::{Digest, Entry, UnverifiedLean};
 use lanternway_merge::round_weight;
 use serde::Serialize;
 
@@ -47,10 +47,13 @@ pub fn compare(history: &History) -> anyhow::Result<Vec<Comparison>> {
             }
             _ => None,
         });
-        let text = digest
-            .map(|digest| std::fs::read(history.dir.join("bodies").join(digest.to_string())))
-            .transpose()?;
-        let document = text.as_deref().map(UnverifiedDocument::parse).transpose()?;
+        let read =
+            |digest: Digest| std::fs::read(history.dir.join("bodies").join(digest.to_string()));
+        let whole = |digest| {
+            let lean = UnverifiedLean::parse(&read(digest)?)?;
+            anyhow::Ok(lean.with_annex(&read(lean.annex_digest().unwrap_or_default())?)?)
+        };
+        let document = digest.map(whole).transpose()?;
         let usable = document
             .iter()
             .flat_map(|document| document.unverified_body().relays())

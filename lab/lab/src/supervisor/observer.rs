@@ -5,7 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternway_format::{Digest, MAX_DOCUMENT_BYTES, Period, Timestamp, UnverifiedDocument};
+use lanternway_codec::{decode_lean, encode_lean, lean_part};
+use lanternway_format::{
+    Digest, MAX_DOCUMENT_BYTES, Period, Timestamp, UnverifiedDocument, UnverifiedLean,
+};
 use lanternway_net::http::{self, StatusCode};
 use lanternway_net::{Endpoint, Tcp, wire};
 use tokio::task::block_in_place;
@@ -32,6 +35,8 @@ pub struct Observer {
 struct Seen {
     period: Period,
     text: Option<Bytes>,
+    /// With its annex, where bodies are kept.
+    whole: Option<UnverifiedDocument>,
 }
 
 impl Observer {
@@ -49,6 +54,7 @@ impl Observer {
         let mut newest = Seen {
             period: first,
             text: None,
+            whole: None,
         };
         // Also in the warm-up, and after the last round while clients may still be asking.
         for period in (first.0 + 1..).map(Period) {
@@ -68,8 +74,9 @@ impl Observer {
 
     async fn watch(&self, period: Period, newest: &mut Seen) -> anyhow::Result<()> {
         let (schedule, path) = (self.stage.schedule(), wire::document_path(period.0));
+        let mut update = None;
         let (mut time, mut text) = loop {
-            match self.wait_for(period, newest).await {
+            match self.wait_for(period, newest, &mut update).await {
                 Ok(Some(reply)) => break reply,
                 _ => sleep(RETRY).await,
             }
@@ -79,10 +86,19 @@ impl Observer {
             Seen {
                 period,
                 text: Some(text.clone()),
+                whole: None,
             },
-        )
-        .period;
+        );
         self.record(time, period, &text)?;
+        if let Some(bodies) = &self.bodies {
+            let rebuild = || lanternway_codec::apply(before.whole.as_ref()?, &update?).ok();
+            newest.whole = match block_in_place(rebuild) {
+                None => self.with_annex(period, &text).await.ok(),
+                rebuilt => rebuilt,
+            };
+            let keep = |whole: &UnverifiedDocument| bodies.annex(period, &whole.annex_text());
+            block_in_place(|| newest.whole.iter().try_for_each(keep))?;
+        }
         // The last look is long after the top, to keep out of the clients' way.
         for again in [
             schedule.deadline(period),
@@ -101,7 +117,7 @@ impl Observer {
                     .filter(|line| line.starts_with(b"relay "))
                     .count();
                 let (delta_bytes, snapshot_bytes) =
-                    (self.size_from(before.0).await, self.size_from(0).await);
+                    block_in_place(|| sizes(before.text.as_deref(), &text));
                 self.recorder.record(Event::Sizes {
                     period,
                     relays,
@@ -118,6 +134,7 @@ impl Observer {
         &self,
         period: Period,
         newest: &Seen,
+        update: &mut Option<Bytes>,
     ) -> anyhow::Result<Option<(Timestamp, Bytes)>> {
         let path = wire::document_path(period.0);
         let next = http::send(
@@ -132,7 +149,7 @@ impl Observer {
             // The reply names only the newest document, which may already be a later one.
             return self.get(&path).await;
         }
-        let update = reply.into_body().collect(wire::MAX_UPDATE_BYTES).await?;
+        let update = update.insert(reply.into_body().collect(wire::MAX_UPDATE_BYTES).await?);
         let patience = if newest.text.is_some() {
             LONGEST_WAIT
         } else {
@@ -145,12 +162,13 @@ impl Observer {
             let base = newest
                 .text
                 .as_deref()
-                .map(UnverifiedDocument::parse)
+                .map(UnverifiedLean::parse)
                 .transpose()?;
-            let base = base.as_ref().map(|base| &**base.unverified_body());
             Ok(Some((
                 time,
-                lanternway_codec::decode(base, &update)?.text().clone(),
+                decode_lean(base.as_ref(), lean_part(update)?)?
+                    .text()
+                    .clone(),
             )))
         })
     }
@@ -208,10 +226,22 @@ impl Observer {
         }
     }
 
-    async fn size_from(&self, held: u64) -> Option<usize> {
-        let reply = http::send(&Tcp, &self.server, http::get(&wire::next_path(held)))
-            .await
-            .ok()?;
-        (reply.status() == StatusCode::OK).then_some(reply.body().remaining_bytes()? as usize)
+    async fn with_annex(&self, period: Period, text: &[u8]) -> anyhow::Result<UnverifiedDocument> {
+        let reply = timeout(
+            self.stage.schedule().length / 4,
+            self.get(&wire::annex_path(period.0)),
+        )
+        .await??;
+        let annex = reply.map(|(_, annex)| annex).unwrap_or_default();
+        Ok(block_in_place(|| UnverifiedDocument::parse(text, &annex))?)
     }
+}
+
+/// The bytes that a client is sent with the document before, and with none. They are encoded here,
+/// as a server does it, since a client is sent the snapshot only once its period has begun.
+fn sizes(before: Option<&[u8]>, text: &[u8]) -> (Option<usize>, Option<usize>) {
+    let parse = |text| UnverifiedLean::parse(text).ok();
+    let (base, document) = (before.and_then(parse), parse(text));
+    let size = |base| Some(encode_lean(base, document.as_ref()?).len());
+    (base.as_ref().and_then(|base| size(Some(base))), size(None))
 }

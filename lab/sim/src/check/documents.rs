@@ -91,8 +91,8 @@ impl Documents {
             ClientAccepts,
             "host {host} publishes with the signatures of {seats:?}"
         );
-        let verified =
-            UnverifiedDocument::parse(document.text()).map(|parsed| self.client.verify(parsed));
+        let verified = lanternway_format::UnverifiedLean::parse(document.text())
+            .map(|parsed| self.client.verify(parsed));
         ensure!(
             matches!(verified, Ok(Ok(_))),
             ClientAccepts,

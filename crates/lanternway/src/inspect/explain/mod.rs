@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use lanternway_authority::monitoring::{
     ASSESSMENT_PREFIX, Assessment, Explanation, Merged, search,
 };
-use lanternway_format::{Member, PublicKey, Word};
+use lanternway_format::{Fingerprint, Member, PublicKey, Word};
 use lanternway_net::Endpoint;
 use serde::Serialize;
 
@@ -80,6 +80,12 @@ fn identify(merged: &Merged, query: &str) -> anyhow::Result<PublicKey> {
     if let Ok(identity) = query.parse() {
         return Ok(identity);
     }
+    if let Ok(Fingerprint(id)) = query.parse() {
+        // An unlisted relay's key is unknown, and any key with its id stands for it.
+        let padded = PublicKey(std::array::from_fn(|at| id.get(at).copied().unwrap_or(0)));
+        let listed = merged.document.body().entry(&padded);
+        return Ok(listed.map_or(padded, |entry| entry.profile.identity));
+    }
     let lists = [Some(&merged.document), merged.parent.as_ref()]
         .into_iter()
         .flatten();
@@ -87,7 +93,7 @@ fn identify(merged: &Merged, query: &str) -> anyhow::Result<PublicKey> {
     let period = merged.document.period();
     let mut found = found.find(|found| !found.is_empty()).with_context(|| {
         format!(
-            "nothing in period {period} matches `{}`; name an unlisted relay by its identity key",
+            "nothing in period {period} matches `{}`; name an unlisted relay by its id",
             printable(query)
         )
     })?;
@@ -97,10 +103,9 @@ fn identify(merged: &Merged, query: &str) -> anyhow::Result<PublicKey> {
         return Ok(only.profile.identity);
     }
     let shown = found.iter().take(MAX_CANDIDATES_SHOWN);
-    let shown =
-        shown.map(|(_, entry)| format!("{} ({})", entry.profile.identity, entry.profile.nickname));
+    let shown = shown.map(|(_, entry)| format!("{} ({})", entry.id(), entry.profile.nickname));
     bail!(
-        "{} entries match `{query}`; give one's identity key: {}",
+        "{} entries match `{query}`; give one's id: {}",
         found.len(),
         joined(shown)
     )

@@ -38,6 +38,14 @@ fn with_file(file: &Path, bytes: &[u8], check: impl FnOnce()) {
     fs::write(file, original).unwrap();
 }
 
+/// Runs `check` while the file holds another document, and its annex is beside it.
+fn with_document(file: &Path, document: &UnverifiedDocument, check: impl FnOnce()) {
+    let annex = file.with_extension("annex");
+    with_file(file, document.text(), || {
+        with_file(&annex, &document.annex_text(), check)
+    });
+}
+
 /// A document with nine votes that lists an uploaded relay.
 fn listing(net: &Net) -> Document {
     let (relay, _) = net.upload_once("relay", "");
@@ -78,14 +86,10 @@ fn a_merge_is_repeated_and_doctored_votes_or_documents_are_caught() {
     with_file(&file, &bytes[..100], || fail(dir, &offline, 1, "cut short"));
 
     let heavier = doctored(&net, &document, |body| body.entries[0].weight = 777_000);
-    with_file(
-        &dir.join(format!("saved/{period}.txt")),
-        heavier.text(),
-        || {
-            fail(dir, &offline, 1, "is not the merge of its votes");
-            fail(dir, &offline, 1, " 777000 ");
-        },
-    );
+    with_document(&dir.join(format!("saved/{period}.txt")), &heavier, || {
+        fail(dir, &offline, 1, "is not the merge of its votes");
+        fail(dir, &offline, 1, " 777000 ");
+    });
     fail(
         dir,
         &format!("audit merge {NETWORK} --period 99999"),
@@ -155,17 +159,15 @@ fn the_chain_is_walked_and_a_fork_a_forgery_or_a_hole_is_caught() {
 
     let file = dir.join(format!("saved/{period}.txt"));
     let fork = doctored(&net, &middle, |body| body.entries.clear());
-    with_file(&file, fork.text(), || {
-        fail(dir, &offline, 1, "the chain forks")
-    });
+    with_document(&file, &fork, || fail(dir, &offline, 1, "the chain forks"));
     let forged = fork.with_signatures(middle.signatures().to_vec());
-    with_file(&file, forged.text(), || fail(dir, &offline, 1, "signature"));
+    with_document(&file, &forged, || fail(dir, &offline, 1, "signature"));
 
     let newest = Period(chain["newest"].as_u64().unwrap());
     let newest = await_some("the newest", || net.document(node, newest));
     let jump = doctored(&net, &newest, |body| body.height += 5);
     let newest_file = dir.join(format!("saved/{}.txt", newest.period()));
-    with_file(&newest_file, jump.text(), || {
+    with_document(&newest_file, &jump, || {
         fail(dir, &offline, 1, "their heights are")
     });
     fs::remove_file(file).unwrap();
@@ -189,9 +191,9 @@ fn a_receipt_is_found_honoured_pending_broken_or_forged() {
         .unwrap();
     let offline = format!("audit receipt {NETWORK} relay --saved saved");
     let censored = doctored(&net, &due, |body| body.entries.clear());
-    with_file(
+    with_document(
         &dir.join(format!("saved/{}.txt", due.period())),
-        censored.text(),
+        &censored,
         || {
             fail(dir, &offline, 1, "the receipt was not honoured: authority");
         },
@@ -211,6 +213,11 @@ fn a_receipt_is_found_honoured_pending_broken_or_forged() {
     fs::write(
         dir.join(format!("early/{}.txt", before.period())),
         before.text(),
+    )
+    .unwrap();
+    fs::write(
+        dir.join(format!("early/{}.annex", before.period())),
+        before.annex_text(),
     )
     .unwrap();
     let early = succeed(dir, &format!("audit receipt {NETWORK} relay --saved early"));

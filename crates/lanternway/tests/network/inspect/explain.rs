@@ -29,7 +29,7 @@ fn a_weight_and_a_disputed_flag_are_traced_to_each_vote() {
     let all = net.authorities.clone();
     let _relay = net.start_relay("heron");
     let listed = await_explanation(&net, "heron", "the relay", |_| true);
-    let id = listed["id"].as_str().unwrap();
+    let id = listed["identity"].as_str().unwrap();
 
     // Each is over a quarter from the next, so all go on being voted once the weight has moved.
     for (node, number) in all.iter().zip(1..) {

@@ -1,0 +1,42 @@
+//! Families' names on the wire.
+//!
+//! A document names a family after its first member, so one relay that joins or leaves can rename all the others. A
+//! delta ignores that: each family keeps its name in the base, a new one gets a made-up name, and the decoder
+//! [renames](LeanEntry::name_families) them all at the end.
+
+use std::collections::{HashMap, HashSet};
+
+use lanternway_format::{Fingerprint, LeanEntry};
+
+/// A name for the `number`th new family. No key's maker can reach it, so no family of the base has it.
+pub(crate) fn made_up(number: usize) -> Fingerprint {
+    let mut name = *b"a new family....";
+    name[12..].copy_from_slice(&(number as u32).to_be_bytes());
+    Fingerprint(name)
+}
+
+/// The entries of `new`, with each family named as most deltas want it: as a member's was in the base.
+pub(crate) fn as_in_base(old: &[LeanEntry], new: &[LeanEntry]) -> Vec<LeanEntry> {
+    let (mut names, mut taken) = (HashMap::new(), HashSet::new());
+    for entry in new {
+        if let Some(family) = entry.family
+            && !names.contains_key(&family)
+            && let Ok(index) = old.binary_search_by_key(&entry.id, |old| old.id)
+            && let Some(before) = old[index].family
+            && taken.insert(before)
+        {
+            names.insert(family, before);
+        }
+    }
+    let rename = |entry: &LeanEntry| {
+        let unused = made_up(names.len());
+        let family = entry
+            .family
+            .map(|family| *names.entry(family).or_insert(unused));
+        LeanEntry {
+            family,
+            ..entry.clone()
+        }
+    };
+    new.iter().map(rename).collect()
+}

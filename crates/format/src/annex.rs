@@ -1,0 +1,80 @@
+//! What the annex says of an entry: all that no path needs.
+
+use std::net::SocketAddrV6;
+
+use crate::{
+    Allowance, Contact, Entry, Extension, LeanEntry, Nickname, Profile, PublicKey, Standing,
+};
+
+/// One entry's line of the annex. [`Entry`] and [`Profile`] describe the fields.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "they are the entry's")]
+pub struct AnnexEntry {
+    pub identity: PublicKey,
+    pub nickname: Nickname,
+    pub revision: u32,
+    pub standing: Standing,
+    pub family: Option<PublicKey>,
+    pub second_confirmed: bool,
+    pub unconfirmed_address: Option<SocketAddrV6>,
+    pub probe_port: Option<u16>,
+    pub idle_since: Option<u64>,
+    pub listed_since: u64,
+    pub bandwidth: u32,
+    pub allowance: Allowance,
+    pub contact: Option<Contact>,
+    pub extension: Extension,
+}
+
+impl AnnexEntry {
+    /// The annex's part of an entry.
+    pub fn of(entry: &Entry) -> Self {
+        let profile = &entry.profile;
+        Self {
+            identity: profile.identity,
+            nickname: profile.nickname,
+            revision: profile.revision,
+            standing: profile.standing,
+            family: profile.family,
+            second_confirmed: entry.second_confirmed,
+            unconfirmed_address: entry.unconfirmed_address(),
+            probe_port: profile.probe_port,
+            idle_since: entry.idle_since,
+            listed_since: entry.listed_since,
+            bandwidth: entry.bandwidth,
+            allowance: entry.allowance,
+            contact: profile.contact.clone(),
+            extension: entry.annex_extension.clone(),
+        }
+    }
+
+    /// The whole entry, given its line of the document.
+    pub fn join(self, line: &LeanEntry) -> Entry {
+        Entry {
+            profile: Profile {
+                role: line.role,
+                identity: self.identity,
+                revision: self.revision,
+                nickname: self.nickname,
+                onion_key: line.onion_key,
+                ipv4: line.ipv4,
+                ipv6: line.ipv6.or(self.unconfirmed_address),
+                version: line.version.clone(),
+                policy: line.policy.clone(),
+                family: self.family,
+                probe_port: self.probe_port,
+                contact: self.contact,
+                standing: self.standing,
+            },
+            flags: line.flags,
+            weight: line.weight,
+            idle_since: self.idle_since,
+            listed_since: self.listed_since,
+            bandwidth: self.bandwidth,
+            allowance: self.allowance,
+            second_confirmed: self.second_confirmed,
+            extension: line.extension.clone(),
+            annex_extension: self.extension,
+        }
+    }
+}

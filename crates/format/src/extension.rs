@@ -1,0 +1,73 @@
+//! What a later release may add to a document. This one hashes it, carries it and ignores it.
+
+use std::{str::FromStr, sync::Arc};
+
+use crate::{FieldError, Flags, Word, limits::MAX_LINE_BYTES, text};
+
+/// The parts of an entry's text that this release doesn't know.
+///
+/// Its text is the entry's whole list of flags if one of them is unknown, then all that follows the
+/// last known field: further words, and further lines up to the next known one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Extension(Option<Arc<str>>);
+
+impl Extension {
+    /// Its text, which is empty for an entry that has nothing unknown.
+    pub fn as_str(&self) -> &str {
+        self.0.as_deref().unwrap_or_default()
+    }
+
+    /// The list of flags, or nothing, and what follows the known fields.
+    #[inline]
+    pub fn parts(&self) -> (&str, &str) {
+        self.0.as_deref().map_or(("", ""), split)
+    }
+
+    /// The known flags in its list of flags, if it has one. They must be the entry's.
+    pub fn known_flags(&self) -> Option<Flags> {
+        let (list, _) = self.parts();
+        let known = list.split(',').filter_map(Flags::named);
+        (!list.is_empty()).then(|| known.collect())
+    }
+}
+
+impl FromStr for Extension {
+    type Err = FieldError;
+
+    fn from_str(text: &str) -> Result<Self, FieldError> {
+        if text.is_empty() {
+            return Ok(Self(None));
+        }
+        let (list, rest) = split(text);
+        let is_flag = |name: &str| name != "-" && name.parse::<Word>().is_ok();
+        let is_unknown = |name: &str| Flags::named(name).is_none();
+        let mut lines = rest.split('\n');
+        let fits = text.len() <= MAX_LINE_BYTES
+            && (list.is_empty() || list.split(',').all(is_flag) && list.split(',').any(is_unknown))
+            && lines.next().is_some_and(|fields| {
+                fields.is_empty() || fields.strip_prefix(' ').is_some_and(text::is_words)
+            })
+            && lines.all(text::is_unknown_line);
+        if fits {
+            Ok(Self(Some(text.into())))
+        } else {
+            Err(FieldError::new(
+                "further flags and words of printable ASCII, in at most 4096 bytes",
+                text,
+            ))
+        }
+    }
+}
+
+fn split(text: &str) -> (&str, &str) {
+    text.split_at(text.find([' ', '\n']).unwrap_or(text.len()))
+}
+
+/// A line before the entries whose keyword this release doesn't know.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UnknownLine {
+    /// How many known lines come before it.
+    pub after: usize,
+    /// The line, without its end.
+    pub text: String,
+}

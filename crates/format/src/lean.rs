@@ -1,0 +1,141 @@
+//! What a client knows of a relay or cache: enough to build and check any path, and no more.
+
+use std::{
+    collections::HashMap,
+    net::{SocketAddr, SocketAddrV4, SocketAddrV6},
+};
+
+use crate::{
+    Body, Entry, ExitPolicy, Extension, Fingerprint, Flags, PublicKey, Role, Word, entry::addresses,
+};
+
+/// A body as the document alone gives it, without its annex.
+pub type LeanBody = Body<LeanEntry>;
+
+/// One line of the document. An [`Entry`] is this line joined with its line of the annex.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LeanEntry {
+    /// Relay or cache.
+    pub role: Role,
+    /// Its name, which lasts as long as its identity key.
+    pub id: Fingerprint,
+    /// The X25519 key that authenticates it. All zeros if a cache has none.
+    pub onion_key: PublicKey,
+    /// It has this address, the next, or both.
+    pub ipv4: Option<SocketAddrV4>,
+    /// Beside an IPv4 address, this one is listed only once it has answered.
+    pub ipv6: Option<SocketAddrV6>,
+    /// As voted.
+    pub flags: Flags,
+    /// A relay's share of paths, or a cache's capacity, in kB/s.
+    pub weight: u32,
+    /// The version of its software.
+    pub version: Word,
+    /// Where it connects to as an exit.
+    pub policy: ExitPolicy,
+    /// The id of the first entry of its family, if the document lists another member. It changes
+    /// when that entry leaves, so compare it only within one document.
+    pub family: Option<Fingerprint>,
+    /// Flags and fields of a later release.
+    pub extension: Extension,
+}
+
+impl LeanEntry {
+    /// Whether clients use it: it is `Running` and `Valid`.
+    pub fn is_usable(&self) -> bool {
+        self.flags.contains(Flags::RUNNING | Flags::VALID)
+    }
+
+    /// Its IPv4 address if it has one, else its IPv6 address.
+    pub fn address(&self) -> Option<SocketAddr> {
+        self.addresses().next()
+    }
+
+    /// Its addresses, IPv4 first.
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> + use<> {
+        addresses(self.ipv4, self.ipv6)
+    }
+
+    /// Names each family after its first member, and clears those with only one. Beforehand, a
+    /// family may have any name that only its members share.
+    ///
+    /// So a family's name costs no bytes on the wire, and yet no outsider can take it.
+    pub fn name_families(entries: &mut [Self]) {
+        let mut firsts = HashMap::new();
+        for index in 0..entries.len() {
+            if let Some(family) = entries[index].family.take() {
+                let first = *firsts.entry(family).or_insert(index);
+                if first != index {
+                    let name = Some(entries[first].id);
+                    (entries[first].family, entries[index].family) = (name, name);
+                }
+            }
+        }
+    }
+}
+
+impl Body {
+    /// What clients get of it.
+    pub fn lean(&self) -> LeanBody {
+        let mut entries: Vec<_> = self.entries.iter().map(Entry::line).collect();
+        LeanEntry::name_families(&mut entries);
+        self.with_entries(entries)
+    }
+}
+
+impl Entry {
+    /// Its line, with the family still named after its key.
+    fn line(&self) -> LeanEntry {
+        let profile = &self.profile;
+        LeanEntry {
+            role: profile.role,
+            id: self.id(),
+            onion_key: profile.onion_key,
+            ipv4: profile.ipv4,
+            ipv6: profile
+                .ipv6
+                .filter(|_| self.unconfirmed_address().is_none()),
+            flags: self.flags,
+            weight: self.weight,
+            version: profile.version.clone(),
+            policy: profile.policy.clone(),
+            family: profile.family.map(|key| key.id()),
+            extension: self.extension.clone(),
+        }
+    }
+
+    /// The second address that it claims, while clients aren't told of it.
+    pub fn unconfirmed_address(&self) -> Option<SocketAddrV6> {
+        self.profile
+            .second_address()
+            .filter(|_| !self.second_confirmed)
+    }
+}
+
+/// An entry of either kind.
+pub trait Listed {
+    /// Its name in the document.
+    fn id(&self) -> Fingerprint;
+    /// Relay or cache.
+    fn role(&self) -> Role;
+}
+
+impl Listed for Entry {
+    fn id(&self) -> Fingerprint {
+        Entry::id(self)
+    }
+
+    fn role(&self) -> Role {
+        self.profile.role
+    }
+}
+
+impl Listed for LeanEntry {
+    fn id(&self) -> Fingerprint {
+        self.id
+    }
+
+    fn role(&self) -> Role {
+        self.role
+    }
+}

@@ -1,0 +1,177 @@
+//! The lines before the entries, and the signatures. A new header line needs only a field of
+//! [`Body`], and its place in the writer and the reader here: deltas carry it as text.
+
+use std::io::Write as _;
+
+use super::{FIRST_WORD, Fields};
+use crate::{
+    Body, Committee, Digest, DocumentId, Endorsement, FieldError, Handover, KeyCertificate,
+    KeyRecord, NextHandover, Period, PositionWeights, Revocation, Seat, UnknownLine,
+};
+
+/// The keyword of the line that names the annex.
+pub(super) const ANNEX: &str = "annex";
+
+macro_rules! line {
+    ($out:expr, $($format:tt)*) => {
+        writeln!($out, $($format)*).expect("writing to memory")
+    };
+}
+
+/// Writes a body's lines before its entries, with room for the rest of the document.
+pub(crate) fn render_header<E>(body: &Body<E>, annex: Option<Digest>) -> Vec<u8> {
+    let mut out = Vec::with_capacity(8192 + body.entries.len() * 160);
+    line!(out, "{FIRST_WORD} {}", body.format as u8);
+    line!(out, "network {}", body.network);
+    line!(out, "period {}", body.period);
+    line!(out, "valid-after {}", body.valid_after);
+    line!(out, "valid-until {}", body.valid_until);
+    line!(out, "height {}", body.height);
+    if let Some(parent) = body.parent {
+        line!(out, "parent {} {}", parent.period, parent.digest);
+    }
+    line!(out, "merge {}", body.merge_version);
+    if let Some(plan) = body.merge_plan {
+        line!(out, "merge-plan {plan}");
+    }
+    let voters: String = body.voters.iter().map(|seat| format!(" {seat}")).collect();
+    line!(out, "votes {}{voters}", body.votes);
+    if let Some(annex) = annex {
+        line!(out, "{ANNEX} {annex}");
+    }
+    for (name, value) in &body.params {
+        line!(out, "param {name} {value}");
+    }
+    for version in &body.recommended_versions {
+        line!(out, "recommended-version {version}");
+    }
+    let PositionWeights {
+        guard_as_guard,
+        exit_as_exit,
+        both_as_guard,
+        both_as_exit,
+    } = body.position_weights;
+    line!(
+        out,
+        "position-weights {guard_as_guard} {exit_as_exit} {both_as_guard} {both_as_exit}"
+    );
+    for handover in &body.handovers {
+        line!(out, "handover {handover}");
+    }
+    for KeyRecord {
+        seat,
+        floor,
+        floor_since,
+        certificate,
+    } in &body.keys
+    {
+        line!(out, "key {seat} {floor} {floor_since} {certificate}");
+    }
+    for Revocation { seat, below, since } in &body.earlier_revocations {
+        line!(out, "revoked {seat} {below} {since}");
+    }
+    if let Some(NextHandover { named_in, handover }) = &body.next_handover {
+        line!(out, "next-handover {named_in} {handover}");
+    }
+    with_unknown_lines(out, &body.unknown_lines)
+}
+
+fn with_unknown_lines(known: Vec<u8>, unknown: &[UnknownLine]) -> Vec<u8> {
+    if unknown.is_empty() {
+        return known;
+    }
+    let (mut out, mut unknown) = (
+        Vec::with_capacity(known.capacity()),
+        unknown.iter().peekable(),
+    );
+    for (known, passed) in known.split_inclusive(|byte| *byte == b'\n').zip(1..) {
+        out.extend_from_slice(known);
+        while let Some(next) = unknown.next_if(|next| next.after <= passed) {
+            line!(out, "{}", next.text);
+        }
+    }
+    out
+}
+
+/// Reads the rest of a line into the body, and returns whether its keyword is a header line's.
+pub(super) fn read_header_line<E>(
+    keyword: &str,
+    fields: &mut Fields<'_>,
+    body: &mut Body<E>,
+) -> Result<bool, FieldError> {
+    match keyword {
+        "network" => body.network = fields.next("a digest")?,
+        "period" => body.period = Period(fields.next("a period")?),
+        "valid-after" => body.valid_after = fields.next("an RFC 3339 time")?,
+        "valid-until" => body.valid_until = fields.next("an RFC 3339 time")?,
+        "height" => body.height = fields.next("a height")?,
+        "parent" => {
+            body.parent = Some(DocumentId {
+                period: Period(fields.next("a period")?),
+                digest: fields.next("a digest")?,
+            });
+        }
+        "merge" => body.merge_version = fields.next("a merge version")?,
+        "merge-plan" => body.merge_plan = Some(crate::MergePlan::read(fields)?),
+        "votes" => {
+            body.votes = fields.next("a digest")?;
+            while !fields.is_done() && body.voters.len() < Committee::MAX_MEMBERS {
+                body.voters.push(Seat(fields.next("a seat")?));
+            }
+        }
+        "param" => {
+            body.params
+                .insert(fields.next("a parameter's name")?, fields.next("a number")?);
+        }
+        "recommended-version" => {
+            body.recommended_versions.insert(fields.next("a version")?);
+        }
+        "position-weights" => {
+            body.position_weights = PositionWeights {
+                guard_as_guard: fields.next("a share")?,
+                exit_as_exit: fields.next("a share")?,
+                both_as_guard: fields.next("a share")?,
+                both_as_exit: fields.next("a share")?,
+            };
+        }
+        "handover" => body.handovers.push(Handover::read(fields)?),
+        "key" => body.keys.push(KeyRecord {
+            seat: Seat(fields.next("a seat")?),
+            floor: fields.next("a serial number")?,
+            floor_since: fields.next("a height")?,
+            certificate: KeyCertificate::read(fields)?,
+        }),
+        "revoked" => body.earlier_revocations.push(Revocation {
+            seat: Seat(fields.next("a seat")?),
+            below: fields.next("a serial number")?,
+            since: fields.next("a height")?,
+        }),
+        "next-handover" => {
+            body.next_handover = Some(NextHandover {
+                named_in: Period(fields.next("a period")?),
+                handover: Handover::read(fields)?,
+            });
+        }
+        _ => return Ok(false),
+    }
+    Ok(true)
+}
+
+pub(crate) fn render_signatures(signatures: &[Endorsement], out: &mut Vec<u8>) {
+    for Endorsement {
+        seat,
+        certificate,
+        signature,
+    } in signatures
+    {
+        line!(out, "signature {seat} {certificate} {signature}");
+    }
+}
+
+pub(super) fn read_signature(fields: &mut Fields<'_>) -> Result<Endorsement, FieldError> {
+    Ok(Endorsement {
+        seat: Seat(fields.next("a seat")?),
+        certificate: KeyCertificate::read(fields)?,
+        signature: fields.next("a signature")?,
+    })
+}
