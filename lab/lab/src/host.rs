@@ -143,6 +143,9 @@ impl Host {
             _ = interrupt.recv() => bail!("stopped by a signal"),
         }
         chores.shutdown().await;
+        if stage.scenario.run.quick {
+            record_own_usage(&recorder);
+        }
         if let Some(link) = shared.client_link.and_then(Arc::into_inner) {
             let LinkReport { uplinks, lateness } = link.finish()?;
             recorder.record(Event::Link {
@@ -344,9 +347,10 @@ async fn keep_time(
         let settings = stage.scenario.settings(round);
         link.iter()
             .for_each(|link| link.configure(&settings.clients, &settings.caches, &caches));
-        if let Some(usage) = Usage::of(std::process::id(), false) {
-            recorder.record(usage.event(0));
+        if round == 1 && stage.scenario.run.quick {
+            sleep_until(stage.begin(2)).await;
         }
+        record_own_usage(&recorder);
         if stage.scenario.rounds().contains(&round) {
             tracing::info!(
                 "period {round} of {} is at its cut",
@@ -355,6 +359,12 @@ async fn keep_time(
         }
     }
     std::future::pending().await
+}
+
+fn record_own_usage(recorder: &Recorder) {
+    if let Some(usage) = Usage::of(std::process::id(), false) {
+        recorder.record(usage.event(0));
+    }
 }
 
 /// Tells a later start, or the report, when a host that lost power was last alive. Notes when the
