@@ -2,6 +2,10 @@
 """Measures one cache on one core. Needs nginx, wrk and taskset.
 
 rate     replies a second beside stock nginx serving the same bytes, in alternating runs
+sealed   CPU and goodput for sealed deltas on 100 Mbit/s: at full load, at four times that, and
+         under a flood of junk datagrams
+uplink   waits for deltas beside downloads, on a link with a quarter of the stated capacity;
+         needs unshare, ip and tc
 memory   resident memory and disk over many periods, with full history and under load
 """
 
@@ -11,6 +15,7 @@ import re
 import socket
 import statistics
 import subprocess
+import sys
 import tempfile
 import time
 import urllib.request
@@ -19,7 +24,9 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
+PROGRAMS = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "release"
 HISTORY = 168
+LINK_KB_S = 12_500
 UNPACED_KB_S = 2**32 - 1
 NGINX_CONF = """
 daemon off; master_process off; worker_processes 1; pid nginx.pid;
@@ -90,8 +97,7 @@ class Rig:
             f"{first_cpu + 2}-{first_cpu + 5}",
         )
         self.origin, self.cache = free_address(), free_address()
-        programs = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "release"
-        origin = (programs / "examples/origin", self.folder, self.origin, str(periods))
+        origin = (PROGRAMS / "examples/origin", self.folder, self.origin, str(periods))
         stack.enter_context(running(self.load_cpus, *origin))
         fetch(self.origin, "/publish", b"")
         config = self.folder / "cache.toml"
@@ -100,7 +106,7 @@ class Rig:
             f'listen = "{self.cache}"\ncapacity = {capacity}\n'
         )
         cache = (
-            programs / "lanternway",
+            PROGRAMS / "lanternway",
             "cache",
             "--config",
             config,
@@ -163,6 +169,91 @@ def rate(stack: ExitStack, options: argparse.Namespace) -> None:
             print(line, flush=True)
 
 
+def ask(
+    rig: Rig, held: int, transport: str, rate: int, junk: int, seconds: int
+) -> dict[str, int]:
+    """What the example `askers` counts."""
+    fetch(rig.cache, "/health")
+    key = fetch(rig.cache, "/").split()[-1].decode()
+    numbers = (str(number) for number in (rate, seconds, junk))
+    command = (
+        str(PROGRAMS / "examples/askers"),
+        rig.cache,
+        key,
+        str(held),
+        transport,
+        *numbers,
+    )
+    output = subprocess.check_output(
+        ["taskset", "-c", rig.load_cpus, *command], text=True
+    )
+    return {name: int(value) for name, value in re.findall(r"(\w+)=(\d+)", output)}
+
+
+def sealed(stack: ExitStack, options: argparse.Namespace) -> None:
+    rig = Rig(stack, options.first_cpu, 3, LINK_KB_S)
+    rig.publish()
+    rig.publish()
+    size = len(fetch(rig.cache, "/v1/update/2"))
+    print(f"deltas of {size} bytes")
+    # What the link carries, with the packets' headers.
+    full = {
+        "datagram": LINK_KB_S * 970 // (size + 170),
+        "stream": LINK_KB_S * 970 // (size + 700),
+    }
+    runs = [
+        (transport, rate * times, 0)
+        for transport, rate in full.items()
+        for times in (1, 4)
+    ]
+    runs += [("datagram", 1000, junk) for junk in (10_000, 100_000)]
+    for transport, rate, junk in runs:
+        before = cpu_seconds(rig.pid)
+        counts = ask(rig, 2, transport, rate, junk, options.seconds)
+        core = (cpu_seconds(rig.pid) - before) / options.seconds
+        served = (counts["datagram"] + counts["stream"]) / options.seconds
+        print(
+            f"{transport:<8} {rate:>5}/s, junk {junk:>6}/s: served {served:>5.0f}/s, "
+            f"{served * size / LINK_KB_S / 10:.0f}% of the link, {core:.2f} core, "
+            f"{counts['stream']} by stream, p99 {counts['p99_ms']} ms",
+            flush=True,
+        )
+
+
+def uplink(stack: ExitStack, options: argparse.Namespace) -> None:
+    if "IN_OWN_NAMESPACE" not in os.environ:
+        os.environ["IN_OWN_NAMESPACE"] = "1"
+        os.execvp("unshare", ["unshare", "-rn", sys.executable, *sys.argv])
+    subprocess.run(
+        ["ip", "link", "set", "lo", "up", "mtu", "1500", "gso_max_segs", "4"],
+        check=True,
+    )
+    rig = Rig(stack, options.first_cpu, 3, LINK_KB_S)
+    rig.publish()
+    rig.publish()
+    shaper = f"tc qdisc add dev lo root tbf rate {LINK_KB_S // 4}kbps burst 16k latency 100ms"
+    subprocess.run(shaper.split(), check=True)
+    wrk = (
+        "wrk",
+        "-t1",
+        "-c64",
+        "-d1h",
+        "-HConnection: close",
+        "-HRange: bytes=0-99999",
+    )
+    stack.enter_context(running(rig.load_cpus, *wrk, f"http://{rig.cache}/v1/update/0"))
+    for _ in range(options.repeats):
+        counts = ask(rig, 2, "datagram", 100, 0, options.seconds)
+        pace = re.findall(
+            rb"\nlanternway_pace_kb_s (\d+)", fetch(rig.cache, "/metrics")
+        )
+        print(
+            f"deltas wait {counts['p50_ms']} ms, p99 {counts['p99_ms']} ms; "
+            f"paced to {int(pace[0])} of {LINK_KB_S // 4} kB/s",
+            flush=True,
+        )
+
+
 def memory(stack: ExitStack, options: argparse.Namespace) -> None:
     # Periods pass hundreds of times too fast here. On a slow link each queued reply would keep a
     # different period's snapshot in memory, where in real time they all share one.
@@ -199,15 +290,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("what", choices=["rate", "memory"])
+    parser.add_argument("what", choices=["rate", "sealed", "uplink", "memory"])
     parser.add_argument(
         "--first-cpu", type=int, default=0, help="first of the six CPUs to use"
     )
+    parser.add_argument("--seconds", type=int, default=3, help="length of a run")
     parser.add_argument(
-        "--seconds", type=int, default=3, help="length of a run of `rate`"
-    )
-    parser.add_argument(
-        "--repeats", type=int, default=3, help="runs for each figure of `rate`"
+        "--repeats", type=int, default=3, help="runs of `rate` and `uplink`"
     )
     parser.add_argument("--periods", type=int, default=1000, help="length of `memory`")
     parser.add_argument(
@@ -216,13 +305,14 @@ def main() -> None:
     options = parser.parse_args()
     for target in (
         ["-p", "lanternway"],
-        ["-p", "lanternway-cache", "--example", "origin"],
+        ["-p", "lanternway-server", "--examples"],
     ):
         subprocess.run(
             ["cargo", "build", "--quiet", "--release", *target], cwd=ROOT, check=True
         )
     with ExitStack() as stack:
-        {"rate": rate, "memory": memory}[options.what](stack, options)
+        measures = {"rate": rate, "sealed": sealed, "uplink": uplink, "memory": memory}
+        measures[options.what](stack, options)
 
 
 if __name__ == "__main__":

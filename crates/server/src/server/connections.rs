@@ -83,6 +83,10 @@ impl Progress {
         self.last_exchange.load(Relaxed) && !self.replying.load(Relaxed)
     }
 
+    pub(super) fn is_replying(&self) -> bool {
+        self.replying.load(Relaxed)
+    }
+
     pub(super) fn wrote(&self) {
         if self.replying.load(Relaxed) {
             self.waiting.stop();

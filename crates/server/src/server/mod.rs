@@ -5,6 +5,7 @@ mod conditions;
 mod connections;
 mod datagrams;
 mod downloads;
+mod gauge;
 mod port;
 mod sealed;
 mod socket;
@@ -39,6 +40,7 @@ use body::Paced;
 use connections::Progress;
 use datagrams::Datagrams;
 use downloads::{Download, Downloads};
+use gauge::Gauge;
 use port::DatagramSocket;
 use socket::Socket;
 use uplink::{SMALL_BYTES, Size, Uplink};
@@ -116,6 +118,7 @@ pub struct Server {
 }
 
 struct Service<R> {
+    gauge: Arc<Gauge>,
     key: SealingKey,
     downloads: Downloads,
     routes: R,
@@ -179,6 +182,7 @@ impl Server {
         let mut http = http1::Builder::new();
         http.max_buf_size(MAX_HEAD_BYTES).header_read_timeout(None);
         let service = Arc::new(Service {
+            gauge: Arc::new(Gauge::new()),
             key: self.key,
             downloads: self.downloads,
             routes,
@@ -192,6 +196,7 @@ impl Server {
         tokio::select! {
             never = service.downloads.uplink.run() => never,
             never = datagrams.run() => never,
+            never = service.gauge.run(&service.downloads.uplink) => never,
             never = service.accept(&listener) => never,
         }
     }
@@ -226,7 +231,7 @@ where
         };
         let serve = |socket, peer, waiting| {
             let progress = Progress::new(waiting);
-            let socket = Socket::new(socket, progress.clone());
+            let socket = Socket::new(socket, progress.clone(), self.gauge.clone());
             self.clone().converse(socket, peer, progress)
         };
         let report = |report: Report| {
@@ -344,6 +349,7 @@ where
             .followers
             .set((self.limits.max_followers() - followers.available_permits()) as i64);
         metrics.backlog_bytes.set((small + large) as i64);
+        metrics.pace_kb_s.set(uplink.pace_kb_s().round() as i64);
         metrics.reply_bytes.set(archive.reply_bytes() as i64);
         metrics.documents.set(archive.periods().len() as i64);
         metrics.newest_period.set(newest.0 as i64);

@@ -17,6 +17,7 @@ use tokio::io::Interest;
 use tokio::net::TcpStream;
 
 use super::connections::Progress;
+use super::gauge::{Gauge, WATCHED_FROM_BYTES};
 
 const READ_BYTES: usize = 4096;
 /// How much of a refused request is read and dropped, so that its sender gets to see the refusal.
@@ -27,6 +28,8 @@ pub(super) struct Socket {
     fresh: Option<socket2::Socket>,
     registered: Option<TcpStream>,
     progress: Arc<Progress>,
+    gauge: Arc<Gauge>,
+    written_bytes: usize,
     unread: Bytes,
     /// Whether hyper has yet to be told that the input has ended.
     hides_end: bool,
@@ -34,11 +37,13 @@ pub(super) struct Socket {
 }
 
 impl Socket {
-    pub(super) fn new(socket: socket2::Socket, progress: Arc<Progress>) -> Self {
+    pub(super) fn new(socket: socket2::Socket, progress: Arc<Progress>, gauge: Arc<Gauge>) -> Self {
         Self {
             fresh: Some(socket),
             registered: None,
             progress,
+            gauge,
+            written_bytes: 0,
             unread: Bytes::new(),
             hides_end: false,
             discarded_bytes: None,
@@ -54,6 +59,23 @@ impl Socket {
             self.unread = Bytes::copy_from_slice(&buffer[..length]);
         }
         Poll::Ready(Ok(!self.unread.is_empty()))
+    }
+
+    fn wrote(&mut self, bytes: usize) {
+        self.progress.wrote();
+        let before = self.written_bytes;
+        self.written_bytes = before.saturating_add(bytes);
+        let registered = self.registered.as_ref().map(SockRef::from);
+        let Some(socket) = self.fresh.as_ref().or(registered.as_deref()) else {
+            return;
+        };
+        let is_long = self.written_bytes >= WATCHED_FROM_BYTES;
+        if before == 0 && (is_long || self.progress.is_replying()) {
+            self.gauge.note_handshake(socket);
+        }
+        if before < WATCHED_FROM_BYTES && is_long {
+            self.gauge.watch(socket);
+        }
     }
 
     fn poll_io(
@@ -152,7 +174,8 @@ impl hyper::rt::Write for Socket {
         };
         let poll = self.poll_io(context, Interest::WRITABLE, send);
         match poll {
-            Poll::Ready(_) => self.progress.wrote(),
+            Poll::Ready(Ok(bytes)) => self.wrote(bytes),
+            Poll::Ready(Err(_)) => {}
             Poll::Pending => self.progress.blocked(),
         }
         poll

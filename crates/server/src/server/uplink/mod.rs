@@ -51,7 +51,7 @@ const RECENT_S: f64 = 0.25;
 const LASTING_S: f64 = 10.0;
 
 pub(super) struct Uplink {
-    bytes_per_s: f64,
+    stated_bytes_per_s: f64,
     chunk_bytes: usize,
     max_waiters: usize,
     state: Mutex<State>,
@@ -60,6 +60,11 @@ pub(super) struct Uplink {
 }
 
 struct State {
+    /// The pace: the stated rate, or less if the link has been found to carry less.
+    bytes_per_s: f64,
+    /// Since [`Uplink::take_usage`]: what was sent, and whether more went that wasn't counted.
+    used_bytes: f64,
+    has_overflowed: bool,
     credit_bytes: f64,
     /// What is left of [`UNPACED_SHARE`].
     unpaced_credit_bytes: f64,
@@ -124,12 +129,15 @@ impl Uplink {
         let bytes_per_s = f64::from(capacity_kb_s.max(1)) * 1000.0 * (1.0 - HEADROOM) / FRAMING;
         let two_ticks = (bytes_per_s * 2.0 * TICK.as_secs_f64()) as usize;
         Arc::new(Self {
-            bytes_per_s,
+            stated_bytes_per_s: bytes_per_s,
             chunk_bytes: (two_ticks / RECORD_BYTES).max(1) * RECORD_BYTES,
             max_waiters,
             state: Mutex::new(State {
+                bytes_per_s,
+                used_bytes: 0.0,
+                has_overflowed: false,
                 credit_bytes: bytes_per_s * BURST_S,
-                unpaced_credit_bytes: 0.0,
+                unpaced_credit_bytes: bytes_per_s * UNPACED_SHARE * BURST_S,
                 hint_credit_bytes: HINT_BURST_BYTES,
                 updated: Instant::now(),
                 recent_small_bytes: 0.0,
@@ -152,6 +160,7 @@ impl Uplink {
     pub(super) fn charge_exchange(&self, bytes: usize) {
         let mut state = self.current();
         let counted = ((bytes + EXCHANGE_BYTES) as f64).min(state.unpaced_credit_bytes);
+        state.has_overflowed |= counted < EXCHANGE_BYTES as f64;
         state.unpaced_credit_bytes -= counted;
         state.spend_small(counted);
     }
@@ -169,8 +178,8 @@ impl Uplink {
 
     /// Whether fewer small replies wait than this multiple of what [`Self::admit`] allows.
     pub(super) fn has_small_room(&self, multiple: f64) -> bool {
-        let most_bytes = self.bytes_per_s * MAX_SMALL_WAIT.as_secs_f64() * multiple;
-        self.current().small.bytes as f64 <= most_bytes
+        let state = self.current();
+        state.small.bytes as f64 <= state.bytes_per_s * MAX_SMALL_WAIT.as_secs_f64() * multiple
     }
 
     /// A place for a reply, unless it would wait too long.
@@ -197,21 +206,21 @@ impl Uplink {
     /// How long a reply would wait for the link. `None` if that is too long.
     pub(super) fn expected_wait(&self, size: Size) -> Option<Duration> {
         let mut state = self.current();
-        let small = size == Size::Small;
+        let (small, bytes_per_s) = (size == Size::Small, state.bytes_per_s);
         let spare = |small_bytes_per_s: f64| {
-            (self.bytes_per_s - small_bytes_per_s).max(self.bytes_per_s * LARGE_SHARE)
+            (bytes_per_s - small_bytes_per_s).max(bytes_per_s * LARGE_SHARE)
         };
         let backlog = state.queue(small).bytes as f64;
         let (wait_s, most_bytes) = if small {
             (
-                backlog / self.bytes_per_s,
-                self.bytes_per_s * MAX_SMALL_WAIT.as_secs_f64(),
+                backlog / bytes_per_s,
+                bytes_per_s * MAX_SMALL_WAIT.as_secs_f64(),
             )
         } else {
             let spare_now = spare(state.recent_small_bytes / RECENT_S);
             let during_burst = backlog.min(spare_now * EXPECTED_BURST_S);
             (
-                during_burst / spare_now + (backlog - during_burst) / self.bytes_per_s,
+                during_burst / spare_now + (backlog - during_burst) / bytes_per_s,
                 spare(state.lasting_small_bytes / LASTING_S) * MAX_LARGE_WAIT.as_secs_f64(),
             )
         };
@@ -219,6 +228,24 @@ impl Uplink {
             return None;
         }
         Some(Duration::from_secs_f64(wait_s))
+    }
+
+    /// Paces replies to this share of the stated capacity.
+    pub(super) fn set_share(&self, share: f64) {
+        self.current().bytes_per_s = self.stated_bytes_per_s * share;
+    }
+
+    /// The rate that replies are paced to, in the units of the stated capacity.
+    pub(super) fn pace_kb_s(&self) -> f64 {
+        self.current().bytes_per_s * FRAMING / (1.0 - HEADROOM) / 1000.0
+    }
+
+    /// How many seconds of the stated capacity have been used since the last call. `None` if
+    /// refusals overfilled the link meanwhile, which no pace would have prevented.
+    pub(super) fn take_usage(&self) -> Option<f64> {
+        let mut state = self.current();
+        let used_s = std::mem::take(&mut state.used_bytes) / self.stated_bytes_per_s;
+        (!std::mem::take(&mut state.has_overflowed)).then_some(used_s)
     }
 
     /// The bytes of small and of large replies that wait for the link.
@@ -260,11 +287,12 @@ impl Uplink {
         let now = Instant::now();
         let elapsed_s = (now - state.updated).as_secs_f64();
         state.updated = now;
+        let bytes_per_s = state.bytes_per_s;
         let refill = |credit: f64, rate: f64| (credit + elapsed_s * rate).min(rate * BURST_S);
-        state.credit_bytes = refill(state.credit_bytes, self.bytes_per_s);
+        state.credit_bytes = refill(state.credit_bytes, bytes_per_s);
         state.unpaced_credit_bytes =
-            refill(state.unpaced_credit_bytes, self.bytes_per_s * UNPACED_SHARE);
-        let hint_rate = self.bytes_per_s * HINT_SHARE;
+            refill(state.unpaced_credit_bytes, bytes_per_s * UNPACED_SHARE);
+        let hint_rate = bytes_per_s * HINT_SHARE;
         state.hint_credit_bytes =
             (state.hint_credit_bytes + elapsed_s * hint_rate).min(HINT_BURST_BYTES);
         state.recent_small_bytes *= (-elapsed_s / RECENT_S).exp();
@@ -276,6 +304,7 @@ impl Uplink {
 impl State {
     fn spend_small(&mut self, bytes: f64) {
         self.credit_bytes -= bytes;
+        self.used_bytes += bytes;
         self.recent_small_bytes += bytes;
         self.lasting_small_bytes += bytes;
         if !self.large.waiters.is_empty() {
@@ -285,6 +314,7 @@ impl State {
 
     fn spend_large(&mut self, bytes: f64) {
         self.credit_bytes -= bytes;
+        self.used_bytes += bytes;
         // Having had an idle link to themselves doesn't count against them later.
         self.large_owed_bytes = (self.large_owed_bytes - bytes * (1.0 - LARGE_SHARE)).max(-bytes);
     }
@@ -346,7 +376,7 @@ impl Transfer {
 
         let first = state.small.waiters.is_empty();
         if self.small {
-            let overdraft = uplink.bytes_per_s * OVERDRAFT_S + uplink.chunk_bytes as f64;
+            let overdraft = state.bytes_per_s * OVERDRAFT_S + uplink.chunk_bytes as f64;
             let owes_large = state.large_owed_bytes > overdraft && !state.large.waiters.is_empty();
             if first && !owes_large && state.credit_bytes > -overdraft {
                 state.spend_small(turn_bytes as f64);

@@ -45,7 +45,7 @@ async fn fill(uplink: &Arc<Uplink>) -> Vec<JoinHandle<(f64, f64)>> {
 #[tokio::test(start_paused = true)]
 async fn large_replies_finish_in_order_and_when_promised() {
     let uplink = start();
-    let one_s = SNAPSHOT_BYTES as f64 / uplink.bytes_per_s;
+    let one_s = SNAPSHOT_BYTES as f64 / uplink.stated_bytes_per_s;
     let tasks = fill(&uplink).await;
     assert!(
         (245..260).contains(&tasks.len()),
@@ -79,8 +79,8 @@ async fn a_lasting_flood_of_small_replies_shortens_the_queue_of_large_ones() {
         }
         tokio::time::advance(TICK).await;
     }
-    let queued_s =
-        (fill(&uplink).await.len() * SNAPSHOT_BYTES) as f64 / (uplink.bytes_per_s * LARGE_SHARE);
+    let queued_s = (fill(&uplink).await.len() * SNAPSHOT_BYTES) as f64
+        / (uplink.stated_bytes_per_s * LARGE_SHARE);
     assert!((15.0..16.0).contains(&queued_s), "{queued_s}");
 }
 
@@ -118,7 +118,7 @@ async fn three_times_too_many_small_replies_leave_the_link_full_and_waits_short(
         tokio::time::advance(TICK).await;
     }
     let (small_left, large_left) = uplink.backlog_bytes();
-    let link_bytes = uplink.bytes_per_s * 2.0;
+    let link_bytes = uplink.stated_bytes_per_s * 2.0;
     let large = (large_before - large_left) as f64 / link_bytes;
     let small = (admitted.len() * DELTA_BYTES - small_left) as f64 / link_bytes;
     assert!((0.10..0.15).contains(&large), "large replies had {large}");

@@ -1,0 +1,250 @@
+//! Judges the pace by how downloads fare. It has no sockets or clock.
+//!
+//! A client's own slow link also delays and drops, but only once its download has filled that link.
+//! A queue on our side is there before: it delays even the nearest client's handshake, and drops
+//! from downloads that have added no delay themselves. Only those two signs count.
+//!
+//! Clients can fake both. So a cut that doesn't help is undone, and the pace climbs back quickly
+//! when it holds replies up and the signs are gone.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// A rise in the shortest round trip that counts as a queue.
+const QUEUE: Duration = Duration::from_millis(25);
+/// A download that has lengthened its own round trips by this much explains its own losses.
+const OWN_QUEUE: Duration = Duration::from_millis(60);
+/// Well above what a sound path loses.
+const HEAVY_LOSS: f64 = 0.06;
+/// Each cut takes the rate that was sent down by the loss and by this much.
+const CUT: f64 = 0.1;
+const MAX_CUTS_IN_A_ROW: u32 = 5;
+/// The least share of the stated capacity, whatever clients pretend.
+const MIN_SHARE: f64 = 1.0 / 32.0;
+/// The step up in a round, until the pace is well past where the signs last showed. Then the link
+/// has evidently changed, and each step is [`GROWTH`] times the last.
+const FIRST_STEP: f64 = 0.015;
+const WELL_PAST: f64 = 1.1;
+const GROWTH: f64 = 1.5;
+const MAX_STEP: f64 = 0.5;
+/// How long the signs are ignored once they have proved false.
+const DISTRUST: Duration = Duration::from_secs(300);
+
+/// What the kernel knows of one download.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Sample {
+    pub(super) shortest_trip: Duration,
+    pub(super) usual_trip: Duration,
+    pub(super) sent_segments: u32,
+    pub(super) resent_segments: u32,
+}
+
+/// What several downloads of about the same time have in common.
+pub(super) struct Round {
+    /// The rate sent meanwhile, as a share of the stated capacity.
+    sent_share: f64,
+    shortest_trip: Duration,
+    /// The share of segments lost that the downloads' own queues don't explain, on average. It is
+    /// zero unless many lost some, so that one bad path counts for nothing.
+    loss: f64,
+}
+
+impl Round {
+    pub(super) fn of(shortest_trip: Duration, samples: &[Sample], sent_share: f64) -> Self {
+        let losses: Vec<f64> = samples
+            .iter()
+            .filter(|sample| sample.usual_trip < sample.shortest_trip + OWN_QUEUE)
+            .filter(|sample| sample.resent_segments > 0)
+            .map(|sample| {
+                f64::from(sample.resent_segments) / f64::from(sample.sent_segments.max(1))
+            })
+            .collect();
+        let is_common = losses.len() * 3 > samples.len();
+        Self {
+            sent_share,
+            shortest_trip,
+            loss: match is_common {
+                true => losses.iter().sum::<f64>() / samples.len() as f64,
+                false => 0.0,
+            },
+        }
+    }
+}
+
+/// The share of the stated capacity that the link is thought to carry.
+pub(super) struct Estimate {
+    share: f64,
+    step: f64,
+    /// The rate that was sent when the signs last showed.
+    ceiling: f64,
+    /// The shortest round trip with no queue, and that of the last round.
+    empty_trip: Duration,
+    last_trip: Duration,
+    /// The cuts since the last round without a sign, and the share before them.
+    cuts: u32,
+    share_before_cuts: f64,
+    distrusted_until: Option<Instant>,
+    reported_share: f64,
+    finding: Option<f64>,
+}
+
+impl Default for Estimate {
+    fn default() -> Self {
+        Self {
+            share: 1.0,
+            step: FIRST_STEP,
+            ceiling: 1.0,
+            empty_trip: Duration::MAX,
+            last_trip: Duration::ZERO,
+            cuts: 0,
+            share_before_cuts: 1.0,
+            distrusted_until: None,
+            reported_share: 1.0,
+            finding: None,
+        }
+    }
+}
+
+impl Estimate {
+    pub(super) fn share(&self) -> f64 {
+        self.share
+    }
+
+    /// A share that has cleared the signs, if it is well below any given before.
+    pub(super) fn take_finding(&mut self) -> Option<f64> {
+        self.finding.take()
+    }
+
+    pub(super) fn judge(&mut self, round: &Round, now: Instant) {
+        let trip = round.shortest_trip;
+        let last_trip = std::mem::replace(&mut self.last_trip, trip);
+        self.empty_trip = self.empty_trip.min(trip);
+        // One round may happen to hold only distant clients, so a first cut takes two.
+        let lasting_trip = if self.share < 1.0 {
+            trip
+        } else {
+            trip.min(last_trip)
+        };
+        let is_queued = lasting_trip > self.empty_trip + QUEUE;
+        let is_trusted = self.distrusted_until.is_none_or(|until| until <= now);
+        if !(is_trusted && round.sent_share > MIN_SHARE && (is_queued || round.loss > HEAVY_LOSS)) {
+            return self.grow(round);
+        }
+        let is_draining = self.cuts > 0 && trip + QUEUE / 2 < last_trip;
+        if self.cuts == MAX_CUTS_IN_A_ROW {
+            (self.share, self.cuts, self.empty_trip) = (self.share_before_cuts, 0, trip);
+            self.distrusted_until = Some(now + DISTRUST);
+        } else if !is_draining {
+            self.cut(round);
+        }
+    }
+
+    fn cut(&mut self, round: &Round) {
+        if self.cuts == 0 {
+            self.share_before_cuts = self.share;
+        }
+        let kept = (1.0 - CUT - round.loss).max(0.5);
+        // One quiet round mustn't set the pace, so it never falls by more than three quarters.
+        let carried = round.sent_share.clamp(self.share / 2.0, self.share);
+        self.share = (carried * kept).max(MIN_SHARE);
+        (self.step, self.ceiling) = (FIRST_STEP, carried);
+        self.cuts += 1;
+    }
+
+    fn grow(&mut self, round: &Round) {
+        let was_cut = std::mem::take(&mut self.cuts) > 0;
+        if was_cut && self.share < 0.7 * self.reported_share {
+            (self.reported_share, self.finding) = (self.share, Some(self.share));
+        }
+        // A pace that held nothing up has not been tested.
+        if round.sent_share > 0.85 * self.share {
+            self.share = (self.share * (1.0 + self.step)).min(1.0);
+            if self.share > self.ceiling * WELL_PAST {
+                self.step = (self.step * GROWTH).min(MAX_STEP);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROUND_S: f64 = 0.3;
+    const MS: Duration = Duration::from_millis(1);
+
+    fn samples(queue: Duration, own_queue: Duration, loss: f64) -> Vec<Sample> {
+        let sample = |number: u32| Sample {
+            shortest_trip: MS * (30 + number % 4 * 70) + queue,
+            usual_trip: MS * (30 + number % 4 * 70) + queue + own_queue,
+            sent_segments: 100,
+            resent_segments: (loss * 100.0) as u32,
+        };
+        (0..16).map(sample).collect()
+    }
+
+    fn round(samples: &[Sample], sent_share: f64) -> Round {
+        Round::of(samples[0].shortest_trip, samples, sent_share)
+    }
+
+    /// A saturated server behind a link with a buffer. Gives each round's share and queue.
+    fn run(estimate: &mut Estimate, real_share: f64, buffer_s: f64) -> Vec<(f64, f64)> {
+        let mut queue_s = 0.0_f64;
+        let step = |_| {
+            let sent = estimate.share();
+            let grown_s = queue_s + (sent / real_share - 1.0) * ROUND_S;
+            queue_s = grown_s.clamp(0.0, buffer_s);
+            let loss = (grown_s - buffer_s).max(0.0) / ROUND_S * real_share / sent;
+            let samples = samples(Duration::from_secs_f64(queue_s), Duration::ZERO, loss);
+            estimate.judge(&round(&samples, sent), Instant::now());
+            (sent, queue_s)
+        };
+        (0..100).map(step).collect()
+    }
+
+    #[test]
+    fn the_pace_settles_near_the_real_rate_with_a_short_queue() {
+        for (real, buffer_s) in [(0.1, 0.1), (0.25, 0.1), (0.5, 0.0), (0.5, 0.4), (0.8, 0.1)] {
+            let mut estimate = Estimate::default();
+            estimate.judge(&round(&samples(MS, MS, 0.0), 0.01), Instant::now());
+            let settled = run(&mut estimate, real, buffer_s).split_off(30);
+            let used = settled
+                .iter()
+                .map(|(sent, _)| sent.min(real) / real)
+                .sum::<f64>()
+                / 70.0;
+            let queue_s = settled.iter().map(|(_, queue_s)| queue_s).sum::<f64>() / 70.0;
+            assert!(used > 0.85 && queue_s < 0.015, "{real}: {used} {queue_s}");
+            assert!(real > 0.5 || estimate.take_finding().is_some());
+        }
+    }
+
+    #[test]
+    fn slow_clients_and_ordinary_loss_leave_the_pace_alone() {
+        for (own_queue, loss) in [(600 * MS, 0.3), (MS, 0.02)] {
+            let mut estimate = Estimate::default();
+            for _ in 0..10 {
+                estimate.judge(&round(&samples(MS, own_queue, loss), 1.0), Instant::now());
+                assert_eq!(estimate.share(), 1.0);
+            }
+        }
+    }
+
+    #[test]
+    fn cuts_that_do_not_help_are_undone() {
+        let mut estimate = Estimate::default();
+        for _ in 0..=MAX_CUTS_IN_A_ROW + 20 {
+            let round = round(&samples(MS, MS, 0.2), estimate.share());
+            estimate.judge(&round, Instant::now());
+        }
+        assert_eq!((estimate.share(), estimate.take_finding()), (1.0, None));
+    }
+
+    #[test]
+    fn the_pace_returns_when_the_link_does() {
+        let mut estimate = Estimate::default();
+        run(&mut estimate, 0.1, 0.1);
+        assert_eq!(run(&mut estimate, 1.1, 0.1)[40].0, 1.0);
+    }
+}
