@@ -24,8 +24,24 @@ pub const BEFORE_PREFIX: &str = "/v1/before/";
 pub const NOW_QUERY: &str = "now";
 /// Where a [sealed question](crate::seal::Question) is posted.
 pub const SEALED_PATH: &str = "/v1/sealed";
+/// The [outline](crate::seal::Outline) of the snapshot in use, for a client that has no key to seal to.
+pub const OUTLINE_PATH: &str = "/v1/outline";
 /// Where a relay posts its descriptor.
 pub const UPLOAD_PATH: &str = "/v1/upload";
+/// Whether a server can serve clients: 200 or 503, and a line of text.
+pub const HEALTH_PATH: &str = "/health";
+/// A server's metrics, for Prometheus.
+pub const METRICS_PATH: &str = "/metrics";
+/// An authority's status, as JSON.
+pub const STATUS_PATH: &str = "/v1/status";
+/// Followed by a period: an authority's evidence for that period's document.
+pub const EVIDENCE_PREFIX: &str = "/v1/evidence/";
+/// Followed by a proof's id: the proof that an authority signed two things where it may sign one.
+pub const PROOF_PREFIX: &str = "/v1/proof/";
+/// Followed by a relay's identity: an authority's assessment of it, as JSON.
+pub const ASSESSMENT_PREFIX: &str = "/v1/relay/";
+/// The style sheet of an authority's page.
+pub const STYLE_PATH: &str = "/style.css";
 
 /// The period of the document that a reply rebuilds; on a 204, the newest that the server has.
 pub const PERIOD: HeaderName = HeaderName::from_static("lanternway-period");

@@ -12,7 +12,7 @@ use lanternway_net::seal::ReplyWriter;
 use prometheus::IntCounter;
 use tokio::time::{Sleep, sleep};
 
-use super::connections::Progress;
+use super::progress::Progress;
 use super::uplink::Transfer;
 
 /// Longer than most round trips.

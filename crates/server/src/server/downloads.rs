@@ -11,13 +11,14 @@ use http::header::{ACCEPT_RANGES, ALLOW, CACHE_CONTROL, CONTENT_RANGE, CONTENT_T
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue, Method, Response, StatusCode, Uri};
 use lanternway_format::{Period, Timestamp};
+use lanternway_net::seal::{Hint, Outline};
 use lanternway_net::wire::{self, BEFORE_PREFIX, NOW_QUERY};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::body::Paced;
 use super::conditions::{self, Selection};
-use super::connections::Progress;
+use super::progress::Progress;
 use super::uplink::{Size, Uplink};
 use super::{Gate, NO_STORE, PLAIN_TEXT, text_reply};
 use crate::archive::{Finished, Form, Item};
@@ -26,6 +27,7 @@ use crate::{Archive, Metrics};
 /// Each is megabytes, and stays in memory for as long as its reader takes.
 const MAX_OLD_TEXTS: usize = 4;
 const OLD_TEXT_WAIT: Duration = Duration::from_secs(5);
+const LOST: &str = "a stored document was lost; ask again";
 const FOR_EVER: HeaderValue = HeaderValue::from_static("max-age=31536000, immutable");
 /// A longer range of a snapshot queues as a large reply, so that cold clients can't crowd out deltas.
 const MAX_SMALL_RANGE_BYTES: usize = 12 * 1024;
@@ -42,6 +44,7 @@ pub(super) struct Downloads {
 #[derive(Clone, Copy)]
 pub(super) enum Download {
     TextInUse,
+    Outline,
     Text(Period),
     AnnexText(Period),
     Update(Period),
@@ -57,6 +60,9 @@ impl Download {
         let path = uri.path();
         if path == wire::DOCUMENT_PATH {
             return Some(Self::TextInUse);
+        }
+        if path == wire::OUTLINE_PATH {
+            return Some(Self::Outline);
         }
         let (prefix, number) = path.split_at(path.rfind('/')? + 1);
         let period = number.parse().ok().map(Period);
@@ -124,6 +130,7 @@ impl Downloads {
                 }
                 None => self.unchanged(),
             },
+            Download::Outline => self.plain_outline().await,
             Download::TextInUse => {
                 let (schedule, now) = (self.archive.schedule(), Timestamp::now());
                 let Some(period) = self.archive.in_use(schedule.period_at(now)) else {
@@ -155,6 +162,34 @@ impl Downloads {
     pub(super) fn update(&self, held: Period, now: Timestamp) -> Option<Item> {
         let current = self.archive.schedule().period_at(now);
         self.archive.update(held, current)
+    }
+
+    /// The outline of a snapshot, with a fresh draw of hints.
+    pub(super) fn outline(&self, period: Period, snapshot: &Finished) -> Outline {
+        self.metrics.outlines.inc();
+        let mut outline = snapshot.outline(period).clone();
+        outline.hints = self.hints();
+        outline
+    }
+
+    pub(super) fn hints(&self) -> Vec<Hint> {
+        self.archive
+            .hints()
+            .map_or_else(Vec::new, |hints| hints.draw())
+    }
+
+    /// It is never shed, since it is how a client learns of other caches.
+    async fn plain_outline(&self) -> Response<Paced> {
+        let Some(item) = self.update(Period(0), Timestamp::now()) else {
+            return self.unchanged();
+        };
+        let Some(snapshot) = self.archive.finished(item).await else {
+            return self.shed(LOST, false);
+        };
+        let outline = self.outline(item.target, &snapshot).to_bytes();
+        let mut reply = Response::new(Paced::at_once(outline.into()));
+        reply.headers_mut().insert(CACHE_CONTROL, NO_STORE);
+        reply
     }
 
     async fn next(
@@ -233,7 +268,7 @@ impl Downloads {
     async fn send(&self, item: Item, lifetime: HeaderValue, request: &Parts) -> Response<Paced> {
         match self.archive.finished(item).await {
             Some(finished) => self.send_finished(item, &finished, lifetime, request).await,
-            None => self.shed("a stored document was lost; ask again", false),
+            None => self.shed(LOST, false),
         }
     }
 
@@ -276,12 +311,7 @@ impl Downloads {
             true => Size::Large,
             false => Size::of(sent_bytes),
         };
-        // One byte is how a client with no key asks for hints. It is no longer than a refusal.
-        let admitted = match sent_bytes {
-            0 | 1 => Some(self.uplink.join_small()),
-            _ => self.uplink.admit(size),
-        };
-        let Some(mut transfer) = admitted else {
+        let Some(mut transfer) = self.uplink.admit(size) else {
             return self.shed("busy", is_cold);
         };
         if transfer.is_small() {

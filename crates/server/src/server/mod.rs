@@ -2,11 +2,11 @@
 
 mod body;
 mod conditions;
-mod connections;
 mod datagrams;
 mod downloads;
 mod gauge;
 mod port;
+mod progress;
 mod sealed;
 mod socket;
 mod uplink;
@@ -37,11 +37,11 @@ use tokio::net::TcpStream;
 
 use crate::{Archive, Metrics, raise_open_files_limit};
 use body::Paced;
-use connections::Progress;
 use datagrams::Datagrams;
 use downloads::{Download, Downloads};
 use gauge::Gauge;
 use port::DatagramSocket;
+use progress::Progress;
 use socket::Socket;
 use uplink::{SMALL_BYTES, Size, Uplink};
 

@@ -87,9 +87,8 @@ async fn offer(downloads: &Downloads, opened: &Opened) -> Offer {
     let Downloads {
         archive, metrics, ..
     } = downloads;
-    let hints = || archive.hints().map_or_else(Vec::new, |hints| hints.draw());
     if !downloads.gate.is_open() {
-        return Offer::Word(busy(downloads, hints()));
+        return Offer::Word(busy(downloads, downloads.hints()));
     }
     let Some(item) = downloads.update(Period(opened.ask.held), Timestamp::now()) else {
         metrics.unchanged.inc();
@@ -97,12 +96,9 @@ async fn offer(downloads: &Downloads, opened: &Opened) -> Offer {
         return Offer::Word(AnswerKind::Unchanged { newest });
     };
     match archive.finished(item).await {
-        Some(finished) if item.form == Form::Snapshot => {
-            metrics.outlines.inc();
-            let mut outline = finished.outline(item.target).clone();
-            outline.hints = hints();
-            Offer::Word(AnswerKind::Outline(outline))
-        }
+        Some(finished) if item.form == Form::Snapshot => Offer::Word(AnswerKind::Outline(
+            downloads.outline(item.target, &finished),
+        )),
         Some(finished) => Offer::Delta {
             period: item.target,
             bytes: finished.bytes.clone(),

@@ -16,8 +16,8 @@ use socket2::SockRef;
 use tokio::io::Interest;
 use tokio::net::TcpStream;
 
-use super::connections::Progress;
 use super::gauge::{Gauge, WATCHED_FROM_BYTES};
+use super::progress::Progress;
 
 const READ_BYTES: usize = 4096;
 /// How much of a refused request is read and dropped, so that its sender gets to see the refusal.

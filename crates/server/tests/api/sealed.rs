@@ -8,7 +8,7 @@ use http::StatusCode;
 use lanternway_format::{Document, Period, Role};
 use lanternway_net::datagram::{self, DATAGRAM_BYTES, Exchange, MAX_PARTS, Progress};
 use lanternway_net::http::post;
-use lanternway_net::seal::{AnswerKind, Ask, Question, SealingKey};
+use lanternway_net::seal::{AnswerKind, Ask, Outline, Question, SealingKey};
 use lanternway_net::wire;
 use lanternway_server::Limits;
 use tokio::net::UdpSocket;
@@ -148,6 +148,10 @@ async fn an_outline_and_plain_ranges_make_the_snapshot() {
             Some(cache.profile.onion_key)
         )]
     );
+
+    let plain = fetch(host.address, "/v1/outline").await;
+    assert_eq!(plain.headers()["cache-control"], "no-store");
+    assert_eq!(Outline::from_bytes(plain.body()).as_ref(), Ok(&outline));
 
     let range = format!("bytes=0-{}", outline.length - 1);
     let shared = fetch_range(host.address, "/v1/update/0", &range)
