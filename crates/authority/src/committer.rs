@@ -43,7 +43,6 @@ pub struct Committer {
 impl Committer {
     /// Runs until the protocol's thread is gone.
     pub fn run(mut self, turns: Receiver<Vec<Action>>) -> Result<(), Closed> {
-        self.state.archive.get_or_init(|| self.archive.clone());
         let mut actions = VecDeque::new();
         loop {
             if let damaged @ [_, ..] = &self.store.set_aside()[..] {

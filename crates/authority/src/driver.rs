@@ -2,7 +2,7 @@
 
 use std::{
     sync::{Arc, mpsc::SyncSender},
-    time::{Duration, Instant},
+    time::{Duration, SystemTime},
 };
 
 use http::HeaderValue;
@@ -34,20 +34,33 @@ pub struct Driver {
     pub ordered: SyncSender<Vec<Action>>,
 }
 
+/// The machine's two clocks. The protocol takes any change between them for a jump.
 #[derive(Clone, Copy)]
-pub struct Clock(Instant);
+pub struct Clock(Duration);
 
 impl Clock {
     pub fn start() -> Self {
-        Self(Instant::now())
+        Self(since_boot())
     }
 
     pub fn now(self) -> Now {
-        Now {
-            wall: Timestamp::now(),
-            monotonic: self.0.elapsed(),
+        loop {
+            let (before, wall, after) = (since_boot(), SystemTime::now(), since_boot());
+            // Otherwise the thread was put aside between the readings.
+            if after - before < Duration::from_millis(1) {
+                return Now {
+                    wall: wall.into(),
+                    monotonic: after - self.0,
+                };
+            }
         }
     }
+}
+
+/// Unlike [`std::time::Instant`], it goes on while the machine is suspended.
+fn since_boot() -> Duration {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
+    time.try_into().expect("a time that isn't negative")
 }
 
 impl Driver {
@@ -124,13 +137,22 @@ impl Driver {
                 Action::Peers { trust, epoch } => self.set_members(trust, epoch),
                 // Clients are let in only once the documents before this event are served.
                 Action::Event(Event::CaughtUp) => ordered.push(action),
-                Action::Event(event) => self.state.record().add_event(event, Timestamp::now()),
+                Action::Event(event) => self.take_event(event),
                 Action::Store { .. }
                 | Action::Send { .. }
                 | Action::Reply { .. }
                 | Action::Publish(_) => ordered.push(action),
             }
         }
+    }
+
+    fn take_event(&self, event: Event) {
+        match event {
+            Event::ClockJumped { time, .. } => Timestamp::disbelieve_system_clock(Some(time)),
+            Event::JumpEnded { .. } => Timestamp::disbelieve_system_clock(None),
+            _ => {}
+        }
+        self.state.record().add_event(event, Timestamp::now());
     }
 
     fn set_members(&self, trust: Trust, epoch: u32) {

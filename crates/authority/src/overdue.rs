@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use lanternway_format::{Period, Timestamp};
+use lanternway_format::Timestamp;
 use tracing::warn;
 
 use crate::{monitoring::rounds, state::State};
@@ -14,11 +14,7 @@ pub async fn watch(state: Arc<State>) {
         // Bounded, because the clock may step.
         let wait = schedule.deadline(period).since(Timestamp::now());
         tokio::time::sleep(wait.min(schedule.length * 2) + Duration::from_millis(1)).await;
-        let served = state
-            .list
-            .borrow()
-            .as_ref()
-            .map_or(Period(0), |body| body.period);
+        let served = state.newest_period();
         if served < period && Timestamp::now() >= schedule.deadline(period) {
             let round = rounds::round(&state.record(), period, Timestamp::now());
             warn!(%period, "no document by the deadline{}", round.hindrance());

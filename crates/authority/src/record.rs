@@ -39,8 +39,14 @@ pub struct Record {
     pub clocks: BTreeMap<PublicKey, ClockReading>,
     /// The merge versions that each authority offered in its latest vote.
     pub merge_versions: BTreeMap<Seat, Vec<u32>>,
-    /// When its own clock was last found wrong, and how many milliseconds ahead.
-    pub wrong_clock: Option<(Timestamp, i64)>,
+    /// How far its clock is ahead of its peers', while that is more than is tolerated.
+    pub wrong_clock_ms: Option<i64>,
+    /// How far its system clock has jumped ahead, while that isn't believed.
+    pub clock_jump_ms: Option<i64>,
+    /// The first round that it may vote in, once it knows.
+    pub first_round: Option<Period>,
+    /// The last round that an earlier run may have voted in.
+    pub entered_before_start: Period,
     /// Proofs against authorities, oldest first.
     pub equivocations: Vec<Arc<Equivocation>>,
     /// The latest refused messages: when, from whom and why.
@@ -108,7 +114,10 @@ impl Record {
             periods: BTreeMap::new(),
             clocks: BTreeMap::new(),
             merge_versions: BTreeMap::new(),
-            wrong_clock: None,
+            wrong_clock_ms: None,
+            clock_jump_ms: None,
+            first_round: None,
+            entered_before_start: Period(0),
             equivocations: Vec::new(),
             refusals: VecDeque::new(),
             damaged_files: Vec::new(),
@@ -147,7 +156,28 @@ impl Record {
                         offset_ms.unsigned_abs()
                     );
                 }
-                self.wrong_clock = Some((at, offset_ms));
+                self.wrong_clock_ms = Some(offset_ms);
+            }
+            Event::RightClock => self.wrong_clock_ms = None,
+            Event::ClockJumped { by_ms, time } => {
+                warn!(
+                    by_ms,
+                    "the system clock jumped, and is not believed; by the monotonic clock it is {time}. Set it right, or restart the authority if it is right"
+                );
+                self.clock_jump_ms = Some(by_ms);
+            }
+            Event::JumpEnded { is_confirmed } => {
+                info!(is_confirmed, "going by the system clock again");
+                self.clock_jump_ms = None;
+                if is_confirmed {
+                    // These were stamped by a wrong clock, and would pass for the future or the distant past.
+                    self.periods.clear();
+                    self.clocks.clear();
+                    self.caches.clear();
+                }
+            }
+            Event::SitsOut { first, entered } => {
+                (self.first_round, self.entered_before_start) = (Some(first), entered);
             }
             Event::Waiting { period, reason } => {
                 warn!(%period, "not voting: {reason}");

@@ -158,6 +158,7 @@ async fn serve(
     let monitor = Arc::new(Monitor {
         state: state.clone(),
         links: links.clone(),
+        archive: archive.clone(),
         downloads: server.metrics(),
         evidence_folder,
         runtime: threads.runtime("monitor")?,

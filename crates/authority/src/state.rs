@@ -1,9 +1,8 @@
 //! What the authority's threads share.
 
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard};
 
-use lanternway_format::{Body, Network, Signer};
-use lanternway_server::Archive;
+use lanternway_format::{Body, Network, Period, Signer};
 use tokio::sync::watch;
 
 use crate::{
@@ -21,7 +20,6 @@ pub struct State {
     pub policy: watch::Sender<Arc<Policy>>,
     /// The body of the newest document.
     pub list: watch::Sender<Option<Arc<Body>>>,
-    pub archive: OnceLock<Archive>,
     pub inbox: Arc<Inbox>,
     pub findings: Arc<Findings>,
     /// The judge's view, which shares `policy`, `list` and `findings`.
@@ -38,11 +36,18 @@ impl State {
             signer: watch::Sender::new(signer),
             policy: knowledge.policy.clone(),
             list: knowledge.list.clone(),
-            archive: OnceLock::new(),
             inbox: Arc::default(),
             findings: knowledge.findings.clone(),
             knowledge,
         })
+    }
+
+    /// The period of the newest document, or zero.
+    pub fn newest_period(&self) -> Period {
+        self.list
+            .borrow()
+            .as_ref()
+            .map_or(Period(0), |list| list.period)
     }
 
     pub fn history(&self) -> MutexGuard<'_, History> {

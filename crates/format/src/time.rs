@@ -4,7 +4,8 @@ use std::{
     fmt,
     ops::{Add, Sub},
     str::FromStr,
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    sync::{PoisonError, RwLock},
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,9 @@ const MAX_SKEW: Duration = Duration::from_secs(10);
 
 /// The last instant that RFC 3339 can spell.
 const LAST_MILLISECOND: u64 = 253_402_300_799_999;
+
+/// See [`Timestamp::disbelieve_system_clock`].
+static STAND_IN_CLOCK: RwLock<Option<(Timestamp, Instant)>> = RwLock::new(None);
 
 /// When periods start, and the times within each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -153,9 +157,26 @@ impl fmt::Display for Period {
 pub struct Timestamp(pub u64);
 
 impl Timestamp {
-    /// The system clock.
+    /// The system clock, unless this process has been told to [disbelieve](Self::disbelieve_system_clock) it.
     pub fn now() -> Self {
-        SystemTime::now().into()
+        match *STAND_IN_CLOCK
+            .read()
+            .unwrap_or_else(PoisonError::into_inner)
+        {
+            Some((time, at)) => time + at.elapsed(),
+            None => SystemTime::now().into(),
+        }
+    }
+
+    /// Has [`now`](Self::now) run on from `time` by the monotonic clock, or with `None` read the
+    /// system clock again.
+    ///
+    /// An authority calls it when the system clock jumps. It holds for the whole process, as that
+    /// clock does, so no part can be left serving or judging by the wrong time.
+    pub fn disbelieve_system_clock(time: Option<Self>) {
+        *STAND_IN_CLOCK
+            .write()
+            .unwrap_or_else(PoisonError::into_inner) = time.map(|time| (time, Instant::now()));
     }
 
     /// The instant this many seconds after 1970 began.

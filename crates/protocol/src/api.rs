@@ -232,6 +232,16 @@ pub enum Event {
     },
     /// Our clock is this far ahead of the median of our peers', which is more than is tolerated.
     WrongClock { offset_ms: i64 },
+    /// Our clock agrees with our peers' again.
+    RightClock,
+    /// The system clock has jumped this far ahead, and isn't believed. The authority goes on by
+    /// the monotonic clock, by which it is now `time`.
+    ClockJumped { by_ms: i64, time: Timestamp },
+    /// It goes by the system clock again, which has either returned or been confirmed.
+    JumpEnded { is_confirmed: bool },
+    /// It votes in no round before `first`, and an earlier run may have voted in those up to
+    /// `entered`. Given once after each start.
+    SitsOut { first: Period, entered: Period },
     /// A round opened in which it doesn't vote, or not yet.
     Waiting { period: Period, reason: Waiting },
     /// An authority, perhaps this one, was first seen to take a step.
@@ -303,4 +313,6 @@ pub enum Waiting {
     NotSeated,
     #[error("its signing key is not certified for this period, or is revoked")]
     Key,
+    #[error("the network file declares this period void")]
+    Void,
 }

@@ -35,6 +35,7 @@ pub struct Authority {
     floor: Option<Period>,
     /// The highest period that it is known to have voted in, or that an earlier run sat out.
     entered: Period,
+    has_told_floor: bool,
     signed: Option<DocumentId>,
     round: Round,
     reported: Option<(Period, Waiting)>,
@@ -72,6 +73,7 @@ impl Authority {
             now,
         } = start;
         let mut cx = Context::new(Trust::new(network), signer, judge, seed, now);
+        let stored = records::forget_void_rounds(&mut cx, stored)?;
         let mut seating = Seating::restore(&mut cx, &stored)?;
         match document.map(|document| seating.learned().verify(document)) {
             Some(Ok(document)) => {
@@ -88,10 +90,11 @@ impl Authority {
         let held = Holdings::restore(&mut cx, &stored)?;
         ledger.handle_document(&cx, &held);
         Ok(Self {
-            clocks: Clocks::new(now.monotonic),
+            clocks: Clocks::new(&mut cx),
             seating,
             catch_up: Some(CatchUp::new(&mut cx)),
             fallbacks_checked: false,
+            has_told_floor: false,
             floor: records::read(&stored, FLOOR)?,
             entered: if round.has_voted() {
                 entered.max(round.period())
@@ -144,6 +147,12 @@ impl Authority {
             self.cx.store(ENTERED.0, ENTERED.1, &floor.previous());
             self.cx.store(FLOOR.0, FLOOR.1, &floor);
             self.floor = Some(floor);
+        }
+        if let Some(floor) = self.floor
+            && !mem::replace(&mut self.has_told_floor, true)
+        {
+            let (first, entered) = (floor.max(self.entered), self.entered.max(floor.previous()));
+            self.cx.emit(Event::SitsOut { first, entered });
         }
         if let Some(unused) = self.first_unentered() {
             self.seating.tick(&mut self.cx, unused);
@@ -258,12 +267,14 @@ impl Authority {
         self.floor.is_some_and(|floor| floor <= period.next())
             && self.entered <= period
             && epoch == self.cx.committee.epoch()
+            && !self.cx.network().is_void(period)
             && self.seating.allows(epoch, period)
     }
 
     fn may_vote(&self) -> Result<(), Waiting> {
         let require = |holds: bool, otherwise| holds.then_some(()).ok_or(otherwise);
         let period = self.round.period();
+        require(!self.cx.network().is_void(period), Waiting::Void)?;
         require(
             self.floor.ok_or(Waiting::Clock)? <= period && self.entered <= period,
             Waiting::SittingOut,
@@ -339,7 +350,7 @@ impl Authority {
 impl Node for Authority {
     fn handle(&mut self, input: Input, now: Now) {
         let cx = &mut self.cx;
-        cx.now = now;
+        self.clocks.read(cx, now);
         cx.wakeup = now.monotonic;
         match input {
             Input::Tick => self.tick(),

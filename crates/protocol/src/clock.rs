@@ -1,8 +1,11 @@
-//! Peers' clocks, and the two rules that rest on them.
+//! Peers' clocks, and the three rules that rest on them.
 //!
-//! A round opens only when a quorum's clocks, less the skew, have reached its cut. So a clock that
-//! jumps ahead can't use up future periods, and any vote of an earlier run was cast while every
-//! honest clock was within two skews of its cut, which bounds the rounds that a restart sits out.
+//! 1. A round opens only when a quorum's clocks are within one skew of its cut. So a few clocks
+//!    that are ahead can't use up future periods.
+//! 2. It follows that when any vote was cast, every honest clock was within two skews of its cut.
+//!    So an authority that has lost its journal can tell which rounds it may have voted in, and
+//!    sits those out.
+//! 3. A jump of the system clock is believed only when peers whose clocks didn't jump confirm it.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -11,17 +14,28 @@ use std::{
 
 use lanternway_format::{Period, PublicKey, Timestamp};
 
-use crate::{Event, Message, context::Context};
+use crate::{Event, Message, Now, context::Context, steady_clock::SteadyClock};
 
 /// Pings that may still be answered.
 const OPEN_PINGS: usize = 32;
 
 pub(crate) struct Clocks {
+    steady: SteadyClock,
+    /// The jump that was last reported.
+    reported_jump: Option<i128>,
     started: Duration,
     pings: VecDeque<(u64, Duration)>,
     last_ping: Option<Duration>,
-    offsets: BTreeMap<PublicKey, Offset>,
+    peers: BTreeMap<PublicKey, PeerClock>,
     wrong: bool,
+}
+
+struct PeerClock {
+    offset: Offset,
+    setting: u64,
+    /// Whether it was seen to be set to another time, and hasn't agreed with ours since. A peer
+    /// that restarts under a bad time server knows of no jump, so we keep track for it.
+    has_jumped: bool,
 }
 
 /// Bounds on a peer's clock less our monotonic one, in milliseconds. They hold whatever the delay,
@@ -39,19 +53,62 @@ impl Offset {
 }
 
 impl Clocks {
-    pub fn new(started: Duration) -> Self {
+    pub fn new(cx: &mut Context) -> Self {
         Self {
-            started,
+            steady: SteadyClock::new(cx.now, cx.nonce()),
+            reported_jump: None,
+            started: cx.now.monotonic,
             pings: VecDeque::new(),
             last_ping: None,
-            offsets: BTreeMap::new(),
+            peers: BTreeMap::new(),
             wrong: false,
         }
     }
 
+    /// Sets the time that the whole protocol goes by, from the machine's clocks.
+    pub fn read(&mut self, cx: &mut Context, machine: Now) {
+        let skew = cx.network().schedule().skew();
+        cx.now = self.steady.read(machine, skew);
+        let is_confirmed = (self.steady.jumped_to()).is_some_and(|to| self.is_confirmed(cx, to));
+        if is_confirmed {
+            cx.now = self.steady.confirm(machine.monotonic);
+        }
+        let jump = self.steady.jumped_to().map(|to| to - own(cx));
+        let is_news = match (jump, self.reported_jump) {
+            (Some(jump), Some(reported)) => (jump - reported).abs() > millis(skew),
+            (jump, reported) => jump != reported || is_confirmed,
+        };
+        if is_news {
+            self.reported_jump = jump;
+            cx.emit(
+                jump.map_or(Event::JumpEnded { is_confirmed }, |by| Event::ClockJumped {
+                    by_ms: saturate(by),
+                    time: cx.now.wall,
+                }),
+            );
+        }
+    }
+
+    /// See [`Message::Pong`].
+    pub fn setting(&self) -> u64 {
+        self.steady.setting()
+    }
+
+    /// Whether peers bear out a system clock that has jumped to this offset.
+    ///
+    /// It takes one more than can lie, of those whose clocks didn't jump. Peers that make a quorum
+    /// with us will do in any case, since the network then runs on their time.
+    fn is_confirmed(&self, cx: &Context, offset: i128) -> bool {
+        let (skew, members) = (millis(cx.network().schedule().skew()), cx.peers());
+        let clocks = members.iter().filter_map(|peer| self.peers.get(peer));
+        let agreeing = clocks.filter(|clock| clock.offset.is_near(offset, skew));
+        agreeing.clone().filter(|clock| !clock.has_jumped).count() > cx.committee.liars()
+            || agreeing.count() >= cx.enough_peers().max(1)
+    }
+
     /// Pings all peers when it is time, sooner when `urgent`. Returns whether it did.
     pub fn tick(&mut self, cx: &mut Context, urgent: bool) -> bool {
-        let interval = if urgent || self.wrong {
+        let interval = if urgent || self.wrong || self.reported_jump.is_some() {
             cx.timing.resend
         } else {
             cx.timing.ping
@@ -75,7 +132,14 @@ impl Clocks {
         cx.send_to(peers, Message::Ping { nonce });
     }
 
-    pub fn handle_pong(&mut self, cx: &mut Context, peer: PublicKey, nonce: u64, clock: Timestamp) {
+    pub fn handle_pong(
+        &mut self,
+        cx: &mut Context,
+        peer: PublicKey,
+        nonce: u64,
+        clock: Timestamp,
+        setting: u64,
+    ) {
         let Some((_, sent)) = self.pings.iter().find(|(open, _)| *open == nonce) else {
             return;
         };
@@ -84,15 +148,30 @@ impl Clocks {
             least: clock - millis(cx.now.monotonic) - 1,
             most: clock - millis(*sent) + 1,
         };
-        let narrowed = self.offsets.get(&peer).map(|old| Offset {
-            least: old.least.max(fresh.least),
-            most: old.most.min(fresh.most),
+        let known = self.peers.get(&peer);
+        let narrowed = known.map(|old| Offset {
+            least: old.offset.least.max(fresh.least),
+            most: old.offset.most.min(fresh.most),
         });
         // Bounds that contradict each other mean that a clock has drifted or stepped.
         let offset = narrowed
             .filter(|offset| offset.least <= offset.most)
             .unwrap_or(fresh);
-        self.offsets.insert(peer, offset);
+        // If it seems to have moved without being set, it is our monotonic clock that stood still,
+        // as in a paused virtual machine.
+        let skew = millis(cx.network().schedule().skew());
+        let has_moved = narrowed.is_some_and(|both| both.least - both.most > skew);
+        let has_jumped = known
+            .is_some_and(|old| old.has_jumped || has_moved && old.setting != setting)
+            && !offset.is_near(own(cx), skew);
+        self.peers.insert(
+            peer,
+            PeerClock {
+                offset,
+                setting,
+                has_jumped,
+            },
+        );
         let offset_ms = saturate((offset.least + offset.most) / 2 - own(cx));
         cx.emit(Event::Clock {
             peer,
@@ -101,7 +180,10 @@ impl Clocks {
         });
     }
 
-    /// Our clock, held back to the skew past what a quorum's have surely reached.
+    /// The time by which rounds open: our own, unless that is more than a skew ahead of the peers.
+    ///
+    /// With nine authorities, "the peers" is the latest time that five of their clocks have surely
+    /// reached. `None` until five have been heard from.
     pub fn agreed(&self, cx: &Context) -> Option<Timestamp> {
         let least = self.sorted(cx, |offset| offset.least)?;
         let reached = least
@@ -154,7 +236,9 @@ impl Clocks {
         };
         let skew = millis(cx.network().schedule().skew());
         let wrong = !median.is_near(own(cx), skew);
-        if wrong && !self.wrong {
+        if !wrong && self.wrong {
+            cx.emit(Event::RightClock);
+        } else if wrong && !self.wrong {
             cx.emit(Event::WrongClock {
                 offset_ms: saturate(own(cx) - (median.least + median.most) / 2),
             });
@@ -167,8 +251,8 @@ impl Clocks {
         let mut bounds: Vec<_> = cx
             .peers()
             .iter()
-            .filter_map(|peer| self.offsets.get(peer))
-            .map(bound)
+            .filter_map(|peer| self.peers.get(peer))
+            .map(|clock| bound(&clock.offset))
             .collect();
         bounds.sort_unstable();
         (bounds.len() >= cx.enough_peers()).then_some(bounds)

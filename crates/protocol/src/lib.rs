@@ -25,6 +25,7 @@ mod proofs;
 mod records;
 mod round;
 mod seating;
+mod steady_clock;
 mod timing;
 mod uploads;
 

@@ -41,6 +41,8 @@ pub enum Message {
     Pong {
         nonce: u64,
         clock: Timestamp,
+        /// Changes whenever the clock is set: at a start, and when a jump is confirmed.
+        clock_setting: u64,
         newest: Option<DocumentId>,
     },
     /// Asks what the peer holds.

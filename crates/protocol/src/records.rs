@@ -1,9 +1,12 @@
 //! The names of stored records, and reading them back.
 
-use lanternway_format::binary::{self, BinaryError};
+use lanternway_format::{
+    DocumentId, Period,
+    binary::{self, BinaryError},
+};
 use serde::de::DeserializeOwned;
 
-use crate::{Place, Stored};
+use crate::{Place, Stored, context::Context};
 
 /// A record's place, and its key or the start of its keys.
 pub(crate) type Name = (Place, &'static str);
@@ -31,6 +34,31 @@ pub struct StartError {
     pub key: String,
     /// What is wrong.
     pub cause: BinaryError,
+}
+
+/// What is stored, less all memory of rounds if any was in a void period.
+///
+/// Such a round was entered ahead of time, and would bar every round before it. Forgetting is as
+/// safe as losing the disk and the journal: the clocks then say which rounds to sit out, and
+/// nothing is ever signed for a void period again.
+pub(crate) fn forget_void_rounds(
+    cx: &mut Context,
+    mut stored: Stored,
+) -> Result<Stored, StartError> {
+    let signed = read::<DocumentId>(&stored, SIGNED)?.map(|id| id.period);
+    let sat_out = read(&stored, FLOOR)?.map(Period::previous);
+    let mut used = [read(&stored, ENTERED)?, signed, sat_out]
+        .into_iter()
+        .flatten();
+    if used.any(|period| cx.network().is_void(period)) {
+        let is_of_rounds = |(place, key): &(Place, String), _: &mut _| {
+            *place == FLOOR.0 || [ENTERED, SIGNED].contains(&(*place, key))
+        };
+        for ((place, key), _) in stored.extract_if(.., is_of_rounds) {
+            cx.store_bytes(place, key, None);
+        }
+    }
+    Ok(stored)
 }
 
 pub(crate) fn read<T: DeserializeOwned>(

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 
 use lanternway_format::{Period, Timestamp};
+use lanternway_protocol::Waiting;
 
-use super::{Alert, Level, Outcome, Peer, Span, Status};
+use super::{Alert, Level, Outcome, Peer, SittingOut, Span, Status};
 use crate::{record::Record, state::State};
 
 /// The part that [`Record::problems`] names while the disk refuses writes.
@@ -12,23 +13,42 @@ const STORAGE: &str = "storage";
 
 /// Whether the authority serves the current list and can take part. Cheap enough for any rate.
 pub fn health(state: &State, now: Timestamp) -> Result<String, String> {
-    let newest = state
-        .list
-        .borrow()
-        .as_ref()
-        .map_or(Period(0), |list| list.period);
+    let newest = state.newest_period();
     let schedule = state.network.schedule();
     let (current, round) = (schedule.period_at(now), schedule.round_at(now));
     let key = state.signer.borrow().certificate;
     let record = state.record();
+    let sitting_out = SittingOut::of(&record, now);
+    let used = newest.max(record.entered_before_start);
     if !record.caught_up {
         Err("catching up".into())
+    } else if let Some(ms) = record
+        .wrong_clock_ms
+        .filter(|_| record.first_round.is_none() || used > round.next())
+    {
+        Err(wrong_clock(ms))
+    } else if used > round.next().next() {
+        let start = schedule.valid_after(used);
+        Err(format!(
+            "period {used}, which starts at {start}, was used ahead of time; see \"Periods signed ahead of time\" in the manual"
+        ))
     } else if record.problems.contains_key(STORAGE) {
         Err("its disk refuses writes".into())
     } else if !key.covers(schedule, round.max(Period(1))) {
         Err("its signing key is not certified for this period".into())
+    } else if record.first_round.is_none() {
+        Err("it doesn't vote until it has checked its clock against its peers'".into())
+    } else if let Some(out) = sitting_out.filter(|out| newest < out.through) {
+        Err(out.to_string())
     } else if newest < current && now >= schedule.deadline(current) {
         Err(format!("no document for period {current}"))
+    } else if let Some(out) = sitting_out {
+        Ok(format!("serving period {newest}; {out}"))
+    } else if newest == Period(0) {
+        Ok(format!(
+            "waiting for the first period, at {}",
+            schedule.genesis
+        ))
     } else {
         Ok(format!("serving period {newest}"))
     }
@@ -102,17 +122,30 @@ impl Alerts {
                 format!("its {file} was damaged, and was set aside; check the hardware"),
             );
         }
-        let length = record.trust.network().schedule().length;
-        if let Some((_, ms)) = record
-            .wrong_clock
-            .filter(|(at, _)| status.now.since(*at) < length)
-        {
+        let is_unsaid = |text: &String| status.unhealthy.as_ref() != Some(text);
+        if let Some(text) = record.wrong_clock_ms.map(wrong_clock).filter(is_unsaid) {
+            add(Level::Critical, text);
+        }
+        if let Some(ms) = record.clock_jump_ms {
+            let (span, direction) = (
+                Span(ms.saturating_abs()),
+                if ms > 0 { "ahead" } else { "back" },
+            );
             add(
                 Level::Critical,
-                format!("its clock is {} its peers'", offset(ms)),
+                format!(
+                    "its system clock jumped {span} {direction}, and is not believed; set it right before any restart"
+                ),
             );
         }
-        if let Some(reason) = status.rounds.first().and_then(|round| round.waiting) {
+        let waiting = status.rounds.first().and_then(|round| round.waiting);
+        if let Some(text) = status
+            .sitting_out
+            .map(|out| out.to_string())
+            .filter(is_unsaid)
+        {
+            add(Level::Notice, text);
+        } else if let Some(reason) = waiting.filter(|reason| *reason != Waiting::SittingOut) {
             add(Level::Warning, format!("not voting: {reason}"));
         }
     }
@@ -207,6 +240,10 @@ impl Alerts {
             text,
         });
     }
+}
+
+fn wrong_clock(ahead_ms: i64) -> String {
+    format!("its clock is {} its peers'", offset(ahead_ms))
 }
 
 fn offset(ahead_ms: i64) -> String {

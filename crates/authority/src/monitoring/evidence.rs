@@ -11,6 +11,7 @@ use bytes::Bytes;
 use lanternway_files::{checked, config::FileError};
 use lanternway_format::{Period, Trust, binary};
 use lanternway_protocol::Evidence;
+use lanternway_server::Archive;
 
 use super::{MAX_EVIDENCE_BYTES, Merged};
 use crate::state::State;
@@ -67,8 +68,7 @@ impl EvidenceFolder {
     }
 
     /// The period's document with its votes, if they and the parent are all here.
-    pub fn merged(&self, state: &State, period: Period) -> Option<Arc<Merged>> {
-        let archive = state.archive.get()?;
+    pub fn merged(&self, state: &State, archive: &Archive, period: Period) -> Option<Arc<Merged>> {
         let mut searched = self.searched.lock().expect("no holder panics");
         searched.take_if(|merged| merged.document.period() != period);
         if searched.is_none() {

@@ -5,7 +5,10 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 use lanternway_format::{Digest, KeyCertificate, Period, PublicKey, Timestamp, Trust, Word};
 use lanternway_protocol::{Equivocation, Lane, Timing};
 
-use super::{Outcome, Outlook, Peer, Proof, Refusal, Round, Sample, Span, Status, alerts, rounds};
+use super::{
+    Outcome, Outlook, Peer, Proof, Reboot, Refusal, Round, Sample, SittingOut, Span, Status,
+    alerts, rounds,
+};
 use crate::{
     link::Links,
     record::{MAX_PERIODS, Record},
@@ -23,6 +26,7 @@ pub fn status(state: &State, links: &Links, now: Timestamp) -> Status {
     let list = state.list.borrow().clone();
     let schedule = state.network.schedule();
 
+    let newest = list.as_ref().map_or(Period(0), |list| list.period);
     let latest = schedule.round_at(now);
     let first = record.periods.keys().next().map_or(latest, |first| *first);
     let periods = (first.0.max(1)..=latest.0).rev().take(MAX_PERIODS);
@@ -85,11 +89,14 @@ pub fn status(state: &State, links: &Links, now: Timestamp) -> Status {
         identity: record.identity,
         now,
         period: schedule.period_at(now),
-        newest: list.as_ref().map_or(Period(0), |list| list.period),
+        newest,
         relays: list.as_ref().map_or(0, |list| list.relays().count()),
         merge_version: lanternway_merge::plan_after(list.as_deref()).next,
         unhealthy: alerts::health(state, now).err(),
         outlook,
+        sitting_out: SittingOut::of(&record, now),
+        reboot: Reboot::of(&record, newest, now),
+        used_through: newest.max(record.entered_before_start),
         alerts: Vec::new(),
         authorities,
         rounds,

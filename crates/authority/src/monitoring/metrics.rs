@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use prometheus::{GaugeVec, IntCounterVec, Opts, Registry, TextEncoder, core::Collector};
 
-use super::{Level, Outcome, Peer, Status};
+use super::{Level, Outcome, Peer, Reboot, Status};
 use crate::link::Links;
 
 pub fn render(status: &Status, links: &Links) -> String {
@@ -53,6 +53,16 @@ impl Families {
             "relays",
             "Relays in the newest document.",
             count(status.relays),
+        );
+        gauge(
+            "sitting_out",
+            "Whether it stays out of the open or the next round.",
+            flag(status.sitting_out.is_some()),
+        );
+        gauge(
+            "safe_to_reboot",
+            "Whether a prompt reboot would cost it no round.",
+            flag(matches!(status.reboot, Reboot::SafeIfBackBy(_))),
         );
         gauge(
             "spare_authorities",

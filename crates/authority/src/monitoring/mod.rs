@@ -13,6 +13,7 @@ mod gather;
 mod metrics;
 mod outlook;
 mod page;
+mod participation;
 mod plot;
 mod results;
 pub(crate) mod rounds;
@@ -24,7 +25,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use http::{HeaderValue, Response, StatusCode, Uri, header};
 use lanternway_format::{Digest, Period, Timestamp, binary};
-use lanternway_server::{Metrics, text_reply};
+use lanternway_server::{Archive, Metrics, text_reply};
 use serde::Serialize;
 use tokio::runtime::Handle;
 
@@ -36,6 +37,7 @@ pub use caches::newest_period;
 use evidence::EvidenceFolder;
 pub use explanation::{Ballot, Explanation, FlagTally, Merged, WeightTally};
 pub use outlook::Outlook;
+pub use participation::{Reboot, SittingOut};
 pub use search::{Match, search};
 pub use status::*;
 
@@ -59,6 +61,7 @@ const POLICY: &str = "default-src 'none'; style-src 'self'; img-src data:; form-
 pub(crate) struct Monitor {
     pub state: Arc<State>,
     pub links: Arc<Links>,
+    pub archive: Archive,
     pub downloads: Arc<Metrics>,
     pub evidence_folder: Arc<EvidenceFolder>,
     pub runtime: Handle,
@@ -146,18 +149,22 @@ impl Monitor {
 
     fn results(&self, query: &str) -> maud::Markup {
         let list = self.state.list.borrow().clone();
-        let merged = list
-            .as_ref()
-            .and_then(|list| self.evidence_folder.merged(&self.state, list.period));
+        let merged = list.as_ref().and_then(|list| {
+            self.evidence_folder
+                .merged(&self.state, &self.archive, list.period)
+        });
         let refusal_of = |identity: &_| self.refused_uploads.of(&self.state, identity);
         results::render(list.as_deref(), merged.as_deref(), query, refusal_of)
     }
 
     fn health(&self) -> Response<Bytes> {
-        match alerts::health(&self.state, Timestamp::now()) {
-            Ok(serving) => text_reply(StatusCode::OK, serving),
-            Err(cause) => text_reply(StatusCode::SERVICE_UNAVAILABLE, cause),
-        }
+        let (now, newest) = (Timestamp::now(), self.state.newest_period());
+        let (code, verdict) = match alerts::health(&self.state, now) {
+            Ok(serving) => (StatusCode::OK, serving),
+            Err(cause) => (StatusCode::SERVICE_UNAVAILABLE, cause),
+        };
+        let reboot = Reboot::of(&self.state.record(), newest, now);
+        text_reply(code, format!("{verdict}\n{reboot}"))
     }
 }
 

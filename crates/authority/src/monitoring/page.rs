@@ -48,7 +48,7 @@ pub fn render(status: &Status, query: &str, results: Option<Markup>, refresh: Du
                 header {
                     div {
                         h1 { (name) }
-                        p { "Network " (status.network_name) ", period " (status.period) ", as seen at " (whole_seconds(status.now)) }
+                        p { "Network " (status.network_name) ", period " (status.period) ", as seen at " (unbroken(whole_seconds(status.now))) }
                     }
                     form action="/" role="search" {
                         input type="search" name="q" value=(query) maxlength=(MAX_QUERY_CHARS)
@@ -60,6 +60,7 @@ pub fn render(status: &Status, query: &str, results: Option<Markup>, refresh: Du
                     @if let Some(results) = results { (results) }
                     (outlook(&status.outlook))
                     (alerts(status))
+                    p #reboot { "This authority is " (unbroken(status.reboot)) "." }
                     (plots(status))
                     (rounds(status))
                     (authorities(status))
@@ -83,7 +84,7 @@ fn outlook(outlook: &Outlook) -> Markup {
         0 => "warning",
         1.. => "good",
     };
-    html! { p #outlook class=(tone) { (outlook) } }
+    html! { p #outlook class=(tone) { (unbroken(outlook)) } }
 }
 
 fn alerts(status: &Status) -> Markup {
@@ -119,8 +120,8 @@ fn rounds(status: &Status) -> Markup {
     html! {
         section #rounds {
             h2 { "Rounds" }
-            div.scroll { table.grid {
-                tr { th { "Period" } th { "Document" } @for peer in &status.authorities { th { (peer.name) } } }
+            div.scroll { table.grid #seats {
+                tr { th { "Period" } th { "Document" } th.narrow { "Late or missing" } @for peer in &status.authorities { th { (peer.name) } } }
                 @for round in &status.rounds {
                     tr {
                         th { (round.period) }
@@ -128,6 +129,7 @@ fn rounds(status: &Status) -> Markup {
                             (round.outcome)
                             @if let Some(ms) = round.published_ms { small { "after " (Span(ms)) } }
                         }
+                        td.narrow { (round.lapse_summary()) }
                         @for part in &round.seats { (cell(round, part)) }
                     }
                 }
@@ -259,6 +261,15 @@ fn conduct(status: &Status) -> Markup {
     }
 }
 
+/// Keeps each date on one line.
+fn unbroken(text: impl ToString) -> Markup {
+    html! {
+        @for word in text.to_string().split_inclusive(' ') {
+            @if word.contains('-') { span.date { (word.trim_end()) } (&word[word.trim_end().len()..]) } @else { (word) }
+        }
+    }
+}
+
 fn head(columns: &[&str]) -> Markup {
     html! { tr { @for column in columns { th { (column) } } } }
 }
@@ -283,6 +294,9 @@ mod tests {
         let hostile = || String::from("\"><b id=x>");
         let status = Status {
             outlook: Outlook::default(),
+            sitting_out: None,
+            reboot: crate::monitoring::Reboot::Costs(Period(1)),
+            used_through: Period(0),
             merge_version: 2,
             format: Status::FORMAT,
             network: Digest::default(),

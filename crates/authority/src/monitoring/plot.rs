@@ -6,7 +6,7 @@ use super::{Outcome, Sample};
 
 const WIDTH: f64 = 520.0;
 const HEIGHT: f64 = 150.0;
-const LEFT: f64 = 56.0;
+const LEFT: f64 = 84.0;
 const RIGHT: f64 = WIDTH - 10.0;
 const TOP: f64 = 10.0;
 const BOTTOM: f64 = HEIGHT - 24.0;
@@ -49,7 +49,7 @@ pub fn plot(
         .rfind(|sample| sample.outcome != Outcome::Open);
     let headline = latest.map(|sample| match value(sample) {
         Some(value) => label(value),
-        None => format!("period {} is {}", sample.period, sample.outcome),
+        None => format!("(period {}: {})", sample.period, sample.outcome),
     });
     html! {
         figure {

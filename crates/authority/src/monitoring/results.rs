@@ -60,11 +60,11 @@ fn reasons(explanation: &Explanation, is_open: bool) -> Markup {
             details open[is_open] {
                 summary { "Why it has these flags and this weight" }
                 div.scroll { table {
-                    tr { th { "Flag" } th { "Has" } th { "For" } th { "Against" } th { "Why" } }
+                    tr { th { "Flag" } th { "Has" } th { "Why" } }
                     @for tally in &explanation.flags {
                         tr {
                             th { (tally.flag) } td { @if tally.set { "yes" } @else { "no" } }
-                            td { (tally.yes) } td { (tally.no) } td { (tally.reason) }
+                            td { (tally.yes) " for, " (tally.no) " against; " (tally.reason) }
                         }
                     }
                 } }

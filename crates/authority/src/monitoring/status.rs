@@ -7,7 +7,7 @@ use lanternway_format::{Digest, Handover, Period, PublicKey, Purpose, Timestamp,
 use lanternway_protocol::{Step, Waiting};
 use serde::{Deserialize, Serialize};
 
-use super::Outlook;
+use super::{Outlook, Reboot, SittingOut};
 pub use crate::cache_reading::{CacheReading, Freshness};
 
 /// What `/v1/status` gives.
@@ -33,6 +33,12 @@ pub struct Status {
     pub merge_version: u32,
     /// What clients have, and what the network has to spare.
     pub outlook: Outlook,
+    /// The rounds that it stays out of, if they haven't all passed.
+    pub sitting_out: Option<SittingOut>,
+    /// What a reboot would cost now.
+    pub reboot: Reboot,
+    /// The latest period that it holds a document for, or may have voted in before its start.
+    pub used_through: Period,
     /// Why `/health` fails, if it does.
     pub unhealthy: Option<String>,
     /// What needs attention, the most urgent first.
@@ -247,6 +253,22 @@ impl Round {
     pub fn lapses(&self) -> impl Iterator<Item = (&Word, Lapse)> {
         let seats = self.seats.iter();
         seats.filter_map(|part| Some((&part.name, part.lapse?)))
+    }
+
+    /// Who fell behind, and how. Those that failed alike are named together, as after a partition.
+    pub fn lapse_summary(&self) -> String {
+        let mut groups: Vec<(String, Vec<&str>)> = Vec::new();
+        for (name, lapse) in self.lapses() {
+            let lapse = lapse.to_string();
+            match groups.iter_mut().find(|(same, _)| *same == lapse) {
+                Some((_, names)) => names.push(name.as_str()),
+                None => groups.push((lapse, vec![name.as_str()])),
+            }
+        }
+        let groups = groups
+            .iter()
+            .map(|(lapse, names)| format!("{}: {lapse}", names.join(", ")));
+        groups.collect::<Vec<_>>().join("; ")
     }
 
     /// Which step lacks a quorum and who is missing, as a clause to end a sentence; else empty.

@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, fmt};
 
 use anyhow::Context;
 use clap::Args;
-use lanternway_authority::monitoring::{Alert, Level, Outcome, Peer, Round, Span, Status};
+use lanternway_authority::monitoring::{
+    Alert, Level, Outcome, Peer, Reboot, Round, SittingOut, Span, Status,
+};
 use lanternway_format::{Period, PublicKey, Trust, Word};
 use lanternway_net::Endpoint;
 use serde::Serialize;
@@ -39,6 +41,9 @@ struct Answer<'a> {
     identity: Option<PublicKey>,
     failure: Option<String>,
     newest: Option<Period>,
+    sitting_out: Option<SittingOut>,
+    reboot: Option<Reboot>,
+    used_through: Option<Period>,
     alerts: Vec<&'a Alert>,
 }
 
@@ -70,6 +75,9 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
             identity: member.map(|member| member.identity),
             failure: answer.as_ref().err().map(|cause| format!("{cause:#}")),
             newest: answer.as_ref().ok().map(|status| status.newest),
+            sitting_out: answer.as_ref().ok().and_then(|status| status.sitting_out),
+            reboot: answer.as_ref().ok().map(|status| status.reboot),
+            used_through: answer.as_ref().ok().map(|status| status.used_through),
             alerts: alerts.filter(|alert| alert.own).collect(),
         }
     });
@@ -131,6 +139,7 @@ impl fmt::Display for Report<'_> {
             )?,
         }
         self.write_alerts(f)?;
+        self.write_reboots(f)?;
 
         let heads = [
             "Authority",
@@ -174,7 +183,29 @@ impl fmt::Display for Report<'_> {
     }
 }
 
+impl Answer<'_> {
+    fn who(&self) -> String {
+        self.name.map_or(self.server.to_string(), Word::to_string)
+    }
+}
+
 impl Report<'_> {
+    fn write_reboots(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut alike: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for answer in &self.answers {
+            if let Some(reboot) = answer.reboot {
+                alike
+                    .entry(reboot.to_string())
+                    .or_default()
+                    .push(answer.who());
+            }
+        }
+        alike.iter().try_for_each(|(reboot, who)| match who.len() {
+            2.. if alike.len() == 1 => writeln!(f, "Each that answered is {reboot}"),
+            _ => writeln!(f, "{}: {reboot}", joined(who)),
+        })
+    }
+
     fn write_alerts(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let general = self.status.alerts.iter().filter(|alert| !alert.own);
         let mut alerts: Vec<_> = general
@@ -182,9 +213,7 @@ impl Report<'_> {
             .collect();
         let mut alike: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for answer in &self.answers {
-            let who = answer
-                .name
-                .map_or(answer.server.to_string(), Word::to_string);
+            let who = answer.who();
             let mut peers = self.status.authorities.iter();
             let is_seated = peers.any(|peer| Some(peer.identity) == answer.identity);
             let failure = answer.failure.iter().filter(|_| is_seated);
@@ -242,18 +271,6 @@ impl Report<'_> {
 }
 
 fn round(round: &Round) -> Vec<String> {
-    // Authorities that failed alike are named together, as after a partition.
-    let mut groups: Vec<(String, Vec<&Word>)> = Vec::new();
-    for (name, lapse) in round.lapses() {
-        let lapse = lapse.to_string();
-        match groups.iter_mut().find(|(same, _)| *same == lapse) {
-            Some((_, names)) => names.push(name),
-            None => groups.push((lapse, vec![name])),
-        }
-    }
-    let lapses = groups
-        .iter()
-        .map(|(lapse, names)| format!("{}: {lapse}", joined(names)));
     let count = |count: usize| or_dash(round.digest.map(|_| count));
     vec![
         round.period.to_string(),
@@ -262,6 +279,6 @@ fn round(round: &Round) -> Vec<String> {
         or_dash((!round.leaders.is_empty()).then(|| joined(&round.leaders))),
         count(round.seats.iter().filter(|part| part.voted).count()),
         count(round.seats.iter().filter(|part| part.signed).count()),
-        lapses.collect::<Vec<_>>().join("; "),
+        round.lapse_summary(),
     ]
 }

@@ -40,6 +40,7 @@ impl Authority {
                     Message::Pong {
                         nonce,
                         clock: cx.now.wall,
+                        clock_setting: self.clocks.setting(),
                         newest,
                     },
                 );
@@ -47,9 +48,11 @@ impl Authority {
             Message::Pong {
                 nonce,
                 clock,
+                clock_setting,
                 newest,
             } => {
-                self.clocks.handle_pong(cx, from, nonce, clock);
+                self.clocks
+                    .handle_pong(cx, from, nonce, clock, clock_setting);
                 self.peers.entry(from).or_default().newest = newest;
             }
             Message::CatchUp { nonce } => {
