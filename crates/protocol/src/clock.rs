@@ -96,14 +96,12 @@ impl Clocks {
 
     /// Whether peers bear out a system clock that has jumped to this offset.
     ///
-    /// It takes one more than can lie, of those whose clocks didn't jump. Peers that make a quorum
-    /// with us will do in any case, since the network then runs on their time.
+    /// It takes one more than can lie, of those whose clocks didn't jump.
     fn is_confirmed(&self, cx: &Context, offset: i128) -> bool {
         let (skew, members) = (millis(cx.network().schedule().skew()), cx.peers());
         let clocks = members.iter().filter_map(|peer| self.peers.get(peer));
         let agreeing = clocks.filter(|clock| clock.offset.is_near(offset, skew));
-        agreeing.clone().filter(|clock| !clock.has_jumped).count() > cx.committee.liars()
-            || agreeing.count() >= cx.enough_peers().max(1)
+        agreeing.filter(|clock| !clock.has_jumped).count() > cx.committee.liars()
     }
 
     /// Pings all peers when it is time, sooner when `urgent`. Returns whether it did.
