@@ -253,7 +253,10 @@ fn run(what: &What, out: Option<PathBuf>, checker: &Path, output: &Output) -> an
         let found = std::process::Command::new("nginx").arg("-v").output();
         found.context("this comparison needs the program nginx")?;
     }
-    if scenario.is_shaped() {
+    if !scenario.crowds.is_empty() || !scenario.run.params.is_empty() {
+        // Under the production rules, authorities dial the IPv6 addresses that relays claim.
+        crate::crowd::enter_namespace()?;
+    } else if scenario.is_shaped() {
         lanternway_herd::link::enter_namespace()?;
     }
     let mut scratch = tempfile::Builder::new()

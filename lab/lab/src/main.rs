@@ -6,11 +6,13 @@
 //! | [`layout`] | Prepares keys, and says which host runs which role |
 //! | [`stage`], [`plan`], [`relay_model`] | What every host works out alike: times, faults, relays |
 //! | [`host`], [`supervisor`] | Start one host's processes, cause their faults, keep their records |
+//! | [`crowd`] | One party's many relays or caches, and what they get |
 //! | [`roles`] | What runs in those processes |
 //! | [`report`] | Merges the records, and has them judged |
 
 mod bodies;
 mod commands;
+mod crowd;
 mod files;
 mod host;
 mod layout;

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use lanternway_authority::judge::MAX_UNMEASURED_WEIGHT;
 use lanternway_format::testing::TestNetwork;
 use lanternway_format::{Document, Entry, Flags, Period, PublicKey, Role, Timestamp};
 use lanternway_merge::{position_weights, round_weight};
@@ -14,7 +15,7 @@ use crate::record::Recorder;
 use crate::relay_model::RelayModel;
 use crate::scenario::Servers;
 use crate::stage::Stage;
-use crate::{layout, nginx};
+use crate::{crowd, layout, nginx};
 
 /// One for each authority that has a bandwidth file in this round.
 pub fn scanners(stage: &Stage, round: u32) -> Vec<Scanner> {
@@ -49,7 +50,8 @@ pub fn build(
         identities: Vec::new(),
         signers: signers.collect::<Result<_, _>>()?,
     };
-    let (caches, scanners) = (cache_entries(stage)?, scanners(stage, 1));
+    let (mut others, scanners) = (cache_entries(stage)?, scanners(stage, 1));
+    others.extend(crowd::founders(&stage.scenario.crowds));
     let archive = Archive::open(archive, &stage.network)?;
     let mut period = Period(stage.period(1).0 - u64::from(stage.scenario.run.history));
     let (mut parent, mut documents): (Option<Document>, _) = (None, Vec::new());
@@ -61,9 +63,10 @@ pub fn build(
         let mut body = signing.body(
             period,
             parent.as_ref(),
-            relays.chain(caches.iter().cloned()).collect(),
+            relays.chain(others.iter().cloned()).collect(),
         );
         body.height = population.height();
+        body.params.clone_from(&stage.scenario.run.params);
         body.position_weights = position_weights(&body.entries);
         let document = signing.sign(body);
         if let Some((bodies, recorder)) = record {
@@ -83,7 +86,7 @@ pub fn build(
     nginx::write_files(stage, &documents)
 }
 
-/// The median of the scanners, as the merge takes it.
+/// The median of the scanners, as the merge takes it, or with none what the relay's word is worth.
 fn voted_weight(relay: &Relay, scanners: &[Scanner]) -> u32 {
     let mut measured: Vec<u32> = scanners
         .iter()
@@ -94,7 +97,7 @@ fn voted_weight(relay: &Relay, scanners: &[Scanner]) -> u32 {
         measured
             .get(measured.len() / 2)
             .copied()
-            .unwrap_or(relay.weight),
+            .unwrap_or(relay.weight.min(MAX_UNMEASURED_WEIGHT)),
     )
 }
 

@@ -8,9 +8,11 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use lanternway_files::config;
-use lanternway_format::{Digest, Period, PublicKey, Timestamp};
+use lanternway_format::{Digest, Nickname, Period, PublicKey, Timestamp};
 use lanternway_herd::{Histogram, Via, WaveRecord};
 use serde::{Deserialize, Serialize};
+
+use crate::crowd::Figures;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Line {
@@ -142,6 +144,12 @@ pub enum Event {
         lateness: Histogram,
         sent_bytes: u64,
         dropped_bytes: u64,
+    },
+    Crowd {
+        name: Nickname,
+        period: Period,
+        figures: Figures,
+        refusal: Option<String>,
     },
     Note {
         what: String,

@@ -1,6 +1,7 @@
 //! What a run comes to: its figures, the checker's verdicts, and anything else that went wrong.
 
 mod clients;
+mod crowds;
 mod figures;
 mod history;
 pub mod plot;
@@ -31,7 +32,7 @@ pub struct Report {
     pub passed: bool,
     #[serde(flatten)]
     verdicts: Verdicts,
-    /// What is missing from the record, or differs in a replay.
+    /// What is missing from the record, differs in a replay, or isn't as expected of a crowd.
     problems: Vec<String>,
     cut_to_signed_s: Option<Spread>,
     cut_to_served_s: Option<Spread>,
@@ -47,6 +48,7 @@ pub struct Report {
     accused: BTreeSet<String>,
     notes: Vec<String>,
     replay: Vec<replay::Comparison>,
+    crowds: Vec<crowds::Outcome>,
     periods: Vec<Round>,
     #[serde(flatten)]
     drawn: plot::Drawn,
@@ -133,6 +135,8 @@ impl Report {
                 comparison.round
             )
         }));
+        let crowds = crowds::outcomes(&history);
+        problems.extend(crowds.iter().flat_map(|crowd| crowd.shortfalls.clone()));
         let verdicts = check(checker, out).unwrap_or_else(|error| {
             problems.push(format!("no verdicts: {error:#}"));
             Verdicts::default()
@@ -159,6 +163,7 @@ impl Report {
             accused,
             notes,
             replay,
+            crowds,
             periods,
         })
     }

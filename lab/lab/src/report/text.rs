@@ -45,6 +45,7 @@ impl Display for Report {
             }
             self.write_floors(f)?;
         }
+        (self.crowds.iter()).try_for_each(|crowd| writeln!(f, "{crowd}"))?;
         self.write_usage(f)?;
         for each in &self.replay {
             let (round, relays, missing, extra) =

@@ -57,7 +57,11 @@ pub fn run(launch: &Path, role: Role) -> anyhow::Result<()> {
                 drop(stage);
                 match lanternway_cache::run(lanternway_cache::Config::load(&config)?).await? {}
             }
-            Role::Relays(shard) => relays::run(&stage, shard).await,
+            Role::Relays(shard) => {
+                let recorder = Recorder::open(&stage.launch.records, &role.name())?;
+                let crowds = crate::crowd::run(stage.clone(), recorder.clone());
+                tokio::try_join!(relays::run(&stage, shard, recorder), crowds).map(drop)
+            }
             Role::Clients(shard) => clients(stage, shard).await,
             Role::Watchers => watchers::run(stage).await,
         }

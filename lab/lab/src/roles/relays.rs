@@ -14,7 +14,6 @@ use lanternway_testnet::swarm::{Relay, Responder, Uploader};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::layout::Role;
 use crate::record::{BadUpload, Event, Recorder};
 use crate::relay_model::{RelayModel, Upload};
 use crate::stage::{Stage, sleep_until};
@@ -43,7 +42,7 @@ struct ScheduledUpload {
     bad: Vec<BadUpload>,
 }
 
-pub async fn run(stage: &Stage, shard: usize) -> anyhow::Result<()> {
+pub async fn run(stage: &Stage, shard: usize, recorder: Recorder) -> anyhow::Result<()> {
     let addressing = stage.layout.addressing()?;
     let responder = Responder::bind(&stage.network, &addressing)?;
     let host = addressing.hosts.get(shard);
@@ -62,7 +61,7 @@ pub async fn run(stage: &Stage, shard: usize) -> anyhow::Result<()> {
             MAX_OPEN_UPLOADS,
             lanternway_announce::PATIENCE,
         ),
-        recorder: Recorder::open(&stage.launch.records, &Role::Relays(shard).name())?,
+        recorder,
         newest: Mutex::default(),
         acknowledged: Mutex::default(),
     });

@@ -3,12 +3,13 @@
 mod fault;
 mod moment;
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use lanternway_files::config;
-use lanternway_format::{Committee, MAX_ENTRIES};
+use lanternway_format::{Committee, MAX_ENTRIES, Word};
 use lanternway_herd::{Caches, Clients};
 use lanternway_testnet::swarm::{Churn, Scanner};
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,7 @@ use toml::{Table, Value};
 
 pub use self::fault::{Direction, Fault, Kind, Pick};
 pub use self::moment::{Anchor, Length, Moment, Rounds, Step};
+use crate::crowd::{self, Crowd};
 
 const MAX_ROUNDS: u32 = 100_000;
 const MAX_HISTORY: u32 = 1000;
@@ -26,6 +28,7 @@ const MAX_CACHES: usize = 4000;
 pub struct Scenario {
     pub run: Run,
     pub faults: Vec<Fault>,
+    pub crowds: Vec<Crowd>,
     rounds: Vec<Settings>,
 }
 
@@ -56,6 +59,8 @@ pub struct Run {
     /// The churn between the documents of the history.
     pub history_churn: Churn,
     pub servers: Servers,
+    /// The network parameters of the history, which authorities then leave alone.
+    pub params: BTreeMap<Word, u32>,
 }
 
 /// What stands at the caches' addresses.
@@ -86,6 +91,7 @@ impl Default for Run {
             quick: false,
             history_churn: Churn::default(),
             servers: Servers::Caches,
+            params: BTreeMap::new(),
         }
     }
 }
@@ -192,6 +198,7 @@ struct File {
     _caches: Caches,
     change: Vec<Change>,
     fault: Vec<Fault>,
+    crowd: Vec<Crowd>,
 }
 
 #[derive(Deserialize)]
@@ -212,11 +219,13 @@ impl Scenario {
             run,
             change: changes,
             fault: faults,
+            crowd: crowds,
             ..
         } = config::parse_toml(text).map_err(anyhow::Error::msg)?;
         run.check()?;
+        crowd::check(&crowds, &run)?;
         let mut base: Table = text.parse()?;
-        base.retain(|section, _| !matches!(section, "run" | "change" | "fault"));
+        base.retain(|section, _| !matches!(section, "run" | "change" | "fault" | "crowd"));
         for (number, change) in (1..).zip(&changes) {
             ensure!(
                 change.period.first() <= run.periods,
@@ -246,6 +255,7 @@ impl Scenario {
         Ok(Self {
             run,
             faults,
+            crowds,
             rounds,
         })
     }
