@@ -41,7 +41,7 @@ pub fn write_files(stage: &Stage, documents: &[Document]) -> anyhow::Result<()> 
     }
     write(wire::next_path(0), &lanternway_codec::encode(None, target))?;
     for base in bases.iter().map(Some).chain([None]) {
-        let update = lanternway_codec::encode(base.map(|base| &**base.body()), target);
+        let update = lanternway_codec::encode_lean(base.map(|base| &***base), target);
         write(
             wire::update_path(base.map_or(0, |base| base.period().0)),
             &update,
