@@ -1,4 +1,5 @@
-//! The archive's folder: for each document, a file with a header and its snapshot.
+//! The archive's folder: for each document, a file with a header and its snapshot,
+//! annex included.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -8,7 +9,7 @@ use std::path::{Path, PathBuf};
 use bytes::{Buf, BufMut, Bytes};
 use lanternway_files::checked;
 use lanternway_files::config::{self, FileError};
-use lanternway_format::{Digest, MAX_DOCUMENT_BYTES, Period};
+use lanternway_format::{Digest, Period, limits::MAX_DELTA_BYTES};
 
 use super::ArchiveError;
 
@@ -85,7 +86,8 @@ impl Disk {
     }
 
     pub(super) fn read(&self, period: Period) -> Result<Bytes, ArchiveError> {
-        let content = config::read_bytes(&self.path(period), MAX_DOCUMENT_BYTES as u64)?;
+        let content =
+            config::read_bytes(&self.path(period), (HEADER_BYTES + MAX_DELTA_BYTES) as u64)?;
         let header = self.parse_header(period, &content)?;
         let snapshot = Bytes::from(content).slice(header.bytes..);
         if Digest::of(&snapshot) != header.snapshot {

@@ -362,7 +362,9 @@ impl Follower {
     /// Anyone can run a cache, so it may send only as much as a list of thrice the size needs.
     fn limit_bytes(&self, source: &Endpoint, base: Option<&Document>) -> usize {
         match base {
-            Some(base) if !self.authorities().contains(source) => base.text().len() + SPARE_BYTES,
+            Some(base) if !self.authorities().contains(source) => {
+                2 * base.text().len() + SPARE_BYTES
+            }
             _ => wire::MAX_UPDATE_BYTES,
         }
     }

@@ -188,7 +188,7 @@ fn a_folder_of_format_1_opens() {
     assert_eq!(archive.periods(), [1, 2].map(Period));
     let (stored, same) = (
         archive.newest().unwrap(),
-        &chain(&network(), 2..=2, relays(3))[0],
+        &chain(&network(), 1..=2, relays(3))[1],
     );
     assert!(stored.digest().to_string().starts_with("8c6b8f5eb276ffa3"));
     assert_eq!(stored.body().entries, same.body().entries);
