@@ -1,0 +1,52 @@
+# Clocks that jump together
+
+## The problem
+
+Rounds open on a quorum's clocks, which holds back any few that are ahead. Six that step a day ahead together are a quorum. They
+signed tomorrow's period, which outranks all of today's, and nothing was published after the correction. The simulator never had more than
+three wrong clocks ahead. The real-process test sets system clocks with libfaketime, because the lab's clock fault
+reaches only the protocol, and so can't show what the download server and the peer links do with a wrong time.
+
+## Whom to believe after a jump
+
+| Option | Verdict |
+|---|---|
+| Refuse a period far past the newest document | A long outage looks the same, and must end unaided |
+| Three peers that say they didn't jump | A peer that restarted under the same bad time server knows of no jump. With two liars, one such restart would take everybody along |
+| The same, but we track each peer's jumps against our own monotonic clock | A paused virtual machine sees all its peers jump, and would never recover |
+| **A peer has jumped if it moved and says that its clock was set meanwhile** | Chosen (a936eb3). Each answer to a ping carries a number that changes at a start and at a confirmed jump |
+| That, or any five peers, since the network runs on their time anyway | Built in the commit before a936eb3, and removed |
+
+The last row was a wrong guess. When five had rebooted on a wrong time, the other four followed them, and then nobody was left to confirm the
+correction: 13 of 60 seeds of the `clocks` family missed a deadline.
+
+If seven or more start on a wrong time, its correction is a jump of almost every clock, which nothing can tell from the fault. That takes the
+operator. A restart is the confirmation, since a new process has no other time to go by. A separate command would have
+needed the clock's anchor in the journal, and would still not have covered a reboot.
+
+Jumps are measured from the start or the last confirmation, or many small steps would add up. The monotonic clock is the one that counts time
+suspended; otherwise a laptop's test network would wake with nine jumped clocks.
+
+The rest of the process needs the same time: with the system's, a jumped authority judges its own list expired and its peers' keys too. A
+clock handle through the archive, the server, the links and the prober would be forgotten by the next caller of `Timestamp::now`.
+There is one system clock to a process, so the stand-in for it is process-wide too.
+
+## When it has happened anyway
+
+| Option | Verdict |
+|---|---|
+| Delete the future documents everywhere | Any cache can replay them, and when their time comes the period gets a second document |
+| Revoke the keys that signed them | The same for new clients, which know no revocation. A client that holds one never asks for anything older |
+| A signed line in later documents | The stuck client would have to fetch and prefer an older document, which is the rollback that it exists to refuse |
+| Move genesis | Another network: every signature covers it |
+| **Void periods in the network file** | Chosen (3265c4e). One check in `Trust::verify` serves authorities, caches and clients |
+
+The cost is that stuck clients need a new file, and that void periods have no list when they come. To keep those clients few, a cache takes no
+document that is far ahead of its own clock. Voiding digests in place of periods would avoid the gap, but clients with the old file
+could then hold two documents for one period.
+
+## The skew
+
+A thirtieth of an hour is two minutes, and sitting out takes two skews, so a reboot that ended four minutes before the cut lost the round. Clocks are no
+worse for the period being long, so the skew is now 10 s at most (3265c4e). A reboot after the cut still costs the whole round. Asking peers
+whether it had voted doesn't help: its vote may have reached only liars.
