@@ -205,3 +205,22 @@ fn an_outline_tells_a_false_range_from_a_true_one() {
         assert!(!outline.check(0, &snapshot[..3 * block]));
     }
 }
+
+/// Its bytes were worked out from the page and the RFCs, by other code than this crate's.
+#[test]
+fn the_example_on_the_format_page_is_right() {
+    let page = include_str!("../../../docs/formats/sealed.md");
+    let example = page.rsplit_once("\nquestion").unwrap().1.replace("```", "");
+    let bytes = |hex: &str| hex::decode(hex.split_whitespace().collect::<String>()).unwrap();
+    let (asked, reply) = example.split_once("reply").unwrap();
+    let key = SealingKey::from_secret([1; 32]).public();
+    let question = Question::with_ephemeral_secret(&key, &Ask::update(7), [2; 32]).unwrap();
+    assert_eq!(question.bytes()[..], bytes(asked));
+    let mut reader = question.reader();
+    reader.push(&bytes(reply)).unwrap();
+    assert_eq!(reader.take_body(), "delta");
+    assert_eq!(
+        [3519, 3520, 14_364, 14_365].map(datagram::parts_for),
+        [1, 2, 4, 5]
+    );
+}

@@ -376,7 +376,8 @@ impl Downloads {
         // A proxy counts in whole seconds, and may round up.
         match left.as_secs() {
             0 | 1 => NO_STORE,
-            seconds => value(format!("max-age={}", seconds - 1)),
+            // Varnish would otherwise go on serving it for 10 s.
+            seconds => value(format!("max-age={},stale-while-revalidate=0", seconds - 1)),
         }
     }
 

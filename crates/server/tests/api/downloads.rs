@@ -77,7 +77,7 @@ async fn a_proxy_may_keep_a_reply_only_while_its_document_is_in_use() {
     let (host, _) = host();
     let reply = fetch(host.address, "/v1/update/29").await;
     let lifetime = reply.headers()["cache-control"].to_str().unwrap();
-    let seconds: u64 = lifetime.strip_prefix("max-age=").unwrap().parse().unwrap();
+    let seconds: u64 = lifetime.split(['=', ',']).nth(1).unwrap().parse().unwrap();
     assert!((2900..3000).contains(&seconds), "{seconds}");
 
     let test = network_at(3, |_| {});

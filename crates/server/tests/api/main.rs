@@ -4,7 +4,7 @@ mod archive;
 mod downloads;
 mod fan_out;
 mod limits;
-mod nginx;
+mod proxies;
 mod sealed;
 mod standards;
 mod support;
