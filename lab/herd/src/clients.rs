@@ -8,9 +8,8 @@ use serde::{Deserialize, Serialize};
 
 /// The most clients in one period: one loopback address each.
 const MAX_CLIENTS: u64 = 1 << 23;
-/// The most clients that one process should run, were they all to wait at once under the usual
-/// limit on open files.
-const CLIENTS_PER_SHARD: u64 = 12_500;
+/// The clients that one process starts on time in the herd, with some of its core to spare.
+const CLIENTS_PER_SHARD: u64 = 8_400;
 /// The least share of clients that verify from scratch.
 const MIN_REAL_SHARE: f64 = 1.0 / 500.0;
 

@@ -38,7 +38,7 @@ impl Generator {
     pub fn new(setup: Setup) -> Self {
         let library = Arc::new(Library::new(setup.network.clone()));
         Self {
-            preloader: Arc::new(Preloader::new(library.clone(), setup.caches.clone())),
+            preloader: Arc::new(Preloader::new(library.clone(), setup.honest_caches.clone())),
             library,
             setup: Arc::new(setup),
         }

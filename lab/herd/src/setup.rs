@@ -14,6 +14,8 @@ pub struct Setup {
     pub network: Arc<Network>,
     /// Every cache, in the same order for every shard.
     pub caches: Vec<SocketAddr>,
+    /// The caches that the generator gets its own documents from: those that are never bad.
+    pub honest_caches: Vec<SocketAddr>,
     /// The authorities' public addresses.
     pub authorities: Vec<SocketAddr>,
     /// The run's seed.

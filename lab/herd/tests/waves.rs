@@ -1,16 +1,19 @@
 //! Waves of clients against real download servers, with and without a bad cache among them.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{Digest, Document, Period, Role, Timestamp};
+use lanternway_herd::bad_cache::Misconduct;
 use lanternway_herd::{
     BadCache, Behind, Caches, Clients, Generator, Popularity, Setup, Shard, Via, WaveRecord,
     bad_cache,
 };
 use lanternway_net::http::{Request, StatusCode};
+use lanternway_net::seal::{Hint, SealingKey};
 use lanternway_server::{Archive, Limits, Server, text_reply};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
@@ -25,7 +28,7 @@ struct Rig {
     setup: Setup,
     archive: Archive,
     documents: Vec<Document>,
-    first_cache: watch::Sender<Option<BadCache>>,
+    first_cache: watch::Sender<Option<Arc<Misconduct>>>,
     _folder: TempDir,
 }
 
@@ -45,6 +48,8 @@ impl Rig {
                 .iter()
                 .map(|cache| format!("http://{cache}"))
                 .collect();
+            let urls = file.fallbacks.iter().cloned();
+            file.sealing_keys = urls.map(|url| (url, key().public())).collect();
             for authority in &mut file.authorities {
                 authority.url = file.fallbacks[1].clone();
             }
@@ -61,7 +66,7 @@ impl Rig {
             archive.clone(),
             Limits::default(),
         );
-        let server = server.unwrap();
+        let server = server.unwrap().with_key(key());
         let first_cache = watch::Sender::new(None);
         for (index, listener) in listeners.into_iter().enumerate() {
             let how = if index == 0 {
@@ -69,7 +74,7 @@ impl Rig {
             } else {
                 watch::channel(None).1
             };
-            tokio::spawn(bad_cache::serve(listener, server.local_addr(), how));
+            tokio::spawn(bad_cache::serve(listener, server.local_addr(), key(), how));
         }
         server.gate().open();
         tokio::spawn(
@@ -78,6 +83,7 @@ impl Rig {
 
         let setup = Setup {
             network: test.network,
+            honest_caches: caches[1..].to_vec(),
             caches,
             authorities: Vec::new(),
             seed: 1,
@@ -115,10 +121,16 @@ impl Rig {
     }
 }
 
+/// The sealing key of all four caches.
+fn key() -> SealingKey {
+    SealingKey::from_secret([7; 32])
+}
+
 fn history(test: &TestNetwork, caches: &[SocketAddr]) -> Vec<Document> {
     let cache_entries = (1000..).zip(caches).map(|(number, address)| {
         let mut entry = testing::entry(number);
         entry.profile.role = Role::Cache;
+        entry.profile.onion_key = key().public();
         entry.profile.ipv4 = address.to_string().parse().ok();
         entry
     });
@@ -198,21 +210,17 @@ async fn clients_that_never_get_the_document_wait_for_ever() {
 async fn assert_clients_get_past(how: BadCache, fault: &str) {
     let rig = Rig::start().await;
     let generator = Generator::new(rig.setup.clone());
-    // This stocks the generator while all caches are good.
-    let hasty = Clients {
-        count: 1,
-        patience_periods: 0.001,
-        ..clients()
+    let own = Hint {
+        address: rig.setup.caches[0],
+        second: None,
+        key: Some(key().public()),
     };
-    rig.wave(&generator, &hasty).await;
-    rig.first_cache.send_replace(Some(how));
-    if how == BadCache::Stale {
-        let request = lanternway_net::http::get("/v1/update/0");
-        let cache = rig.setup.caches[0].into();
-        lanternway_net::http::send(&lanternway_net::Tcp, &cache, request)
-            .await
-            .unwrap();
-    }
+    let conduct = Misconduct {
+        how,
+        old_period: NOW.0 - 1,
+        accomplices: vec![own],
+    };
+    rig.first_cache.send_replace(Some(conduct.into()));
     rig.publish();
 
     let record = rig.wave(&generator, &clients()).await;

@@ -22,7 +22,11 @@ const UPLINKS: [&[u32]; 4] = [
     &[2_500, 5_000, 12_500, 30_000],
     &[1_250, 1_250, 5_000, 5_000, 50_000],
 ];
-const BAD_CACHES: [&str; 8] = [
+const BAD_CACHES: [&str; 12] = [
+    "dawdling",
+    "accomplices",
+    "always-busy",
+    "false-range",
     "stale",
     "corrupt",
     "truncated",

@@ -15,10 +15,10 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::layout::Role;
-use crate::nginx;
 use crate::record::{Event, Recorder};
-use crate::scenario::Servers;
+use crate::scenario::{Kind, Servers};
 use crate::stage::{self, Launch, Stage, sleep_until};
+use crate::{nginx, plan};
 
 pub fn run(launch: &Path, role: Role) -> anyhow::Result<()> {
     let stage = Arc::new(Stage::new(Launch::load(launch)?)?);
@@ -82,7 +82,13 @@ async fn clients(stage: Arc<Stage>, shard: usize) -> anyhow::Result<()> {
         .zip(stage.prepared.nodes().iter().map(|node| node.name.clone()))
         .collect::<Vec<_>>()
         .into();
+    let bad = plan::ever(&plan::episodes(&stage)?, |kind| {
+        matches!(kind, Kind::BadCache { .. })
+    });
+    let honest = (0..caches.len())
+        .filter(|index| bad.len() == caches.len() || !bad.contains(&Role::Cache(*index)));
     let setup = Setup {
+        honest_caches: honest.map(|index| caches[index]).collect(),
         network: stage.network.clone(),
         caches,
         authorities,

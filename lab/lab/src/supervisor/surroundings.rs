@@ -1,6 +1,7 @@
 //! An authority's or a cache's surroundings on its host: its files, and what stands between it and
 //! the others.
 
+use std::collections::HashMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -9,8 +10,10 @@ use std::time::Duration;
 use anyhow::Context;
 use lanternway_files::{config, merge_order};
 use lanternway_format::{KeyCertificate, MergeOrder, Period, SecretKey, Signer, Timestamp};
+use lanternway_herd::bad_cache::Misconduct;
 use lanternway_herd::link::Link as ClientLink;
 use lanternway_herd::{BadCache, bad_cache};
+use lanternway_net::seal::Hint;
 use lanternway_testnet::{Node, Ports};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::watch;
@@ -22,7 +25,7 @@ use super::links::{Conditions, Link, Links, Way};
 use super::observer::Observer;
 use crate::bodies::Bodies;
 use crate::layout::{self, Role};
-use crate::plan::Episode;
+use crate::plan::{self, Episode};
 use crate::record::{Event, Recorder, Traffic};
 use crate::scenario::{Direction, Kind};
 use crate::stage::Stage;
@@ -57,7 +60,9 @@ enum Front {
     },
     Cache {
         index: usize,
-        how: watch::Sender<Option<BadCache>>,
+        how: watch::Sender<Option<Arc<Misconduct>>>,
+        /// By the id of the fault.
+        misconduct: HashMap<usize, Arc<Misconduct>>,
         capacity: Option<u32>,
         link: Option<Arc<ClientLink>>,
     },
@@ -115,7 +120,12 @@ impl Surroundings {
                     .any(|episode| matches!(episode.kind, Kind::BadCache { .. }))
                 {
                     public = ports.free()?;
-                    let proxy = bad_cache::serve(listen(node.listens[0])?, public, how.subscribe());
+                    let proxy = bad_cache::serve(
+                        listen(node.listens[0])?,
+                        public,
+                        node.sealing_key()?,
+                        how.subscribe(),
+                    );
                     tasks.spawn(async { match proxy.await? {} });
                     let inner = public.to_string();
                     node.configure(toml! { listen = inner })?;
@@ -123,6 +133,7 @@ impl Surroundings {
                 Front::Cache {
                     index,
                     how,
+                    misconduct: misconduct(&stage, episodes)?,
                     capacity: None,
                     link: shared.client_link.clone(),
                 }
@@ -187,14 +198,14 @@ impl Surroundings {
             Front::Cache {
                 index,
                 how,
+                misconduct,
                 capacity,
                 link,
             } => {
-                let bad = active.iter().find_map(|episode| match episode.kind {
-                    Kind::BadCache { how } => Some(how),
-                    _ => None,
-                });
-                how.send_replace(bad);
+                let bad = active
+                    .iter()
+                    .find_map(|episode| misconduct.get(&episode.id));
+                how.send_replace(bad.cloned());
                 if let Some(link) = link {
                     link.silence(
                         self.node.listens[0],
@@ -206,7 +217,7 @@ impl Surroundings {
                 let caches = &stage.scenario.settings(stage.open_round_at(now)).caches;
                 let honest =
                     caches.advertised(*index, stage.scenario.run.caches, stage.layout.seed);
-                let wanted = bad.map_or(honest, |bad| bad.advertised(honest));
+                let wanted = bad.map_or(honest, |bad| bad.how.advertised(honest));
                 let changed = capacity.replace(wanted) != Some(wanted);
                 if changed {
                     self.node.configure(toml! { capacity = wanted })?;
@@ -287,6 +298,51 @@ impl Surroundings {
         })?;
         Ok(())
     }
+}
+
+/// What each of a cache's `episodes` as a bad cache has it do.
+fn misconduct(
+    stage: &Stage,
+    episodes: &[Episode],
+) -> anyhow::Result<HashMap<usize, Arc<Misconduct>>> {
+    let mut by_id = HashMap::new();
+    for episode in episodes {
+        let Kind::BadCache { how } = episode.kind else {
+            continue;
+        };
+        let mut accomplices = Vec::new();
+        for other in plan::episodes(stage)? {
+            if let Role::Cache(index) = other.role
+                && (other.round, &other.kind) == (episode.round, &episode.kind)
+            {
+                let cache = &stage.prepared.caches()[index];
+                let (address, key) = (
+                    layout::resolve(&cache.url)?.into(),
+                    cache.sealing_key()?.public(),
+                );
+                accomplices.push(Hint {
+                    address,
+                    second: None,
+                    key: Some(key),
+                });
+            }
+        }
+        // Accomplices serve a list as old as the history allows, up to the oldest that is usable.
+        let age = match how {
+            BadCache::Accomplices => (stage.scenario.run.history + episode.round - 1).clamp(1, 3),
+            _ => 1,
+        };
+        let old_period = stage.period(episode.round).0 - u64::from(age);
+        by_id.insert(
+            episode.id,
+            Arc::new(Misconduct {
+                how,
+                old_period,
+                accomplices,
+            }),
+        );
+    }
+    Ok(by_id)
 }
 
 fn link_conditions(stage: &Stage, seat: usize, active: &[Episode], now: Timestamp) -> Conditions {

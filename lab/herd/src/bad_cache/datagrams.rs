@@ -1,0 +1,132 @@
+//! A bad cache's datagrams: passed to and from the real cache, or answered falsely.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanternway_net::datagram::{self, DATAGRAM_BYTES, Id, Incoming, MAX_PARTS};
+use lanternway_net::seal::{Answer, AnswerKind, QUESTION_BYTES};
+use tokio::net::UdpSocket;
+use tokio::sync::{OnceCell, watch};
+
+use super::kind::{BadCache, Misconduct};
+use super::sealed;
+use super::upstream::Upstream;
+
+/// Exchanges are forgotten once twice this many have come after them.
+const REMEMBERED: usize = 16_384;
+
+/// Who asked, and the sealed reply, which every part of an exchange must come from.
+struct Exchange {
+    client: SocketAddr,
+    reply: OnceCell<Vec<u8>>,
+}
+
+pub(super) async fn serve(
+    public: UdpSocket,
+    upstream: Arc<Upstream>,
+    conduct: watch::Receiver<Option<Arc<Misconduct>>>,
+) -> io::Result<Infallible> {
+    let (public, inner) = (
+        Arc::new(public),
+        UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await?,
+    );
+    let (mut recent, mut older) = (HashMap::<Id, Arc<Exchange>>::new(), HashMap::new());
+    let (mut request, mut reply) = ([0; DATAGRAM_BYTES], [0; DATAGRAM_BYTES]);
+    // A datagram that can't be sent is one more that was lost.
+    loop {
+        let (length, client) = tokio::select! {
+            received = public.recv_from(&mut request) => received?,
+            received = inner.recv(&mut reply) => {
+                let reply = &reply[..received?];
+                if let Some(id) = datagram::reply_id(reply)
+                    && let Some(exchange) = recent.get(&id).or(older.get(&id))
+                {
+                    let _ = public.send_to(reply, exchange.client).await;
+                }
+                continue;
+            }
+        };
+        let Some(incoming) = Incoming::parse(&request[..length]) else {
+            continue;
+        };
+        let id = match incoming {
+            Incoming::Question { question, .. } => question.as_chunks().0[0],
+            Incoming::Probe(id) => id,
+        };
+        if recent.len() >= REMEMBERED {
+            older = std::mem::take(&mut recent);
+        }
+        let new = || {
+            Arc::new(Exchange {
+                client,
+                reply: OnceCell::new(),
+            })
+        };
+        let exchange = recent.entry(id).or_insert_with(new).clone();
+        let conduct = conduct.borrow().clone();
+        // These two ways leave every datagram true.
+        let lies = |conduct: &Arc<Misconduct>| {
+            !matches!(
+                conduct.how,
+                BadCache::InflatedCapacity | BadCache::FalseRange
+            )
+        };
+        match (conduct.filter(lies), incoming) {
+            (None, _) => drop(inner.send_to(&request[..length], upstream.cache).await),
+            (Some(conduct), _) if conduct.how == BadCache::Silent => {}
+            // An empty queue draws clients.
+            (Some(_), Incoming::Probe(id)) => drop(
+                public
+                    .send_to(&datagram::wait(id, Duration::ZERO), client)
+                    .await,
+            ),
+            (Some(conduct), Incoming::Question { question, part }) => {
+                let (public, upstream, question) = (public.clone(), upstream.clone(), *question);
+                tokio::spawn(async move {
+                    let seal = || seal(&upstream, &conduct, &question);
+                    let reply = exchange.reply.get_or_try_init(seal).await?;
+                    for fragment in
+                        datagram::reply_part(&question, reply, part).chunks(DATAGRAM_BYTES)
+                    {
+                        public.send_to(fragment, client).await?;
+                    }
+                    anyhow::Ok(())
+                });
+            }
+        }
+    }
+}
+
+async fn seal(
+    upstream: &Upstream,
+    conduct: &Misconduct,
+    question: &[u8; QUESTION_BYTES],
+) -> anyhow::Result<Vec<u8>> {
+    let opened = upstream.key.open(question)?;
+    let (answer, bytes) = sealed::answer(upstream, conduct, &opened.ask).await?;
+    // Only a stream can be slow or endless, so such a cache sends its clients to one.
+    let wants_stream = matches!(conduct.how, BadCache::Trickling | BadCache::Expanding);
+    if let AnswerKind::Body {
+        period,
+        length,
+        wait_ms,
+    } = answer.kind
+        && (wants_stream || datagram::parts_for(bytes.len()) > MAX_PARTS)
+    {
+        let kind = AnswerKind::TooLarge {
+            period,
+            length,
+            wait_ms,
+        };
+        return Ok(opened.reply(&Answer { kind, ..answer }, &[]));
+    }
+    let mut reply = opened.reply(&answer, &bytes);
+    if conduct.how == BadCache::Truncated {
+        reply.truncate(reply.len() / 2);
+    }
+    Ok(reply)
+}

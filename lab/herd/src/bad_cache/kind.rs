@@ -1,0 +1,59 @@
+//! The ways in which a cache can fail its clients.
+
+use lanternway_net::seal::Hint;
+use serde::{Deserialize, Serialize};
+
+const INFLATION: u32 = 1000;
+
+/// A way for a cache to fail its clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum BadCache {
+    /// Serves the document that was in use when it turned bad, for ever.
+    Stale,
+    /// Flips a bit in each body, before any sealing.
+    Corrupt,
+    /// Stops in the middle of each reply.
+    Truncated,
+    /// Sends 80 bytes a second.
+    Trickling,
+    /// Serves the document in use with only five of its signatures.
+    FiveSignatures,
+    /// Follows a true update with bytes that never end.
+    Expanding,
+    /// Serves well, but advertises a thousand times its capacity: see [`BadCache::advertised`].
+    InflatedCapacity,
+    /// Says that it is busy, and points to addresses that never answer.
+    FalseHints,
+    /// Takes connections and never answers, not even a probe.
+    Silent,
+    /// Announces 2 MiB, and sends 26 KiB a second: fast enough to look like a slow link.
+    Dawdling,
+    /// Serves a genuine old snapshot, and points only to caches that do the same.
+    Accomplices,
+    /// Says only that it is busy.
+    AlwaysBusy,
+    /// Serves well, but for one false bit in one range of each client's snapshot.
+    FalseRange,
+}
+
+impl BadCache {
+    /// The capacity to configure a cache with that will be bad in this way.
+    pub fn advertised(self, capacity: u32) -> u32 {
+        match self {
+            Self::InflatedCapacity => capacity.saturating_mul(INFLATION),
+            _ => capacity,
+        }
+    }
+}
+
+/// How a cache is bad at present.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Misconduct {
+    /// The way.
+    pub how: BadCache,
+    /// The period of the document that a stale cache, or an accomplice, serves.
+    pub old_period: u64,
+    /// The caches that are bad in the same way, this one included.
+    pub accomplices: Vec<Hint>,
+}

@@ -1,0 +1,178 @@
+//! The real cache behind a bad one, and what the bad one makes from its documents.
+
+use std::collections::HashMap;
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use lanternway_format::{MAX_DOCUMENT_BYTES, UnverifiedLean};
+use lanternway_net::http::{self, Request, Response};
+use lanternway_net::seal::{Answer, Ask, Hint, Outline, Question, SealingKey};
+use lanternway_net::{Tcp, wire};
+use tokio::net::TcpListener;
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+
+use super::body::FILLER;
+use super::kind::{BadCache, Misconduct};
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+/// A true answer is used again for this long, so that lying costs one key agreement and not three.
+const ANSWER_LIFE: Duration = Duration::from_millis(100);
+/// A client's address gets one false range in this time.
+const FALSE_RANGE_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) struct Upstream {
+    pub cache: SocketAddr,
+    pub key: SealingKey,
+    /// Ports of this host that take connections and never answer.
+    decoys: Vec<TcpListener>,
+    /// By the period held.
+    answers: Mutex<HashMap<u64, (Instant, Answer, Bytes)>>,
+    forged: Mutex<Option<Arc<Forged>>>,
+    last_false_range: Mutex<HashMap<IpAddr, Instant>>,
+}
+
+/// A snapshot that the bad cache made itself.
+pub(super) struct Forged {
+    how: BadCache,
+    pub snapshot: Bytes,
+    pub outline: Outline,
+}
+
+impl Upstream {
+    pub async fn new(cache: SocketAddr, key: SealingKey, own: IpAddr) -> io::Result<Self> {
+        let mut decoys = Vec::new();
+        for _ in 0..wire::MAX_HINTS {
+            decoys.push(TcpListener::bind((own, 0)).await?);
+        }
+        Ok(Self {
+            cache,
+            key,
+            decoys,
+            answers: Mutex::default(),
+            forged: Mutex::default(),
+            last_false_range: Mutex::default(),
+        })
+    }
+
+    pub async fn ask(&self, request: Request<Bytes>) -> anyhow::Result<Response<Bytes>> {
+        let cache = self.cache.into();
+        Ok(http::exchange(&Tcp, &cache, request, MAX_DOCUMENT_BYTES, TIMEOUT).await?)
+    }
+
+    /// What the real cache says to a sealed question.
+    pub async fn true_answer(&self, ask: &Ask) -> anyhow::Result<(Answer, Bytes)> {
+        if let Some((since, answer, body)) = self.answers.lock().await.get(&ask.held)
+            && since.elapsed() < ANSWER_LIFE
+        {
+            return Ok((answer.clone(), body.clone()));
+        }
+        let question = Question::new(&self.key.public(), ask)?;
+        let request = http::post(wire::SEALED_PATH, question.bytes().to_vec().into());
+        let (reply, mut reader) = (self.ask(request).await?, question.reader());
+        ensure!(reply.status().is_success(), "status {}", reply.status());
+        reader.push(reply.body())?;
+        let (answer, body) = (
+            reader.answer().context("no answer")?.clone(),
+            reader.take_body(),
+        );
+        let kept = (Instant::now(), answer.clone(), body.clone());
+        self.answers.lock().await.insert(ask.held, kept);
+        Ok((answer, body))
+    }
+
+    /// The caches that a bad one points to.
+    pub fn hints(&self, conduct: &Misconduct) -> Vec<Hint> {
+        let key = Some(self.key.public());
+        let own = conduct.accomplices.iter().find(|cache| cache.key == key);
+        let decoy = |decoy: &TcpListener| {
+            // A host that listens on all its addresses doesn't know which its clients reach.
+            let mut address = decoy.local_addr().ok()?;
+            address.set_ip(own.map_or(address.ip(), |own| own.address.ip()));
+            Some(Hint {
+                address,
+                second: None,
+                key,
+            })
+        };
+        match conduct.how {
+            BadCache::FalseHints => self.decoys.iter().filter_map(decoy).collect(),
+            BadCache::Accomplices | BadCache::Dawdling => conduct
+                .accomplices
+                .iter()
+                .copied()
+                .take(wire::MAX_HINTS)
+                .collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    /// Whether the range that this client is asking for is its false one.
+    pub async fn takes_false_range(&self, client: IpAddr) -> bool {
+        let mut last = self.last_false_range.lock().await;
+        last.retain(|_, time| time.elapsed() < FALSE_RANGE_INTERVAL);
+        let is_first = !last.contains_key(&client);
+        last.entry(client).or_insert_with(Instant::now);
+        is_first
+    }
+
+    /// What it offers a client that holds `held` in place of the true update, if it is bad in such a way.
+    pub async fn forged(
+        &self,
+        conduct: &Misconduct,
+        held: u64,
+    ) -> anyhow::Result<Option<Arc<Forged>>> {
+        let still_serves = |old: &Forged| match conduct.how {
+            BadCache::Stale => true,
+            BadCache::Accomplices => old.outline.period == conduct.old_period,
+            _ => old.outline.period > held.max(conduct.old_period),
+        };
+        if !matches!(
+            conduct.how,
+            BadCache::Stale | BadCache::Accomplices | BadCache::FiveSignatures | BadCache::Dawdling
+        ) {
+            return Ok(None);
+        }
+        let mut forged = self.forged.lock().await;
+        if !forged
+            .as_ref()
+            .is_some_and(|old| old.how == conduct.how && still_serves(old))
+        {
+            *forged = Some(Arc::new(self.forge(conduct, held).await?));
+        }
+        Ok(forged.clone())
+    }
+
+    async fn forge(&self, conduct: &Misconduct, held: u64) -> anyhow::Result<Forged> {
+        let (how, next) = (conduct.how, held.max(conduct.old_period) + 1);
+        let (period, snapshot) = match how {
+            BadCache::Dawdling => (next, Bytes::from_static(&FILLER)),
+            BadCache::FiveSignatures => (next, self.snapshot(next, 5).await?),
+            _ => (
+                conduct.old_period,
+                self.snapshot(conduct.old_period, usize::MAX).await?,
+            ),
+        };
+        Ok(Forged {
+            how,
+            outline: Outline::of(period, &snapshot),
+            snapshot,
+        })
+    }
+
+    async fn snapshot(&self, period: u64, signatures: usize) -> anyhow::Result<Bytes> {
+        let text = self.ask(http::get(&wire::document_path(period))).await?;
+        let document = UnverifiedLean::parse(text.body())?;
+        let kept = document
+            .signatures()
+            .iter()
+            .take(signatures)
+            .cloned()
+            .collect();
+        Ok(lanternway_codec::encode_lean(None, &document.with_signatures(kept)).into())
+    }
+}
