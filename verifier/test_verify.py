@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from verify import verify
+from verify import verify, verify_annex
 
 HERE = Path(__file__).parent
 VECTORS = HERE / "vectors"
@@ -29,6 +29,13 @@ def test_each_vector_gets_its_verdict(case: dict[str, str]) -> None:
     else:
         with pytest.raises(ValueError, match=case["refusal"]):
             judge(document, case["at"])
+
+
+def test_only_the_annex_that_a_document_names_is_accepted() -> None:
+    document, annex = ((VECTORS / (GOOD["file"] + end)).read_bytes() for end in ("", ".annex"))
+    verify_annex(document, annex)
+    with pytest.raises(ValueError, match="another annex"):
+        verify_annex(document, annex.replace(b"relay1", b"relay7"))
 
 
 def test_a_change_to_any_byte_is_refused() -> None:

@@ -14,6 +14,9 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 SECONDS = {"d": 86400, "h": 3600, "m": 60, "s": 1}
+PRIME = 2**255 - 19
+ORDER_8_Y = 0x05FC536D880238B13933C6D305ACDFD5F098EFF289F4C345B027B2C28F95E826
+SMALL_ORDER_YS = {0, 1, PRIME - 1, ORDER_8_Y, PRIME - ORDER_8_Y}
 
 
 def require(condition: object, refusal: str) -> None:
@@ -21,11 +24,18 @@ def require(condition: object, refusal: str) -> None:
         raise ValueError(refusal)
 
 
+def has_small_order(point: bytes) -> bool:
+    """Libraries disagree on these eight points, so the format refuses them."""
+    return int.from_bytes(point, "little") % 2**255 % PRIME in SMALL_ORDER_YS
+
+
 def check(purpose: str, key: str, network: bytes, period: int, subject: str, signature: str) -> None:
     raw = b64decode(signature + "==")
     require(b64encode(raw).decode() == signature + "==", f"misspelt {purpose} signature")
     label, digest = f"lanternway {purpose} v1\n".encode(), sha256(subject.encode()).digest()
-    signer = Ed25519PublicKey.from_public_bytes(b64decode(key + "="))
+    public = b64decode(key + "=")
+    require(not has_small_order(public) and not has_small_order(raw[:32]), f"bad {purpose} signature")
+    signer = Ed25519PublicKey.from_public_bytes(public)
     try:
         signer.verify(raw, label + network + period.to_bytes(8) + digest)
     except InvalidSignature:
@@ -85,14 +95,24 @@ def verify(network: dict[str, Any], document: bytes, now: float) -> tuple[int, s
     return period, sha256(body.encode()).hexdigest()
 
 
+def verify_annex(document: bytes, annex: bytes) -> None:
+    """Raises ValueError unless a document, which `verify` has accepted, names this annex."""
+    require(f"\nannex {sha256(annex).hexdigest()}\n".encode() in document, "another annex")
+
+
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--network", type=Path, required=True)
     parser.add_argument("--at", type=datetime.fromisoformat, default=datetime.now(UTC))
+    parser.add_argument("--annex", type=Path)
     parser.add_argument("document", type=Path)
     options = parser.parse_args()
     try:
         trusted = tomllib.loads(options.network.read_text("utf-8-sig"))
-        print("valid: period", *verify(trusted, options.document.read_bytes(), options.at.timestamp()))
+        document = options.document.read_bytes()
+        verdict = verify(trusted, document, options.at.timestamp())
+        if options.annex:
+            verify_annex(document, options.annex.read_bytes())
+        print("valid: period", *verdict)
     except (ValueError, LookupError, OverflowError, OSError) as error:
         sys.exit(f"refused: {error}")

@@ -14,6 +14,9 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 UNIT_SECONDS = {"d": 86400, "h": 3600, "m": 60, "s": 1}
 STALE_PERIODS = 3
+PRIME = 2**255 - 19
+ORDER_8_Y = 0x05FC536D880238B13933C6D305ACDFD5F098EFF289F4C345B027B2C28F95E826
+SMALL_ORDER_YS = {0, 1, PRIME - 1, ORDER_8_Y, PRIME - ORDER_8_Y}
 
 
 @dataclass(frozen=True)
@@ -81,9 +84,12 @@ def statement(purpose: str, subject_digest: str, network: str = "00" * 32, perio
 
 @cache
 def is_signed(key: str, signature: str, message: bytes) -> bool:
-    public = Ed25519PublicKey.from_public_bytes(base64.b64decode(key + "=", validate=True))
+    public, raw = base64.b64decode(key + "=", validate=True), base64.b64decode(signature + "==", validate=True)
+    # Libraries disagree on points of small order, so the format refuses them.
+    if any(int.from_bytes(point, "little") % 2**255 % PRIME in SMALL_ORDER_YS for point in (public, raw[:32])):
+        return False
     try:
-        public.verify(base64.b64decode(signature + "==", validate=True), message)
+        Ed25519PublicKey.from_public_bytes(public).verify(raw, message)
     except InvalidSignature:
         return False
     return True

@@ -55,6 +55,8 @@ pub struct Config {
     pub bad_exits: Vec<Pattern>,
     /// The software versions to recommend. Without the key, the authority abstains.
     pub recommended_versions: Option<BTreeSet<Word>>,
+    /// The oldest release to go on supporting, and from when. Without the key, the authority abstains.
+    pub required_version: Option<lanternway_format::RequiredVersion>,
     /// Values for network parameters; zero unsets one. It abstains on all others.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub params: BTreeMap<Word, u32>,
@@ -87,6 +89,7 @@ impl Config {
             reject: Vec::new(),
             bad_exits: Vec::new(),
             recommended_versions: None,
+            required_version: None,
             params: BTreeMap::new(),
             peer_addresses: BTreeMap::new(),
         }
@@ -151,6 +154,7 @@ impl Config {
         Settings {
             params: self.params.clone(),
             recommended_versions: self.recommended_versions.clone(),
+            required_version: self.required_version.clone(),
             ..Settings::default()
         }
     }

@@ -8,7 +8,7 @@ use crate::{
     Signature, Statement, Timestamp,
     binary::{self, BinaryError},
     descriptor_v1::DescriptorV1,
-    verify_all,
+    keys::verify_all_by_zip_215,
 };
 
 /// A signed descriptor's first byte.
@@ -96,7 +96,7 @@ impl SignedDescriptor {
     /// Checks its signature and its family's consent.
     pub fn verify(&self, network: &Network) -> Result<(), DescriptorError> {
         match self.claims(network) {
-            Some(claims) if verify_all(&claims) => Ok(()),
+            Some(claims) if verify_all_by_zip_215(&claims) => Ok(()),
             _ => Err(DescriptorError::Signature),
         }
     }
@@ -110,7 +110,7 @@ impl SignedDescriptor {
             .iter()
             .map(|each| each.claims(network))
             .collect();
-        let all_good = claims.is_some_and(|claims| verify_all(&claims.concat()));
+        let all_good = claims.is_some_and(|claims| verify_all_by_zip_215(&claims.concat()));
         descriptors
             .iter()
             .map(|each| {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Digest, Entry, Fingerprint, Flags, Handover, KeyRecord, Listed, NextHandover, Period,
-    PublicKey, Revocation, Role, Seat, Timestamp, UnknownLine, Word,
+    PublicKey, RequiredVersion, Revocation, Role, Seat, Timestamp, UnknownLine, Word,
 };
 
 /// Names a document. Orders by period.
@@ -58,6 +58,8 @@ pub struct Body<E = Entry> {
     pub params: BTreeMap<Word, u32>,
     /// The software versions that a majority recommends.
     pub recommended_versions: BTreeSet<Word>,
+    /// The oldest release that the authorities will go on supporting.
+    pub required_version: Option<RequiredVersion>,
     /// How relays' weights are shared between positions in a path.
     pub position_weights: PositionWeights,
     /// Every hand-over since the founding. Their number is the epoch that signs this document.
@@ -95,6 +97,7 @@ impl Default for Body {
             votes: Default::default(),
             params: Default::default(),
             recommended_versions: Default::default(),
+            required_version: None,
             position_weights: Default::default(),
             handovers: Default::default(),
             keys: Default::default(),
@@ -160,6 +163,7 @@ impl<E> Body<E> {
             votes: self.votes,
             params: self.params.clone(),
             recommended_versions: self.recommended_versions.clone(),
+            required_version: self.required_version.clone(),
             position_weights: self.position_weights,
             handovers: self.handovers.clone(),
             keys: self.keys.clone(),

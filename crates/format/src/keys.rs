@@ -1,7 +1,7 @@
 //! Digests, Ed25519 keys, and the one shape that every signed message has.
 //!
-//! Verification follows ZIP 215, so that checking one signature and checking a batch accept
-//! exactly the same signatures.
+//! Ed25519 libraries disagree on signatures that only a dishonest signer makes. Whatever an
+//! authority signs is held to a rule that a stock library can follow: see [`PublicKey::verify`].
 
 use std::{cmp::Ordering, fmt, str::FromStr};
 
@@ -163,11 +163,18 @@ impl PublicKey {
         Fingerprint(std::array::from_fn(|index| self.0[index]))
     }
 
-    /// Whether this key signed the statement.
+    /// Whether this key signed the statement: by the equation without the cofactor, with neither
+    /// the key nor the signature's point of small order. Under a looser rule, one liar could sign a
+    /// document that this code takes and other verifiers refuse.
     #[must_use]
+    #[allow(unexpected_cfgs, reason = "cargo-fuzz sets `fuzzing`")]
     pub fn verify(&self, statement: &Statement, signature: &Signature) -> bool {
-        VerificationKey::try_from(self.0)
-            .and_then(|key| key.verify(&signature.0.into(), &statement.to_bytes()))
+        if cfg!(fuzzing) {
+            // Only that library has a stand-in.
+            return verify_all_by_zip_215(&[(*self, *statement, *signature)]);
+        }
+        ed25519_dalek::VerifyingKey::from_bytes(&self.0)
+            .and_then(|key| key.verify_strict(&statement.to_bytes(), &signature.0.into()))
             .is_ok()
     }
 }
@@ -194,11 +201,16 @@ impl PartialOrd for Fingerprint {
     }
 }
 
-/// Whether every signature is good. Several cost about half as much each as one alone.
+/// Whether every signature is good by ZIP 215, the one rule under which a batch gets the verdicts
+/// that its signatures get alone. Several cost about half as much each as one.
+///
+/// It is the rule of descriptors, which only authorities check, and of documents of format 1.
 #[must_use]
-pub fn verify_all(items: &[(PublicKey, Statement, Signature)]) -> bool {
+pub(crate) fn verify_all_by_zip_215(items: &[(PublicKey, Statement, Signature)]) -> bool {
     if let [(key, statement, signature)] = items {
-        return key.verify(statement, signature);
+        return VerificationKey::try_from(key.0)
+            .and_then(|key| key.verify(&signature.0.into(), &statement.to_bytes()))
+            .is_ok();
     }
     let mut verifier = batch::Verifier::new();
     for (key, statement, signature) in items {

@@ -8,6 +8,7 @@
 #![warn(missing_docs)]
 
 pub mod admission;
+mod advice;
 mod annex;
 pub mod binary;
 mod certificate;
@@ -33,6 +34,7 @@ mod text;
 mod time;
 mod trust;
 
+pub use advice::{Advice, RequiredVersion};
 pub use annex::AnnexEntry;
 pub use certificate::{Endorsement, KeyCertificate, KeyRecord, Signer};
 pub use committee::{
@@ -43,9 +45,7 @@ pub use document::{Body, DocumentId, Format, Position, PositionWeights};
 pub use entry::{Allowance, Entry, Flags, Profile, Role, Standing};
 pub use extension::{Extension, UnknownLine};
 pub use field::{Contact, ExitPolicy, FieldError, Nickname, Word};
-pub use keys::{
-    Digest, Fingerprint, PublicKey, Purpose, SecretKey, Signature, Statement, verify_all,
-};
+pub use keys::{Digest, Fingerprint, PublicKey, Purpose, SecretKey, Signature, Statement};
 pub use lean::{LeanBody, LeanEntry, Listed};
 pub use limits::{MAX_DESCRIPTOR_BYTES, MAX_DOCUMENT_BYTES, MAX_ENTRIES};
 pub use merge_order::{MergeOrder, MergeOrderError, MergePlan};

@@ -6,9 +6,9 @@ use std::{
 };
 
 use crate::{
-    Committee, Digest, Endorsement, Handover, HandoverError, KeyCertificate, Network, Period,
-    PublicKey, Purpose, Revoked, Seat, Statement, UnverifiedLean, Verified, Word,
-    revocation::Revocations, verify_all,
+    Committee, Digest, Endorsement, Format, Handover, HandoverError, KeyCertificate, Network,
+    Period, PublicKey, Purpose, Revoked, Seat, Statement, UnverifiedLean, Verified, Word,
+    keys::verify_all_by_zip_215, revocation::Revocations,
 };
 
 /// Certificates remembered as good. Far more than are ever in use at once.
@@ -99,6 +99,7 @@ impl Trust {
             .statement(Purpose::Document, period, document.digest());
         self.check_signatures(
             committee,
+            body.format,
             signatures.iter().map(|signature| (statement, signature)),
         )?;
         // A document that passes over our newest was signed by authorities who didn't know that
@@ -197,7 +198,7 @@ impl Trust {
                 return Err(EndorsementError::Revoked(member.name.clone()));
             }
         }
-        self.check_signatures(committee, signed)
+        self.check_signatures(committee, Format::V2, signed)
     }
 
     /// As [`check`](Self::check), and the signatures must be a quorum's, in order of seat.
@@ -227,6 +228,7 @@ impl Trust {
     fn check_signatures<'a>(
         &self,
         committee: &Committee,
+        format: Format,
         signed: impl IntoIterator<Item = (Statement, &'a Endorsement)>,
     ) -> Result<(), EndorsementError> {
         let remembered = || {
@@ -264,11 +266,15 @@ impl Trust {
             items.push((certificate.key, statement, *signature));
             owners.resize(items.len(), member);
         }
-        if !verify_all(&items) {
-            let bad = items
-                .iter()
-                .position(|(key, statement, signature)| !key.verify(statement, signature));
-            return Err(EndorsementError::Bad(owners[bad.unwrap_or(0)].name.clone()));
+        // A stored document keeps the rule that it was signed under, or a liar's odd signature on
+        // the last one of format 1 would cut the chain.
+        if format == Format::V1 && verify_all_by_zip_215(&items) {
+            return Ok(());
+        }
+        let is_bad =
+            |(key, statement, signature): &(PublicKey, _, _)| !key.verify(statement, signature);
+        if let Some(bad) = items.iter().position(is_bad) {
+            return Err(EndorsementError::Bad(owners[bad].name.clone()));
         }
         let mut remembered = remembered();
         if remembered.len() > MAX_REMEMBERED_CERTIFICATES {

@@ -3,6 +3,9 @@
 //! They are rebuilt here from seeds, so that a change to a signed format fails a test.
 //! `LANTERNWAY_WRITE_VECTORS=1` writes them anew.
 
+#[path = "support/odd.rs"]
+mod odd;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -13,9 +16,11 @@ use lanternway_files::config;
 use lanternway_format::testing::{TestNetwork, entry, key, member, signer};
 use lanternway_format::{
     Body, Document, Flags, Handover, KeyCertificate, Period, PublicKey, Role, Seat, Timestamp,
-    UnverifiedDocument,
+    UnknownLine, UnverifiedDocument,
 };
 use serde::Deserialize;
+
+use odd::{Oddity, sign_oddly};
 
 #[derive(Deserialize)]
 struct Cases {
@@ -35,9 +40,13 @@ fn this_release_writes_the_committed_vectors() {
     let documents = documents(&test)
         .into_iter()
         .map(|(name, document)| (name, document.text().to_vec()));
-    for (name, bytes) in
-        documents.chain([("network.toml", test.network.file().to_toml().into_bytes())])
-    {
+    let parent = test.sign(test.body(Period(1), None, Vec::new()));
+    let annex = test.sign(example(&test, Period(2), &parent)).annex_text();
+    let network = test.network.file().to_toml().into_bytes();
+    for (name, bytes) in documents.chain([
+        ("network.toml", network),
+        ("six-signatures.txt.annex", annex),
+    ]) {
         if std::env::var_os("LANTERNWAY_WRITE_VECTORS").is_some() {
             fs::write(vector(name), &bytes).unwrap();
         }
@@ -77,6 +86,12 @@ fn verify_gives_each_vector_its_verdict() {
         );
         assert_eq!(output.status.code(), Some(case.digest.is_none().into()));
     }
+}
+
+#[test]
+fn a_stored_document_keeps_the_signature_rule_of_its_format() {
+    let stored = UnverifiedDocument::parse(&fs::read(vector("format-1-odd.txt")).unwrap(), &[]);
+    assert!(founders().trust().verify(stored.unwrap()).is_ok());
 }
 
 #[test]
@@ -132,7 +147,25 @@ fn documents(test: &TestNetwork) -> Vec<(&'static str, UnverifiedDocument)> {
     };
     let mut unapproved = chain.clone();
     unapproved[4].approvals.pop();
+    let odd = |oddity| sign_oddly(test, test.sign_by(body(), 1..7), oddity);
+    let mut format_1 =
+        UnverifiedDocument::parse(&fs::read(vector("format-1.txt")).unwrap(), &[]).unwrap();
+    format_1 = sign_oddly(
+        test,
+        format_1.with_signatures(format_1.signatures()[1..].to_vec()),
+        Oddity::MixedPoint,
+    );
     vec![
+        ("odd-mixed-point.txt", odd(Oddity::MixedPoint)),
+        ("odd-small-point.txt", odd(Oddity::SmallPoint)),
+        ("odd-small-key.txt", odd(Oddity::SmallKey)),
+        ("odd-mixed-key.txt", odd(Oddity::MixedKey)),
+        ("odd-large-scalar.txt", odd(Oddity::LargeScalar)),
+        ("format-1-odd.txt", format_1),
+        (
+            "unknown-parts.txt",
+            test.sign_by(with_unknown_parts(body()), 0..6),
+        ),
         ("nine-signatures.txt", test.sign_by(body(), 0..9)),
         ("six-signatures.txt", test.sign_by(body(), 3..9)),
         ("five-signatures.txt", test.sign_by(body(), 4..9)),
@@ -163,15 +196,28 @@ fn example(test: &TestNetwork, period: Period, parent: &Document) -> Body {
     let [mut guard, mut exit, mut idle, mut cache] = [1, 2, 3, 4].map(entry);
     guard.flags |= Flags::FAST | Flags::GUARD | Flags::STABLE;
     guard.profile.ipv6 = Some("[2001:db8::1]:9001".parse().unwrap());
+    guard.second_confirmed = true;
     exit.flags |= Flags::EXIT;
     exit.profile.policy = "accept:80,443,8000-8999".parse().unwrap();
     exit.profile.family = Some(key("family", 1).public());
+    guard.profile.family = exit.profile.family;
     (idle.flags, idle.idle_since) = (Flags::VALID, Some(2));
-    (cache.profile.role, cache.profile.onion_key) = (Role::Cache, PublicKey::default());
+    (cache.profile.role, cache.profile.onion_key) = (Role::Cache, PublicKey([4; 32]));
     cache.profile.nickname = "cache4".parse().unwrap();
     let mut body = test.body(period, Some(parent), vec![guard, exit, idle, cache]);
     body.params.insert("max-per-ipv4".parse().unwrap(), 8);
     body.recommended_versions.insert("0.1.0".parse().unwrap());
+    body
+}
+
+/// A line, a flag and a field of some later release.
+fn with_unknown_parts(mut body: Body) -> Body {
+    body.unknown_lines.push(UnknownLine {
+        after: 3,
+        text: "weather fair".into(),
+    });
+    let flags = body.entries[0].flags;
+    body.entries[0].extension = format!("{flags},Watchful pq=AAAA").parse().unwrap();
     body
 }
 

@@ -48,7 +48,9 @@ pub(crate) fn merge<'a>(
         let Some(id) = next_listed.into_iter().chain(next_upload).min() else {
             break;
         };
-        let parent = listed.next_if(|(_, entry)| entry.id() == id);
+        // Format 1 could list two keys with one id. They are one relay, and the highest revision wins.
+        let twins = std::iter::from_fn(|| listed.next_if(|(_, entry)| entry.id() == id));
+        let parent = twins.max_by_key(|(_, entry)| entry.profile.revision);
         let before = parent.map(|(_, entry)| entry);
         let upload = uploads.next_if(|(other, _)| *other == id);
         let upload = upload.map(|(_, upload)| upload.descriptor());
@@ -68,6 +70,8 @@ pub(crate) fn merge<'a>(
             (Some(before), None) => before.clone(),
             (None, None) => continue,
         };
+        // After a move back from a later version, these rules can't keep what that one added true.
+        (entry.extension, entry.annex_extension) = Default::default();
         claims.push(merger.vote_on(parent, &mut entry));
         entries.push(entry);
     }

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternway_format::{Body, Digest, Handover, KeyRecord, Network, Period, Word};
+use lanternway_format::{
+    Body, Digest, Handover, KeyRecord, Network, Period, RequiredVersion, Word,
+};
 
 use crate::{Ballot, MERGE_VERSION, tally};
 
@@ -24,6 +26,7 @@ pub(crate) fn merge(network: &Network, period: Period, old: &Body, ballots: &[Ba
         votes: Digest::of_value(&digests),
         params: params(old, ballots, needed),
         recommended_versions: versions(old, ballots, needed),
+        required_version: required_version(old, ballots, needed),
         handovers: old.handovers.iter().chain(handover).cloned().collect(),
         keys: keys(network, old, handover, ballots),
         ..Body::default()
@@ -47,6 +50,20 @@ fn params(old: &Body, ballots: &[Ballot<'_>], needed: usize) -> BTreeMap<Word, u
         (value != 0).then(|| (name.clone(), value))
     };
     names.into_iter().filter_map(tally).collect()
+}
+
+/// It changes only to a version and a time that `needed` votes name alike.
+fn required_version(old: &Body, ballots: &[Ballot<'_>], needed: usize) -> Option<RequiredVersion> {
+    let votes = || {
+        ballots
+            .iter()
+            .filter_map(|ballot| ballot.vote.settings.required_version.as_ref())
+    };
+    let agreed = votes().find(|vote| votes().filter(|other| other == vote).count() >= needed);
+    agreed
+        .or(old.required_version.as_ref())
+        .filter(|required| required.version.as_str() != "0")
+        .cloned()
 }
 
 fn versions(old: &Body, ballots: &[Ballot<'_>], needed: usize) -> BTreeSet<Word> {

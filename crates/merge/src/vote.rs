@@ -8,7 +8,8 @@ use std::{
 
 use bytes::Bytes;
 use lanternway_format::{
-    Digest, Entry, Flags, Handover, KeyCertificate, MAX_ENTRIES, Profile, PublicKey, Word,
+    Digest, Entry, Flags, Handover, KeyCertificate, MAX_ENTRIES, Profile, PublicKey,
+    RequiredVersion, Timestamp, Word,
     binary::{self, BinaryError},
 };
 use serde::{
@@ -73,12 +74,14 @@ impl Opinion {
 }
 
 /// Opinions on the network as a whole. What is absent is an abstention.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Settings {
     /// Network parameters; zero votes to unset one.
     pub params: BTreeMap<Word, u32>,
     /// Every version that it recommends.
     pub recommended_versions: Option<BTreeSet<Word>>,
+    /// The oldest release to support; version `0` votes to name none.
+    pub required_version: Option<RequiredVersion>,
     /// On the version of the merge itself.
     pub merge: MergeOffer,
 }
@@ -104,6 +107,8 @@ struct Wire {
     newcomers: Vec<(PublicKey, Option<SocketAddr>)>,
     params: Names<(Word, u32)>,
     recommended_versions: Option<Names<Word>>,
+    /// With its time in seconds, so that every value has a spelling in a document.
+    required_version: Option<(Word, u32)>,
     merge: MergeOffer,
     /// One compressed column each, over the listed entries and then the newcomers.
     known: Bytes,
@@ -214,6 +219,12 @@ impl Vote {
             params: Names(Vec::from_iter(self.settings.params.clone())),
             recommended_versions: (self.settings.recommended_versions.clone())
                 .map(|versions| Names(Vec::from_iter(versions))),
+            required_version: self.settings.required_version.clone().map(|required| {
+                (
+                    required.version,
+                    u32::try_from(required.from.as_secs()).unwrap_or(u32::MAX),
+                )
+            }),
             merge: self.settings.merge.clone(),
             known: compress(&known),
             flipped: compress(&flipped),
@@ -231,6 +242,12 @@ impl Vote {
         let settings = Settings {
             params: wire.params.collect()?,
             recommended_versions: wire.recommended_versions.map(Names::collect).transpose()?,
+            required_version: wire
+                .required_version
+                .map(|(version, seconds)| RequiredVersion {
+                    version,
+                    from: Timestamp::from_secs(seconds.into()),
+                }),
             merge: wire.merge,
         };
         if settings.merge.versions.len() > MergeOffer::MAX_VERSIONS {

@@ -2,7 +2,7 @@ mod world;
 
 use std::collections::BTreeMap;
 
-use lanternway_format::{Entry, Flags, Position, testing};
+use lanternway_format::{Entry, Flags, Position, RequiredVersion, Timestamp, testing};
 use lanternway_merge::{Newcomer, Opinion, Vote, VoteError, position_weights, round_weight};
 use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
 use world::{DOWN, UP, World, ballots, newcomer};
@@ -245,15 +245,33 @@ fn four_of_six_votes_do_not_change_a_setting_and_five_do() {
         (5, 3, Some(3)),
     ] {
         let version = |value: u32| value.to_string().parse().unwrap();
+        let required = |value| RequiredVersion {
+            version: version(value),
+            from: Timestamp::from_secs(1 << 31),
+        };
         world.advance(&six_votes(&world, count, |vote| {
             vote.settings.params = BTreeMap::from([("x".parse().unwrap(), value)]);
             vote.settings.recommended_versions = Some([version(value)].into());
+            vote.settings.required_version = Some(required(value));
         }));
         let body = world.parent.unverified_body();
         assert_eq!(body.param("x"), expected);
+        assert_eq!(body.required_version, expected.map(required));
         assert_eq!(
             body.recommended_versions,
             expected.map(version).into_iter().collect()
         );
     }
+}
+
+#[test]
+fn twins_and_unknown_parts_of_a_parent_do_not_reach_the_next_document() {
+    let (mut first, mut twin) = (testing::entry(1), testing::entry(1));
+    twin.profile.identity.0[31] ^= 0x80;
+    first.profile.revision = 2;
+    first.extension = "Running,Shiny,Valid later".parse().unwrap();
+    let world = World::new([first.clone(), twin]);
+    let merged = world.merge(&vec![world.vote(vec![Opinion::default(); 2]); 6], &[]);
+    first.extension = Default::default();
+    assert_eq!(merged.entries, [first]);
 }

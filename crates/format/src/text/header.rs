@@ -6,7 +6,8 @@ use std::io::Write as _;
 use super::{FIRST_WORD, Fields};
 use crate::{
     Body, Committee, Digest, DocumentId, Endorsement, FieldError, Handover, KeyCertificate,
-    KeyRecord, NextHandover, Period, PositionWeights, Revocation, Seat, UnknownLine,
+    KeyRecord, NextHandover, Period, PositionWeights, RequiredVersion, Revocation, Seat,
+    UnknownLine,
 };
 
 /// The keyword of the line that names the annex.
@@ -44,6 +45,9 @@ pub(crate) fn render_header<E>(body: &Body<E>, annex: Option<Digest>) -> Vec<u8>
     }
     for version in &body.recommended_versions {
         line!(out, "recommended-version {version}");
+    }
+    if let Some(RequiredVersion { version, from }) = &body.required_version {
+        line!(out, "required-version {version} {from}");
     }
     let PositionWeights {
         guard_as_guard,
@@ -125,6 +129,12 @@ pub(super) fn read_header_line<E>(
         }
         "recommended-version" => {
             body.recommended_versions.insert(fields.next("a version")?);
+        }
+        "required-version" => {
+            body.required_version = Some(RequiredVersion {
+                version: fields.next("a version")?,
+                from: fields.next("an RFC 3339 time")?,
+            });
         }
         "position-weights" => {
             body.position_weights = PositionWeights {
