@@ -7,7 +7,6 @@ use lanternway_format::{Document, LeanDocument, limits::MAX_ANNEX_BYTES};
 use lanternway_net::http::{HttpError, exchange, get};
 use lanternway_net::{Endpoint, wire};
 
-use crate::download::Caches;
 use crate::{Client, Directory};
 
 /// For one server's whole reply: about 330 kB at 8,000 relays.
@@ -43,16 +42,18 @@ impl Client {
         directory: &Directory,
         base: Option<&Document>,
     ) -> Result<Document, AnnexError> {
-        let (document, settings) = (&directory.document, &self.0.settings);
+        let document = &directory.document;
         if let Some(base) = base.filter(|base| base.id() == document.id()) {
             return Ok(base.clone());
         }
-        let caches = match &settings.only {
-            Some(server) => Caches::only(server.clone()),
-            None => Caches::new(&settings.network, Some(document.body())),
-        };
+        let caches = self.caches(Some(document));
+        let servers = self.held().memory.directory_guards.servers(
+            &caches,
+            document.period(),
+            &mut rand::rng(),
+        );
         let mut faults = Vec::new();
-        for server in caches.some_of_each() {
+        for server in servers {
             match self.ask_for_annex(&server, document, base).await {
                 Ok(whole) => return Ok(whole),
                 Err(fault) => faults.push(format!("{server}: {fault}")),

@@ -48,7 +48,8 @@ impl Builder {
         }
     }
 
-    /// Keeps the newest documents in this folder, so that a restart costs a delta or nothing.
+    /// Keeps the guards and the newest documents in this folder, so that a restart shows the client to
+    /// nobody new, and costs a delta or nothing.
     pub fn state_dir(mut self, folder: impl Into<PathBuf>) -> Self {
         self.state_dir = Some(folder.into());
         self
@@ -73,7 +74,7 @@ impl Builder {
         self
     }
 
-    /// Starts each download at this cache, and moves on from it as from any other.
+    /// Makes this cache the first directory guard, whether or not the list names it.
     pub fn first_choice(mut self, cache: Endpoint) -> Self {
         self.settings.first = Some(cache);
         self
@@ -86,7 +87,7 @@ impl Builder {
     }
 
     /// Starts with this document, such as one shipped with the program, unless the state folder
-    /// has a newer one. However old, it is a base for deltas and a list of caches.
+    /// has a newer one. It names caches, and for 168 periods it is a base for deltas.
     ///
     /// # Panics
     /// If the document was verified for another network.
@@ -105,10 +106,6 @@ impl Builder {
     pub fn build(mut self) -> Result<Client, FileError> {
         let trust = Trust::new(self.settings.network.clone());
         self.settings.store = self.state_dir.map(Store::open).transpose()?;
-        let stored = match &self.settings.store {
-            Some(store) => store.load(&trust, self.settings.clock.now())?,
-            None => Vec::new(),
-        };
-        Ok(Client::new(self.settings, trust, stored, self.holding))
+        Client::new(self.settings, trust, self.holding)
     }
 }

@@ -2,9 +2,11 @@
 
 use std::fmt;
 use std::sync::{Arc, Mutex, PoisonError};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use lanternway_format::{Period, Schedule, Timestamp};
+
+use crate::download::ServerTime;
 
 /// `Date` headers have whole seconds and take time to arrive, so smaller differences mean nothing.
 const DATE_TOLERANCE: Duration = Duration::from_secs(5);
@@ -49,21 +51,41 @@ impl Clock {
         }
     }
 
-    /// Judges the machine's clock by the floor, and by the median of the caches' `dates`.
-    pub fn diagnose(&self, dates: &[(SystemTime, SystemTime)]) -> Option<WrongClock> {
-        let (machine, system) = ((self.machine)(), Timestamp::now());
-        let brought_forward = |(said, at): &(SystemTime, SystemTime)| {
-            Timestamp::from(*said) + system.since((*at).into())
-        };
-        let mut times: Vec<_> = dates.iter().map(brought_forward).collect();
+    /// Judges the machine's clock by the floor, and by what most servers say the time is.
+    ///
+    /// One server's word counts only if the `newest` list is current by its clock and not by ours.
+    pub fn diagnose(
+        &self,
+        said: &[ServerTime],
+        schedule: &Schedule,
+        newest: Option<Period>,
+    ) -> Option<WrongClock> {
+        let (machine, floor) = ((self.machine)(), self.floor());
+        let brought_forward = |said: &ServerTime| Timestamp::from(said.time) + said.heard.elapsed();
+        let mut times: Vec<_> = said
+            .iter()
+            .map(brought_forward)
+            .filter(|time| *time + DATE_TOLERANCE >= floor)
+            .collect();
         times.sort_unstable();
-        let (caches, floor) = (times.get(times.len() / 2).copied(), self.floor());
-        match caches.filter(|caches| *caches >= floor) {
-            Some(caches) if caches > machine + DATE_TOLERANCE => {
-                Some(WrongClock::Behind(caches.since(machine)))
+        let is_current = |time| newest == Some(schedule.period_at(time));
+        let is_borne_out = |time| {
+            is_current(time) && !is_current(machine)
+                || newest.is_none() && machine < schedule.genesis
+        };
+        times.retain(|time| said.len() > 1 || is_borne_out(*time));
+        // More than half are at least as late as the first, and more than half as early as the second.
+        let majority = said.len() / 2 + 1;
+        let (late, early) = (
+            times.len().checked_sub(majority).map(|index| times[index]),
+            times.get(majority - 1),
+        );
+        match (late, early) {
+            (Some(late), _) if late > machine + DATE_TOLERANCE => {
+                Some(WrongClock::Behind(late.since(machine)))
             }
-            Some(caches) if machine > caches + DATE_TOLERANCE => {
-                Some(WrongClock::Ahead(machine.since(caches)))
+            (_, Some(&early)) if machine > early + DATE_TOLERANCE => {
+                Some(WrongClock::Ahead(machine.since(early)))
             }
             _ => (floor.since(machine).as_secs() > 0)
                 .then(|| WrongClock::ProvenBehind(floor.since(machine))),

@@ -5,12 +5,14 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use lanternway_format::{
-    AgeError, LeanDocument, LeanEntry, Network, Period, Position, PositionWeights, PublicKey,
+    AgeError, Fingerprint, LeanDocument, LeanEntry, Network, Period, Position, PositionWeights,
+    PublicKey,
 };
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::clock::Clock;
+use crate::path_guards::PathGuards;
 
 /// A verified list. Every use checks its age, so one that is kept too long refuses to serve.
 ///
@@ -20,6 +22,7 @@ pub struct Directory {
     pub(crate) document: LeanDocument,
     pub(crate) network: Arc<Network>,
     pub(crate) clock: Clock,
+    pub(crate) guards: PathGuards,
 }
 
 /// A place in a path that a relay is wanted for.
@@ -56,6 +59,10 @@ pub enum ChoiceError {
     /// No usable relay fits the hop, apart from the families and subnets already in the path.
     #[error("no running, valid relay of another family and subnet can be {0}")]
     NoRelay(Hop),
+    /// None of the client's guards may be used. Others are not tried, or whoever can cut a client
+    /// off from its guards could lead it to their own.
+    #[error("none of this client's guards is listed as a running guard, or all were passed over")]
+    NoGuard,
 }
 
 impl Directory {
@@ -86,21 +93,52 @@ impl Directory {
             .filter(|relay| relay.is_usable()))
     }
 
-    /// The relay with this identity, if paths may use it. This is how a kept guard is found again.
+    /// The relay with this identity, if paths may use it.
     pub fn relay(&self, identity: &PublicKey) -> Result<Option<&LeanEntry>, AgeError> {
         Ok(self.relays()?.find(|relay| relay.id == identity.id()))
     }
 
-    /// A path to this destination port, from a kept `guard` or a newly chosen one.
-    pub fn path<'a>(
+    /// The client's guards that this list lets it use, the preferred one first.
+    pub fn guards(&self) -> Result<impl Iterator<Item = &LeanEntry>, AgeError> {
+        self.document()?;
+        Ok(self.guards.usable(self))
+    }
+
+    /// A path to this destination port, from the client's first usable guard.
+    pub fn path(&self, port: u16, rng: &mut impl Rng) -> Result<Path<'_>, ChoiceError> {
+        self.path_avoiding(&[], port, rng)
+    }
+
+    /// The same, from the first guard that isn't among the `unreachable`.
+    pub fn path_avoiding(
+        &self,
+        unreachable: &[Fingerprint],
+        port: u16,
+        rng: &mut impl Rng,
+    ) -> Result<Path<'_>, ChoiceError> {
+        let mut error = ChoiceError::NoGuard;
+        // A later guard is used only if the rest of the path can't be kept apart from this one.
+        for guard in self
+            .guards()?
+            .filter(|guard| !unreachable.contains(&guard.id))
+        {
+            match self.path_from(guard, port, rng) {
+                Ok(path) => return Ok(path),
+                Err(cause) => error = cause,
+            }
+        }
+        Err(error)
+    }
+
+    /// A path from a guard that the program has chosen and keeps by itself.
+    pub fn path_from<'a>(
         &'a self,
-        guard: Option<&'a LeanEntry>,
+        guard: &'a LeanEntry,
         port: u16,
         rng: &mut impl Rng,
     ) -> Result<Path<'a>, ChoiceError> {
-        // The exit is the scarcest, so it is chosen first.
-        let exit = self.choose(Hop::Exit { port }, guard.as_slice(), rng)?;
-        let guard = guard.map_or_else(|| self.choose(Hop::Guard, &[exit], rng), Ok)?;
+        // The exit is scarcer than the middle, so it is chosen first.
+        let exit = self.choose(Hop::Exit { port }, &[guard], rng)?;
         let middle = self.choose(Hop::Middle, &[guard, exit], rng)?;
         Ok(Path {
             guard,
@@ -119,14 +157,26 @@ impl Directory {
         apart_from: &[&LeanEntry],
         rng: &mut impl Rng,
     ) -> Result<&LeanEntry, ChoiceError> {
+        self.document()?;
+        self.choose_at_any_age(hop, apart_from, rng)
+    }
+
+    pub(crate) fn choose_at_any_age(
+        &self,
+        hop: Hop,
+        apart_from: &[&LeanEntry],
+        rng: &mut impl Rng,
+    ) -> Result<&LeanEntry, ChoiceError> {
         let apart = |relay: &&LeanEntry| {
             apart_from
                 .iter()
                 .all(|other| !self.are_related(relay, other))
         };
         let candidates: Vec<_> = self
-            .relays()?
-            .filter(|relay| hop.admits(relay))
+            .document
+            .body()
+            .relays()
+            .filter(|relay| relay.is_usable() && hop.admits(relay))
             .filter(apart)
             .collect();
         let shares = &self.document.body().position_weights;
@@ -169,7 +219,7 @@ impl Hop {
         }
     }
 
-    fn admits(self, relay: &LeanEntry) -> bool {
+    pub(crate) fn admits(self, relay: &LeanEntry) -> bool {
         let (guard, exit) = PositionWeights::ends(relay.flags);
         match self {
             Self::Guard => guard,

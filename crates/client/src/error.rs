@@ -45,6 +45,8 @@ pub struct NoList {
     pub clock: Option<WrongClock>,
     /// Whether any server sent its time, so that no evidence means a good clock.
     pub clock_checked: bool,
+    /// What is wrong with the newest list that servers say they have, if it is newer than that.
+    pub elsewhere: Option<AgeError>,
     /// What the servers did.
     pub faults: Vec<Fault>,
     /// Whether the servers were those of the network file, rather than one named by the caller.
@@ -69,15 +71,21 @@ impl NoList {
         let gone = |fault: &Fault| {
             let gone = match &fault.offence {
                 Offence::Http(HttpError::Connect(cause)) => cause.kind() != ErrorKind::NotConnected,
-                offence => matches!(offence, Offence::Slow(_) | Offence::Status(_)),
+                offence => matches!(
+                    offence,
+                    Offence::Slow(_) | Offence::Status(_) | Offence::Seal(_)
+                ),
             };
             gone && self.from_network_file
         };
         !self.faults.is_empty()
-            && self
-                .faults
-                .iter()
-                .all(|fault| foreign(fault) || gone(fault))
+            && self.faults.iter().all(|fault| {
+                gone(fault)
+                    || self
+                        .faults
+                        .iter()
+                        .any(|other| other.cache == fault.cache && foreign(other))
+            })
     }
 }
 
@@ -103,6 +111,9 @@ impl fmt::Display for NoList {
             }
             (None, held) => {
                 held.fmt(f)?;
+                if let Some(expired @ AgeError::Expired { .. }) = self.elsewhere {
+                    write!(f, "; the servers have none to give, as {expired}")?;
+                }
                 if let Some(start) = self.network_starts {
                     write!(f, ": the network starts only at {start}")?;
                 }

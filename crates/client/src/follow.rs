@@ -1,22 +1,39 @@
 //! Staying current: fetching each document ahead, and switching at the top of its period.
 
 use std::convert::Infallible;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use lanternway_format::{Period, Timestamp};
 
-use crate::download::{Offence, Policy};
-use crate::{Client, Directory, Refresh, RefreshError, pace};
+use crate::download::Offence;
+use crate::pace::Retries;
+use crate::{Client, Directory, Refresh, RefreshError, Via, pace};
 
 /// Timers stand still while a machine sleeps and ignore a clock that is set, so look this often.
 const MAX_SLEEP: Duration = Duration::from_secs(5);
+/// How often the same trouble is logged again.
+const REPEAT_INTERVAL: Duration = Duration::from_secs(60);
 
 impl Client {
     /// Keeps the client current for as long as the future is polled, and logs its troubles.
     pub async fn follow(self) -> Infallible {
-        self.follow_with(|result| match result {
-            Ok(refresh) => refresh.log(),
-            Err(error) => tracing::warn!("{error}"),
+        // A late list is polled for often, and once is enough to say the same thing.
+        let mut last = None;
+        self.follow_with(move |result| {
+            let state = result
+                .as_ref()
+                .map(|refresh| (refresh.directory.period(), refresh.directory.is_stale()))
+                .ok();
+            let is_repeat = last.is_some_and(|(before, at): (_, Instant)| {
+                before == state && at.elapsed() < REPEAT_INTERVAL
+            });
+            match result {
+                Ok(refresh) if is_repeat && refresh.via == Via::Unchanged => return,
+                Err(_) if is_repeat => return,
+                Ok(refresh) => refresh.log(),
+                Err(error) => tracing::warn!("{error}"),
+            }
+            last = Some((state, Instant::now()));
         })
         .await
     }
@@ -27,18 +44,22 @@ impl Client {
         mut observe: impl FnMut(Result<Refresh, RefreshError>),
     ) -> Infallible {
         let schedule = *self.schedule();
-        let mut failures = 0;
+        let mut retries = None;
         loop {
-            let (wanted, policy) = self.next_download(failures).await;
-            observe(self.download(wanted, &policy).await);
-            if self.newest_period() >= Some(wanted) {
-                failures = 0;
+            if retries.is_none() {
+                self.wait_for_fetch_ahead().await;
+            }
+            let pacer = retries.get_or_insert_with(Retries::default);
+            let attempt = pacer.next_try(&schedule, self.newest_period(), self.now());
+            let (result, miss) = self.download(attempt).await;
+            observe(result);
+            if self.newest_period() >= Some(attempt.wanted) {
+                retries = None;
                 continue;
             }
-            failures += 1;
             let (now, has_usable) = (self.now(), self.directory().is_ok());
             let retry =
-                pace::retry_at(&schedule, wanted, now, failures, has_usable, rand::random());
+                pacer.handle_miss(&schedule, attempt, miss, now, has_usable, rand::random());
             // A clock that was far ahead and is then set right must not put the retry off.
             let _ = tokio::time::timeout(retry.since(now), self.sleep_until(retry)).await;
         }
@@ -69,27 +90,23 @@ impl Client {
     }
 
     /// Waits until there is something to ask for.
-    async fn next_download(&self, failures: u32) -> (Period, Policy) {
+    async fn wait_for_fetch_ahead(&self) {
         let schedule = self.schedule();
-        let policy = &self.0.settings.policy;
         let Some(newest) = self.newest_period() else {
-            return pace::next_download(schedule, None, self.now(), failures, policy);
+            return;
         };
-        if failures == 0 {
-            if self.now() < schedule.valid_after(newest) {
-                self.sleep_until(schedule.valid_after(newest)).await;
-                if let Err(error) = self.tidy().await {
-                    tracing::warn!("can't tidy the state folder: {error}");
-                }
-            }
-            self.sleep_until(pace::fetch_ahead_at(
-                schedule,
-                newest.next(),
-                rand::random(),
-            ))
-            .await;
+        if self.now() < schedule.valid_after(newest) {
+            self.sleep_until(schedule.valid_after(newest)).await;
         }
-        pace::next_download(schedule, Some(newest), self.now(), failures, policy)
+        if let Err(error) = self.tidy().await {
+            tracing::warn!("can't tidy the state folder: {error}");
+        }
+        self.sleep_until(pace::fetch_ahead_at(
+            schedule,
+            newest.next(),
+            rand::random(),
+        ))
+        .await;
     }
 
     async fn sleep_until(&self, time: Timestamp) {

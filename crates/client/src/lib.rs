@@ -20,8 +20,10 @@ mod directory;
 pub mod download;
 mod error;
 mod follow;
+mod memory;
 mod network;
 pub mod pace;
+mod path_guards;
 mod store;
 
 pub use annex::AnnexError;
@@ -32,6 +34,6 @@ pub use directory::{ChoiceError, Directory, Hop, Path};
 pub use error::{NoList, RefreshError, Unusable};
 pub use lanternway_format::{self as format, Fingerprint, LeanEntry, Period};
 pub use lanternway_net::{
-    Connecting, Endpoint, EndpointError, Host, Socks5, Stream, Tcp, Transport,
+    Binding, Connecting, Endpoint, EndpointError, Host, Socks5, Stream, Tcp, Transport,
 };
 pub use network::Network;

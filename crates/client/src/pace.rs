@@ -1,79 +1,137 @@
-//! When a running client asks for a document. Pure functions, so that load generators share them.
+//! When a running client asks for a document. It has no clock, so that load generators share it.
 //!
-//! A `luck`, drawn evenly from 0 to 1, spreads clients over time.
+//! A `fraction`, drawn evenly from 0 to 1, spreads clients over time.
 
 use std::time::Duration;
 
 use lanternway_format::{Period, Schedule, Timestamp};
 
-use crate::download::Policy;
+use crate::download::Report;
 
-const MIN_BACKOFF: Duration = Duration::from_millis(50);
+const MIN_PAUSE: Duration = Duration::from_millis(50);
 const MAX_FIRST_BACKOFF: Duration = Duration::from_secs(2);
 const MAX_BACKOFF_WITHOUT_A_LIST: Duration = Duration::from_secs(60);
+/// Until a late list has reached every client there are two lists in use, so polls stay this close.
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(90);
 
 /// When to ask for `period` ahead of its start: from 20 s to 4 s before, with 60 s periods.
 ///
 /// The window opens once a healthy round has reached the caches, and leaves time for a retry.
-pub fn fetch_ahead_at(schedule: &Schedule, period: Period, luck: f64) -> Timestamp {
+pub fn fetch_ahead_at(schedule: &Schedule, period: Period, fraction: f64) -> Timestamp {
     let opens = schedule.cut(period) + schedule.length / 12;
-    between(opens, window_closes(schedule, period), luck)
+    between(opens, window_closes(schedule, period), fraction)
 }
 
-/// The period to ask for now, and the policy to ask with, after this many misses in a row.
-pub fn next_download(
-    schedule: &Schedule,
-    newest: Option<Period>,
-    now: Timestamp,
-    failures: u32,
-    policy: &Policy,
-) -> (Period, Policy) {
-    let wanted = schedule
-        .period_at(now)
-        .max(newest.map_or(Period(0), Period::next));
-    let mut policy = policy.clone();
-    // A document that isn't due yet, or that was missing before, is likely to be missing
-    // everywhere. Asking round would multiply the load for nothing.
-    if now < schedule.deadline(wanted) && wanted > schedule.period_at(now) {
-        policy.max_stale_answers = 1;
-    } else if failures > 1 {
-        policy.max_stale_answers = policy.max_stale_answers.min(3);
-    }
-    (wanted, policy)
+/// The pace of one client's tries for a document that it hasn't got. Make a new one once it has.
+#[derive(Clone, Debug, Default)]
+pub struct Retries {
+    /// Downloads in a row in which no server said anything of the list.
+    unanswered: u32,
+    /// When the last thorough download ended, and how long it holds off the next.
+    last_check: Option<(Timestamp, Duration)>,
 }
 
-/// When to ask again for `wanted`, after this many downloads in a row have missed it.
-///
-/// The waits double up to half a period, so that an outage brings no storm and ends promptly.
-pub fn retry_at(
-    schedule: &Schedule,
-    wanted: Period,
-    now: Timestamp,
-    failures: u32,
-    has_usable: bool,
-    luck: f64,
-) -> Timestamp {
-    if has_usable && now < schedule.deadline(wanted) {
-        // The document isn't late yet.
-        return between(
-            schedule.deadline(wanted),
-            window_closes(schedule, wanted),
-            luck,
-        );
+/// One download to make.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Try {
+    /// The period to ask for.
+    pub wanted: Period,
+    /// See [`Job::thorough`](crate::download::Job::thorough).
+    pub thorough: bool,
+}
+
+/// What a download that ended without the wanted list found out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Miss {
+    /// No server said anything of the list.
+    Unanswered,
+    /// A cache said that there is none.
+    Denied,
+    /// A server of the network file said so.
+    Witnessed,
+}
+
+impl Miss {
+    /// Reads it from the download's report.
+    pub fn of(report: &Report) -> Self {
+        match report.stale_answers() {
+            0 => Self::Unanswered,
+            _ if report.witnessed => Self::Witnessed,
+            _ => Self::Denied,
+        }
     }
-    let mut longest = schedule.length / 2;
-    if !has_usable {
-        longest = longest.min(MAX_BACKOFF_WITHOUT_A_LIST);
+}
+
+impl Retries {
+    /// What to ask for now.
+    ///
+    /// A list that isn't due yet is likely to be missing everywhere. One that is due is looked for
+    /// thoroughly, but only once a period: an outage would otherwise swamp the fallbacks.
+    pub fn next_try(&self, schedule: &Schedule, newest: Option<Period>, now: Timestamp) -> Try {
+        let wanted = schedule
+            .period_at(now)
+            .max(newest.map_or(Period(0), Period::next));
+        let is_due = now >= schedule.deadline(wanted) || wanted <= schedule.period_at(now);
+        // A check that is dated in the future was made under a wrong clock.
+        let was_checked = self
+            .last_check
+            .is_some_and(|(time, lasts)| (time..time + lasts).contains(&now));
+        Try {
+            wanted,
+            thorough: is_due && !was_checked,
+        }
     }
-    let first = (schedule.length / 30).clamp(MIN_BACKOFF, MAX_FIRST_BACKOFF);
-    let wait = (first * (1 << failures.saturating_sub(1).min(16))).min(longest);
-    between(now + wait / 2, now + wait, luck)
+
+    /// When to try again, after `last` has missed.
+    pub fn handle_miss(
+        &mut self,
+        schedule: &Schedule,
+        last: Try,
+        miss: Miss,
+        now: Timestamp,
+        has_usable: bool,
+        fraction: f64,
+    ) -> Timestamp {
+        if last.thorough {
+            self.last_check = Some((
+                now,
+                schedule.length / if miss == Miss::Witnessed { 1 } else { 8 },
+            ));
+        }
+        let deadline = schedule.deadline(last.wanted);
+        if has_usable && now < deadline {
+            // The document isn't late yet.
+            return between(deadline, window_closes(schedule, last.wanted), fraction);
+        }
+        self.unanswered = if miss == Miss::Unanswered {
+            self.unanswered + 1
+        } else {
+            0
+        };
+        let poll_interval = (schedule.length / 15).clamp(MIN_PAUSE, MAX_POLL_INTERVAL);
+        let wait = match self.unanswered.checked_sub(1) {
+            // A poll costs one guard one short reply.
+            None if has_usable => poll_interval,
+            None => poll_interval.min(MAX_BACKOFF_WITHOUT_A_LIST),
+            // The servers are swamped, or this machine is offline.
+            Some(doublings) => {
+                let first = (schedule.length / 30).clamp(MIN_PAUSE, MAX_FIRST_BACKOFF);
+                let most = if has_usable {
+                    schedule.length / 2
+                } else {
+                    (schedule.length / 2).min(MAX_BACKOFF_WITHOUT_A_LIST)
+                };
+                (first * (1 << doublings.min(16))).min(most)
+            }
+        };
+        between(now + wait / 2, now + wait, fraction)
+    }
 }
 
 fn window_closes(schedule: &Schedule, period: Period) -> Timestamp {
     schedule.valid_after(period) - schedule.length / 15
 }
 
-fn between(earliest: Timestamp, latest: Timestamp, luck: f64) -> Timestamp {
-    earliest + latest.since(earliest).mul_f64(luck)
+fn between(earliest: Timestamp, latest: Timestamp, fraction: f64) -> Timestamp {
+    earliest + latest.since(earliest).mul_f64(fraction)
 }

@@ -2,17 +2,23 @@
 //!
 //! A file appears whole or not at all, and an older one is removed only after a newer one is
 //! durable. So a kill at any moment, or a second client in the same folder, can't set it back.
-//! Nothing in the folder is believed without being verified again.
+//! No document is believed without being verified again. The file `guards` has the [`Memory`].
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use lanternway_files::checked;
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{
-    LeanDocument, MAX_DOCUMENT_BYTES, Period, Timestamp, Trust, UnverifiedLean, VerifyError,
+    LeanDocument, MAX_DOCUMENT_BYTES, Period, Timestamp, Trust, UnverifiedLean, VerifyError, binary,
 };
 
+use crate::memory::Memory;
+
 const PREFIX: &str = "document-";
+const MEMORY_FILE: &str = "guards";
+/// Far above what the guards and every server of a network file take.
+const MAX_MEMORY_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Store {
@@ -50,9 +56,36 @@ impl Store {
         config::write_atomically(&self.path(document.period()), document.text())
     }
 
-    /// Removes the documents before `period`, and what interrupted writes of them left.
-    pub fn forget_before(&self, period: Period) -> Result<(), FileError> {
-        for (_, path) in self.files()?.iter().filter(|(other, _)| *other < period) {
+    pub fn load_period(
+        &self,
+        period: Period,
+        trust: &Trust,
+    ) -> Result<Option<LeanDocument>, FileError> {
+        read(&self.path(period), trust)
+    }
+
+    /// `None` in a new folder. A damaged file costs the client its guards, so that is said.
+    pub fn load_memory(&self) -> Option<Memory> {
+        let path = Some(self.folder.join(MEMORY_FILE)).filter(|path| path.exists())?;
+        let decode =
+            |bytes: Vec<u8>| binary::decode(&bytes).map_err(|error| FileError::new(&path, error));
+        let memory = checked::read(&path, MAX_MEMORY_BYTES).and_then(decode);
+        memory
+            .inspect_err(|error| tracing::warn!("choosing new guards: {error}"))
+            .ok()
+    }
+
+    pub fn save_memory(&self, memory: &Memory) -> Result<(), FileError> {
+        checked::write(&self.folder.join(MEMORY_FILE), &binary::encode(memory))
+    }
+
+    /// Removes the documents before `period` but for `base`, and what interrupted writes of them left.
+    pub fn forget_before(&self, period: Period, base: Option<Period>) -> Result<(), FileError> {
+        for (_, path) in self
+            .files()?
+            .iter()
+            .filter(|(other, _)| *other < period && Some(*other) != base)
+        {
             match fs::remove_file(path) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => {
                     return Err(FileError::new(path, error));

@@ -19,4 +19,4 @@ pub mod wire;
 pub use backoff::Backoff;
 pub use endpoint::{Endpoint, EndpointError, Host};
 pub use socks::{ProxyError, Socks5};
-pub use transport::{Connecting, Stream, Tcp, Transport};
+pub use transport::{Binding, Connecting, Stream, Tcp, Transport};

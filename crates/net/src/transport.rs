@@ -2,11 +2,11 @@
 
 use std::future::Future;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::pin::Pin;
 
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpSocket, lookup_host};
+use tokio::net::{TcpSocket, UdpSocket, lookup_host};
 
 use crate::{Endpoint, Host};
 
@@ -17,7 +17,21 @@ pub trait Transport: Send + Sync {
     /// Connects to `server`. An error of the kind [`NotConnected`](io::ErrorKind::NotConnected)
     /// says that the transport itself is down, and nothing about the server.
     fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a>;
+
+    /// Whether datagrams may go straight to servers. By default they may not, so that nothing
+    /// leaves by another way than a proxy or a circuit.
+    fn carries_datagrams(&self) -> bool {
+        false
+    }
+
+    /// A new UDP socket, connected to `server`. It is asked for only if datagrams are carried.
+    fn datagram_socket<'a>(&'a self, _server: &'a Endpoint) -> Binding<'a> {
+        Box::pin(async { Err(io::ErrorKind::Unsupported.into()) })
+    }
 }
+
+/// A UDP socket being made by a [`Transport`].
+pub type Binding<'a> = Pin<Box<dyn Future<Output = io::Result<UdpSocket>> + Send + 'a>>;
 
 /// A connection being opened by a [`Transport`].
 pub type Connecting<'a> = Pin<Box<dyn Future<Output = io::Result<Box<dyn Stream>>> + Send + 'a>>;
@@ -27,7 +41,7 @@ pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
-/// Direct TCP connections, with names resolved by the system.
+/// Direct TCP connections and datagrams, with names resolved by the system.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Tcp;
 
@@ -50,23 +64,55 @@ impl Tcp {
         socket2::SockRef::from(&socket).set_tcp_quickack(false)?;
         Ok(Box::new(socket.connect(server).await?))
     }
+
+    /// A UDP socket connected to `server`, from the address `own` if one is given.
+    pub async fn datagram_socket_from(
+        own: Option<IpAddr>,
+        server: SocketAddr,
+    ) -> io::Result<UdpSocket> {
+        let any = match server {
+            SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+            SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+        };
+        let socket = UdpSocket::bind(SocketAddr::new(own.unwrap_or(any), 0)).await?;
+        socket.connect(server).await?;
+        Ok(socket)
+    }
 }
 
 impl Transport for Tcp {
     fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
-        Box::pin(async move {
-            let addresses = match &server.host {
-                Host::Ip(ip) => vec![SocketAddr::new(*ip, server.port)],
-                Host::Name(name) => lookup_host((&**name, server.port)).await?.collect(),
-            };
-            let mut result = Err(io::ErrorKind::NotFound.into());
-            for address in addresses {
-                result = Self::connect_from(None, address).await;
-                if result.is_ok() {
-                    break;
-                }
-            }
-            result
-        })
+        Box::pin(at_any_address(server, |address| {
+            Self::connect_from(None, address)
+        }))
     }
+
+    fn carries_datagrams(&self) -> bool {
+        true
+    }
+
+    fn datagram_socket<'a>(&'a self, server: &'a Endpoint) -> Binding<'a> {
+        Box::pin(at_any_address(server, |address| {
+            Self::datagram_socket_from(None, address)
+        }))
+    }
+}
+
+/// Tries each of the server's addresses in turn.
+async fn at_any_address<T, F: Future<Output = io::Result<T>>>(
+    server: &Endpoint,
+    open: impl Fn(SocketAddr) -> F,
+) -> io::Result<T> {
+    let addresses = match &server.host {
+        Host::Ip(ip) => vec![SocketAddr::new(*ip, server.port)],
+        Host::Name(name) => lookup_host((&**name, server.port)).await?.collect(),
+    };
+    let mut result = Err(io::ErrorKind::NotFound.into());
+    for address in addresses {
+        result = open(address).await;
+        if result.is_ok() {
+            break;
+        }
+    }
+    result
 }

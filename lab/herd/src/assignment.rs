@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use lanternway_client::download::Policy;
 use lanternway_format::Period;
 use lanternway_net::Endpoint;
 
@@ -18,10 +19,18 @@ pub(crate) struct Assignment {
     /// Whether it asks before the top.
     pub ahead: bool,
     /// Whether it may use datagrams.
-    #[allow(dead_code, reason = "no client sends datagrams yet")]
     pub datagrams: bool,
     /// Its first directory guard, which carries the scenario's uneven popularity. The client draws
     /// its others itself.
     pub first: Option<Endpoint>,
     pub path: Path,
+}
+
+impl Assignment {
+    pub fn policy(&self) -> Policy {
+        Policy {
+            datagrams: self.datagrams,
+            ..Policy::DIRECT
+        }
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use lanternway_net::{Connecting, Endpoint, Tcp, Transport};
+use lanternway_net::{Binding, Connecting, Endpoint, Tcp, Transport};
 
 use crate::link;
 
@@ -21,6 +21,17 @@ impl Transport for Path {
         match server.socket_addr() {
             Some(address) => Box::pin(Tcp::connect_from(self.0, address)),
             None => Tcp.connect(server),
+        }
+    }
+
+    fn carries_datagrams(&self) -> bool {
+        true
+    }
+
+    fn datagram_socket<'a>(&'a self, server: &'a Endpoint) -> Binding<'a> {
+        match server.socket_addr() {
+            Some(address) => Box::pin(Tcp::datagram_socket_from(self.0, address)),
+            None => Tcp.datagram_socket(server),
         }
     }
 }

@@ -14,6 +14,7 @@ pub(crate) async fn run(assignment: &Assignment, library: &Library, effort: &mut
     let visit = assignment.visit;
     let mut builder = Client::builder(library.network.clone())
         .transport(assignment.path)
+        .policy(assignment.policy())
         .clock(move || visit.clock());
     if let Some(held) = &assignment.held {
         builder = builder.holding(held.document.clone());

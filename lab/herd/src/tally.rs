@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use lanternway_client::download::{Fault, Offence, Report};
+use lanternway_client::download::{Fault, Offence, Report, Way};
 use lanternway_format::{Digest, Period};
 
 use tokio::time::Instant;
@@ -37,7 +37,7 @@ impl Effort {
     pub fn add(&mut self, report: &Report) {
         self.requests += u64::from(report.requests);
         self.wire_bytes += report.wire_bytes;
-        self.count_transport("plain");
+        self.transport = report.way.map(Way::name).or(self.transport);
         self.count("hedged", report.hedges.into());
         self.add_faults(&report.faults);
     }
@@ -46,10 +46,6 @@ impl Effort {
     pub fn add_failure(&mut self, faults: &[Fault]) {
         self.requests += faults.len() as u64;
         self.add_faults(faults);
-    }
-
-    pub fn count_transport(&mut self, name: &'static str) {
-        self.transport = Some(name);
     }
 
     pub fn count(&mut self, cause: &'static str, times: u64) {
@@ -64,7 +60,7 @@ impl Effort {
                 Offence::Busy => "busy",
                 Offence::Stale { .. } => "stale",
                 Offence::Slow(_) => "slow",
-                Offence::Http(_) | Offence::Status(_) => "broken",
+                Offence::Http(_) | Offence::Status(_) | Offence::Seal(_) => "broken",
                 Offence::WrongRange | Offence::FalseRange | Offence::Wrong(_) => "wrong",
             };
             self.count(cause, 1);

@@ -1,15 +1,27 @@
 //! The servers that a download may choose from.
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use lanternway_format::{LeanBody, Network, admission};
-use rand::Rng;
-
+use lanternway_format::{LeanBody, Network, PublicKey, admission};
 use lanternway_net::Endpoint;
+use lanternway_net::seal::Hint;
+use rand::Rng;
 
 /// Draws that may hit an unwanted server before the table is searched instead.
 const MAX_DRAWS: usize = 16;
+
+/// How to reach one server.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Server {
+    /// Where it listens.
+    pub endpoint: Endpoint,
+    /// Its IPv6 address, for a client that can't reach the first.
+    pub second: Option<SocketAddr>,
+    /// The key that requests to it are sealed to.
+    pub key: Option<PublicKey>,
+}
 
 /// Listed caches with their capacities, fallbacks and authorities. Any number of downloads can
 /// share one, and choosing from it takes logarithmic time.
@@ -25,11 +37,18 @@ pub struct Caches {
 impl Caches {
     /// What a client knows from the network file and, unless it is cold, its newest document.
     pub fn new(network: &Arc<Network>, newest: Option<&LeanBody>) -> Self {
-        let entries = newest
-            .iter()
-            .flat_map(|body| body.caches())
-            .filter(|entry| entry.is_usable());
-        let listed = entries.filter_map(|entry| Some((entry.address()?, entry.weight)));
+        let entries = newest.iter().flat_map(|body| body.caches());
+        let listed = entries
+            .filter(|entry| entry.is_usable())
+            .filter_map(|entry| {
+                let mut addresses = entry.addresses();
+                let hint = Hint {
+                    address: addresses.next()?,
+                    second: addresses.next(),
+                    key: Some(entry.onion_key).filter(|key| key.0 != [0; 32]),
+                };
+                Some((hint, entry.weight))
+            });
         let mut authorities: Vec<_> = network.founders().members().iter().collect();
         for handover in newest.iter().flat_map(|body| &body.handovers) {
             if let Some(member) = authorities.get_mut(handover.seat.index()) {
@@ -38,77 +57,95 @@ impl Caches {
         }
         Self {
             listed: Table::default(),
-            fallbacks: Table::of_urls(network.fallbacks()),
-            authorities: Table::of_urls(authorities.iter().map(|member| &member.url)),
+            fallbacks: Table::of_urls(network, network.fallbacks()),
+            authorities: Table::of_urls(network, authorities.iter().map(|member| &member.url)),
             network: Some(network.clone()),
         }
         .with_listed(listed)
     }
 
-    /// The same, with these addresses and capacities in place of a document's caches.
+    /// The same, with these caches and capacities in place of a document's.
     #[must_use]
-    pub fn with_listed(mut self, listed: impl IntoIterator<Item = (SocketAddr, u32)>) -> Self {
-        let allowed = listed
-            .into_iter()
-            .filter(|(address, _)| self.may_dial(*address));
-        self.listed = Table::new(allowed.map(|(address, capacity)| (address.into(), capacity)));
+    pub fn with_listed(mut self, listed: impl IntoIterator<Item = (Hint, u32)>) -> Self {
+        let listed = listed.into_iter();
+        let allowed = listed.filter_map(|(hint, capacity)| Some((self.admit(&hint)?, capacity)));
+        self.listed = Table::new(allowed);
         self
     }
 
-    /// One server and no other: its hints are ignored.
-    pub fn only(server: Endpoint) -> Self {
+    /// One server and no other: its hints are ignored. Its key is used if it is known here.
+    #[must_use]
+    pub fn only(&self, endpoint: &Endpoint) -> Self {
         Self {
-            fallbacks: Table::new([(server, 1)]),
+            fallbacks: Table::new([(self.describe(endpoint), 1)]),
             ..Self::default()
         }
     }
 
-    /// A few listed caches by capacity, then a few fallbacks, then a few authorities.
-    pub(crate) fn some_of_each(&self) -> Vec<Endpoint> {
-        let mut servers = Vec::new();
-        for table in [&self.listed, &self.fallbacks, &self.authorities] {
-            for _ in 0..3 {
-                servers.extend(table.draw(&mut rand::rng(), |server| !servers.contains(server)));
-            }
+    /// The network file's word on a server comes first: a listed cache can't change it.
+    pub(super) fn describe(&self, endpoint: &Endpoint) -> Server {
+        let tables = [&self.fallbacks, &self.authorities, &self.listed];
+        let known = || tables.iter().filter_map(|table| table.get(endpoint));
+        Server {
+            endpoint: endpoint.clone(),
+            second: known().find_map(|server| server.second),
+            key: known().next().and_then(|server| server.key),
         }
-        servers
     }
 
-    pub(super) fn allows_hints(&self) -> bool {
-        self.network.is_some()
+    pub(super) fn is_one_server(&self) -> bool {
+        self.network.is_none()
     }
 
-    pub(super) fn may_dial(&self, address: SocketAddr) -> bool {
-        self.network
-            .as_ref()
-            .is_some_and(|network| admission::may_dial(address, network))
+    /// The server that a document or another server names, if a client may dial it.
+    pub(super) fn admit(&self, hint: &Hint) -> Option<Server> {
+        let network = self.network.as_ref()?;
+        let may_dial = |address: &SocketAddr| admission::may_dial(*address, network);
+        Some(Server {
+            endpoint: Some(hint.address).filter(may_dial)?.into(),
+            second: hint.second.filter(may_dial),
+            key: hint.key,
+        })
     }
 }
 
 /// Servers, each with the sum of the weights up to and including its own.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Table(Vec<(Endpoint, u64)>);
+pub(super) struct Table {
+    rows: Vec<(Server, u64)>,
+    by_endpoint: HashMap<Endpoint, usize>,
+}
 
 impl Table {
-    fn new(servers: impl IntoIterator<Item = (Endpoint, u32)>) -> Self {
+    fn new(servers: impl IntoIterator<Item = (Server, u32)>) -> Self {
         let rows = servers.into_iter().scan(0, |sum, (server, weight)| {
             *sum += u64::from(weight.max(1));
             Some((server, *sum))
         });
-        Self(rows.collect())
+        let rows: Vec<_> = rows.collect();
+        let endpoints = rows.iter().map(|(server, _)| server.endpoint.clone());
+        Self {
+            by_endpoint: endpoints.zip(0..).collect(),
+            rows,
+        }
     }
 
-    fn of_urls<'a>(urls: impl IntoIterator<Item = &'a String>) -> Self {
+    fn of_urls<'a>(network: &Network, urls: impl IntoIterator<Item = &'a String>) -> Self {
         Self::new(urls.into_iter().filter_map(|url| {
-            let server = url
+            let endpoint = url
                 .parse()
                 .inspect_err(|error| tracing::warn!("skipping a server: {error}"));
-            Some((server.ok()?, 1))
+            let server = Server {
+                endpoint: endpoint.ok()?,
+                second: None,
+                key: network.sealing_key(url),
+            };
+            Some((server, 1))
         }))
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    pub fn get(&self, endpoint: &Endpoint) -> Option<&Server> {
+        Some(&self.rows[*self.by_endpoint.get(endpoint)?].0)
     }
 
     /// A server that `allowed` accepts, by weight.
@@ -117,16 +154,14 @@ impl Table {
         rng: &mut impl Rng,
         allowed: impl Fn(&Endpoint) -> bool,
     ) -> Option<Endpoint> {
-        let total = self.0.last()?.1;
-        let start = rng.random_range(..self.0.len());
+        let total = self.rows.last()?.1;
+        let start = rng.random_range(..self.rows.len());
         let draws = (0..MAX_DRAWS).map(|_| {
             let point = rng.random_range(..total);
-            self.0.partition_point(|(_, sum)| *sum <= point)
+            self.rows.partition_point(|(_, sum)| *sum <= point)
         });
-        let mut servers = draws
-            .chain(start..self.0.len())
-            .chain(0..start)
-            .map(|row| &self.0[row].0);
-        servers.find(|server| allowed(server)).cloned()
+        let rows = draws.chain(start..self.rows.len()).chain(0..start);
+        let mut endpoints = rows.map(|row| &self.rows[row].0.endpoint);
+        endpoints.find(|endpoint| allowed(endpoint)).cloned()
     }
 }

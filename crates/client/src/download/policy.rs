@@ -1,50 +1,50 @@
-//! How long a download waits, and when it stops.
+//! How a download asks, how long it waits, and when it stops.
 
 use std::time::Duration;
 
-/// The patience and the limits of a download.
+/// The ways, the patience and the limits of a download.
 #[derive(Clone, Debug)]
 pub struct Policy {
-    /// The least silence after which a second cache is asked too. The first is not cancelled.
-    /// It grows with the time that the connection took to open, and with each further hedge.
+    /// Whether to use datagrams, where the transport carries them.
+    pub datagrams: bool,
+    /// Whether to seal requests to servers whose keys are known. Turn it off only where every cache
+    /// is a stock web server: the path then reads and can forge all that is said.
+    pub sealed: bool,
+    /// Whether to open connections before it is known that they are needed, to save round trips.
+    pub spare_connections: bool,
+    /// The least silence after which another cache is asked too. It grows with the round trip.
     pub patience: Duration,
-    /// A body that flows more slowly than this is hedged, unless the client's own link is busy.
-    pub min_bytes_per_second: u32,
-    /// The longest that a cache's promise to start a body later is believed.
-    pub max_promise: Duration,
-    /// The silence after which a connection is closed.
+    /// The silence after which a request is given up.
     pub silence_limit: Duration,
     /// The time after which the whole download stops.
     pub time_limit: Duration,
-    /// How many requests a download may make. Splitting an update adds three for each range.
-    pub max_requests: u32,
-    /// How many caches must lack the wanted period before the client believes that all do.
-    pub max_stale_answers: usize,
-    /// How many ranges of one update are fetched at a time.
+    /// The least length of a snapshot's ranges.
+    pub range_bytes: u32,
+    /// How many ranges are fetched at a time.
     pub parallel_ranges: usize,
-    /// An update is fetched in ranges when the client is cold, or more periods behind than this.
-    pub split_behind: u64,
 }
 
 impl Policy {
-    /// For direct connections, with round trips of up to about 300 ms. The default.
+    /// For direct connections. The default.
     pub const DIRECT: Self = Self {
-        patience: Duration::from_millis(400),
-        min_bytes_per_second: 24 * 1024,
-        max_promise: Duration::from_secs(6),
+        datagrams: true,
+        sealed: true,
+        spare_connections: true,
+        patience: Duration::from_millis(330),
         silence_limit: Duration::from_secs(10),
         time_limit: Duration::from_secs(600),
-        max_requests: 16,
-        max_stale_answers: 6,
-        parallel_ranges: 8,
-        split_behind: 48,
+        // TCP's slow start delivers this much in two round trips.
+        range_bytes: 42 * 1024,
+        parallel_ranges: 16,
     };
 
-    /// For a proxy or an anonymity network, where opening a stream can take seconds.
+    /// For a proxy or an anonymity network, where opening a stream is costly and can take seconds.
     pub const TUNNELLED: Self = Self {
+        datagrams: false,
+        spare_connections: false,
         patience: Duration::from_secs(3),
-        min_bytes_per_second: 8 * 1024,
         silence_limit: Duration::from_secs(30),
+        range_bytes: 140 * 1024,
         parallel_ranges: 4,
         ..Self::DIRECT
     };

@@ -1,47 +1,81 @@
 //! What happened in a download, and which cache did what.
 
 use std::fmt;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use http::StatusCode;
 use lanternway_format::Period;
-
 use lanternway_net::Endpoint;
 use lanternway_net::http::HttpError;
+use lanternway_net::seal::SealError;
+use serde::Serialize;
 
 /// Why a [`Receiver`](super::Receiver) refuses an update.
 pub type Rejection = Box<dyn std::error::Error + Send + Sync>;
 
 /// The account of one download.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Report {
     /// How it ended.
     pub outcome: Outcome,
     /// The newest period held at the end. It may have advanced even if the wanted one was missed.
     pub held: Option<Period>,
-    /// The cache that the last accepted update, or its first range, came from.
+    /// Whether that period is no one cache's choice, and so may be named in later requests: it is
+    /// the one wanted, or independent sources agree that there is none newer.
+    pub corroborated: bool,
+    /// Whether a server of the network file said that it lacks the wanted period.
+    pub witnessed: bool,
+    /// The cache that gave the last accepted update, or its outline.
     pub source: Option<Endpoint>,
-    /// The connections tried, each for one request.
+    /// How that cache was asked; with no update, how the last that had none was.
+    pub way: Option<Way>,
+    /// The requests made, by datagram or on a stream. Probes and unused connections aren't counted.
     pub requests: u32,
     /// How many of them were made while another for the same bytes was still open.
     pub hedges: u32,
     /// The bytes of every reply body read, abandoned ones included.
     pub wire_bytes: u64,
+    /// For each part of the last accepted update: how long after the start it had come, and its length.
+    pub arrivals: Vec<(Duration, u64)>,
     /// What went wrong on the way, in order.
     pub faults: Vec<Fault>,
-    /// For each reply with a `Date`: what it said, and the system's time when it came.
-    pub dates: Vec<(SystemTime, SystemTime)>,
+    /// What each server that was not hinted at said the time was.
+    pub times: Vec<ServerTime>,
 }
 
 /// How a download ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Outcome {
     /// The wanted period, or a later one, is held.
     Current,
-    /// No cache or no request was left.
+    /// No source was left to ask.
+    #[default]
     Exhausted,
     /// The policy's time limit passed.
     TimedOut,
+}
+
+/// How a request that names the period held travels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Way {
+    /// Sealed, in datagrams.
+    Datagram,
+    /// Sealed, on a stream.
+    Stream,
+    /// As plain HTTP, because the server's key isn't known.
+    Plain,
+}
+
+/// A server's word on the time. Nobody signs it.
+#[derive(Clone, Debug)]
+pub struct ServerTime {
+    /// Who said it.
+    pub server: Endpoint,
+    /// What it said.
+    pub time: SystemTime,
+    /// When that was heard.
+    pub heard: Instant,
 }
 
 /// One cache's failure to help.
@@ -56,7 +90,7 @@ pub struct Fault {
 /// The ways in which a cache can fail a client.
 #[derive(Debug, thiserror::Error)]
 pub enum Offence {
-    /// It answered 503.
+    /// It refused for want of room.
     #[error("busy")]
     Busy,
     /// It lacks the wanted period.
@@ -70,14 +104,17 @@ pub enum Offence {
     Slow(Duration),
     /// The connection failed, or the reply was cut short or too long.
     #[error(transparent)]
-    Http(HttpError),
+    Http(#[from] HttpError),
+    /// It couldn't read the sealed request, or the reply isn't its own.
+    #[error(transparent)]
+    Seal(#[from] SealError),
     /// It answered with a status that the interface doesn't have.
     #[error("answered {0}")]
     Status(StatusCode),
-    /// Its reply doesn't hold the range that was asked for.
-    #[error("sent another range than the one asked for")]
+    /// Its reply isn't of the kind, the range or the length that was asked for.
+    #[error("sent something else than what was asked for")]
     WrongRange,
-    /// Its range of an update differs from the bytes that were verified later.
+    /// Its range of a snapshot differs from the bytes that were verified later.
     #[error("sent false bytes for its range of an update")]
     FalseRange,
     /// Its bytes were refused.
@@ -86,23 +123,21 @@ pub enum Offence {
 }
 
 impl Report {
-    pub(super) fn new(held: Option<Period>) -> Self {
-        Self {
-            outcome: Outcome::Exhausted,
-            held,
-            source: None,
-            requests: 0,
-            hedges: 0,
-            wire_bytes: 0,
-            faults: Vec::new(),
-            dates: Vec::new(),
-        }
-    }
-
     /// How many answers said that the wanted period isn't there.
     pub fn stale_answers(&self) -> usize {
         let stale = |fault: &&Fault| matches!(fault.offence, Offence::Stale { .. });
         self.faults.iter().filter(stale).count()
+    }
+}
+
+impl Way {
+    /// Its name in reports.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Datagram => "datagram",
+            Self::Stream => "stream",
+            Self::Plain => "plain",
+        }
     }
 }
 

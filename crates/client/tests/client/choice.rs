@@ -1,12 +1,15 @@
 //! Choosing relays for a path.
 
-use lanternway_client::{ChoiceError, Client, Directory, Hop};
+use std::collections::HashSet;
+
+use lanternway_client::{ChoiceError, Client, Directory, Fingerprint, Hop};
 use lanternway_format::testing::{TestNetwork, entry, key};
 use lanternway_format::{Entry, Flags, LeanEntry, Period, Role, Timestamp};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use crate::world::PERIOD;
+use crate::mock::{Cache, Conduct::Honest};
+use crate::world::{PERIOD, World};
 
 const WEB: Hop = Hop::Exit { port: 443 };
 
@@ -107,15 +110,59 @@ fn a_path_has_three_different_relays_and_keeps_its_guard() {
             .map(|n| relay(n, Flags::GUARD | Flags::EXIT, 1000))
             .collect(),
     );
-    let guard = directory.relay(&key("relay", 1).public()).unwrap();
+    let guard = directory.guards().unwrap().next().unwrap();
     let mut rng = SmallRng::seed_from_u64(1);
-    for kept in [None, guard].repeat(50) {
-        let path = directory.path(kept, 443, &mut rng).unwrap();
+    for _ in 0..100 {
+        let path = directory.path(443, &mut rng).unwrap();
         assert!(path.guard != path.middle && path.middle != path.exit && path.exit != path.guard);
-        assert!(kept.is_none_or(|kept| kept == path.guard));
+        assert_eq!(path.guard, guard);
     }
+    let all: Vec<_> = directory.guards().unwrap().map(|guard| guard.id).collect();
     assert_eq!(
-        directory.path(None, 25, &mut rng).unwrap_err(),
+        directory
+            .path_avoiding(&all[..1], 443, &mut rng)
+            .unwrap()
+            .guard
+            .id,
+        all[1]
+    );
+    assert_eq!(
+        directory.path_avoiding(&all, 443, &mut rng).unwrap_err(),
+        ChoiceError::NoGuard
+    );
+    assert_eq!(
+        directory.path(25, &mut rng).unwrap_err(),
         ChoiceError::NoRelay(Hop::Exit { port: 25 })
     );
+}
+
+#[tokio::test]
+async fn a_guard_that_stops_running_is_stood_in_for_by_one_other_and_used_again_when_back() {
+    let (world, state) = (World::new([]), tempfile::tempdir().unwrap());
+    // A new process for each period, so that only the state folder remembers.
+    let guards_used = async |period: u64, down: Option<Fingerprint>| {
+        let mut entries: Vec<_> = (0..200)
+            .map(|n| relay(n, Flags::GUARD | Flags::EXIT, 1000))
+            .collect();
+        for entry in entries.iter_mut().filter(|entry| Some(entry.id()) == down) {
+            entry.flags -= Flags::RUNNING;
+        }
+        let document = world
+            .test
+            .sign(world.test.body(Period(period), None, entries));
+        let cache = Cache::new(&world.only(&document), Honest)
+            .listen("127.0.0.1:0")
+            .await;
+        let client = world.client().state_dir(state.path()).only(cache.into());
+        let directory = client.build().unwrap().refresh().await.unwrap().directory;
+        let guard = |_| directory.path(443, &mut rand::rng()).unwrap().guard.id;
+        let guards: HashSet<_> = (0..200).map(guard).collect();
+        assert_eq!((directory.period(), guards.len()), (Period(period), 1));
+        guards.into_iter().next().unwrap()
+    };
+    let first = guards_used(97, None).await;
+    let second = guards_used(98, Some(first)).await;
+    assert_ne!(first, second);
+    assert_eq!(guards_used(99, Some(first)).await, second);
+    assert_eq!(guards_used(100, None).await, first);
 }

@@ -7,7 +7,7 @@ use lanternway_format::Period;
 use tokio::time::Instant;
 
 use crate::mock::{Cache, Conduct::Honest, Links, address};
-use crate::world::{PERIOD, World};
+use crate::world::World;
 
 fn followers(world: &World, links: &Links, count: usize) -> Vec<Client> {
     let held = world.document(100);
@@ -76,7 +76,7 @@ async fn a_document_that_comes_at_its_deadline_is_still_in_use_at_the_top() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_outage_brings_few_requests_and_ends_within_a_period() {
+async fn an_outage_brings_polls_and_one_check_a_period_and_ends_within_five_seconds() {
     let (world, links) = (World::new((0..10).map(address)), Links::default());
     let publish = |last| {
         (0..10).for_each(|number| drop(links.put(number, Cache::new(&world.up_to(last), Honest))))
@@ -90,11 +90,11 @@ async fn an_outage_brings_few_requests_and_ends_within_a_period() {
     world.sleep_until(world.top_of(114)).await;
     assert!(clients.iter().all(|client| client.directory().is_err()));
     assert!(
-        links.dialled.lock().unwrap().len() <= 20 * 10 * 10,
-        "ten requests a client and period at most"
+        links.dialled.lock().unwrap().len() <= 20 * 10 * 28,
+        "a poll every three seconds, and eight witnesses a period"
     );
     publish(114);
-    tokio::time::sleep(PERIOD * 3 / 5).await;
+    tokio::time::sleep(Duration::from_secs(5)).await;
     assert!(all_use(&clients, 114));
 }
 

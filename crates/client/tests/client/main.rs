@@ -2,9 +2,12 @@
 
 mod choice;
 mod clocks;
+mod cold_starts;
 mod downloads;
 mod following;
+mod guards;
 mod mock;
 mod refreshing;
+mod sim;
 mod transports;
 mod world;

@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use lanternway_format::Digest;
+use lanternway_net::seal::{Hint, Outline};
 use lanternway_net::{Connecting, Endpoint, Stream, Transport, wire};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
@@ -32,8 +33,6 @@ pub enum Conduct {
     Truncated,
     /// Sends 100 bytes every 100 ms.
     Trickling,
-    /// Promises a wait, and keeps to it.
-    Queued(Duration),
     /// Sends a head and no body.
     Stalling,
     IgnoringRanges,
@@ -87,7 +86,10 @@ impl Cache {
     async fn serve(self, stream: impl Stream, round_trip: Duration) -> io::Result<()> {
         let (mut stream, mut request) = (BufReader::new(stream), String::new());
         while !request.ends_with("\r\n\r\n") && stream.read_line(&mut request).await? > 0 {}
-        let Some(held) = between(&request, wire::UPDATE_PREFIX, " ") else {
+        let wants_outline = request.contains(wire::OUTLINE_PATH);
+        let Some(held) =
+            between(&request, wire::UPDATE_PREFIX, " ").or(wants_outline.then_some("0"))
+        else {
             return Ok(());
         };
         self.requests
@@ -96,6 +98,24 @@ impl Cache {
             .push((request.clone(), Instant::now()));
         sleep(round_trip).await;
         let (period, update) = (self.content)(held.parse().unwrap());
+        let outline = |snapshot: Bytes| {
+            let hints = self.hints.iter().map(|&address| Hint {
+                address,
+                second: None,
+                key: None,
+            });
+            Outline {
+                hints: hints.collect(),
+                ..Outline::of(period, &snapshot)
+            }
+            .to_bytes()
+            .into()
+        };
+        let update = if wants_outline {
+            update.map(outline)
+        } else {
+            update
+        };
         let (status, headers, mut body) = self.reply(&request, update);
         let mut head = format!(
             "HTTP/1.1 {status} -\r\n{}: {period}\r\n{headers}",
@@ -114,9 +134,11 @@ impl Cache {
         }
         match self.conduct {
             Conduct::Silent | Conduct::Stalling => return stream.read_u8().await.map(drop),
-            Conduct::Corrupt if !body.is_empty() => *body.iter_mut().rev().nth(5).unwrap() ^= 1,
+            Conduct::Corrupt if !body.is_empty() => {
+                body.iter_mut().step_by(100).for_each(|byte| *byte ^= 1)
+            }
             Conduct::Truncated => body.truncate(body.len() / 2),
-            Conduct::Queued(wait) => sleep(wait).await,
+
             Conduct::Trickling => {
                 for chunk in body.chunks(100) {
                     sleep(Duration::from_millis(100)).await;
@@ -140,9 +162,6 @@ impl Cache {
             (_, Some(update)) => update,
         };
         let mut headers = format!("etag: \"{}\"\r\n", Digest::of(&update));
-        if let Conduct::Queued(wait) = self.conduct {
-            headers += &format!("{}: {}\r\n", wire::WAIT, wait.as_millis());
-        }
         let range = between(request, "range: bytes=", "\r")
             .filter(|_| self.conduct != Conduct::IgnoringRanges);
         let (status, body) = match range.and_then(|range| range.split_once('-')) {

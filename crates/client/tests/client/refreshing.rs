@@ -38,7 +38,7 @@ fn files(folder: &Path) -> Vec<String> {
     let names = fs::read_dir(folder)
         .unwrap()
         .map(|entry| entry.unwrap().file_name().into_string().unwrap());
-    names.collect()
+    names.filter(|name| name != "guards").collect()
 }
 
 #[tokio::test]
@@ -107,6 +107,7 @@ async fn a_bad_cache_is_left_for_one_that_the_document_lists() {
     let world = World::new([]);
     let mut listed = entry(1);
     listed.profile.role = Role::Cache;
+    listed.profile.onion_key = lanternway_format::PublicKey([0; 32]);
     let weak = world
         .test
         .sign_by(Body::clone(world.document(100).body()), 0..5);
@@ -241,14 +242,17 @@ async fn another_networks_state_is_refused_and_left_alone() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_false_range_is_pinned_on_its_sender_who_is_then_avoided() {
+async fn a_false_range_is_pinned_on_its_sender() {
     let (world, links) = (World::new([0, 1].map(address)), Links::default());
     let large = world.test.sign(
         world
             .test
             .body(Period(100), None, (0..400).map(entry).collect()),
     );
-    links.put(0, Cache::new(&world.only(&large), Honest));
+    links.put(
+        0,
+        Cache::new(&world.only(&large), Honest).hinting([address(1)]),
+    );
     let liar = links.put(1, Cache::new(&world.only(&large), Corrupt));
     let client = world
         .client()

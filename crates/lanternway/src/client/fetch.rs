@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use clap::Args;
-use lanternway_client::download::Policy;
+use lanternway_client::download::{Policy, Way};
 use lanternway_client::{AnnexError, Client, Directory, Via};
 use lanternway_files::config;
 use lanternway_format::Document;
@@ -48,6 +48,7 @@ struct Fetched {
     wire_bytes: u64,
     requests: u32,
     source: Option<Endpoint>,
+    transport: Option<Way>,
     faults: Vec<String>,
     clock: Option<String>,
 }
@@ -66,6 +67,7 @@ pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
         wire_bytes: report.wire_bytes,
         requests: report.requests,
         source: report.source.clone(),
+        transport: report.way,
         faults: report.faults.iter().map(ToString::to_string).collect(),
         clock: refresh.clock.map(|clock| clock.to_string()),
     };

@@ -1,0 +1,92 @@
+//! Plain HTTP: ranges of a snapshot, and all that is asked of a server whose key isn't known.
+
+use std::time::{Duration, SystemTime};
+
+use http::header::{AGE, DATE, RANGE};
+use http::{HeaderMap, StatusCode};
+use lanternway_format::Period;
+use lanternway_net::http::{self as client};
+use lanternway_net::seal::{Hint, MAX_ANSWER_BYTES, Outline};
+use lanternway_net::{Endpoint, Stream, wire};
+
+use super::{News, Outbox};
+use crate::download::Offence;
+use crate::download::machine::{Answer, Event, Head, Request};
+
+pub(super) async fn exchange(
+    stream: Box<dyn Stream>,
+    server: &Endpoint,
+    request: Request,
+    outbox: Outbox<'_>,
+) -> Result<(), Offence> {
+    let mut get = client::get(&match request {
+        Request::Outline => wire::OUTLINE_PATH.to_owned(),
+        Request::Plain(held) => wire::update_path(held),
+        _ => wire::update_path(0),
+    });
+    if let Request::Range(range) = &request {
+        let value = format!("bytes={}-{}", range.start, range.end - 1);
+        get.headers_mut()
+            .insert(RANGE, value.try_into().expect("plain ASCII"));
+    }
+    let (reply, mut body) = client::send_on(stream, server, get).await?.into_parts();
+    // A server with a key is asked for ranges in plain text, but only its sealed word on the time counts.
+    if let Some(time) =
+        server_time(&reply.headers).filter(|_| !matches!(request, Request::Range(_)))
+    {
+        outbox.post(News::Time(time));
+    }
+    let head = Head {
+        period: wire::number(&reply.headers, &wire::PERIOD)
+            .filter(|&period| period > 0)
+            .map(Period),
+        length: body.remaining_bytes(),
+        wait: Duration::from_millis(wire::number(&reply.headers, &wire::WAIT).unwrap_or(0)),
+    };
+    let answer = match reply.status {
+        StatusCode::NO_CONTENT => Answer::Unchanged(head.period),
+        StatusCode::SERVICE_UNAVAILABLE => {
+            let hints = wire::hints(&reply.headers).map(|address| Hint {
+                address,
+                second: None,
+                key: None,
+            });
+            Answer::Busy(hints.collect())
+        }
+        StatusCode::OK if request == Request::Outline => {
+            let outline = Outline::from_bytes(&body.collect(MAX_ANSWER_BYTES).await?)?;
+            outbox.tell(Event::Answer(Answer::Outline(outline)));
+            return Ok(());
+        }
+        StatusCode::OK => Answer::Body(head),
+        StatusCode::PARTIAL_CONTENT => {
+            let (sent, total) = wire::content_range(&reply.headers).ok_or(Offence::WrongRange)?;
+            Answer::Range(
+                Head {
+                    length: Some(total),
+                    ..head
+                },
+                sent,
+            )
+        }
+        status => return Err(Offence::Status(status)),
+    };
+    let has_body = matches!(answer, Answer::Body(_) | Answer::Range(..));
+    outbox.tell(Event::Answer(answer));
+    if has_body {
+        while let Some(body) = body.chunk().await? {
+            let wire_bytes = body.len();
+            outbox.tell(Event::Bytes { body, wire_bytes });
+        }
+        outbox.tell(Event::End);
+    }
+    Ok(())
+}
+
+/// A caching proxy repeats the origin's `Date`, and says in `Age` how long ago that was.
+fn server_time(headers: &HeaderMap) -> Option<SystemTime> {
+    let date = httpdate::parse_http_date(headers.get(DATE)?.to_str().ok()?).ok()?;
+    date.checked_add(Duration::from_secs(
+        wire::number(headers, &AGE).unwrap_or(0),
+    ))
+}

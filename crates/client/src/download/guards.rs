@@ -1,0 +1,206 @@
+//! What a client remembers between downloads: above all, the few caches that it lets see it.
+//!
+//! A client that drew a cache for each refresh would show its address to most of them in a few
+//! days. So it keeps a *sample* of at most [`Guards::MAX_SAMPLE`] caches, and asks the first four
+//! that are still listed. Nothing that a cache does takes a guard out of the sample; only age does.
+
+use std::time::Duration;
+
+use lanternway_format::Period;
+use lanternway_net::Endpoint;
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+use super::Caches;
+
+/// Late lists are polled for at this many guards in turn, so that one stale guard costs one poll.
+const POLLED_GUARDS: usize = 3;
+/// After this many downloads in a row whose datagrams were dropped, they are rarely sent.
+const MISSES_BEFORE_PAUSE: u32 = 2;
+/// Then one download in this many sends one, in case the client has moved to another network.
+const DATAGRAM_RETRY_INTERVAL: u32 = 8;
+
+/// A client's directory guards, its order of the fallbacks, and what it has learnt of its path.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Guards {
+    /// The one that delivered last comes first.
+    sample: Vec<Guard>,
+    /// The servers of the network file that have been asked, in the order to ask them again.
+    witnesses: Vec<Endpoint>,
+    /// Downloads since a datagram was last answered, counted from one that a stream had to finish.
+    datagram_misses: u32,
+    round_trip_ms: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Guard {
+    cache: Endpoint,
+    /// The period of the list that it leaves with. Lists are signed, so no wrong clock ends it early.
+    until: u64,
+    /// Whether the caller chose it, so that it needn't be listed.
+    #[serde(skip)]
+    imposed: bool,
+}
+
+/// What the past says of datagrams on this client's path.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Datagrams {
+    Arrive,
+    /// They are sent, but a stream doesn't wait for them.
+    Doubtful,
+    Dropped,
+}
+
+impl Guards {
+    /// How many guards one download may ask.
+    pub const ACTIVE: usize = 4;
+    /// How many guards are kept, those that are unlisted or failing included.
+    pub const MAX_SAMPLE: usize = 8;
+    /// A guard is kept for this many periods, or up to twice as many: one to two months of hours.
+    pub const MIN_LIFETIME_PERIODS: u64 = 720;
+
+    /// Makes `cache` the first guard, listed or not.
+    pub fn impose(&mut self, cache: Endpoint) {
+        self.sample.retain(|guard| guard.cache != cache);
+        let (until, imposed) = (u64::MAX, true);
+        self.sample.insert(
+            0,
+            Guard {
+                cache,
+                until,
+                imposed,
+            },
+        );
+    }
+
+    /// The guards to ask, in order, for a client whose newest list is of period `newest`.
+    pub(crate) fn active(
+        &mut self,
+        caches: &Caches,
+        newest: Option<Period>,
+        rng: &mut impl Rng,
+    ) -> Vec<Endpoint> {
+        if caches.is_one_server() {
+            return Vec::new();
+        }
+        let newest = newest.unwrap_or_default();
+        self.sample.retain(|guard| guard.until > newest.0);
+        while self.usable(caches).count() < Self::ACTIVE && self.draw(caches, newest, rng) {}
+        self.usable(caches).take(Self::ACTIVE).cloned().collect()
+    }
+
+    /// Whom to ask for anything else than an update: the guards, then a few of each kind of witness.
+    pub(crate) fn servers(
+        &mut self,
+        caches: &Caches,
+        newest: Period,
+        rng: &mut impl Rng,
+    ) -> Vec<Endpoint> {
+        let mut servers = self.active(caches, Some(newest), rng);
+        for table in [&caches.fallbacks, &caches.authorities] {
+            for _ in 0..3 {
+                servers.extend(self.witness(table, rng, |server| !servers.contains(server)));
+            }
+        }
+        servers
+    }
+
+    /// The first server of the stored order that `allowed` accepts. The order grows as needed.
+    pub(super) fn witness(
+        &mut self,
+        table: &super::caches::Table,
+        rng: &mut impl Rng,
+        allowed: impl Fn(&Endpoint) -> bool,
+    ) -> Option<Endpoint> {
+        let mut stored = self.witnesses.iter();
+        if let Some(server) = stored.find(|server| table.get(server).is_some() && allowed(server)) {
+            return Some(server.clone());
+        }
+        let drawn = table.draw(rng, allowed)?;
+        self.witnesses.push(drawn.clone());
+        Some(drawn)
+    }
+
+    /// Whoever delivered is asked first next time.
+    pub(super) fn handle_delivery(&mut self, server: &Endpoint) {
+        if let Some(place) = self.sample.iter().position(|guard| guard.cache == *server) {
+            self.sample[..=place].rotate_right(1);
+        }
+        if let Some(place) = self.witnesses.iter().position(|other| other == server) {
+            self.witnesses[..=place].rotate_right(1);
+        }
+    }
+
+    /// Every guard withheld a list that a witness had. A new one is tried first, while there is room.
+    pub(super) fn handle_betrayal(&mut self, caches: &Caches, newest: Period, rng: &mut impl Rng) {
+        if self.draw(caches, newest, rng) {
+            self.sample.rotate_right(1);
+        }
+    }
+
+    /// A poll found nothing, so the next asks another guard.
+    pub(super) fn handle_absence(&mut self, caches: &Caches) {
+        let polled = self.usable(caches).take(POLLED_GUARDS).last().cloned();
+        let polled = polled.or_else(|| {
+            self.witnesses
+                .iter()
+                .take(POLLED_GUARDS)
+                .next_back()
+                .cloned()
+        });
+        if let Some(server) = polled {
+            self.handle_delivery(&server);
+        }
+    }
+
+    pub(super) fn datagrams(&self) -> Datagrams {
+        match self.datagram_misses {
+            0 => Datagrams::Arrive,
+            misses if misses < MISSES_BEFORE_PAUSE => Datagrams::Doubtful,
+            misses if misses.is_multiple_of(DATAGRAM_RETRY_INTERVAL) => Datagrams::Doubtful,
+            _ => Datagrams::Dropped,
+        }
+    }
+
+    pub(super) fn handle_datagrams(&mut self, answered: bool) {
+        self.datagram_misses = if answered {
+            0
+        } else {
+            self.datagram_misses.wrapping_add(1)
+        };
+    }
+
+    pub(super) fn round_trip(&self) -> Option<Duration> {
+        self.round_trip_ms
+            .map(|ms| Duration::from_millis(ms.into()))
+    }
+
+    /// Kept in steps of 50 ms, so that the stored state seldom changes.
+    pub(super) fn handle_round_trip(&mut self, round_trip: Duration) {
+        self.round_trip_ms = Some((round_trip.as_millis() as u32) / 50 * 50);
+    }
+
+    fn usable<'a>(&'a self, caches: &'a Caches) -> impl Iterator<Item = &'a Endpoint> {
+        let usable = |guard: &&Guard| guard.imposed || caches.listed.get(&guard.cache).is_some();
+        self.sample.iter().filter(usable).map(|guard| &guard.cache)
+    }
+
+    /// Adds a guard by capacity, unless the sample is full.
+    fn draw(&mut self, caches: &Caches, newest: Period, rng: &mut impl Rng) -> bool {
+        let is_new = |cache: &Endpoint| self.sample.iter().all(|guard| guard.cache != *cache);
+        let drawn = caches.listed.draw(rng, is_new);
+        let Some(cache) = drawn.filter(|_| self.sample.len() < Self::MAX_SAMPLE) else {
+            return false;
+        };
+        // Uneven, so that clients that began together don't all move together.
+        let lifetime = rng.random_range(Self::MIN_LIFETIME_PERIODS..2 * Self::MIN_LIFETIME_PERIODS);
+        let (until, imposed) = (newest.0.saturating_add(lifetime), false);
+        self.sample.push(Guard {
+            cache,
+            until,
+            imposed,
+        });
+        true
+    }
+}

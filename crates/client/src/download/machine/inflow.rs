@@ -1,0 +1,57 @@
+//! What arrives over all of a download's connections together.
+//!
+//! A slow cache and a slow link of the client's own look alike on one connection, and asking twice
+//! only makes a slow link slower. But a full link stays full: when the flow has fallen well below
+//! its peak, the link has room, and whatever is late is the cache's doing.
+
+use std::time::Duration;
+
+use super::body::time_earned;
+
+/// The time over which the flow is averaged.
+const WINDOW_S: f64 = 0.3;
+/// Below this share of its peak, the flow leaves room.
+const ROOMY_SHARE: f64 = 0.5;
+
+/// A peak of this much shows a link that a few more ranges can't choke: 200 kB a second.
+const FAST_BYTES: f64 = 200_000.0 * WINDOW_S;
+const MAX_LIVE_TIME: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Inflow {
+    /// The bytes that have come, decaying over [`WINDOW_S`], as of `heard`.
+    recent_bytes: f64,
+    peak_bytes: f64,
+    /// The usual time between two arrivals, while the flow is near its peak.
+    gap: Option<Duration>,
+    heard: Duration,
+    /// Until then bytes count as coming, so one connection's silence may be the others' doing.
+    pub live_until: Duration,
+}
+
+impl Inflow {
+    pub fn handle_bytes(&mut self, length: usize, now: Duration) {
+        if self.peak_bytes > 0.0 && self.recent_bytes >= self.peak_bytes * ROOMY_SHARE {
+            let gap = now - self.heard;
+            self.gap = Some(self.gap.map_or(gap, |usual| (usual * 3 + gap) / 4));
+        }
+        let decay = (-(now - self.heard).as_secs_f64() / WINDOW_S).exp();
+        self.recent_bytes = self.recent_bytes * decay + length as f64;
+        self.peak_bytes = self.peak_bytes.max(self.recent_bytes);
+        self.heard = now;
+        self.live_until = (self.live_until.max(now) + time_earned(length)).min(now + MAX_LIVE_TIME);
+    }
+
+    pub fn is_fast(&self) -> bool {
+        self.peak_bytes >= FAST_BYTES
+    }
+
+    /// From when the link has room, if nothing more comes.
+    pub fn roomy_from(&self) -> Duration {
+        let excess = self.recent_bytes / (self.peak_bytes * ROOMY_SHARE).max(1.0);
+        // On a very slow link, the pause between two packets is no sign of room.
+        self.heard
+            + Duration::from_secs_f64(WINDOW_S * excess.max(1.0).ln())
+                .max(self.gap.unwrap_or_default() * 2)
+    }
+}

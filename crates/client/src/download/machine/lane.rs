@@ -1,0 +1,95 @@
+//! One request for a long body, and the times at which it is late and lost.
+
+use std::time::Duration;
+
+use super::body::{Body, time_earned};
+use super::message::LinkId;
+use super::roster::SourceId;
+use super::session::Session;
+use crate::download::Offence;
+
+/// The longest that a cache's promise to start a body later is believed.
+const MAX_PROMISE: Duration = Duration::from_secs(20);
+/// What TCP sends before it first waits. Each round trip doubles it.
+const FIRST_WINDOW_BYTES: u64 = 14_480;
+/// A body's time, past its round trips, is reckoned at this rate, up to a limit. It is fixed when
+/// the body starts, so that no trickle can extend it.
+const FAIR_BYTES_PER_SECOND: u32 = 1_000_000;
+const MAX_FAIR_TIME: Duration = Duration::from_secs(1);
+
+pub(super) struct Lane {
+    pub id: LinkId,
+    pub source: SourceId,
+    /// The index of the piece that it is for.
+    pub piece: usize,
+    pub started: Duration,
+    /// When, without more progress, another cache should be asked.
+    pub due: Duration,
+    /// When, without more progress, the connection is closed.
+    pub lost: Duration,
+    /// Whether it has ever been overdue. From then on it can only win by finishing.
+    pub late: bool,
+    /// When the cache expects to start on the body, once the head has come.
+    pub promised: Option<Duration>,
+    /// When the body should be complete, once it has started.
+    finish_by: Option<Duration>,
+    pub body: Body,
+}
+
+impl Lane {
+    pub fn new(id: LinkId, source: SourceId, piece: usize, session: &Session) -> Self {
+        let mut lane = Self {
+            id,
+            source,
+            piece,
+            started: session.now,
+            due: Duration::ZERO,
+            lost: Duration::ZERO,
+            late: false,
+            promised: None,
+            finish_by: None,
+            body: Body::new(None),
+        };
+        lane.expect_at(session.now, session);
+        lane
+    }
+
+    pub fn expect_at(&mut self, time: Duration, session: &Session) {
+        self.due = time + session.patience();
+        self.lost = time + session.job.policy.silence_limit;
+    }
+
+    pub fn handle_head(&mut self, length: Option<u64>, wait: Duration, session: &Session) {
+        let wait = wait.min(MAX_PROMISE);
+        self.body = Body::new(length);
+        self.promised = Some(session.now + wait);
+        // A promise is an estimate: small replies that come later still go first.
+        self.expect_at(session.now + wait * 5 / 4, session);
+    }
+
+    pub fn handle_bytes(
+        &mut self,
+        bytes: &[u8],
+        wire_bytes: usize,
+        session: &Session,
+    ) -> Result<(), Offence> {
+        let (now, length) = (session.now, self.body.length.unwrap_or(0));
+        let flights = (length / FIRST_WINDOW_BYTES + 1).ilog2();
+        let fair_time = (Duration::from_secs(length) / FAIR_BYTES_PER_SECOND).min(MAX_FAIR_TIME);
+        let finish_by = now + session.round_trip() * flights + fair_time + session.patience();
+        self.due = (now + session.patience()).min(*self.finish_by.get_or_insert(finish_by));
+        self.lost =
+            (self.lost + time_earned(wire_bytes)).min(now + session.job.policy.silence_limit);
+        self.promised.ok_or(Offence::WrongRange)?;
+        self.body.push(bytes, wire_bytes)
+    }
+
+    /// When its body is to start, if it waits in a cache's queue.
+    pub fn queued_until(&self) -> Option<Duration> {
+        self.promised.filter(|_| !self.late && !self.is_flowing())
+    }
+
+    pub fn is_flowing(&self) -> bool {
+        self.body.received_bytes > 0
+    }
+}

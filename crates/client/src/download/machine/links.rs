@@ -1,0 +1,147 @@
+//! The open links of one download, the connections kept spare, and the measured round trip.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::message::{Action, Event, LinkId, Request};
+use super::roster::SourceId;
+use crate::download::{Policy, Server};
+
+/// Added to the round trips, for the time that a busy cache takes to answer.
+const ANSWER_TIME: Duration = Duration::from_millis(60);
+/// A cache can make the round trip look long, but can't stretch the patience more than this.
+const MAX_STRETCH: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct Links {
+    pub actions: VecDeque<Action>,
+    open: Vec<Link>,
+    count: u32,
+    /// The shortest in this download.
+    pub measured_round_trip: Option<Duration>,
+    pub remembered_round_trip: Option<Duration>,
+    /// Whether any datagram has been answered, if only with a refusal.
+    pub datagram_answered: bool,
+}
+
+struct Link {
+    id: LinkId,
+    source: SourceId,
+    kind: Kind,
+    opened: Duration,
+    /// Whether anything has come from the server.
+    heard: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Kind {
+    Datagram,
+    Spare,
+    Stream,
+}
+
+impl Links {
+    /// Starts a datagram exchange or a probe.
+    pub fn send(
+        &mut self,
+        source: SourceId,
+        now: Duration,
+        action: impl FnOnce(LinkId) -> Action,
+    ) -> LinkId {
+        let id = self.add(source, Kind::Datagram, now);
+        self.actions.push_back(action(id));
+        id
+    }
+
+    /// Opens a connection that a later [`ask`](Self::ask) may use.
+    pub fn prepare(&mut self, source: SourceId, server: &Server, now: Duration) -> LinkId {
+        let (id, server) = (self.add(source, Kind::Spare, now), server.clone());
+        self.actions.push_back(Action::Connect { id, server });
+        id
+    }
+
+    /// Sends a request on a spare connection, or on a new one.
+    pub fn ask(
+        &mut self,
+        source: SourceId,
+        server: &Server,
+        request: Request,
+        now: Duration,
+    ) -> LinkId {
+        let spare = self
+            .spares(source)
+            .min_by_key(|link| !link.heard)
+            .map(|link| link.id);
+        let id = spare.unwrap_or_else(|| self.prepare(source, server, now));
+        if let Some(link) = self.open.iter_mut().find(|link| link.id == id) {
+            link.kind = Kind::Stream;
+        }
+        self.actions.push_back(Action::Ask { id, request });
+        id
+    }
+
+    pub fn close(&mut self, id: LinkId) {
+        if let Some(place) = self.open.iter().position(|link| link.id == id) {
+            self.open.swap_remove(place);
+            self.actions.push_back(Action::Close(id));
+        }
+    }
+
+    pub fn has_open_spare(&self, source: SourceId) -> bool {
+        self.spares(source).any(|link| link.heard)
+    }
+
+    pub fn source(&self, id: LinkId) -> Option<SourceId> {
+        self.open
+            .iter()
+            .find(|link| link.id == id)
+            .map(|link| link.source)
+    }
+
+    /// Whom the link leads to, unless it was closed.
+    pub fn handle_event(&mut self, id: LinkId, event: &Event, now: Duration) -> Option<SourceId> {
+        let link = self.open.iter_mut().find(|link| link.id == id)?;
+        if !matches!(event, Event::Failed(_)) && !std::mem::replace(&mut link.heard, true) {
+            let took = now - link.opened;
+            self.measured_round_trip = Some(
+                self.measured_round_trip
+                    .map_or(took, |least| least.min(took)),
+            );
+            self.datagram_answered |= link.kind == Kind::Datagram;
+        }
+        Some(link.source)
+    }
+
+    pub fn round_trip(&self, policy: &Policy) -> Duration {
+        let known = self.measured_round_trip.or(self.remembered_round_trip);
+        known
+            .unwrap_or_default()
+            .min(policy.patience * MAX_STRETCH / 2)
+    }
+
+    /// How long one round trip's silence may last before it is taken for a fault.
+    pub fn patience(&self, policy: &Policy) -> Duration {
+        policy
+            .patience
+            .max(self.round_trip(policy) * 3 / 2 + ANSWER_TIME)
+    }
+
+    fn spares(&self, source: SourceId) -> impl Iterator<Item = &Link> {
+        self.open
+            .iter()
+            .filter(move |link| link.source == source && link.kind == Kind::Spare)
+    }
+
+    fn add(&mut self, source: SourceId, kind: Kind, opened: Duration) -> LinkId {
+        self.count += 1;
+        let (id, heard) = (LinkId(self.count), false);
+        self.open.push(Link {
+            id,
+            source,
+            kind,
+            opened,
+            heard,
+        });
+        id
+    }
+}

@@ -1,0 +1,118 @@
+//! What a [`Download`](super::Download) asks its driver to do, and what the driver tells it.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanternway_format::{Period, PublicKey};
+use lanternway_net::seal::{Hint, Outline};
+
+use crate::download::{Offence, Server};
+
+/// Names one connection, datagram exchange or probe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct LinkId(pub u32);
+
+/// Something for the driver to do.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Send a sealed question in datagrams.
+    Datagram {
+        /// The new exchange.
+        id: LinkId,
+        /// To whom. It has a key.
+        server: Server,
+        /// The period to name, or 0.
+        held: u64,
+        /// How long a reply the datagrams' padding should earn.
+        expected_bytes: usize,
+    },
+    /// Ask by datagram how long a large reply would wait.
+    Probe {
+        /// The new probe.
+        id: LinkId,
+        /// To whom.
+        server: Server,
+    },
+    /// Open a stream.
+    Connect {
+        /// The new connection.
+        id: LinkId,
+        /// To whom.
+        server: Server,
+    },
+    /// Send a connection's one request, as soon as it is open.
+    Ask {
+        /// The connection.
+        id: LinkId,
+        /// What to send.
+        request: Request,
+    },
+    /// Drop a link, and say no more of it.
+    Close(LinkId),
+}
+
+/// A request on a stream.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Request {
+    /// The update from a period, or from 0, sealed to the server's key.
+    Sealed(u64, PublicKey),
+    /// The same as plain HTTP.
+    Plain(u64),
+    /// The snapshot's outline, as plain HTTP.
+    Outline,
+    /// These bytes of the snapshot, as plain HTTP.
+    Range(Range<u64>),
+}
+
+/// What happened on a link.
+#[derive(Debug)]
+pub enum Event {
+    /// The connection is open.
+    Connected,
+    /// The probe's answer.
+    Queue(Duration),
+    /// The reply in datagrams is longer than expected, and the rest has been asked for.
+    Continued,
+    /// What the server says. A body may follow.
+    Answer(Answer),
+    /// More of the body.
+    Bytes {
+        /// What can be read of it. Sealed bytes can't, until their record is whole.
+        body: Bytes,
+        /// How many bytes came.
+        wire_bytes: usize,
+    },
+    /// The body is complete.
+    End,
+    /// The link is of no more use.
+    Failed(Offence),
+}
+
+/// The head of a reply, sealed or plain. None of it is verified.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Answer {
+    /// Nothing is newer than the period named. This is the server's newest, if it said.
+    Unchanged(Option<Period>),
+    /// It has no room, and these caches may have.
+    Busy(Vec<Hint>),
+    /// The client needs a snapshot, and this describes it.
+    Outline(Outline),
+    /// The update doesn't fit in datagrams.
+    TooLarge(Head),
+    /// The whole update follows.
+    Body(Head),
+    /// These bytes of the snapshot follow.
+    Range(Head, Range<u64>),
+}
+
+/// What a server claims about an update.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Head {
+    /// The period that it leads to. A stock web server doesn't say.
+    pub period: Option<Period>,
+    /// The length of all of it.
+    pub length: Option<u64>,
+    /// How long the server expects to pass before it starts on the body.
+    pub wait: Duration,
+}

@@ -1,0 +1,333 @@
+//! The servers that one download has shown itself to, what each said, and whom it asks next.
+//!
+//! In order: the guards; then *witnesses*, which are the network file's fallbacks and, when none
+//! of those is merely busy, its authorities. A client that has no list to draw guards from may
+//! also follow hints. What a hinted cache says counts for nothing as evidence, since whoever gave
+//! the hint chose it.
+
+use std::ops::{Index, IndexMut};
+use std::time::Duration;
+
+use lanternway_format::Period;
+use lanternway_net::Endpoint;
+use lanternway_net::seal::Hint;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use crate::download::{Caches, Guards, Job, Server};
+
+/// No hint is followed once this many servers have seen the client.
+pub const MAX_SEEN_BY: usize = 12;
+/// How many witnesses must lack a period before the client does without it.
+pub const WITNESSES: usize = 8;
+/// Of this many authorities one is honest, so no more need say it.
+const AUTHORITY_WITNESSES: usize = 3;
+/// How many hinted caches are asked for an outline, in place of a server that is busy or stale.
+const MAX_HINTS_ASKED: usize = 3;
+/// From this many witnesses on, every second request goes to a busy server that was asked before.
+const WITNESSES_BEFORE_RETRIES: usize = 3;
+/// How often a download asks busy servers again.
+const MAX_RETRIES: u32 = 12;
+/// Caches keep deltas from this far back. A client that is further behind starts as a cold one does.
+const MAX_WARM_PERIODS: u64 = 168;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct SourceId(usize);
+
+pub(super) struct Source {
+    pub server: Server,
+    pub standing: Standing,
+    pub is_guard: bool,
+    role: Role,
+    asked_at: Option<Duration>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    Listed,
+    Fallback,
+    Authority,
+    HintedBy(SourceId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Standing {
+    /// It hasn't been asked for an update, though it may have been for ranges.
+    Unasked,
+    Asked,
+    Busy,
+    /// It lacks the wanted period, and this is the newest that it has.
+    Absent(Option<Period>),
+    /// It described an update that is too long to come at once.
+    Offered,
+    Failed,
+}
+
+pub(super) struct Roster<'a> {
+    pub guards: &'a mut Guards,
+    pub rng: SmallRng,
+    caches: &'a Caches,
+    sources: Vec<Source>,
+    /// The guards that haven't seen the client yet, the next one last.
+    unseen_guards: Vec<Endpoint>,
+    hints: Vec<(Hint, SourceId)>,
+    follows_hints: bool,
+    thorough: bool,
+    last_was_hint_or_retry: bool,
+    retries: u32,
+}
+
+impl<'a> Roster<'a> {
+    pub fn new(job: &Job<'a>, guards: &'a mut Guards) -> Self {
+        let mut rng = SmallRng::seed_from_u64(job.seed);
+        let mut unseen_guards = guards.active(job.caches, job.newest, &mut rng);
+        unseen_guards.reverse();
+        Self {
+            guards,
+            rng,
+            caches: job.caches,
+            sources: Vec::new(),
+            unseen_guards,
+            hints: Vec::new(),
+            // Otherwise a guard could show a running client to other caches whenever it liked.
+            follows_hints: job
+                .base
+                .is_none_or(|base| job.wanted.0.saturating_sub(base.0) > MAX_WARM_PERIODS),
+            thorough: job.thorough,
+            last_was_hint_or_retry: false,
+            retries: 0,
+        }
+    }
+
+    /// The next source to ask for the update, unless enough have said that there is none.
+    pub fn next(&mut self, now: Duration) -> Option<SourceId> {
+        if !self.thorough && self.independent().any(Source::is_absent) {
+            return None;
+        }
+        let id = self.next_guard().or_else(|| self.next_other())?;
+        Some(self.mark_asked(id, now))
+    }
+
+    /// The next source to ask while a long update is slow to come.
+    ///
+    /// Those that had nothing are asked again, or a cache that offered a list before there was one
+    /// could keep the client reading while the true one came out.
+    pub fn next_opinion(&mut self, now: Duration) -> Option<SourceId> {
+        let id = (self.next_guard().or_else(|| self.next_witness()))
+            .or_else(|| self.least_recent(|source| source.is_absent() || source.is_busy()))?;
+        Some(self.mark_asked(id, now))
+    }
+
+    /// The guard that [`next`](Self::next) will give.
+    pub fn next_guard(&mut self) -> Option<SourceId> {
+        self.find(|source| source.is_guard && source.standing == Standing::Unasked)
+            .or_else(|| {
+                let guard = self.unseen_guards.pop()?;
+                Some(self.add_known(&guard, true))
+            })
+    }
+
+    pub fn has_unasked_guard(&self) -> bool {
+        !self.unseen_guards.is_empty()
+            || self
+                .sources
+                .iter()
+                .any(|source| source.is_guard && source.standing == Standing::Unasked)
+    }
+
+    /// Keeps the hints of a server that was busy or stale, to ask those caches in its place.
+    pub fn keep_hints(&mut self, from: SourceId, hints: &[Hint]) {
+        if self.follows_hints && self.guide(from).is_none() {
+            self.hints
+                .extend(hints.iter().take(2).map(|hint| (*hint, from)));
+        }
+    }
+
+    /// The cache that `from` hints at, if it has seen the client already or may yet.
+    pub fn follow_hint(&mut self, from: SourceId, hint: &Hint) -> Option<SourceId> {
+        let server = self.caches.admit(hint).filter(|_| self.follows_hints)?;
+        if let Some(known) = self.find(|source| source.server.endpoint == server.endpoint) {
+            return Some(known);
+        }
+        let role = Role::HintedBy(self.guide(from).unwrap_or(from));
+        (self.seen_by() < MAX_SEEN_BY).then(|| self.add(server, role, false))
+    }
+
+    /// Who began the chain of hints that led to this source, if one did.
+    pub fn guide(&self, id: SourceId) -> Option<SourceId> {
+        match self[id].role {
+            Role::HintedBy(guide) => Some(guide),
+            _ => None,
+        }
+    }
+
+    pub fn seen_by(&self) -> usize {
+        self.sources.len()
+    }
+
+    /// The sources that the client chose by itself.
+    pub fn independent(&self) -> impl Iterator<Item = &Source> {
+        self.sources
+            .iter()
+            .filter(|source| !matches!(source.role, Role::HintedBy(_)))
+    }
+
+    fn next_other(&mut self) -> Option<SourceId> {
+        // Turns are taken, so that neither hints nor a wish to spare the fallbacks hold up the witnesses.
+        if !std::mem::take(&mut self.last_was_hint_or_retry) {
+            let witnesses = self
+                .sources
+                .iter()
+                .filter(|source| source.is_witness())
+                .count();
+            let spares_witnesses = witnesses >= WITNESSES_BEFORE_RETRIES;
+            let id = self
+                .next_hinted()
+                .or_else(|| spares_witnesses.then(|| self.next_retry())?);
+            if id.is_some() {
+                self.last_was_hint_or_retry = true;
+                return id;
+            }
+        }
+        (self.next_witness().or_else(|| self.next_hinted())).or_else(|| self.next_retry())
+    }
+
+    fn next_witness(&mut self) -> Option<SourceId> {
+        // An outage mustn't send every client to every fallback. Only once someone has said that
+        // there is no list can this be one, and then refusals and open questions count too.
+        let in_outage = self.independent().any(Source::is_absent);
+        let counts = |source: &&Source| {
+            source.is_witness()
+                && in_outage
+                && !matches!(source.standing, Standing::Failed | Standing::Unasked)
+        };
+        let counted = || self.sources.iter().filter(counts);
+        if counted().count() >= WITNESSES {
+            return None;
+        }
+        let spares_authorities = counted()
+            .filter(|source| source.role == Role::Authority)
+            .count()
+            >= AUTHORITY_WITNESSES
+            || self
+                .sources
+                .iter()
+                .any(|source| source.role == Role::Fallback && source.is_busy());
+        let tables = [&self.caches.fallbacks, &self.caches.authorities];
+        let is_unasked = |server: &Endpoint| {
+            let mut sources = self.sources.iter();
+            sources.all(|source| {
+                source.server.endpoint != *server || source.standing == Standing::Unasked
+            })
+        };
+        let mut tables = tables
+            .into_iter()
+            .take(if spares_authorities { 1 } else { 2 });
+        let witness =
+            tables.find_map(|table| self.guards.witness(table, &mut self.rng, is_unasked))?;
+        Some(self.add_known(&witness, false))
+    }
+
+    fn next_hinted(&mut self) -> Option<SourceId> {
+        let asked = |source: &&Source| {
+            matches!(source.role, Role::HintedBy(_)) && source.asked_at.is_some()
+        };
+        while self.sources.iter().filter(asked).count() < MAX_HINTS_ASKED {
+            let (hint, from) = self.hints.pop()?;
+            let hinted = self.follow_hint(from, &hint);
+            if hinted.is_some_and(|id| self[id].standing == Standing::Unasked) {
+                return hinted;
+            }
+        }
+        None
+    }
+
+    fn next_retry(&mut self) -> Option<SourceId> {
+        // Once a witness has said that there is no list, busy servers aren't worth waiting for.
+        let is_witnessed = self
+            .sources
+            .iter()
+            .any(|source| source.is_witness() && source.is_absent());
+        let most = if is_witnessed { 2 } else { MAX_RETRIES };
+        let id = self
+            .least_recent(Source::is_busy)
+            .filter(|_| self.retries < most)?;
+        self.retries += 1;
+        Some(id)
+    }
+
+    fn least_recent(&self, allowed: impl Fn(&Source) -> bool) -> Option<SourceId> {
+        let allowed = (0..self.sources.len()).filter(|&index| allowed(&self.sources[index]));
+        allowed
+            .min_by_key(|&index| self.sources[index].asked_at)
+            .map(SourceId)
+    }
+
+    fn mark_asked(&mut self, id: SourceId, now: Duration) -> SourceId {
+        (self[id].standing, self[id].asked_at) = (Standing::Asked, Some(now));
+        id
+    }
+
+    fn find(&self, wanted: impl Fn(&Source) -> bool) -> Option<SourceId> {
+        self.sources.iter().position(wanted).map(SourceId)
+    }
+
+    /// Adds a server of the list or the network file. If it was hinted at, it is now known better.
+    fn add_known(&mut self, endpoint: &Endpoint, is_guard: bool) -> SourceId {
+        let role = match (
+            self.caches.fallbacks.get(endpoint),
+            self.caches.authorities.get(endpoint),
+        ) {
+            (Some(_), _) => Role::Fallback,
+            (_, Some(_)) => Role::Authority,
+            _ => Role::Listed,
+        };
+        let server = self.caches.describe(endpoint);
+        let Some(id) = self.find(|source| source.server.endpoint == *endpoint) else {
+            return self.add(server, role, is_guard);
+        };
+        (self[id].server, self[id].role, self[id].is_guard) = (server, role, is_guard);
+        id
+    }
+
+    fn add(&mut self, server: Server, role: Role, is_guard: bool) -> SourceId {
+        let (standing, asked_at) = (Standing::Unasked, None);
+        self.sources.push(Source {
+            server,
+            standing,
+            is_guard,
+            role,
+            asked_at,
+        });
+        SourceId(self.sources.len() - 1)
+    }
+}
+
+impl Source {
+    pub fn is_absent(&self) -> bool {
+        matches!(self.standing, Standing::Absent(_))
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.standing == Standing::Busy
+    }
+
+    /// Whether the network file names it.
+    pub fn is_witness(&self) -> bool {
+        matches!(self.role, Role::Fallback | Role::Authority)
+    }
+}
+
+impl Index<SourceId> for Roster<'_> {
+    type Output = Source;
+
+    fn index(&self, id: SourceId) -> &Source {
+        &self.sources[id.0]
+    }
+}
+
+impl IndexMut<SourceId> for Roster<'_> {
+    fn index_mut(&mut self, id: SourceId) -> &mut Source {
+        &mut self.sources[id.0]
+    }
+}

@@ -1,0 +1,28 @@
+//! What a client keeps besides its documents.
+
+use lanternway_format::Period;
+use serde::{Deserialize, Serialize};
+
+use crate::download::Guards;
+use crate::path_guards::PathGuards;
+
+/// The content of the state folder's file `guards`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Memory {
+    pub directory_guards: Guards,
+    pub path_guards: PathGuards,
+    pub base: Base,
+}
+
+/// The document that requests name, and that deltas start from.
+///
+/// A cache can choose which stale list to give. If the client then named that period to the next
+/// cache, the two could recognise it. So a stale list is used, but isn't named until independent
+/// sources have agreed on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Base {
+    #[default]
+    Newest,
+    /// The one that was named before the stale list came, if there was one.
+    Earlier(Option<Period>),
+}

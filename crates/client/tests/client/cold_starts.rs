@@ -1,0 +1,217 @@
+//! Fetching a snapshot in ranges. In virtual time, with a round trip of 200 ms.
+
+use std::time::Duration;
+
+use lanternway_client::download::machine::{MAX_SEEN_BY, Request};
+use lanternway_client::download::{Offence, Outcome, Policy};
+use lanternway_format::Period;
+
+use crate::mock::{ROUND_TRIP, address};
+use crate::sim::Conduct::{self, *};
+use crate::sim::{Net, SNAPSHOT_BYTES};
+
+const SECOND: Duration = Duration::from_secs(1);
+const BYTES: u64 = SNAPSHOT_BYTES as u64;
+
+/// Twelve hinted caches, and then the fallbacks.
+fn net(hinted: Conduct, fallbacks: &[Conduct]) -> Net {
+    let mut net = Net::without_guards(&[&[hinted; 12], fallbacks].concat());
+    net.fallbacks = (12..12 + fallbacks.len()).collect();
+    net
+}
+
+#[test]
+fn a_cold_start_takes_four_round_trips_and_no_byte_twice() {
+    let run = net(Honest, &[Honest]).cold(0);
+    assert_eq!(
+        (run.report.outcome, run.report.wire_bytes, run.report.hedges),
+        (Outcome::Current, BYTES, 0)
+    );
+    assert!(run.took < ROUND_TRIP * 9 / 2, "{:?}", run.took);
+    assert_eq!(
+        run.requests
+            .iter()
+            .filter(|(_, cache, _)| *cache == 12)
+            .count(),
+        1
+    );
+}
+
+#[test]
+fn a_lone_server_with_or_without_a_key_and_a_stock_mirror_give_it_all() {
+    for (conduct, keyed) in [(Honest, true), (Honest, false), (Mirror, false)] {
+        let run = Net {
+            keyed,
+            ..Net::without_guards(&[conduct])
+        }
+        .cold(0);
+        assert_eq!(
+            (run.report.outcome, run.report.wire_bytes),
+            (Outcome::Current, BYTES),
+            "{conduct:?}"
+        );
+    }
+}
+
+#[test]
+fn a_failed_or_false_range_alone_is_fetched_again_and_no_honest_cache_is_blamed() {
+    for conduct in [
+        Silent,
+        Truncated,
+        Trickling(1000),
+        Stalling,
+        Mirror,
+        Endless,
+        Dripping,
+        Busy,
+        Corrupt,
+        Frozen(99),
+    ] {
+        let mut net = net(Honest, &[Honest]);
+        net.conducts[3] = conduct;
+        let run = net.cold(0);
+        assert_eq!(run.report.outcome, Outcome::Current, "{conduct:?}");
+        assert!(
+            run.report.wire_bytes < BYTES + 100_000,
+            "{conduct:?}: {}",
+            run.report.wire_bytes
+        );
+        assert!(run.took < 2 * SECOND, "{conduct:?} took {:?}", run.took);
+        let faults = &run.report.faults;
+        assert!(
+            faults.iter().all(|fault| fault.cache == address(3).into()),
+            "{faults:?}"
+        );
+        assert_eq!(
+            faults
+                .iter()
+                .any(|fault| matches!(fault.offence, Offence::FalseRange)),
+            conduct == Corrupt
+        );
+    }
+}
+
+#[test]
+fn the_shortest_queues_are_joined_and_no_byte_is_wasted() {
+    for datagrams in [true, false] {
+        let mut net = net(Queued(4 * SECOND), &[Queued(4 * SECOND)]);
+        net.conducts[4..8].fill(Queued(SECOND));
+        net.policy = Policy {
+            datagrams,
+            ..Policy::DIRECT
+        };
+        let run = net.cold(0);
+        assert_eq!(
+            (run.report.outcome, run.report.wire_bytes),
+            (Outcome::Current, BYTES)
+        );
+        assert!(
+            run.took < SECOND + ROUND_TRIP * if datagrams { 5 } else { 9 },
+            "{:?}",
+            run.took
+        );
+    }
+}
+
+#[test]
+fn a_minute_of_refusals_costs_few_requests_and_no_range_twice() {
+    let mut net = Net::without_guards(&[Full; 4]);
+    net.change = Some((60 * SECOND, 0, Honest));
+    let run = net.cold(0);
+    assert_eq!(
+        (run.report.outcome, run.report.wire_bytes),
+        (Outcome::Current, BYTES)
+    );
+    assert!(run.report.requests < 100, "{}", run.report.requests);
+}
+
+#[test]
+fn whatever_the_hinted_caches_and_three_fallbacks_do_an_honest_fallback_gives_it_within_seconds() {
+    for bad in [
+        Silent,
+        Busy,
+        Full,
+        Corrupt,
+        Stalling,
+        Trickling(2200),
+        Dripping,
+        Endless,
+        Frozen(97),
+        Queued(20 * SECOND),
+    ] {
+        for seed in 0..8 {
+            let run = net(bad, &[bad, bad, bad, Honest]).cold(seed);
+            assert_eq!(run.report.outcome, Outcome::Current, "{bad:?}, seed {seed}");
+            assert!(
+                run.took < 12 * SECOND,
+                "{bad:?}, seed {seed}, took {:?}",
+                run.took
+            );
+            assert!(run.seen_by.iter().filter(|cache| **cache < 12).count() < MAX_SEEN_BY);
+        }
+    }
+}
+
+#[test]
+fn a_frozen_fallback_does_not_hold_a_cold_client_back() {
+    let run = net(Honest, &[Frozen(90)]).cold(0);
+    assert_eq!(
+        (run.report.held, run.report.wire_bytes),
+        (Some(Period(100)), BYTES)
+    );
+    assert!(run.took <= 8 * ROUND_TRIP, "{:?}", run.took);
+}
+
+#[test]
+fn accomplices_with_old_snapshots_are_one_source_and_their_periods_are_shown_to_nobody() {
+    for seed in 0..8 {
+        let mut net = net(Frozen(97), &[Frozen(97), Honest]);
+        net.conducts[..6].fill(Frozen(98));
+        net.hints.insert(13, Vec::new());
+        let run = net.cold(seed);
+        assert_eq!(
+            (run.report.held, run.report.wire_bytes),
+            (Some(Period(100)), BYTES)
+        );
+        assert!(run.requests.iter().all(|(.., request)| matches!(
+            request,
+            Request::Sealed(0, _) | Request::Outline | Request::Range(_)
+        )));
+    }
+}
+
+#[test]
+fn in_an_outage_the_newest_stale_snapshot_is_fetched_once() {
+    let run = net(Frozen(98), &[Frozen(97), Frozen(98), Frozen(98)]).cold(0);
+    assert_eq!(
+        (
+            run.report.held,
+            run.report.wire_bytes,
+            run.report.corroborated
+        ),
+        (Some(Period(98)), BYTES, true)
+    );
+    assert!(
+        !net(Frozen(98), &[Frozen(98), Silent])
+            .cold(0)
+            .report
+            .corroborated
+    );
+}
+
+#[test]
+fn a_slow_link_of_the_clients_own_is_not_choked_with_hedges() {
+    for bytes_per_second in [4_000, 12_500, 31_250, 100_000] {
+        let mut net = net(Honest, &[Honest; 8]);
+        net.downlink = bytes_per_second;
+        let run = net.cold(0);
+        let least = Duration::from_secs(BYTES) / bytes_per_second + 4 * ROUND_TRIP;
+        assert_eq!(run.report.outcome, Outcome::Current, "{bytes_per_second}");
+        assert!(
+            run.took < least.mul_f64(1.4),
+            "{bytes_per_second}: {:?} against {least:?}",
+            run.took
+        );
+        assert!(bytes_per_second < 100_000 || run.seen_by.len() <= MAX_SEEN_BY);
+    }
+}
