@@ -369,7 +369,13 @@ impl Client {
         self.0.settings.network.schedule()
     }
 
-    pub(crate) fn now(&self) -> Timestamp {
+    /// The network file.
+    pub fn network(&self) -> &Network {
+        &self.0.settings.network
+    }
+
+    /// The time that lists are judged by: the clock's, or a later one that a signed list proves.
+    pub fn now(&self) -> Timestamp {
         self.0.settings.clock.now()
     }
 }

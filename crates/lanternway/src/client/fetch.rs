@@ -1,21 +1,23 @@
 //! `fetch` and `follow`.
 
 use std::convert::Infallible;
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::Context;
 use clap::Args;
 use lanternway_client::download::{Policy, Way};
 use lanternway_client::{AnnexError, Client, Directory, Via};
-use lanternway_files::config;
-use lanternway_format::Document;
+use lanternway_format::{Document, Timestamp};
 use lanternway_net::{Endpoint, Socks5};
 use serde::Serialize;
 
-use super::annex_beside;
 use super::view::Summary;
+use super::{annex_beside, out};
 use crate::output::Output;
+
+/// Timers stand still while a machine sleeps, and ignore a clock that is set.
+const MAX_SLEEP: Duration = Duration::from_secs(1);
 
 #[derive(Args)]
 pub struct Options {
@@ -28,7 +30,7 @@ pub struct Options {
     /// Ask this cache or authority, and no other
     #[arg(long, value_name = "URL")]
     from: Option<Endpoint>,
-    /// Write the document in use to this file
+    /// Write the document in use to this file, and remove it once it has expired
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
     /// Also fetch its annex, which has nicknames, and write that beside it as FILE.annex
@@ -55,7 +57,14 @@ struct Fetched {
 
 pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
     let client = options.client()?;
-    let refresh = client.refresh().await?;
+    // Before, in case this run is cut short, and after, in case it takes long.
+    let mut expiry = options.expiry(&client);
+    options.withdraw_if_expired(&client, &mut expiry)?;
+    let refresh = client.refresh().await;
+    if refresh.is_err() {
+        options.withdraw_if_expired(&client, &mut expiry)?;
+    }
+    let refresh = refresh?;
     refresh.log();
     options
         .deliver_annex(&client, &refresh.directory, &mut None)
@@ -95,11 +104,26 @@ async fn deliver_each(
     output: &Output,
 ) -> anyhow::Result<Infallible> {
     let (mut period, mut whole) = (None, None);
+    let mut expiry = options.expiry(client);
     loop {
-        let directory = client.directory_after(period).await;
+        if options.withdraw_if_expired(client, &mut expiry)? {
+            // If the clock was ahead, the same list comes back into use when it is set right.
+            period = None;
+        }
+        let left = expiry.map_or(MAX_SLEEP, |expiry| {
+            expiry.since(client.now()).min(MAX_SLEEP)
+        });
+        let next = tokio::time::timeout(
+            left + Duration::from_millis(1),
+            client.directory_after(period),
+        );
+        let Ok(directory) = next.await else { continue };
         period = Some(directory.period());
         match options.deliver(&directory) {
-            Ok(summary) => output.report(&summary, &summary)?,
+            Ok(summary) => {
+                expiry = Some(client.network().schedule().usable_until(directory.period()));
+                output.report(&summary, &summary)?;
+            }
             // It expired in this very instant.
             Err(_) if directory.document().is_err() => {}
             Err(error) => return Err(error),
@@ -126,6 +150,28 @@ impl Options {
         Ok(builder.build()?)
     }
 
+    fn expiry(&self, client: &Client) -> Option<Timestamp> {
+        out::expiry(self.out.as_ref()?, client.network())
+    }
+
+    fn withdraw_if_expired(
+        &self,
+        client: &Client,
+        expiry: &mut Option<Timestamp>,
+    ) -> anyhow::Result<bool> {
+        let has_expired = expiry.take_if(|expiry| client.now() > *expiry).is_some();
+        // Another program may have written a newer list since.
+        if let Some(path) = &self.out
+            && has_expired
+            && self
+                .expiry(client)
+                .is_some_and(|expiry| client.now() > expiry)
+        {
+            out::withdraw(path)?;
+        }
+        Ok(has_expired)
+    }
+
     async fn deliver_annex(
         &self,
         client: &Client,
@@ -136,22 +182,14 @@ impl Options {
             return Ok(());
         };
         let whole = client.with_annex(directory, held.as_ref()).await?;
-        write_out(&annex_beside(path), &held.insert(whole).annex_text())
+        out::write(&annex_beside(path), &held.insert(whole).annex_text())
     }
 
     fn deliver(&self, directory: &Directory) -> anyhow::Result<Summary> {
         let document = directory.document()?;
         if let Some(path) = &self.out {
-            write_out(path, document.text())?;
+            out::write(path, document.text())?;
         }
         Ok(Summary::new(document, directory.is_stale()))
     }
-}
-
-/// Readers of a plain file never see half of it. A pipe, device or link must not be replaced.
-fn write_out(path: &Path, text: &[u8]) -> anyhow::Result<()> {
-    if fs::symlink_metadata(path).is_ok_and(|metadata| !metadata.is_file()) {
-        return fs::write(path, text).with_context(|| path.display().to_string());
-    }
-    Ok(config::write_atomically(path, text)?)
 }

@@ -1,6 +1,7 @@
 //! The client's commands: `fetch`, `follow`, `verify` and `show`.
 
 mod fetch;
+mod out;
 mod show;
 mod verify;
 mod view;

@@ -173,20 +173,31 @@ impl Plan {
 
     fn handle_time(&mut self, inflow: &Inflow, session: &mut Session) {
         for lane in self.lanes.iter_mut().filter(|lane| !lane.late) {
-    lane.late = session.is_past(lane.due);
-    let holders = self.holders.iter_mut().filter(|holder| holder.source == lane.source);
-    holders.for_each(|holder| holder.lates += u32::from(lane.late));
-}
-// On a full link, a second request that is late and no further than the first only takes from it.
-let trails = |lane: &&Lane| {
-    let leads = |other: &Lane| other.started < lane.started && other.body.received_bytes >= lane.body.received_bytes.max(1);
-    lane.late && self.lanes_of(lane.piece).any(leads)
-};
-let laggards: Vec<_> = self.lanes.iter().filter(trails).map(|lane| lane.id).collect();
-if !laggards.is_empty() && !self.has_room(inflow, session) {
-    self.close_lanes(session, |lane| laggards.contains(&lane.id));
-}
-while let Some(lane) = self
+            lane.late = session.is_past(lane.due);
+            let holders = self
+                .holders
+                .iter_mut()
+                .filter(|holder| holder.source == lane.source);
+            holders.for_each(|holder| holder.lates += u32::from(lane.late));
+        }
+        // On a full link, a second request that is late and no further than the first only takes from it.
+        let trails = |lane: &&Lane| {
+            let leads = |other: &Lane| {
+                other.started < lane.started
+                    && other.body.received_bytes >= lane.body.received_bytes.max(1)
+            };
+            lane.late && self.lanes_of(lane.piece).any(leads)
+        };
+        let laggards: Vec<_> = self
+            .lanes
+            .iter()
+            .filter(trails)
+            .map(|lane| lane.id)
+            .collect();
+        if !laggards.is_empty() && !self.has_room(inflow, session) {
+            self.close_lanes(session, |lane| laggards.contains(&lane.id));
+        }
+        while let Some(lane) = self
             .lanes
             .iter()
             .find(|lane| session.is_past(lane.lost.max(inflow.live_until)))
