@@ -10,6 +10,7 @@ use std::time::Duration;
 use lanternway_format::testing::{TestNetwork, entry};
 use lanternway_format::{Document, Entry, Period, Role, Timestamp};
 use lanternway_net::http::StatusCode;
+use lanternway_net::seal::SealingKey;
 use lanternway_server::{Archive, Limits, Server, text_reply};
 use serde_json::json;
 use support::{command, fail, succeed};
@@ -19,7 +20,7 @@ use tokio::runtime::Runtime;
 const HOUR: Duration = Duration::from_secs(3600);
 const FETCH: &str = "fetch --network network.toml --state state --out list.txt";
 
-/// A network in period 10, with three caches that share an archive. The first is the fallback.
+/// A network in period 10, with three caches that share an archive. The first two are fallbacks.
 struct Site {
     test: TestNetwork,
     archive: Archive,
@@ -41,7 +42,9 @@ impl Site {
                 Limits::default(),
             )
             .unwrap();
-            let mut cache = entry(1_000_000 + number);
+            let (key, mut cache) = (SealingKey::generate(), entry(1_000_000 + number));
+            cache.profile.onion_key = key.public();
+            let server = server.with_key(key);
             cache.profile.role = Role::Cache;
             cache.profile.ipv4 = Some(server.local_addr().to_string().parse().unwrap());
             server.gate().open();
@@ -52,7 +55,12 @@ impl Site {
         };
         let caches: Vec<_> = (0..3).map(start).collect();
         let mut file = test.network.file().clone();
-        file.fallbacks = vec![format!("http://{}", caches[0].profile.ipv4.unwrap())];
+        let url = |cache: &Entry| format!("http://{}", cache.profile.ipv4.unwrap());
+        file.fallbacks = caches[..2].iter().map(url).collect();
+        file.sealing_keys = caches[..2]
+            .iter()
+            .map(|cache| (url(cache), cache.profile.onion_key))
+            .collect();
         fs::write(folder.path().join("network.toml"), file.to_toml()).unwrap();
         Self {
             test,
@@ -107,6 +115,8 @@ fn fetch_takes_a_snapshot_in_ranges_then_a_delta_then_nothing() {
         "{second}"
     );
 
+    assert_eq!(second["transport"], "datagram");
+
     site.publish(11, 4000);
     assert_eq!(fetch()["via"], "unchanged");
     assert!(site.list() == current.text()[..]);
@@ -156,6 +166,35 @@ fn fetch_writes_no_expired_list_and_names_bad_options() {
         1,
         "missing.toml",
     );
+}
+
+#[test]
+fn an_expired_list_is_taken_out_of_the_file_by_fetch_and_by_follow() {
+    let site = Site::new(Duration::from_secs(1));
+    let (dir, list) = (site.folder.path(), site.folder.path().join("list.txt"));
+    fs::write(&list, "not a list").unwrap();
+    let old = site.publish(2, 5);
+    fail(dir, FETCH, 1, "period 2 has expired");
+    assert_eq!(site.list(), b"not a list");
+    fs::write(&list, old.text()).unwrap();
+    fail(dir, FETCH, 1, "period 2 has expired");
+    assert!(!list.exists());
+
+    let schedule = site.test.network.schedule();
+    let last = site.publish(schedule.period_at(Timestamp::now()).0 as u32 + 1, 5);
+    let mut follow = command(dir, &FETCH.replace("fetch", "follow"));
+    let mut child = follow.stdout(Stdio::null()).spawn().unwrap();
+    let turns_to = |exists| {
+        (0..1000).any(|_| {
+            std::thread::sleep(Duration::from_millis(10));
+            list.exists() == exists
+        })
+    };
+    let (came, went) = (turns_to(true), turns_to(false));
+    let (went_at, was_running) = (Timestamp::now(), child.try_wait().unwrap().is_none());
+    child.kill().unwrap();
+    child.wait().unwrap();
+    assert!(came && went && was_running && went_at >= schedule.usable_until(last.period()));
 }
 
 #[test]

@@ -20,7 +20,7 @@ pub fn write(path: &Path, text: &[u8]) -> anyhow::Result<()> {
 /// When the list in the file expires. A file with anything but this network's list isn't ours.
 pub fn expiry(path: &Path, network: &Network) -> Option<Timestamp> {
     let document = read_document(Some(path).filter(|path| path.is_file())?).ok()?;
-    (document.body().network == network.id())
+    (document.unverified_body().network == network.id())
         .then(|| network.schedule().usable_until(document.period()))
 }
 

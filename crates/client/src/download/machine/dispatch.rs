@@ -32,7 +32,7 @@ const MAX_MOVES: u32 = 2;
 /// An update that will take longer than this at its present rate is slow.
 const SLOW: Duration = Duration::from_secs(3);
 /// The first and the longest time between two trials of whether a steady flow is all the link takes.
-const TRIAL_INTERVALS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(60)];
+const TRIAL_INTERVALS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(2)];
 
 /// The timing of one run of a plan.
 #[derive(Default)]
@@ -184,9 +184,9 @@ impl Plan {
         let trails = |lane: &&Lane| {
             let leads = |other: &Lane| {
                 other.started < lane.started
-                    && other.body.received_bytes >= lane.body.received_bytes.max(1)
+                    && other.body.received_bytes >= lane.body.received_bytes
             };
-            lane.late && self.lanes_of(lane.piece).any(leads)
+            lane.late && lane.is_flowing() && self.lanes_of(lane.piece).any(leads)
         };
         let laggards: Vec<_> = self
             .lanes
@@ -215,12 +215,9 @@ impl Plan {
     /// A holder for a piece whose requests are all late.
     fn hedge(&mut self, piece: usize, inflow: &Inflow, session: &mut Session) -> Option<usize> {
         let is_begun = |piece| self.lanes_of(piece).any(|lane| lane.promised.is_some());
-        let doubled = self.missing().filter(|&other| {
-            self.lanes_of(other).count() > 1
-                && self
-                    .lanes_of(other)
-                    .any(|lane| !lane.late || lane.is_flowing())
-        });
+        let doubled = self
+            .missing()
+            .filter(|&other| self.lanes_of(other).count() > 1);
         let may_double = doubled.count() < MAX_DOUBLED_PIECES
             || !is_begun(piece)
             || inflow.is_fast()

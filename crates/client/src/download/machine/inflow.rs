@@ -15,15 +15,15 @@ const ROOMY_SHARE: f64 = 0.5;
 
 /// A peak of this much shows a link that a few more ranges can't choke: 200 kB a second.
 const FAST_BYTES: f64 = 200_000.0 * WINDOW_S;
-const MAX_LIVE_TIME: Duration = Duration::from_secs(10);
+/// Two of TCP's first windows.
+const DRAINING_BYTES: f64 = 29_000.0;
+const MAX_LIVE_TIME: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct Inflow {
     /// The bytes that have come, decaying over [`WINDOW_S`], as of `heard`.
     recent_bytes: f64,
     peak_bytes: f64,
-    /// The usual time between two arrivals, while the flow is near its peak.
-    gap: Option<Duration>,
     heard: Duration,
     /// Until then bytes count as coming, so one connection's silence may be the others' doing.
     pub live_until: Duration,
@@ -31,10 +31,6 @@ pub(super) struct Inflow {
 
 impl Inflow {
     pub fn handle_bytes(&mut self, length: usize, now: Duration) {
-        if self.peak_bytes > 0.0 && self.recent_bytes >= self.peak_bytes * ROOMY_SHARE {
-            let gap = now - self.heard;
-            self.gap = Some(self.gap.map_or(gap, |usual| (usual * 3 + gap) / 4));
-        }
         let decay = (-(now - self.heard).as_secs_f64() / WINDOW_S).exp();
         self.recent_bytes = self.recent_bytes * decay + length as f64;
         self.peak_bytes = self.peak_bytes.max(self.recent_bytes);
@@ -49,9 +45,13 @@ impl Inflow {
     /// From when the link has room, if nothing more comes.
     pub fn roomy_from(&self) -> Duration {
         let excess = self.recent_bytes / (self.peak_bytes * ROOMY_SHARE).max(1.0);
-        // On a very slow link, the pause between two packets is no sign of room.
-        self.heard
-            + Duration::from_secs_f64(WINDOW_S * excess.max(1.0).ln())
-                .max(self.gap.unwrap_or_default() * 2)
+        // What was on its way to a connection that has been closed still takes its time on the link.
+        let draining_s = WINDOW_S * DRAINING_BYTES / self.peak_bytes.max(1.0);
+        let quiet_s = (WINDOW_S * excess.max(1.0).ln()).max(if self.peak_bytes > 0.0 {
+            draining_s
+        } else {
+            0.0
+        });
+        self.heard + Duration::from_secs_f64(quiet_s).min(MAX_LIVE_TIME)
     }
 }
