@@ -59,7 +59,7 @@ impl Effort {
             let cause = match fault.offence {
                 Offence::Busy => "busy",
                 Offence::Stale { .. } => "stale",
-                Offence::Slow(_) => "slow",
+                Offence::Slow(_) | Offence::Outsized => "slow",
                 Offence::Http(_) | Offence::Status(_) | Offence::Seal(_) => "broken",
                 Offence::WrongRange | Offence::FalseRange | Offence::Wrong(_) => "wrong",
             };

@@ -207,7 +207,8 @@ async fn clients_that_never_get_the_document_wait_for_ever() {
     assert_eq!(record.refreshes, []);
 }
 
-async fn assert_clients_get_past(how: BadCache, fault: &str) {
+/// Runs a wave whose first cache is bad, and checks that every client gets the list.
+async fn wave_with(how: BadCache) -> (Rig, WaveRecord) {
     let rig = Rig::start().await;
     let generator = Generator::new(rig.setup.clone());
     let own = Hint {
@@ -225,6 +226,11 @@ async fn assert_clients_get_past(how: BadCache, fault: &str) {
 
     let record = rig.wave(&generator, &clients()).await;
     rig.assert_all_hold_the_signed_file(&record, 100);
+    (rig, record)
+}
+
+async fn assert_clients_get_past(how: BadCache, fault: &str) {
+    let (rig, record) = wave_with(how).await;
     assert!(
         record.faults.get(fault).is_some_and(|count| *count >= 10),
         "{record}"
@@ -248,7 +254,8 @@ async fn clients_get_past_corrupt_bytes() {
 
 #[tokio::test]
 async fn clients_get_past_truncated_replies() {
-    assert_clients_get_past(BadCache::Truncated, "broken").await;
+    // By datagram, the end of a reply is simply missed.
+    assert_clients_get_past(BadCache::Truncated, "slow").await;
 }
 
 #[tokio::test]
@@ -263,7 +270,9 @@ async fn clients_get_past_five_signatures() {
 
 #[tokio::test]
 async fn clients_get_past_a_reply_without_end() {
-    assert_clients_get_past(BadCache::Expanding, "slow").await;
+    // A sealed reply states its length, so what follows a true update is never read.
+    let (_, record) = wave_with(BadCache::Expanding).await;
+    assert!(record.warm.wire_bytes < 85 * 2000, "{record}");
 }
 
 #[tokio::test]

@@ -102,6 +102,9 @@ pub enum Offence {
     /// It was silent or trickling for so long that the client left.
     #[error("too slow: abandoned after {:.1} s", .0.as_secs_f64())]
     Slow(Duration),
+    /// It offered an endless update, or one far longer than another cache needed.
+    #[error("offered a far longer update than was needed")]
+    Outsized,
     /// The connection failed, or the reply was cut short or too long.
     #[error(transparent)]
     Http(#[from] HttpError),

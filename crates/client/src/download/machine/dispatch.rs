@@ -128,8 +128,7 @@ impl Plan {
         let pieces: Vec<_> = self.missing().take(max_pieces).collect();
         for piece in pieces {
             let holder = if self.lanes_of(piece).next().is_none() {
-                self.best_holder(piece, session, |_| true)
-                    .map(|(holder, _)| holder)
+                self.needed_holder(piece, session)
             } else if self.lanes_of(piece).all(|lane| lane.late) {
                 self.hedge(piece, inflow, session)
             } else {
@@ -218,14 +217,12 @@ impl Plan {
         let doubled = self
             .missing()
             .filter(|&other| self.lanes_of(other).count() > 1);
-        let may_double = doubled.count() < MAX_DOUBLED_PIECES
+        let may_double = doubled.count() < MAX_DOUBLED_PIECES && inflow.has_begun()
             || !is_begun(piece)
             || inflow.is_fast()
             || session.now < self.pace.roomy_until;
         if may_double && self.has_room(inflow, session) {
-            return self
-                .best_holder(piece, session, |_| true)
-                .map(|(holder, _)| holder);
+            return self.needed_holder(piece, session);
         }
         // A steady flow is the client's own link, or caches that trickle in step. Only a source
         // that none of them chose can tell which.
@@ -251,7 +248,7 @@ impl Plan {
         if self.pieces[piece].moves >= MAX_MOVES || worth_until <= session.now {
             return None;
         }
-        let was_starved = self.pace.is_starved;
+
         // One request finds out a queue that isn't known, and doesn't count as a move.
         let awaited: Vec<_> = self
             .lanes
@@ -262,20 +259,28 @@ impl Plan {
         let best = self.best_holder(piece, session, |holder| {
             holder.wait.is_some() || !awaited.contains(&holder.source)
         });
-        self.pace.is_starved = was_starved;
+
         let (holder, _) = best.filter(|(_, delay)| session.now + *delay < worth_until)?;
         self.pieces[piece].moves += u32::from(self.holders[holder].wait.is_some());
         Some(holder)
     }
 
+    fn needed_holder(&mut self, piece: usize, session: &mut Session) -> Option<usize> {
+        let best = self.best_holder(piece, session, |_| true);
+        self.pace.is_starved |= best.is_none()
+            && self.holders.iter().all(|holder| holder.refusals == 0)
+            && self.lanes_of(piece).all(|lane| !lane.is_flowing());
+        best.map(|(holder, _)| holder)
+    }
+
     /// The holder that is likely to start on `piece` soonest, and how soon.
     fn best_holder(
-        &mut self,
+        &self,
         piece: usize,
         session: &mut Session,
         allowed: impl Fn(&Holder) -> bool,
     ) -> Option<(usize, Duration)> {
-        let (mut best, mut any_paused) = (None::<(usize, Duration)>, false);
+        let mut best = None::<(usize, Duration)>;
         for (index, holder) in self.holders.iter().enumerate() {
             let mut lanes = self
                 .lanes
@@ -287,7 +292,6 @@ impl Plan {
                 continue;
             }
             if !session.is_past(holder.paused_until) {
-                any_paused = true;
                 continue;
             }
             // One request at a time finds out whether a cache that has refused has room again.
@@ -297,7 +301,6 @@ impl Plan {
                     .iter()
                     .any(|lane| lane.source == holder.source && lane.promised.is_none())
             {
-                any_paused = true;
                 continue;
             }
             let delay = self.expected_delay(holder, session);
@@ -305,8 +308,6 @@ impl Plan {
                 .filter(|(_, least)| *least < delay)
                 .or(Some((index, delay)));
         }
-        self.pace.is_starved |=
-            best.is_none() && !any_paused && self.lanes_of(piece).all(|lane| !lane.is_flowing());
         best
     }
 

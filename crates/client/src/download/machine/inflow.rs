@@ -38,6 +38,10 @@ impl Inflow {
         self.live_until = (self.live_until.max(now) + time_earned(length)).min(now + MAX_LIVE_TIME);
     }
 
+    pub fn has_begun(&self) -> bool {
+        self.peak_bytes > 0.0
+    }
+
     pub fn is_fast(&self) -> bool {
         self.peak_bytes >= FAST_BYTES
     }
@@ -47,11 +51,8 @@ impl Inflow {
         let excess = self.recent_bytes / (self.peak_bytes * ROOMY_SHARE).max(1.0);
         // What was on its way to a connection that has been closed still takes its time on the link.
         let draining_s = WINDOW_S * DRAINING_BYTES / self.peak_bytes.max(1.0);
-        let quiet_s = (WINDOW_S * excess.max(1.0).ln()).max(if self.peak_bytes > 0.0 {
-            draining_s
-        } else {
-            0.0
-        });
+        let quiet_s =
+            (WINDOW_S * excess.max(1.0).ln()).max(if self.has_begun() { draining_s } else { 0.0 });
         self.heard + Duration::from_secs_f64(quiet_s).min(MAX_LIVE_TIME)
     }
 }

@@ -246,10 +246,21 @@ impl Race {
         is_worth_showing || plan.pace.is_starved
     }
 
-    /// Blames the caches that are late, as the download ends.
+    /// Blames the caches that are late or offered too much, as the download ends.
     pub fn finish(&mut self, session: &mut Session) {
         for entry in &mut self.entries {
             entry.plan.abandon_lanes(session, |_| true);
+            let needed_bytes: u64 = session.report.arrivals.iter().map(|(_, bytes)| bytes).sum();
+            if needed_bytes > 0
+                && entry
+                    .plan
+                    .length
+                    .is_none_or(|length| length > USUAL_BYTES.max(2 * needed_bytes))
+            {
+                for holder in entry.plan.holders.iter().filter(|holder| holder.vouches) {
+                    session.record(holder.source, Offence::Outsized);
+                }
+            }
         }
     }
 

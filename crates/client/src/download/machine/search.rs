@@ -167,12 +167,10 @@ impl Search {
 
     /// Blames the sources that are late, as the download ends.
     pub fn finish(&mut self, session: &mut Session) {
-        while let Some(index) = self
-            .visits
-            .iter()
-            .position(|visit| visit.stage == Stage::Late)
-        {
-            self.abandon(index, session);
+        while let Some(late) = self.visits.iter().find(|visit| visit.stage == Stage::Late) {
+            let (source, waited) = (late.source, session.now - late.started);
+            self.leave(source, session);
+            session.blame(source, Offence::Slow(waited));
         }
     }
 
