@@ -17,7 +17,6 @@ mod committer;
 mod config;
 mod driver;
 mod error;
-mod fallbacks;
 mod files;
 mod inbox;
 pub mod judge;

@@ -9,10 +9,10 @@ use std::{
 
 use lanternway_files::keyring::Keyring;
 use lanternway_files::take_over;
-use lanternway_format::{Network, Signer};
+use lanternway_format::{Document, Network, Signer};
 use lanternway_net::Endpoint;
-use lanternway_protocol::{Authority, Node, Start};
-use lanternway_server::{Archive, Limits, Server, fill_history};
+use lanternway_protocol::{Authority, Input, Node, Start};
+use lanternway_server::{Archive, Limits, Server, ask_fallbacks, fill_history};
 use tokio::net::lookup_host;
 use tokio_util::sync::CancellationToken;
 use tracing::info;
@@ -21,8 +21,8 @@ use crate::{
     Config, Error,
     committer::{Committer, MAX_WAITING_TURNS},
     driver::{Clock, Driver},
-    fallbacks,
     files::Files,
+    inbox::Source,
     judge::Judge,
     link::Links,
     monitoring::{self, Monitor, evidence::EvidenceFolder},
@@ -145,7 +145,7 @@ async fn serve(
             signer.identity,
         ),
     );
-    prober_runtime.spawn(fallbacks::check(state.clone(), newest.clone()));
+    prober_runtime.spawn(check_fallbacks(state.clone(), archive.clone()));
 
     let filling = fill_history(network.clone(), archive.clone());
     threads.keep(&prober_runtime, async { match filling.await {} });
@@ -203,6 +203,14 @@ async fn serve(
     halt.run_until_cancelled(server.serve(move |request| routes.clone().reply(request)))
         .await;
     Ok(())
+}
+
+/// Gives the protocol what the fallback caches have beyond the archive, then tells it so.
+async fn check_fallbacks(state: Arc<State>, archive: Archive) {
+    let give = |input| state.inbox.push(Source::Local, vec![input], None);
+    let found = |document: &Document| give(Input::Document((**document).clone()));
+    ask_fallbacks(state.network.clone(), archive, found).await;
+    give(Input::FallbacksChecked);
 }
 
 async fn listen<T>(

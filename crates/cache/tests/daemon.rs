@@ -313,3 +313,31 @@ fn a_mistake_in_the_configuration_names_its_line_and_key() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_cache_passes_over_a_document_from_the_far_future() {
+    let (honest, misled) = (
+        free_address(),
+        TcpListener::bind("127.0.0.1:0").await.unwrap(),
+    );
+    let test = network(10, honest, &[misled.local_addr().unwrap()]);
+    let future = chain(&test, [14], relays(20)).remove(0);
+    let mut tasks = JoinSet::new();
+    let asked = canned(&mut tasks, misled, lanternway_codec::encode(None, &future)).await;
+    let cache = Cache::start(&test, &[]);
+    eventually("a second request", async || {
+        asked.load(Ordering::Relaxed) > 1
+    })
+    .await;
+
+    let documents = chain(&test, 10..=13, relays(20));
+    let _authority = authority(honest, &test, &documents);
+    assert_eq!(
+        cache.first_answer("/v1/document/13").await.body(),
+        documents[3].text()
+    );
+    assert_eq!(
+        fetch(cache.address, "/v1/document/14").await.status(),
+        StatusCode::NOT_FOUND
+    );
+}

@@ -13,6 +13,7 @@ mod open_files;
 mod server;
 
 pub use archive::{Archive, ArchiveError, HISTORY_DOCUMENTS};
+pub use follow::fallbacks::ask_fallbacks;
 pub use follow::sources::{FOLLOWERS_PER_AUTHORITY, Kind, Sources, search_step};
 pub use follow::{Follower, fill_history};
 pub use metrics::Metrics;

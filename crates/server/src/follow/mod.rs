@@ -1,5 +1,6 @@
 //! Keeps an archive current and its history whole, from sources that aren't trusted.
 
+pub(crate) mod fallbacks;
 pub(crate) mod sources;
 
 use std::convert::Infallible;
@@ -13,7 +14,7 @@ use futures_util::future::select_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use http::StatusCode;
 use lanternway_codec::DecodeError;
-use lanternway_format::{Document, Network, Period, Timestamp, Trust, VerifyError};
+use lanternway_format::{Document, Network, Period, STALE_PERIODS, Timestamp, Trust, VerifyError};
 use lanternway_net::http::{HttpError, get, send};
 use lanternway_net::{Backoff, Endpoint, Tcp, wire};
 use tokio::sync::watch;
@@ -56,6 +57,17 @@ enum SourceError {
     Verify(#[from] VerifyError),
     #[error("it sent period {0}, which was not asked for")]
     Unwanted(Period),
+    #[error(
+        "it sent period {0}, which is far ahead of this machine's clock; either that is wrong, or the authorities' clocks were"
+    )]
+    FarAhead(Period),
+}
+
+/// Whether a source that has nothing newer should wait until it has.
+#[derive(Clone, Copy)]
+enum Patience {
+    LongPoll,
+    None,
 }
 
 /// Fetches the older documents that `archive` lacks, for a host that gets new ones by itself.
@@ -121,7 +133,7 @@ impl Follower {
                 return pending().await;
             };
             let asked = Instant::now();
-            if let Ok(Some(document)) = self.ask_next(source, held, true).await {
+            if let Ok(Some(document)) = self.ask_next(source, held, Patience::LongPoll).await {
                 return document;
             }
             // Counted from the request, so a poll that ran its course is renewed at once.
@@ -142,14 +154,11 @@ impl Follower {
         let step = search_step(schedule.length) * if held.is_some() { 1 } else { SNAPSHOT_STEPS };
         let due = schedule.deadline(period_of(held).next());
         let is_caught_up = || *self.confirmed.borrow() || self.holds_current();
-        sleep(
-            if is_caught_up() {
-                due.since(Timestamp::now())
-            } else {
-                Duration::ZERO
-            } + step,
-        )
-        .await;
+        // In parts, since a clock that is behind may be set right meanwhile.
+        while is_caught_up() && Timestamp::now() < due {
+            sleep(due.since(Timestamp::now()).min(self.longest_retry())).await;
+        }
+        sleep(step).await;
         loop {
             let order = sources.search(&mut rand::rng());
             let (mut order, mut asking) = (order.iter(), FuturesUnordered::new());
@@ -158,7 +167,7 @@ impl Follower {
                 asking.extend(
                     order
                         .next()
-                        .map(|source| self.ask_next(source, held, false)),
+                        .map(|source| self.ask_next(source, held, Patience::None)),
                 );
                 let answer = tokio::select! {
                     answer = asking.next() => answer,
@@ -251,16 +260,34 @@ impl Follower {
         true
     }
 
+    /// A document from the far future would outrank every true one, here and with each client that
+    /// was given it. Refusing it costs less: at worst, this one cache falls behind.
     async fn ask_next(
         &self,
         source: &Endpoint,
         held: Option<&Document>,
-        wait: bool,
+        patience: Patience,
+    ) -> Result<Option<Document>, SourceError> {
+        let document = self.ask_after(source, held, patience).await?;
+        let period = period_of(document.as_ref());
+        if period.0 > self.current().0 + u64::from(STALE_PERIODS) {
+            let error = SourceError::FarAhead(period);
+            tracing::warn!(%source, "{error}");
+            return Err(error);
+        }
+        Ok(document)
+    }
+
+    async fn ask_after(
+        &self,
+        source: &Endpoint,
+        held: Option<&Document>,
+        patience: Patience,
     ) -> Result<Option<Document>, SourceError> {
         let path = wire::next_path(period_of(held).0);
-        let (path, patience) = match wait {
-            true => (path, wire::LONG_POLL + ANSWER_TIMEOUT),
-            false => (format!("{path}?{NOW_QUERY}"), ANSWER_TIMEOUT),
+        let (path, patience) = match patience {
+            Patience::LongPoll => (path, wire::LONG_POLL + ANSWER_TIMEOUT),
+            Patience::None => (format!("{path}?{NOW_QUERY}"), ANSWER_TIMEOUT),
         };
         self.ask(source, &path, patience, held, |document| {
             document.period() > period_of(held)
@@ -325,7 +352,6 @@ impl Follower {
     }
 
     fn sources(&self) -> Sources<Endpoint> {
-        let trust = self.trust.lock().expect("no panic under the lock");
         let newest = self.archive.newest();
         let listed = newest
             .iter()
@@ -334,21 +360,20 @@ impl Follower {
         let mut caches: Vec<Endpoint> = listed
             .filter_map(|cache| Some(cache.profile.address()?.into()))
             .collect();
-        caches.extend(
-            trust
-                .network()
-                .fallbacks()
-                .iter()
-                .filter_map(|url| url.parse().ok()),
-        );
+        caches.extend(self.fallbacks());
         caches.sort();
         caches.dedup();
         caches.retain(|cache| Some(cache) != self.own_address.as_ref());
-        drop(trust);
         Sources {
             authorities: self.authorities(),
             caches,
         }
+    }
+
+    fn fallbacks(&self) -> Vec<Endpoint> {
+        let trust = self.trust.lock().expect("no panic under the lock");
+        let urls = trust.network().fallbacks().iter();
+        urls.filter_map(|url| url.parse().ok()).collect()
     }
 
     fn authorities(&self) -> Vec<Endpoint> {
@@ -359,12 +384,11 @@ impl Follower {
             .collect()
     }
 
-    /// Anyone can run a cache, so it may send only as much as a list of thrice the size needs.
+    /// Anyone can run a listed cache, so it may send only as much as a list of thrice the size needs.
     fn limit_bytes(&self, source: &Endpoint, base: Option<&Document>) -> usize {
+        let is_known = self.authorities().contains(source) || self.fallbacks().contains(source);
         match base {
-            Some(base) if !self.authorities().contains(source) => {
-                2 * base.text().len() + SPARE_BYTES
-            }
+            Some(base) if !is_known => 2 * base.text().len() + SPARE_BYTES,
             _ => wire::MAX_UPDATE_BYTES,
         }
     }
