@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 use lanternway_files::config;
@@ -30,8 +31,10 @@ impl Hosts {
             let arch = std::env::consts::ARCH;
             let library = format!("/usr/lib/{arch}-linux-gnu/faketime/libfaketimeMT.so.1");
             assert!(Path::new(&library).exists(), "{library} is missing");
+            // So that a limit on the size of files makes writes fail, as a full disk does.
             let mut words = vec![
                 "env".into(),
+                "--ignore-signal=XFSZ".into(),
                 format!("LD_PRELOAD={library}"),
                 format!("FAKETIME_TIMESTAMP_FILE={}", clock_file(node).display()),
                 "FAKETIME_NO_CACHE=1".into(),
@@ -43,6 +46,23 @@ impl Hosts {
             self.0.insert(node.name.clone(), process);
         }
         nodes.iter().for_each(|node| drop(get(node, "/health")));
+    }
+
+    /// Makes every write to a file fail, or work again.
+    pub fn fill_disk(&self, node: &Node, is_full: bool) {
+        let limit = if is_full {
+            "--fsize=0:"
+        } else {
+            "--fsize=unlimited:"
+        };
+        let pid = format!("--pid={}", self.0[&node.name].pid());
+        assert!(
+            Command::new("prlimit")
+                .args([&pid, limit])
+                .status()
+                .unwrap()
+                .success()
+        );
     }
 
     fn kill(&mut self, nodes: &[Node]) {
@@ -136,6 +156,25 @@ fn a_clock_that_is_set_right_is_believed_without_a_restart() {
     );
     set_clocks(&all[..2], 0);
     net.await_everyone(&all[9]);
+}
+
+#[test]
+#[ignore = "needs libfaketime"]
+fn a_cache_that_starts_a_day_off_is_listed_and_current_once_its_clock_is_set_right() {
+    for ahead_s in [DAY_S, -DAY_S] {
+        let (net, all) = found(PERIOD, None);
+        let mut hosts = Hosts::default();
+        hosts.start(&all[..9], 0);
+        hosts.start(&all[9..], ahead_s);
+        for _ in 0..2 {
+            assert_eq!(net.await_everyone(&all[0]).body().caches().count(), 0);
+        }
+        set_clocks(&all[9..], 0);
+        net.await_document(&all[9], "the cache", |document| {
+            document.body().caches().any(|cache| cache.is_usable())
+        });
+        await_health(&all[9], 200, "serving period");
+    }
 }
 
 /// Follows "Periods signed ahead of time" in `docs/operating.md`.

@@ -91,3 +91,29 @@ fn nodes_with_a_flipped_bit_in_every_file_come_back_and_agree() {
     }
     println!("{flips} bits flipped");
 }
+
+#[test]
+fn when_every_authority_loses_its_disk_the_chain_goes_on_from_a_cache() {
+    let mut net = Net::start(1);
+    let all = net.testnet.nodes().to_vec();
+    let (relay, from) = net.upload_once("heron", "");
+    let before = net.await_document(&all[9], "the relay", |document| document.period() >= from);
+    net.cluster.kill(&all[..9]);
+    for node in &all[..9] {
+        fs::remove_dir_all(node.data_dir()).unwrap();
+        node.clear_runtime_dir();
+    }
+    net.cluster.start(&all[..9]).unwrap();
+    let after = net.await_everyone(&all[0]);
+    assert!(after.body().height > before.body().height);
+    assert_eq!(
+        after
+            .body()
+            .entry(&relay)
+            .unwrap()
+            .profile
+            .nickname
+            .as_str(),
+        "heron"
+    );
+}

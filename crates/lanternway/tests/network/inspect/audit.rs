@@ -298,6 +298,43 @@ impl Node for Told {
     }
 }
 
+pub fn two_votes_of_authority7(net: &Net) -> Equivocation {
+    let vote = |subject: &[u8]| {
+        let claim = Claim {
+            topic: lanternway_protocol::Topic::Vote { parent: Period(0) },
+            epoch: 0,
+            period: Period(1),
+            subject: Digest::of(subject),
+        };
+        claim.sign(net.testnet.network(), &signer(net, 6), Seat(6))
+    };
+    Equivocation {
+        first: vote(b"one"),
+        second: vote(b"another"),
+    }
+}
+
+/// Runs it in this process, where it is handed the proof. Returns what stops it.
+pub fn tell_authority9(net: &mut Net, proof: Equivocation) -> impl FnOnce() + use<> {
+    let all = net.authorities.clone();
+    net.cluster.kill(&all[8..]);
+    let (stop, config) = (CancellationToken::new(), all[8].config_file());
+    let (stopped, message) = (stop.clone(), Message::Equivocation(Box::new(proof)));
+    let told = std::thread::spawn(move || {
+        let running = lanternway_authority::run(
+            &config,
+            |honest, _| Box::new(Told(honest, message)),
+            stopped,
+        );
+        tokio::runtime::Runtime::new().unwrap().block_on(running)
+    });
+    get(&all[8], "/health");
+    move || {
+        stop.cancel();
+        told.join().unwrap().unwrap();
+    }
+}
+
 #[test]
 fn a_proof_of_equivocation_is_served_and_verified_and_a_false_one_is_refused() {
     let mut net = Net::start(0);
@@ -306,17 +343,7 @@ fn a_proof_of_equivocation_is_served_and_verified_and_a_false_one_is_refused() {
         &run(net.dir(), &audit).stdout,
         "No authority that answered holds",
     );
-    let vote = |subject: &[u8]| {
-        let claim = Claim {
-            topic: lanternway_protocol::Topic::Vote { parent: Period(0) },
-            epoch: 0,
-            period: Period(1),
-
-            subject: Digest::of(subject),
-        };
-        claim.sign(net.testnet.network(), &signer(&net, 6), Seat(6))
-    };
-    let (first, second) = (vote(b"one"), vote(b"another"));
+    let Equivocation { first, second } = two_votes_of_authority7(&net);
 
     let mut framed = second;
     framed.claim.subject = Digest::of(b"never signed");
@@ -336,18 +363,7 @@ fn a_proof_of_equivocation_is_served_and_verified_and_a_false_one_is_refused() {
     let convictions = succeed(net.dir(), &format!("{audit} proof"))["proofs"].clone();
     assert_eq!(convictions[0]["accused"], "authority7");
 
-    net.cluster.kill(&all[8..]);
-    let (stop, config) = (CancellationToken::new(), all[8].config_file());
-    let (stopped, message) = (stop.clone(), Message::Equivocation(Box::new(proof)));
-    let told = std::thread::spawn(move || {
-        let running = lanternway_authority::run(
-            &config,
-            |honest, _| Box::new(Told(honest, message)),
-            stopped,
-        );
-        tokio::runtime::Runtime::new().unwrap().block_on(running)
-    });
-    get(&all[8], "/health");
+    let stop = tell_authority9(&mut net, proof);
     await_alert(&net, &all[8], "authority7 signed two conflicting messages");
     assert_eq!(succeed(net.dir(), &audit)["proofs"], convictions);
     let link = format!(
@@ -355,6 +371,5 @@ fn a_proof_of_equivocation_is_served_and_verified_and_a_false_one_is_refused() {
         convictions[0]["id"].as_str().unwrap()
     );
     assert_has(&get(&all[8], "/").1, &link);
-    stop.cancel();
-    told.join().unwrap().unwrap();
+    stop();
 }

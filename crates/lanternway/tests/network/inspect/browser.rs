@@ -9,7 +9,10 @@ use lanternway_testnet::{Plan, Ports};
 use serde_json::{Value, json};
 use tokio::runtime::Runtime;
 
-use super::{NETWORK, assert_has, await_alert};
+use super::audit::{tell_authority9, two_votes_of_authority7};
+use super::status::give_key_with_20_days_left;
+use super::{NETWORK, assert_has, await_alert, move_authority5};
+use crate::clocks::{Hosts, set_clocks};
 use crate::net::{Net, PERIOD, await_some};
 use crate::support::{run, succeed};
 
@@ -164,10 +167,10 @@ async fn search(browser: &Client, url: &str, query: &str) -> String {
 async fn browse(browser: &Client, url: &str, relay: &str) {
     browser.goto(&still(url)).await.unwrap();
     assert_has(&text(browser, "#alerts").await, "authority9 was missing");
-    assert_has(
-        &text(browser, "#rounds td.critical:last-child").await,
-        "no vote",
-    );
+    // A phone shows one column in place of each authority's.
+    assert_has(&text(browser, "#seats").await, "authority9: no vote");
+    let cell = "document.querySelector('#seats td.critical:last-child').textContent";
+    assert_has(evaluate(browser, cell).await.as_str().unwrap(), "no vote");
     click(browser, "#steps summary").await;
     assert_has(&text(browser, "#steps").await, "prepare");
     let drawn = "[...document.querySelectorAll('svg path')].map(line => line.getTotalLength() > 0)";
@@ -283,4 +286,42 @@ fn the_page_says_until_when_a_stale_list_stays_usable() {
     let newest = succeed(net.dir(), &format!("status {NETWORK}"))["newest"].as_u64();
     let end = net.schedule().usable_until(Period(newest.unwrap()));
     assert_has(&line, &format!("usable until {end} (in "));
+}
+
+#[test]
+#[ignore = "needs chromium, chromedriver and libfaketime"]
+fn each_alert_appears_on_the_page_and_a_mended_fault_leaves_it() {
+    let mut net = Net::start(0);
+    let all = net.authorities.clone();
+    let mut hosts = Hosts::default();
+    net.cluster.kill(&all[..1]);
+    hosts.start(&all[..1], 0);
+    let browser = Browser::open(&net);
+    browser.show(&all[0].url);
+    let alert = |text| browser.await_text("#alerts", text);
+    browser.await_text("#reboot", "safe to reboot");
+
+    hosts.fill_disk(&all[0], true);
+    alert("This authority: its disk refuses writes");
+    hosts.fill_disk(&all[0], false);
+    alert("Nothing needs attention");
+
+    set_clocks(&all[..1], -7200);
+    alert("This authority: its system clock jumped 2 h back");
+    hosts.start(&all[..1], -7200);
+    browser.show(&all[0].url);
+    alert("This authority: its clock is 2 h behind its peers'");
+    set_clocks(&all[..1], 0);
+    alert("Nothing needs attention");
+
+    give_key_with_20_days_left(&all[1]);
+    move_authority5(&net, "http://127.0.0.1:1", Period(9000));
+    let proof = two_votes_of_authority7(&net);
+    let stop = tell_authority9(&mut net, proof);
+    alert("the signing key of authority2 expires in 20 days");
+    alert("a hand-over is pending: seat 4 to authority5");
+    alert("authority7 signed two conflicting messages");
+    browser.await_text("#conduct", "authority7 signed two different");
+    browser.photograph("alerts");
+    stop();
 }

@@ -86,6 +86,20 @@ fn paused_authorities_are_named_with_their_step_and_for_how_long() {
     });
 }
 
+pub fn give_key_with_20_days_left(node: &lanternway_testnet::Node) {
+    let identity = config::read_key(&node.identity_file()).unwrap();
+    let (key, day) = (SecretKey::generate(), Duration::from_secs(86_400));
+    let span = Timestamp::now() - day * 345..Timestamp::now() + day * 20;
+    let serial = node.keyring().signer().unwrap().certificate.serial + 1;
+    let certificate = KeyCertificate::issue(&identity, key.public(), serial, 0, span);
+    let signer = Signer {
+        identity: identity.public(),
+        key,
+        certificate,
+    };
+    node.keyring().add_signer(&signer).unwrap();
+}
+
 #[test]
 fn lagging_caches_expiring_keys_pending_handovers_and_bad_files_are_reported() {
     let mut net = Net::start(2);
@@ -101,17 +115,7 @@ fn lagging_caches_expiring_keys_pending_handovers_and_bad_files_are_reported() {
     net.cluster.process(&caches[0]).unwrap().pause();
     await_alert(&net, &all[0], "1 of 2 caches lag");
 
-    let identity = config::read_key(&all[1].identity_file()).unwrap();
-    let (key, day) = (SecretKey::generate(), Duration::from_secs(86_400));
-    let span = Timestamp::now() - day * 345..Timestamp::now() + day * 20;
-    let serial = all[1].keyring().signer().unwrap().certificate.serial + 1;
-    let certificate = KeyCertificate::issue(&identity, key.public(), serial, 0, span);
-    let signer = Signer {
-        identity: identity.public(),
-        key,
-        certificate,
-    };
-    all[1].keyring().add_signer(&signer).unwrap();
+    give_key_with_20_days_left(&all[1]);
     await_alert(
         &net,
         &all[0],
