@@ -1,6 +1,6 @@
 //! A next version of the merge, which exists only to rehearse upgrades.
 
-use lanternway_format::{Body, Network, Period, UnverifiedDocument};
+use lanternway_format::{Body, Flags, Network, Period, UnknownLine, UnverifiedDocument};
 use lanternway_merge::{Ballot, MERGE_VERSION, Merges, Upload, merge};
 
 /// One above the product's.
@@ -11,7 +11,7 @@ pub fn upgraded_merges() -> Merges {
     Merges::default().with(NEXT_MERGE_VERSION, next_merge)
 }
 
-/// Differs in every document, so that an authority which runs the wrong version can't agree.
+/// Adds a line, a flag and an entry field that caches and clients don't know, and must carry.
 fn next_merge(
     network: &Network,
     period: Period,
@@ -20,6 +20,21 @@ fn next_merge(
     uploads: &[Upload<'_>],
 ) -> Body {
     let mut body = merge(network, period, parent, ballots, uploads.iter().copied());
-    body.position_weights.guard_as_guard = body.position_weights.guard_as_guard.saturating_sub(1);
+    body.unknown_lines = vec![UnknownLine {
+        after: 8,
+        text: format!("votes-merged {}", ballots.len()),
+    }];
+    for entry in body
+        .entries
+        .iter_mut()
+        .filter(|entry| entry.flags.contains(Flags::FAST))
+    {
+        let words = format!(
+            "{},Wide digits={}",
+            entry.flags,
+            entry.weight.to_string().len()
+        );
+        entry.extension = words.parse().expect("a flag and a word");
+    }
     body
 }

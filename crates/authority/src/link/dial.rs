@@ -222,10 +222,25 @@ async fn authenticate(
 ) -> io::Result<Connection> {
     // Keys name the peers. An address in place of a host name keeps the name out of the handshake.
     let no_name = ServerName::from(std::net::Ipv4Addr::UNSPECIFIED);
-    let connection = shared.connector.connect(no_name, socket).await?;
+    let connection = shared
+        .connector
+        .connect(no_name, socket)
+        .await
+        .map_err(name_other_release)?;
     match Credential::of_peer(connection.get_ref().1).identity {
         identity if identity == channel.peer => Ok(connection),
         other => Err(io::Error::other(format!("authority {other} answers there"))),
+    }
+}
+
+fn name_other_release(error: io::Error) -> io::Error {
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol)) => {
+            io::Error::other(
+                "it speaks another version of the peer protocol, as release 0.1 does; all authorities must leave 0.1 together",
+            )
+        }
+        _ => error,
     }
 }
 
