@@ -1,23 +1,15 @@
-//! The client: what it holds, and how it refreshes.
+//! The client: what it holds, in memory and on disk.
 
-use std::fmt;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
 
 use lanternway_files::config::FileError;
-use lanternway_format::{AgeError, LeanDocument, Network, Period, Schedule, Timestamp, Trust};
-use serde::Serialize;
+use lanternway_format::{LeanDocument, Network, Period, Schedule, Timestamp, Trust};
 use tokio::sync::Notify;
 
-use crate::assembler::Assembler;
 use crate::builder::{Builder, Settings};
-use crate::download::{self, Caches, Job, Offence, Report};
+use crate::download::Caches;
 use crate::memory::{Base, Memory};
-use crate::pace::{Miss, Try};
-use crate::{Directory, NoList, RefreshError, Unusable, WrongClock};
-
-/// A document that a cache already has in use is waited for, if it is valid as soon as this.
-const MAX_WAIT_FOR_VALIDITY: Duration = Duration::from_secs(5);
+use crate::{Directory, Unusable};
 
 /// Fetches, verifies and holds the list. Clones share one state.
 #[derive(Clone)]
@@ -27,18 +19,18 @@ pub(crate) struct Shared {
     pub settings: Settings,
     held: Mutex<Held>,
     /// Its lock also keeps downloads from overlapping.
-    saved: tokio::sync::Mutex<Saved>,
+    pub saved: tokio::sync::Mutex<Saved>,
     pub gained: Notify,
 }
 
 /// What is on disk.
-struct Saved {
+pub(crate) struct Saved {
     newest: Option<Period>,
     memory: Memory,
 }
 
 pub(crate) struct Held {
-    trust: Trust,
+    pub trust: Trust,
     /// The newest document whose period has begun. It is kept when expired, as a base for deltas.
     current: Option<LeanDocument>,
     /// A newer one, whose period hasn't.
@@ -46,31 +38,6 @@ pub(crate) struct Held {
     /// The document that requests name, while that is not the newest.
     earlier_base: Option<LeanDocument>,
     pub memory: Memory,
-}
-
-/// What a refresh that left a usable list did.
-#[derive(Debug)]
-pub struct Refresh {
-    /// The list now in use. It is the same as before if nothing newer was to be had.
-    pub directory: Directory,
-    /// How the newest document came.
-    pub via: Via,
-    /// Evidence against this machine's clock.
-    pub clock: Option<WrongClock>,
-    /// The requests made, and what went wrong with them.
-    pub report: Report,
-}
-
-/// How a document reached the client.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Via {
-    /// Nothing new came.
-    Unchanged,
-    /// As changes to a document that was held.
-    Delta,
-    /// Whole.
-    Snapshot,
 }
 
 impl Client {
@@ -136,134 +103,7 @@ impl Client {
         current.or_else(|unusable| held.next.as_ref().map_or(Err(unusable), judge))
     }
 
-    /// Brings the client up to the current period, once.
-    ///
-    /// It succeeds whenever a usable list is held afterwards, even a stale one.
-    pub async fn refresh(&self) -> Result<Refresh, RefreshError> {
-        let wanted = self.schedule().period_at(self.now());
-        self.download(Try {
-            wanted,
-            thorough: true,
-        })
-        .await
-        .0
-    }
-
-    /// Also returns what the download found out about the wanted list.
-    pub(crate) async fn download(&self, attempt: Try) -> (Result<Refresh, RefreshError>, Miss) {
-        let mut saved = self.0.saved.lock().await;
-        let (via, report) = self.run_download(attempt, &mut saved).await;
-        let miss = Miss::of(&report);
-        (self.conclude(via, report, &mut saved).await, miss)
-    }
-
-    async fn run_download(&self, attempt: Try, saved: &mut Saved) -> (Via, Report) {
-        let settings = &self.0.settings;
-        let (caches, mut guards, trust, base, newest) = {
-            let held = &mut *self.held();
-            let newest = held.newest().map(|newest| newest.period());
-            if newest >= Some(self.schedule().period_at(self.now())) {
-                held.name_newest();
-            }
-            let caches = self.caches(held.newest());
-            held.memory
-                .directory_guards
-                .active(&caches, newest, &mut rand::rng());
-            (
-                caches,
-                held.memory.directory_guards.clone(),
-                held.trust.clone(),
-                held.base().cloned(),
-                newest,
-            )
-        };
-        // Guards are stored before they are used, or a client that is killed each time would wander.
-        // If that fails the download still goes ahead, and the next save reports it.
-        let _ = self.save(saved).await;
-        let job = Job {
-            newest,
-            thorough: attempt.thorough,
-            policy: &settings.policy,
-            ..Job::new(
-                &caches,
-                base.as_ref().map(|base| base.period()),
-                attempt.wanted,
-            )
-        };
-        let adopt = |document: LeanDocument| {
-            if document.period() < attempt.wanted {
-                self.held().keep_base();
-            }
-            self.adopt(document);
-        };
-        let mut assembler = Assembler {
-            trust,
-            base,
-            newest,
-            adopt,
-            via: Via::Unchanged,
-        };
-        let report = download::run(job, &mut guards, &*settings.transport, &mut assembler).await;
-        let mut held = self.held();
-        held.memory.directory_guards = guards;
-        if report.corroborated {
-            held.name_newest();
-        }
-        (assembler.via, report)
-    }
-
-    async fn conclude(
-        &self,
-        via: Via,
-        report: Report,
-        saved: &mut Saved,
-    ) -> Result<Refresh, RefreshError> {
-        let settings = &self.0.settings;
-        let directory = self.directory_soon().await;
-        self.save(saved).await?;
-        let named = report
-            .faults
-            .iter()
-            .filter_map(|fault| match fault.offence {
-                Offence::Stale { newest } => newest,
-                _ => None,
-            });
-        let newest_named = named.max().filter(|named| Some(*named) > report.held);
-        let clock =
-            settings
-                .clock
-                .diagnose(&report.times, self.schedule(), report.held.or(newest_named));
-        match directory {
-            Ok(directory) => Ok(Refresh {
-                directory,
-                via,
-                clock,
-                report,
-            }),
-            Err(held) => Err(RefreshError::NoList(Box::new(NoList {
-                held,
-                clock,
-                clock_checked: !report.times.is_empty(),
-                elsewhere: newest_named
-                    .and_then(|period| self.schedule().check_usable(period, self.now()).err()),
-                faults: report.faults,
-                from_network_file: settings.only.is_none(),
-                network_starts: Some(self.schedule().genesis).filter(|start| *start > self.now()),
-            }))),
-        }
-    }
-
-    /// A clock that is a moment slow at the top of the period should cost that moment, not a refusal.
-    async fn directory_soon(&self) -> Result<Directory, Unusable> {
-        if let Err(Unusable::Age(AgeError::NotYetValid { from, now, .. })) = self.directory()
-            && from.since(now) <= MAX_WAIT_FOR_VALIDITY
-        {
-            tokio::time::sleep(from.since(now) + Duration::from_millis(2)).await;
-        }
-        self.directory()
-    }
-
-    fn adopt(&self, document: LeanDocument) {
+    pub(crate) fn adopt(&self, document: LeanDocument) {
         self.0
             .settings
             .clock
@@ -308,7 +148,7 @@ impl Client {
         self.save(&mut *self.0.saved.lock().await).await
     }
 
-    async fn save(&self, saved: &mut Saved) -> Result<(), FileError> {
+    pub(crate) async fn save(&self, saved: &mut Saved) -> Result<(), FileError> {
         let Some(store) = self.0.settings.store.clone() else {
             return Ok(());
         };
@@ -381,7 +221,7 @@ impl Client {
 }
 
 impl Held {
-    fn base(&self) -> Option<&LeanDocument> {
+    pub fn base(&self) -> Option<&LeanDocument> {
         match self.memory.base {
             Base::Newest => self.newest(),
             Base::Earlier(_) => self.earlier_base.as_ref(),
@@ -389,26 +229,16 @@ impl Held {
     }
 
     /// Goes on naming the present base, though a newer document is about to be held.
-    fn keep_base(&mut self) {
+    pub fn keep_base(&mut self) {
         self.earlier_base = self.base().cloned();
         self.memory.base = Base::Earlier(self.earlier_base.as_ref().map(|base| base.period()));
     }
 
-    fn name_newest(&mut self) {
+    pub fn name_newest(&mut self) {
         (self.memory.base, self.earlier_base) = (Base::Newest, None);
     }
 
-    fn newest(&self) -> Option<&LeanDocument> {
+    pub fn newest(&self) -> Option<&LeanDocument> {
         self.next.as_ref().or(self.current.as_ref())
-    }
-}
-
-impl fmt::Display for Via {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(match self {
-            Self::Unchanged => "unchanged",
-            Self::Delta => "delta",
-            Self::Snapshot => "snapshot",
-        })
     }
 }

@@ -61,7 +61,7 @@ impl Clock {
         newest: Option<Period>,
     ) -> Option<WrongClock> {
         let (machine, floor) = ((self.machine)(), self.floor());
-        let brought_forward = |said: &ServerTime| Timestamp::from(said.time) + said.heard.elapsed();
+
         let mut times: Vec<_> = said
             .iter()
             .map(brought_forward)
@@ -92,10 +92,22 @@ impl Clock {
         }
     }
 
+    /// Whether most servers say that the time is what this clock says, give or take `tolerance`.
+    pub fn is_confirmed(&self, said: &[ServerTime], tolerance: Duration) -> bool {
+        let now = self.now();
+        let agrees =
+            |time: &Timestamp| time.since(now).max(now.since(*time)) <= tolerance + DATE_TOLERANCE;
+        said.iter().map(brought_forward).filter(agrees).count() > said.len() / 2
+    }
+
     fn floor(&self) -> Timestamp {
         let (time, at) = *self.floor.lock().unwrap_or_else(PoisonError::into_inner);
         time + at.elapsed()
     }
+}
+
+fn brought_forward(said: &ServerTime) -> Timestamp {
+    Timestamp::from(said.time) + said.heard.elapsed()
 }
 
 impl fmt::Display for WrongClock {

@@ -5,8 +5,8 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use lanternway_format::{
-    AgeError, Fingerprint, LeanDocument, LeanEntry, Network, Period, Position, PositionWeights,
-    PublicKey,
+    Advice, AgeError, Fingerprint, LeanDocument, LeanEntry, Network, Period, Position,
+    PositionWeights, PublicKey,
 };
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -74,6 +74,15 @@ impl Directory {
     /// Whether its period has ended. A stale list is used for three more periods.
     pub fn is_stale(&self) -> bool {
         self.clock.now() >= self.document.body().valid_until
+    }
+
+    /// What the authorities say of this release, unless they recommend it. Its text is fit for a user.
+    pub fn upgrade_advice(&self) -> Option<Advice> {
+        let advice = self
+            .document
+            .body()
+            .advice(&env!("CARGO_PKG_VERSION").parse().ok()?);
+        (advice != Advice::Recommended).then_some(advice)
     }
 
     /// The whole signed document.

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::io::ErrorKind;
 
+use lanternway_codec::DecodeError;
 use lanternway_files::config::FileError;
 use lanternway_format::{AgeError, Timestamp, VerifyError};
 
@@ -56,6 +57,20 @@ pub struct NoList {
 }
 
 impl NoList {
+    /// Whether every update that came was in a newer format than this release reads.
+    pub fn suggests_upgrade(&self) -> bool {
+        let mut causes = self
+            .faults
+            .iter()
+            .filter_map(|fault| match &fault.offence {
+                Offence::Wrong(cause) => Some(cause.downcast_ref()),
+                _ => None,
+            })
+            .peekable();
+        causes.peek().is_some()
+            && causes.all(|cause| matches!(cause, Some(DecodeError::Version(3..))))
+    }
+
     /// Whether a newer network file is the likely cure: of the servers that it names, none answers,
     /// or those that do serve another network or another succession of authorities.
     pub fn suggests_outdated_network_file(&self) -> bool {
@@ -118,6 +133,9 @@ impl fmt::Display for NoList {
                     write!(f, ": the network starts only at {start}")?;
                 }
             }
+        }
+        if self.suggests_upgrade() {
+            f.write_str("; the servers send a newer format, so this release of Lanternway is probably too old: upgrade it")?;
         }
         if self.suggests_outdated_network_file() {
             f.write_str("; no server of this network was reached, so if this machine is online, its network file is outdated or wrong")?;

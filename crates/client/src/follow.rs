@@ -117,7 +117,7 @@ impl Client {
 }
 
 impl Refresh {
-    /// Logs what a user should know: lying caches, a wrong clock, a stale list.
+    /// Logs what a user should know: lying caches, a wrong clock, an old release, a stale list.
     pub fn log(&self) {
         for fault in &self.report.faults {
             match fault.offence {
@@ -127,6 +127,9 @@ impl Refresh {
         }
         if let Some(clock) = self.clock {
             tracing::warn!("{clock}");
+        }
+        if let Some(advice) = self.directory.upgrade_advice() {
+            tracing::warn!("{advice}");
         }
         if self.directory.is_stale() {
             let period = self.directory.period();

@@ -24,11 +24,12 @@ mod memory;
 mod network;
 pub mod pace;
 mod path_guards;
+mod refresh;
 mod store;
 
 pub use annex::AnnexError;
 pub use builder::Builder;
-pub use client::{Client, Refresh, Via};
+pub use client::Client;
 pub use clock::WrongClock;
 pub use directory::{ChoiceError, Directory, Hop, Path};
 pub use error::{NoList, RefreshError, Unusable};
@@ -37,3 +38,4 @@ pub use lanternway_net::{
     Binding, Connecting, Endpoint, EndpointError, Host, Socks5, Stream, Tcp, Transport,
 };
 pub use network::Network;
+pub use refresh::{Refresh, Via};

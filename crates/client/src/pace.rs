@@ -49,6 +49,9 @@ pub enum Miss {
     Denied,
     /// A server of the network file said so.
     Witnessed,
+    /// It brought an older list that may now be named. A cache whose clock is just short of the
+    /// top gives the wanted one only to a client that holds that.
+    Advanced,
 }
 
 impl Miss {
@@ -56,6 +59,7 @@ impl Miss {
     pub fn of(report: &Report) -> Self {
         match report.stale_answers() {
             0 => Self::Unanswered,
+            _ if report.corroborated && report.source.is_some() => Self::Advanced,
             _ if report.witnessed => Self::Witnessed,
             _ => Self::Denied,
         }
@@ -95,8 +99,16 @@ impl Retries {
         if last.thorough {
             self.last_check = Some((
                 now,
-                schedule.length / if miss == Miss::Witnessed { 1 } else { 8 },
+                schedule.length
+                    / if matches!(miss, Miss::Witnessed | Miss::Advanced) {
+                        1
+                    } else {
+                        8
+                    },
             ));
+        }
+        if miss == Miss::Advanced {
+            return now;
         }
         let deadline = schedule.deadline(last.wanted);
         if has_usable && now < deadline {

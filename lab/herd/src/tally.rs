@@ -61,7 +61,10 @@ impl Effort {
                 Offence::Stale { .. } => "stale",
                 Offence::Slow(_) | Offence::Outsized => "slow",
                 Offence::Http(_) | Offence::Status(_) | Offence::Seal(_) => "broken",
-                Offence::WrongRange | Offence::FalseRange | Offence::Wrong(_) => "wrong",
+                Offence::WrongRange
+                | Offence::FalseRange
+                | Offence::Wrong(_)
+                | Offence::Premature(_) => "wrong",
             };
             self.count(cause, 1);
         }

@@ -1,20 +1,20 @@
 //! Wrong clocks, and the limit on a document's age.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use lanternway_client::{ChoiceError, Hop, Unusable};
+use lanternway_client::{ChoiceError, Hop, Unusable, WrongClock};
 use lanternway_format::{AgeError, Period, Timestamp};
 
-use crate::mock::{Cache, Conduct::Honest, Links, address};
+use crate::mock::{Cache, Conduct::Honest, Content, Links, address};
 use crate::world::{PERIOD, World};
 
 /// What a cold client says when its clock is `seconds` ahead.
 async fn complaint(seconds: i64, dated: bool) -> String {
     let world = World::new([]);
     let cache = Cache {
-        dated,
+        dated: dated.then_some((0, 0)),
         ..Cache::new(&world.up_to(100), Honest)
     }
     .listen("127.0.0.1:0")
@@ -170,4 +170,77 @@ async fn a_clock_that_is_set_back_brings_no_earlier_list_back() {
             }))
         ));
     }
+}
+
+/// What a client with a right clock says of it, when its fallbacks' dates and ages are these.
+async fn verdict_on_a_right_clock(newest: u64, dates: &[(u64, u64)]) -> Option<WrongClock> {
+    let (content, mut fallbacks) = (World::new([]).up_to(0), Vec::new());
+    let published = Arc::new(OnceLock::<Content>::new());
+    for dated in dates {
+        let (published, content) = (published.clone(), content.clone());
+        let content: Content = Arc::new(move |held| published.get().unwrap_or(&content)(held));
+        let cache = Cache {
+            dated: Some(*dated),
+            ..Cache::new(&content, Honest)
+        };
+        fallbacks.push(cache.listen("127.0.0.1:0").await);
+    }
+    let world = World::new(fallbacks);
+    published.get_or_init(|| world.up_to(newest));
+    world
+        .client()
+        .build()
+        .unwrap()
+        .refresh()
+        .await
+        .unwrap()
+        .clock
+}
+
+#[tokio::test]
+async fn a_right_clock_is_not_called_wrong_on_one_servers_word_or_behind_a_caching_proxy() {
+    let (right, slow, cached) = ((0, 0), (20, 0), (20, 20));
+    assert_eq!(verdict_on_a_right_clock(100, &[slow]).await, None);
+    assert_eq!(verdict_on_a_right_clock(100, &[(3600, 0)]).await, None);
+    // With a stale list every fallback is asked.
+    assert_eq!(verdict_on_a_right_clock(99, &[slow, right]).await, None);
+    assert_eq!(verdict_on_a_right_clock(99, &[cached; 3]).await, None);
+    let outvoted = verdict_on_a_right_clock(99, &[slow, right, slow]).await;
+    assert!(
+        matches!(outvoted, Some(WrongClock::Ahead(_))),
+        "{outvoted:?}"
+    );
+}
+
+#[tokio::test]
+async fn a_list_from_the_far_future_is_not_held_when_the_server_agrees_on_the_time() {
+    let (world, state) = (World::new([]), tempfile::tempdir().unwrap());
+    let refresh = async |content| {
+        let cache = Cache {
+            dated: Some((0, 0)),
+            ..Cache::new(&content, Honest)
+        };
+        let client = world
+            .client()
+            .state_dir(state.path())
+            .holding(world.document(99));
+        let client = client
+            .only(cache.listen("127.0.0.1:0").await.into())
+            .build();
+        client.unwrap().refresh().await.unwrap()
+    };
+    let refused = refresh(world.only(&world.document(1540))).await;
+    assert_eq!(
+        (refused.directory.period(), refused.clock),
+        (Period(99), None)
+    );
+    assert!(
+        refused.report.faults[0]
+            .to_string()
+            .contains("far in the future")
+    );
+    assert_eq!(
+        refresh(world.up_to(100)).await.directory.period(),
+        Period(100)
+    );
 }

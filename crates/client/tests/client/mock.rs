@@ -45,7 +45,8 @@ pub struct Cache {
     pub content: Content,
     pub conduct: Conduct,
     pub hints: Vec<SocketAddr>,
-    pub dated: bool,
+    /// What it says of the time: how many seconds behind its `Date` is, and its `Age`.
+    pub dated: Option<(u64, u64)>,
     /// The head of each request, and when it came.
     pub requests: Arc<Mutex<Vec<(String, Instant)>>>,
 }
@@ -56,7 +57,7 @@ impl Cache {
             content: content.clone(),
             conduct,
             hints: Vec::new(),
-            dated: false,
+            dated: None,
             requests: Arc::default(),
         }
     }
@@ -126,8 +127,9 @@ impl Cache {
             wire::CACHES,
             wire::format_hints(self.hints.clone())
         );
-        if self.dated {
-            head += &format!("date: {}\r\n", httpdate::fmt_http_date(SystemTime::now()));
+        if let Some((behind_s, age_s)) = self.dated {
+            let date = httpdate::fmt_http_date(SystemTime::now() - Duration::from_secs(behind_s));
+            head += &format!("date: {date}\r\nage: {age_s}\r\n");
         }
         if self.conduct != Conduct::Silent {
             stream.write_all(format!("{head}\r\n").as_bytes()).await?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use lanternway_client::download::Offence;
 use lanternway_client::{Client, NoList, RefreshError, Unusable, Via};
 use lanternway_format::testing::{TestNetwork, entry};
-use lanternway_format::{AgeError, Body, Period, Role, VerifyError};
+use lanternway_format::{AgeError, Body, Period, RequiredVersion, Role, VerifyError};
 
 use crate::mock::Conduct::{self, *};
 use crate::mock::{Cache, Content, Links, address};
@@ -330,4 +330,40 @@ async fn an_outdated_network_file_is_named_as_the_likely_cause() {
         !outdated().await,
         "a cache that has no document yet says nothing about the file"
     );
+}
+
+#[tokio::test]
+async fn a_release_that_is_too_old_is_told_so_ahead_and_when_it_can_read_nothing() {
+    let world = World::new([]);
+    let mut body = Body::clone(world.document(100).body());
+    body.required_version = Some(RequiredVersion {
+        version: "99.0".parse().unwrap(),
+        from: world.top_of(200),
+    });
+    let client = world
+        .client()
+        .holding(world.test.sign(body))
+        .build()
+        .unwrap();
+    let advice = client
+        .directory()
+        .unwrap()
+        .upgrade_advice()
+        .unwrap()
+        .to_string();
+    assert!(advice.contains("upgrade to 99.0"), "{advice}");
+
+    let (_, snapshot) = world.up_to(100)(0);
+    let mut newer = snapshot.unwrap().to_vec();
+    newer[0] = 3;
+    let content: Content = std::sync::Arc::new(move |_| (100, Some(newer.clone().into())));
+    let client = world.client().only(serve(content, Honest).await.into());
+    let message = client
+        .build()
+        .unwrap()
+        .refresh()
+        .await
+        .unwrap_err()
+        .to_string();
+    assert!(message.contains("too old"), "{message}");
 }

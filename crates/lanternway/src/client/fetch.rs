@@ -53,6 +53,7 @@ struct Fetched {
     transport: Option<Way>,
     faults: Vec<String>,
     clock: Option<String>,
+    upgrade: Option<String>,
 }
 
 pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
@@ -78,6 +79,10 @@ pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
         source: report.source.clone(),
         transport: report.way,
         faults: report.faults.iter().map(ToString::to_string).collect(),
+        upgrade: refresh
+            .directory
+            .upgrade_advice()
+            .map(|advice| advice.to_string()),
         clock: refresh.clock.map(|clock| clock.to_string()),
     };
     let arrival = match &fetched.source {

@@ -1,0 +1,204 @@
+//! One refresh: a download, and what the client makes of it.
+
+use std::fmt;
+use std::time::Duration;
+
+use lanternway_format::{AgeError, LeanDocument};
+use serde::Serialize;
+
+use crate::assembler::Assembler;
+use crate::client::Saved;
+use crate::download::{self, Fault, Job, Offence, Outcome, Report};
+use crate::pace::{Miss, Try};
+use crate::{Client, Directory, NoList, RefreshError, Unusable, WrongClock};
+
+/// No sound network has signed a document further ahead of the true time than this.
+const MAX_PERIODS_AHEAD: u64 = 2;
+/// A document that a cache already has in use is waited for, if it is valid as soon as this.
+const MAX_WAIT_FOR_VALIDITY: Duration = Duration::from_secs(5);
+
+/// What a refresh that left a usable list did.
+#[derive(Debug)]
+pub struct Refresh {
+    /// The list now in use. It is the same as before if nothing newer was to be had.
+    pub directory: Directory,
+    /// How the newest document came.
+    pub via: Via,
+    /// Evidence against this machine's clock.
+    pub clock: Option<WrongClock>,
+    /// The requests made, and what went wrong with them.
+    pub report: Report,
+}
+
+/// How a document reached the client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Via {
+    /// Nothing new came.
+    Unchanged,
+    /// As changes to a document that was held.
+    Delta,
+    /// Whole.
+    Snapshot,
+}
+
+impl Client {
+    /// Brings the client up to the current period, once.
+    ///
+    /// It succeeds whenever a usable list is held afterwards, even a stale one.
+    pub async fn refresh(&self) -> Result<Refresh, RefreshError> {
+        let wanted = self.schedule().period_at(self.now());
+        self.download(Try {
+            wanted,
+            thorough: true,
+        })
+        .await
+        .0
+    }
+
+    /// Also returns what the download found out about the wanted list.
+    pub(crate) async fn download(&self, attempt: Try) -> (Result<Refresh, RefreshError>, Miss) {
+        let mut saved = self.0.saved.lock().await;
+        let (via, report) = self.run_download(attempt, &mut saved).await;
+        let miss = Miss::of(&report);
+        (self.conclude(via, report, &mut saved).await, miss)
+    }
+
+    async fn run_download(&self, attempt: Try, saved: &mut Saved) -> (Via, Report) {
+        let settings = &self.0.settings;
+        let (caches, mut guards, trust, base, newest) = {
+            let held = &mut *self.held();
+            let newest = held.newest().map(|newest| newest.period());
+            if newest >= Some(self.schedule().period_at(self.now())) {
+                held.name_newest();
+            }
+            let caches = self.caches(held.newest());
+            held.memory
+                .directory_guards
+                .active(&caches, newest, &mut rand::rng());
+            (
+                caches,
+                held.memory.directory_guards.clone(),
+                held.trust.clone(),
+                held.base().cloned(),
+                newest,
+            )
+        };
+        // Guards are stored before they are used, or a client that is killed each time would wander.
+        // If that fails the download still goes ahead, and the next save reports it.
+        let _ = self.save(saved).await;
+        let job = Job {
+            newest,
+            thorough: attempt.thorough,
+            policy: &settings.policy,
+            ..Job::new(
+                &caches,
+                base.as_ref().map(|base| base.period()),
+                attempt.wanted,
+            )
+        };
+        let mut premature = None;
+        let adopt = |document: LeanDocument| {
+            if document.period().0 > attempt.wanted.0 + MAX_PERIODS_AHEAD {
+                premature = Some(document);
+                return;
+            }
+            if document.period() < attempt.wanted {
+                self.held().keep_base();
+            }
+            self.adopt(document);
+        };
+        let mut assembler = Assembler {
+            trust,
+            base,
+            newest,
+            adopt,
+            via: Via::Unchanged,
+        };
+        let mut report =
+            download::run(job, &mut guards, &*settings.transport, &mut assembler).await;
+        let mut via = assembler.via;
+        // It proves this machine's clock slow, unless it was the authorities' clocks that were fast.
+        // Holding it would then shut out every true list until its date.
+        if let Some(document) = premature {
+            if !settings
+                .clock
+                .is_confirmed(&report.times, self.schedule().length)
+            {
+                self.adopt(document);
+            } else if let Some(cache) = report.source.take() {
+                let offence = Offence::Premature(document.period());
+                report.faults.push(Fault { cache, offence });
+                (report.outcome, report.corroborated) = (Outcome::Exhausted, false);
+                (report.held, via) = (self.newest_period(), Via::Unchanged);
+            }
+        }
+        let mut held = self.held();
+        held.memory.directory_guards = guards;
+        if report.corroborated {
+            held.name_newest();
+        }
+        (via, report)
+    }
+
+    async fn conclude(
+        &self,
+        via: Via,
+        report: Report,
+        saved: &mut Saved,
+    ) -> Result<Refresh, RefreshError> {
+        let settings = &self.0.settings;
+        let directory = self.directory_soon().await;
+        self.save(saved).await?;
+        let named = report
+            .faults
+            .iter()
+            .filter_map(|fault| match fault.offence {
+                Offence::Stale { newest } => newest,
+                _ => None,
+            });
+        let newest_named = named.max().filter(|named| Some(*named) > report.held);
+        let clock =
+            settings
+                .clock
+                .diagnose(&report.times, self.schedule(), report.held.or(newest_named));
+        match directory {
+            Ok(directory) => Ok(Refresh {
+                directory,
+                via,
+                clock,
+                report,
+            }),
+            Err(held) => Err(RefreshError::NoList(Box::new(NoList {
+                held,
+                clock,
+                clock_checked: !report.times.is_empty(),
+                elsewhere: newest_named
+                    .and_then(|period| self.schedule().check_usable(period, self.now()).err()),
+                faults: report.faults,
+                from_network_file: settings.only.is_none(),
+                network_starts: Some(self.schedule().genesis).filter(|start| *start > self.now()),
+            }))),
+        }
+    }
+
+    /// A clock that is a moment slow at the top of the period should cost that moment, not a refusal.
+    async fn directory_soon(&self) -> Result<Directory, Unusable> {
+        if let Err(Unusable::Age(AgeError::NotYetValid { from, now, .. })) = self.directory()
+            && from.since(now) <= MAX_WAIT_FOR_VALIDITY
+        {
+            tokio::time::sleep(from.since(now) + Duration::from_millis(2)).await;
+        }
+        self.directory()
+    }
+}
+
+impl fmt::Display for Via {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Unchanged => "unchanged",
+            Self::Delta => "delta",
+            Self::Snapshot => "snapshot",
+        })
+    }
+}
