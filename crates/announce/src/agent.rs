@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use lanternway_format::admission::MAX_DATE_ERROR;
 use lanternway_format::{
-    Descriptor, Document, Flags, Network, Period, SignedDescriptor, Timestamp, Trust, Word,
+    Advice, Descriptor, Document, Flags, Network, Period, SignedDescriptor, Timestamp, Trust, Word,
 };
 use lanternway_net::{Tcp, Transport};
 use rand::seq::SliceRandom;
 use tokio::sync::watch;
 
-use crate::listing::{Listing, Truce, better_versions};
+use crate::listing::{Listing, Truce};
 use crate::{
     Acknowledgement, Description, Event, Identity, NoReceipt, ProbeLog, Unusable, upload_to_any,
 };
@@ -154,7 +154,7 @@ impl Agent {
         report: &mut impl FnMut(Event<'_>) -> ControlFlow<T>,
     ) -> ControlFlow<T> {
         let interval = (self.trust.network().schedule().length / 20).min(MAX_LOOK_INTERVAL);
-        let (mut told_flags, mut told_versions) = (None::<Flags>, None);
+        let (mut told_flags, mut told_advice) = (None::<Flags>, Advice::Recommended);
         loop {
             let Some(document) = newest().filter(|document| document.period() >= unseen) else {
                 if self.changes_within(interval).await {
@@ -164,11 +164,11 @@ impl Agent {
             };
             let (period, own) = (document.period(), self.signed.profile());
             unseen = period.next();
-            let versions = better_versions(&document, &own.version);
-            if let Some(better) = versions.as_ref().filter(|_| versions != told_versions) {
-                report(Event::NotRecommended(&own.version, better))?;
+            let advice = document.body().advice(&own.version);
+            if advice != told_advice && advice != Advice::Recommended {
+                report(Event::Outdated(&advice))?;
             }
-            told_versions = versions;
+            told_advice = advice;
             match Listing::find(&document, own) {
                 Listing::Missing => return report(Event::Missing(period)),
                 Listing::Retired => report(Event::Retired(period))?,

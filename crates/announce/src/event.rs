@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use lanternway_format::{Flags, Period, SignedDescriptor, Timestamp, Word};
+use lanternway_format::{Advice, Flags, Period, SignedDescriptor, Timestamp};
 use tracing::{error, info, warn};
 
 use crate::{Acknowledgement, NoReceipt, Unusable};
@@ -38,8 +38,8 @@ pub enum Event<'a> {
     },
     /// Its key has been retired, so it can never be listed again.
     Retired(Period),
-    /// The authorities recommend these versions, and not its own.
-    NotRecommended(&'a Word, &'a [Word]),
+    /// Its version isn't recommended, or this agent is too old or soon will be.
+    Outdated(&'a Advice),
 }
 
 impl Event<'_> {
@@ -85,13 +85,8 @@ impl Event<'_> {
                     "this key has been retired for good; make a new one"
                 );
             }
-            Self::NotRecommended(own, versions) => {
-                let versions: Vec<_> = versions.iter().map(Word::as_str).collect();
-                warn!(
-                    "version {own} is not recommended; move to {}",
-                    versions.join(" or ")
-                );
-            }
+            Self::Outdated(advice @ Advice::TooOld(_)) => error!("{advice}"),
+            Self::Outdated(advice) => warn!("{advice}"),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use lanternway_format::{Document, Flags, Period, Profile, Standing, Word};
+use lanternway_format::{Document, Flags, Period, Profile, Standing};
 
 /// After this many documents of peace, an entry is taken back at once again.
 const MAX_TRUCE_PERIODS: u64 = 64;
@@ -26,6 +26,9 @@ pub(crate) enum Listing {
 impl Listing {
     /// `document` must be one that the receipt for `own` covers.
     pub fn find(document: &Document, own: &Profile) -> Self {
+        if document.body().retired.contains_key(&own.identity.id()) {
+            return Self::Retired;
+        }
         let Some(entry) = document.body().entry(&own.identity) else {
             return Self::Missing;
         };
@@ -43,12 +46,6 @@ impl Listing {
             }
         }
     }
-}
-
-/// The versions to move to, if the document recommends some, and not this one.
-pub(crate) fn better_versions(document: &Document, own: &Word) -> Option<Vec<Word>> {
-    let versions = &document.body().recommended_versions;
-    (!versions.is_empty() && !versions.contains(own)).then(|| versions.iter().cloned().collect())
 }
 
 /// Spaces out a fight between two copies of one relay, each round of which every client downloads.
