@@ -2,8 +2,10 @@
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
-use lanternway_format::{Digest, KeyCertificate, Period, PublicKey, Timestamp, Trust, Word};
-use lanternway_protocol::{Equivocation, Lane, Timing};
+use lanternway_format::{
+    Digest, KeyCertificate, Period, PublicKey, Schedule, Timestamp, Trust, Word,
+};
+use lanternway_protocol::{Equivocation, Lane, Step, Timing, Waiting};
 
 use super::{
     Outcome, Outlook, Peer, Proof, Reboot, Refusal, Round, Sample, SittingOut, Span, Status,
@@ -65,10 +67,14 @@ pub fn status(state: &State, links: &Links, now: Timestamp) -> Status {
         }
     });
     let authorities: Vec<_> = authorities.collect();
+    let voters = rounds
+        .first()
+        .and_then(|round| voters_if_stalled(round, schedule, now));
     let outlook = Outlook::new(
         schedule,
         list.as_deref(),
         &authorities,
+        voters,
         committee.quorum(),
         now,
     );
@@ -111,6 +117,17 @@ pub fn status(state: &State, links: &Links, now: Timestamp) -> Status {
     };
     status.alerts = alerts::raise(&status, &record);
     status
+}
+
+/// Authorities that all sit a round out miss nobody's vote, and look well to each other.
+fn voters_if_stalled(round: &Round, schedule: &Schedule, now: Timestamp) -> Option<usize> {
+    let votes_due = round.cut + schedule.skew() + Timing::new(schedule).grace;
+    let can_tell = now >= votes_due && round.waiting != Some(Waiting::Clock);
+    let voters = round
+        .seats
+        .iter()
+        .filter(|part| part.steps_ms.contains_key(&Step::Vote));
+    (can_tell && round.stalled_at == Some(Step::Vote)).then(|| voters.count())
 }
 
 fn is_due(key: &KeyCertificate, now: Timestamp) -> bool {

@@ -27,10 +27,12 @@ pub struct Outlook {
 }
 
 impl Outlook {
+    /// `voters` is how many have voted, if the open round should have had its votes by now.
     pub(crate) fn new(
         schedule: &Schedule,
         list: Option<&Body>,
         peers: &[Peer],
+        voters: Option<usize>,
         quorum: usize,
         now: Timestamp,
     ) -> Self {
@@ -46,7 +48,11 @@ impl Outlook {
             in_use,
             valid_until: schedule.valid_until(in_use),
             usable_until: schedule.usable_until(in_use),
-            working: peers.iter().filter(|peer| peer.is_working()).count(),
+            working: peers
+                .iter()
+                .filter(|peer| peer.is_working())
+                .count()
+                .min(voters.unwrap_or(usize::MAX)),
             quorum,
             is_cut_off: unreached >= quorum,
         }

@@ -199,7 +199,7 @@ fn authorities(status: &Status) -> Markup {
         section #authorities {
             h2 { "Authorities" }
             div.scroll { table {
-                (head(&["Name", "Link", "Clock ahead by", "Round trip", "Signing key expires"]))
+                (head(&["Name", "Link", "Clock ahead by", "Round trip", "Key expires in"]))
                 @for peer in &status.authorities {
                     tr {
                         th { (peer.name) }
@@ -207,7 +207,7 @@ fn authorities(status: &Status) -> Markup {
                         @else if peer.connected { td { "up" } } @else { td.critical { "down" } }
                         td { (or_dash(peer.clock_offset_ms.map(Span))) }
                         td { (or_dash(peer.round_trip_ms.map(|ms| Span(ms as i64)))) }
-                        td.warning[peer.key_due] { (or_dash(peer.key_until)) }
+                        td.warning[peer.key_due] title=[peer.key_until] { (or_dash(peer.key_until.map(|until| Span::between(status.now, until)))) }
                     }
                 }
             } }

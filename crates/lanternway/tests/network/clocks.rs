@@ -269,6 +269,8 @@ fn at_hourly_periods_a_reboot_half_a_minute_before_the_cut_costs_nothing() {
         &run(net.dir(), &format!("status {NETWORK}")).stdout,
         "sitting out period 1",
     );
+    let people = run(net.dir(), &format!("status {NETWORK}")).stdout;
+    assert_has(&people, "it takes 6 authorities, and 0 are working");
 
     net.cluster.kill(&all[..4]);
     all[..4].iter().for_each(Node::clear_runtime_dir);
