@@ -6,6 +6,7 @@ use lanternway_format::{
     BatchHeader, Digest, DocumentId, Endorsement, Handover, Network, Period, Purpose, Stamp,
     Statement, Timestamp,
     binary::{self, BinaryError},
+    limits::MAX_DELTA_BYTES,
 };
 use lanternway_merge::Vote;
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Equivocation, Lane, Quorum, Signed, View};
 
 /// The largest message: a vote or a snapshot of the largest list.
-pub const MAX_MESSAGE_BYTES: usize = Vote::MAX_BYTES + (8 << 20);
+pub const MAX_MESSAGE_BYTES: usize = MAX_DELTA_BYTES + MAX_SMALL_MESSAGE_BYTES;
+const _: () = assert!(Vote::MAX_BYTES <= MAX_DELTA_BYTES);
 
 /// The largest message of any other kind.
 pub const MAX_SMALL_MESSAGE_BYTES: usize = 256 << 10;

@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use lanternway_format::{Document, Timestamp};
 use serde::Serialize;
 
-use crate::{Chain, Consensus, Microdescriptors, Refusal, codec::round_trip, refusals};
+use crate::{Chain, Consensus, Microdescriptors, Refusal, admission, codec::round_trip};
 
 /// Compares deltas and snapshots with Tor's `diff -e` and xz, and checks that every relay would be admitted
 ///
@@ -43,6 +43,7 @@ pub struct Row {
     pub snapshot_bytes: usize,
     pub tor_cold_bytes: usize,
     pub step: Option<Step>,
+    /// At a founding, when all get new keys at once, or in the hour since the consensus before.
     pub refused: Vec<Refusal>,
 }
 
@@ -81,17 +82,27 @@ pub fn run(command: &Command) -> anyhow::Result<Report> {
                 tor_diff_bytes: xz_diff_bytes(old_path, path)?,
             })
         };
+        let (test, relays) = (chain.network(), chain.relays());
+        let mut refused = admission::refusals(relays, &test.network, consensus.valid_after);
+        refused.extend(admission::withheld_addresses(test, document.body()));
+        refused.extend(admission::refused_rekeys(&test.network, document.body()));
+        if let Some((old, ..)) = before
+            .as_ref()
+            .filter(|(_, at, _)| consensus.hours_after(*at) == 1)
+        {
+            refused.extend(admission::refused_changes(
+                relays,
+                &test.network,
+                old.body(),
+            ));
+        }
         rows.push(Row {
             valid_after: consensus.valid_after.to_string(),
             relays: document.body().entries.len(),
             snapshot_bytes: exact_bytes(None, &document)?,
             tor_cold_bytes: xz_file_bytes(path)? + microdescriptor_bytes,
             step: before.map(step).transpose()?,
-            refused: refusals(
-                chain.relays(),
-                &chain.network().network,
-                consensus.valid_after,
-            ),
+            refused,
         });
         before = Some((document, consensus.valid_after, path));
     }
