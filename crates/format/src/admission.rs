@@ -30,11 +30,16 @@ pub fn check(
         .profile
         .address()
         .ok_or(AdmissionError::NoAddress)?;
-    match descriptor
+    // Real relays have tunnels as their second address. One is never dialled, so never listed,
+    // and that is no reason to refuse the first. Any other unfit address is the operator's slip.
+    let tunnel = descriptor
         .profile
-        .addresses()
-        .find(|address| !may_dial(*address, network))
-    {
+        .second_address()
+        .filter(|second| matches!(second.ip().segments(), [0x2001, 0, ..] | [0x2002, ..]));
+    let is_unfit = |address: &SocketAddr| {
+        !may_dial(*address, network) && Some(*address) != tunnel.map(SocketAddr::V6)
+    };
+    match descriptor.profile.addresses().find(is_unfit) {
         Some(address) => Err(AdmissionError::Address(address)),
         None => Ok(()),
     }

@@ -172,3 +172,21 @@ fn a_stored_descriptor_and_receipt_of_version_1_still_verify() {
         Ok(Period(3))
     );
 }
+
+#[test]
+fn a_tunnel_is_admitted_as_a_second_address_only_and_is_never_dialled() {
+    let real = TestNetwork::with(GENESIS, Duration::from_secs(60), |file| {
+        file.test_network = false
+    });
+    let check = |ipv4: Option<&str>, ipv6: &str| {
+        let mut descriptor = testing::descriptor(1, GENESIS);
+        descriptor.profile.ipv4 = ipv4.map(|address| address.parse().unwrap());
+        descriptor.profile.ipv6 = Some(ipv6.parse().unwrap());
+        assert!(!admission::may_dial(ipv6.parse().unwrap(), &real.network));
+        admission::check(&descriptor, &real.network, GENESIS).is_ok()
+    };
+    assert!(
+        check(Some("100.128.0.1:1"), "[2002::1]:1") && check(Some("100.128.0.1:1"), "[2001::1]:1")
+    );
+    assert!(!check(None, "[2002::1]:1") && !check(Some("100.128.0.1:1"), "[fd00::1]:1"));
+}

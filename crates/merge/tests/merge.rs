@@ -144,14 +144,14 @@ fn running_does_not_follow_a_key_to_another_address() {
 }
 
 #[test]
-fn the_ninth_relay_on_an_address_loses_valid_and_the_incumbents_keep_it() {
+fn the_seventeenth_relay_on_an_address_loses_valid_and_the_incumbents_keep_it() {
     let shared = Some("127.9.9.9:1".parse().unwrap());
     let at_shared = |relay| {
         let mut entry = testing::entry(relay);
         entry.profile.ipv4 = shared;
         entry
     };
-    for (incumbents, admitted) in [(7, true), (8, false)] {
+    for (incumbents, admitted) in [(15, true), (16, false)] {
         let world = World::new((0..incumbents).map(at_shared));
         let upload = world.upload(50, |profile| profile.ipv4 = shared);
         let vote = Vote {
@@ -168,7 +168,7 @@ fn the_ninth_relay_on_an_address_loses_valid_and_the_incumbents_keep_it() {
                 .iter()
                 .filter(|entry| entry.is_usable())
                 .count(),
-            8
+            16
         );
     }
 }

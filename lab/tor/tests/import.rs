@@ -170,11 +170,11 @@ fn only_relays_that_name_each_other_are_a_family() {
 }
 
 #[test]
-fn the_ninth_relay_on_an_address_and_a_private_one_are_refused() {
-    let mut routers: Vec<_> = (1..=9)
+fn the_seventeenth_relay_on_an_address_and_a_private_one_are_refused() {
+    let mut routers: Vec<_> = (1..=17)
         .map(|number| router(number, "11.0.0.1", "first"))
         .collect();
-    routers.push(router(10, "10.0.0.1", "first"));
+    routers.push(router(18, "10.0.0.1", "first"));
     let (mut chain, consensus) = (
         Chain::new(Microdescriptors::default()),
         consensus(0, &routers),
@@ -190,7 +190,7 @@ fn the_ninth_relay_on_an_address_and_a_private_one_are_refused() {
             .iter()
             .map(|refusal| refusal.nickname.as_str())
             .collect::<Vec<_>>(),
-        ["relay9", "relay10"]
+        ["relay17", "relay18"]
     );
 }
 

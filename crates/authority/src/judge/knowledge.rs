@@ -1,8 +1,11 @@
 //! What opinions are formed from. Other threads keep it current.
 
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex, MutexGuard},
+};
 
-use lanternway_format::{Body, Network, admission::params::Rules};
+use lanternway_format::{Body, Network, PublicKey, admission::params::Rules};
 use tokio::sync::watch;
 
 use super::{History, Policy, Thresholds};
@@ -16,6 +19,8 @@ pub(crate) struct Knowledge {
     pub findings: Arc<Findings>,
     /// The thresholds behind the latest vote.
     pub thresholds: watch::Sender<Thresholds>,
+    /// Why that vote gave an entry less weight than its age allows.
+    pub held_back: watch::Sender<HashMap<PublicKey, &'static str>>,
     history: Mutex<History>,
 }
 
@@ -31,6 +36,7 @@ impl Knowledge {
             list: watch::Sender::new(None),
             findings: Arc::default(),
             thresholds: watch::Sender::new(Thresholds::ENOUGH),
+            held_back: watch::Sender::default(),
             history: Mutex::default(),
         })
     }

@@ -183,6 +183,17 @@ impl lanternway_protocol::Judge for Judge {
         };
         let cases: Vec<_> = subjects.iter().enumerate().map(case).collect();
         let weights = policy.weights(&cases, &rules, file);
+        let held_back = cases.iter().zip(&weights).filter_map(|(case, weight)| {
+            let why = match case.serves {
+                Some(false) => "it failed a test download",
+                _ if *weight < policy.wanted(case, &rules, file).0 => {
+                    "its range of addresses has its full share"
+                }
+                _ => return None,
+            };
+            Some((case.subject.profile.identity, why))
+        });
+        self.knowledge.held_back.send_replace(held_back.collect());
         let mut opinions = Vec::with_capacity(cases.len());
         for ((case, mut weight), second_answers) in cases.iter().zip(weights).zip(seconds) {
             let Subject { profile, listed } = case.subject;

@@ -1,3 +1,5 @@
+mod earned;
+
 use std::{path::Path, time::Duration};
 
 use lanternway_format::{

@@ -6,13 +6,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use lanternway_format::{PublicKey, Role, SignedDescriptor, Timestamp};
+use lanternway_format::{
+    PublicKey, Role, SignedDescriptor, Timestamp, admission::params::UNMEASURED_WEIGHT,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    judge::{MAX_CACHE_CAPACITY, MAX_UNMEASURED_WEIGHT},
-    state::State,
-};
+use crate::{judge::earned, state::State};
 
 const MAX_REFUSED_UPLOADS: usize = 512;
 
@@ -25,8 +24,10 @@ pub struct Assessment {
     pub measured: Option<u32>,
     /// The relay's own figure.
     pub own_figure: Option<u32>,
-    /// The most that it gives on the relay's own word.
+    /// The most that it gives on the relay's own word, at the relay's age.
     pub cap: u32,
+    /// Why its latest vote gave less than that.
+    pub held_back: Option<String>,
     /// In how many periods it has seen the relay, up or down.
     pub known_periods: u32,
     /// The relay's mean run of uptime.
@@ -80,7 +81,8 @@ impl RefusedUploads {
     }
 
     pub fn of(&self, state: &State, identity: &PublicKey) -> Option<RefusedUpload> {
-        let is_its = |(upload, _): &&(SignedDescriptor, _)| upload.profile().identity == *identity;
+        let is_its =
+            |(upload, _): &&(SignedDescriptor, _)| upload.profile().identity.id() == identity.id();
         let claimed: Vec<_> = self.latest().iter().filter(is_its).cloned().collect();
         let mut claimed = claimed.into_iter();
         let (_, refusal) = claimed.find(|(upload, _)| upload.verify(&state.network).is_ok())?;
@@ -96,14 +98,11 @@ pub fn of(state: &State, refused: &RefusedUploads, identity: &PublicKey) -> Asse
     let policy = state.policy.borrow().clone();
     let list = state.list.borrow().clone();
     let entry = list.as_ref().and_then(|list| list.entry(identity));
-    let is_cache = entry.is_some_and(|entry| entry.profile.role == Role::Cache);
-    let cap = if is_cache {
-        (policy.config.max_cache_capacity).unwrap_or(MAX_CACHE_CAPACITY)
-    } else {
-        (policy.config.max_unmeasured_weight).unwrap_or(MAX_UNMEASURED_WEIGHT)
-    };
-    let file = policy.measurements.as_ref();
-    let file = file.filter(|file| !is_cache && file.is_fresh(Timestamp::now()));
+    let role = entry.map_or(Role::Relay, |entry| entry.profile.role);
+    let file = (policy.fresh_measurements(Timestamp::now())).filter(|_| role == Role::Relay);
+    let rules = state.knowledge.rules();
+    let cap = earned(&rules, rules.age(entry), policy.cap(role));
+    let cap = file.map_or(cap, |_| cap.min(rules.get(UNMEASURED_WEIGHT)));
     let thresholds = *state.knowledge.thresholds.borrow();
     let (uptime, own_figure) = {
         let history = state.history();
@@ -114,6 +113,7 @@ pub fn of(state: &State, refused: &RefusedUploads, identity: &PublicKey) -> Asse
         measured: file.and_then(|file| file.get(identity)),
         own_figure,
         cap,
+        held_back: (state.knowledge.held_back.borrow().get(identity)).map(|why| (*why).into()),
         known_periods: uptime.known_periods(),
         mean_run_periods: uptime.mean_run_periods(),
         up_permille: uptime.up_permille(),

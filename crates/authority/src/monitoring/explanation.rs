@@ -1,7 +1,8 @@
 //! A relay's entry, traced back to the signed votes, for the health page and `lanternway explain`.
 
 use lanternway_format::{
-    Document, Entry, Flags, Member, Nickname, Period, Profile, PublicKey, Seat, Trust, Word,
+    Document, Entry, Flags, Member, Nickname, Period, Profile, PublicKey, Seat, Standing, Trust,
+    Word,
 };
 use lanternway_merge::{Opinion, continues};
 use lanternway_protocol::Recomputed;
@@ -55,6 +56,8 @@ pub struct Explanation {
     pub reason: String,
     pub flags: Vec<FlagTally>,
     pub weight: Option<WeightTally>,
+    /// The ages and budgets that bear on it.
+    pub limits: Vec<String>,
     pub votes: Vec<Ballot>,
 }
 
@@ -127,6 +130,13 @@ impl<'a> Trace<'a> {
             reason: self.listing(votes.iter().filter(|vote| vote.has_upload).count()),
             flags: flags.filter_map(tally).collect(),
             weight: self.after.map(|entry| self.weight(entry, &opinions)),
+            limits: self.after.map_or_else(Vec::new, |entry| {
+                super::limits::of(
+                    self.merged.trust.network(),
+                    self.merged.document.body(),
+                    entry,
+                )
+            }),
             votes,
         }
     }
@@ -159,7 +169,7 @@ impl<'a> Trace<'a> {
         let recomputed = &self.merged.recomputed;
         let carries = |certificate| {
             let mut uploads = recomputed.certificates[certificate].descriptors.iter();
-            uploads.any(|upload| upload.profile().identity == self.id)
+            uploads.any(|upload| upload.profile().identity.id() == self.id.id())
         };
         let ballots = recomputed.votes.iter().zip(opinions);
         ballots
@@ -176,7 +186,14 @@ impl<'a> Trace<'a> {
     fn listing(&self, uploads: usize) -> String {
         let limit = Entry::IDLE_DOCUMENTS;
         let Some(after) = self.after else {
+            let is_retired = self
+                .merged
+                .document
+                .body()
+                .retired
+                .contains_key(&self.id.id());
             return match self.before {
+                _ if is_retired => "its key has been retired for good".into(),
                 Some(_) => format!("it was dropped with this document, after {limit} without Running or an upload"),
                 None if uploads > 0 => "votes name an upload of its, but the certificate has expired or the list is full".into(),
                 None => "the previous document doesn't list it, and no vote names a certified upload of its".into(),
@@ -191,13 +208,27 @@ impl<'a> Trace<'a> {
         } else {
             format!("a quorum certified revision {revision}, and {uploads} votes name its uploads")
         };
+        match after.profile.standing {
+            Standing::Active => {}
+            Standing::Leaving => reason += "; its operator has taken it out of use",
+            Standing::Retired => reason += "; its key has been retired for good",
+        }
         if !after.is_usable() {
             let lacks = (Flags::RUNNING | Flags::VALID) - after.flags;
             reason += &format!("; clients don't use it, since it lacks {lacks}");
         }
         if let Some(since) = after.idle_since {
             let left = (since + limit).saturating_sub(self.merged.document.body().height);
-            reason += "; unless it runs or uploads, it is dropped ";
+            reason += match after.profile.standing {
+                Standing::Retired => "; it is dropped ",
+                Standing::Leaving => "; unless it uploads, it is dropped ",
+                Standing::Active if after.flags.contains(Flags::VALID) => {
+                    "; unless it runs or uploads, it is dropped "
+                }
+                Standing::Active => {
+                    "; unless it is running and valid again, or uploads, it is dropped "
+                }
+            };
             reason += &match left {
                 1 => "from the next document".into(),
                 _ => format!("{left} documents from this one"),
@@ -230,7 +261,10 @@ impl<'a> Trace<'a> {
             Opinion::needed_to_change(self.merged.trust.network(), parent, flag, opinions.len());
         let dissent = count(!before);
         let reason = if set != (before ^ (dissent >= needed)) {
-            "taken away: too many relays share its address".into()
+            match flag {
+                Flags::RUNNING => "taken away: it has left".into(),
+                _ => "taken away: too many relays share its address".into(),
+            }
         } else if set != before {
             "changed by a majority".into()
         } else if dissent > 0 {

@@ -10,6 +10,7 @@ pub(crate) mod caches;
 pub(crate) mod evidence;
 mod explanation;
 mod gather;
+mod limits;
 mod metrics;
 mod outlook;
 mod page;

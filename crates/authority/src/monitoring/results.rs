@@ -69,6 +69,7 @@ fn reasons(explanation: &Explanation, is_open: bool) -> Markup {
                     }
                 } }
                 p { "Weight " (weight.value) " kB/s: " (weight.reason) "." }
+                @for limit in &explanation.limits { p { (limit) "." } }
             }
         }
     }

@@ -35,7 +35,7 @@ const fn demand(name: &'static str, default: u32) -> Param {
 /// Any value gives a test network the rules of a real one.
 pub const PRODUCTION_RULES: Param = demand("production-rules", 1);
 /// Entries on an IPv4 address.
-pub const PER_IPV4: Param = limit("max-per-ipv4", 8);
+pub const PER_IPV4: Param = limit("max-per-ipv4", 16);
 /// Entries on an IPv6 /64.
 pub const PER_IPV6_64: Param = limit("max-per-ipv6-64", 512);
 /// Bytes that uploads from a /24 or /48 may add to one delta.

@@ -2,6 +2,7 @@
 //!
 //! These tests say what happens, not how soon: each wait has one generous limit.
 
+mod admission;
 mod clocks;
 mod damage;
 mod faults;

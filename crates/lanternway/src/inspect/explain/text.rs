@@ -34,6 +34,9 @@ impl fmt::Display for Report {
             )?;
             write!(f, "\n\nWeight {} kB/s: {}", weight.value, weight.reason)?;
         }
+        for limit in &it.limits {
+            write!(f, "\n{limit}")?;
+        }
         if it.nickname.is_some() {
             let heads = [&["Signed vote"][..], &Flags::NAMES, &["Weight"]].concat();
             write!(f, "\n\n{}", table(&heads, it.votes.iter().map(ballot)))?;
@@ -70,6 +73,13 @@ impl Report {
             assessment,
         } in &self.assessments
         {
+            if let Some(why) = &assessment.held_back {
+                write!(
+                    f,
+                    "\n{authority} says it gives less weight, as {}",
+                    printable(why)
+                )?;
+            }
             if let Some(refused) = &assessment.refused_upload {
                 let (revision, at, cause) =
                     (refused.revision, refused.at, printable(&refused.cause));

@@ -74,10 +74,10 @@ fn a_weight_and_a_disputed_flag_are_traced_to_each_vote() {
     assert_has(&text, "unchanged: 2 voted for a change, which takes 5");
     assert_has(&text, "measured 324000");
 
-    // Losing most scanners freezes the weight, and the explanation says who has none.
+    // Most scanners stopping long ago freezes the weight, and the explanation says who has none.
     all[..7]
         .iter()
-        .for_each(|node| fs::remove_file(node.bandwidth_file()).unwrap());
+        .for_each(|node| fs::write(node.bandwidth_file(), "1\nversion=1.4.0\n=====\n").unwrap());
     let unmeasured = |it: &Value| {
         items(&it["grounds"])
             .filter(|it| it["measures"] == false)
@@ -106,7 +106,7 @@ fn an_unlisted_or_idle_relay_gets_its_cause() {
         net.dir(),
         &format!("explain {NETWORK} nobody"),
         1,
-        "name an unlisted relay by its identity key",
+        "name an unlisted relay by its id",
     );
 
     let (idle, _) = net.upload_once("idle", "");

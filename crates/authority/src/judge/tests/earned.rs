@@ -1,0 +1,208 @@
+//! Flags and weights under the production rules.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use lanternway_format::Position;
+
+use super::*;
+
+const HEIGHT: u64 = 1000;
+
+impl Court {
+    /// Founders that claim and have weight 1,000, each in a /16 of its own. Every fourth is an exit.
+    fn founded(relays: u32) -> Self {
+        let mut court = Self::new(0);
+        (0..relays).for_each(|number| {
+            court.add(1, number as u8, 1000, |entry| {
+                entry.listed_since = 0;
+                entry.flags.set(Flags::GUARD, number % 2 == 1);
+                if number % 4 == 0 {
+                    exit(entry);
+                }
+            });
+        });
+        court
+    }
+
+    /// Adds entries in 127.`wide`.0.0/16, 32 to a /24.
+    fn add(&mut self, count: u32, wide: u8, claim: u32, edit: impl Fn(&mut Entry)) -> Range {
+        let first = self.entries.len();
+        for member in 0..count {
+            let mut entry = testing::entry(self.entries.len() as u32);
+            let ip = Ipv4Addr::new(127, wide, (member / 32) as u8, member as u8);
+            (entry.profile.ipv4, entry.bandwidth) = (Some(SocketAddrV4::new(ip, 1)), claim);
+            edit(&mut entry);
+            self.entries.push(entry);
+        }
+        first..self.entries.len()
+    }
+
+    /// Votes on the entries as they are, and lists the weights voted.
+    fn round(&mut self) -> Vec<Opinion> {
+        self.round_with(|_| Some(true))
+    }
+
+    fn round_with(&mut self, answers: impl Fn(usize) -> Option<bool>) -> Vec<Opinion> {
+        let body = Body {
+            height: HEIGHT,
+            params: [("production-rules".parse().unwrap(), 1)].into(),
+            entries: self.entries.clone(),
+            ..Body::default()
+        };
+        self.judge.knowledge.list.send_replace(Some(Arc::new(body)));
+        let opinions = self.vote(answers);
+        for (entry, opinion) in self.entries.iter_mut().zip(&opinions) {
+            entry.weight = opinion.weight.unwrap_or(entry.weight);
+        }
+        opinions
+    }
+
+    fn largest_share(&self, party: &Range) -> f64 {
+        let shares = lanternway_merge::position_weights(&self.entries);
+        let share = |position| {
+            let weight = |entry: &Entry| {
+                f64::from(entry.weight) * f64::from(shares.share(entry.flags, position))
+            };
+            let total = |entries: &[Entry]| entries.iter().map(weight).sum::<f64>();
+            total(&self.entries[party.clone()]) / total(&self.entries).max(1.0)
+        };
+        [Position::Guard, Position::Middle, Position::Exit]
+            .map(share)
+            .into_iter()
+            .fold(0.0, f64::max)
+    }
+
+    fn downloads(&self, caches: &Range, served: bool) {
+        for Entry { profile, .. } in &self.entries[caches.clone()] {
+            let asked = (
+                profile.identity,
+                profile.address().unwrap(),
+                Question::Download,
+            );
+            self.judge.knowledge.findings.record(asked, served);
+        }
+    }
+}
+
+type Range = std::ops::Range<usize>;
+
+fn exit(entry: &mut Entry) {
+    entry.profile.policy = "accept:80,443".parse().unwrap();
+    entry.flags |= Flags::EXIT;
+}
+
+fn aged(age: u64) -> impl Fn(&mut Entry) {
+    move |entry| entry.listed_since = HEIGHT + 1 - age
+}
+
+#[test]
+fn guard_needs_192_documents_and_newcomers_do_not_lower_the_bar() {
+    let mut court = Court::founded(200);
+    let [young, old] =
+        [(191, 201), (192, 202)].map(|(age, wide)| court.add(1, wide, 2000, aged(age)).start);
+    court.add(2000, 203, 1, aged(1));
+    let opinions = (0..30).map(|_| court.round()).last().unwrap();
+    assert_eq!(
+        [young, old].map(|relay| opinions[relay].on(Flags::GUARD)),
+        [Some(false), Some(true)]
+    );
+    assert_eq!(court.judge.knowledge.thresholds.borrow().guard_weight, 1000);
+}
+
+#[test]
+fn a_relays_word_doubles_in_worth_until_it_is_168_documents_old() {
+    let weights = [1, 19, 84, 167, 168].map(|age| {
+        let mut court = Court::founded(200);
+        (0..200).for_each(|relay| court.claim(relay, 10_000));
+        let relay = court.add(1, 201, 900_000, aged(age)).start;
+        court.round()[relay].weight.unwrap()
+    });
+    assert_eq!(weights, [20, 40, 320, 5120, MAX_UNMEASURED_WEIGHT]);
+}
+
+#[test]
+fn where_a_scanner_runs_an_unmeasured_relay_has_weight_20_and_is_not_fast() {
+    let mut court = Court::founded(4);
+    court.measure(Timestamp::from_secs(1_000_000), 0, 10);
+    let opinions = court.round();
+    assert_eq!(opinions[1].weight, Some(20));
+    assert_eq!(on(Flags::FAST, &opinions[..2]), [Some(true), Some(false)]);
+}
+
+#[test]
+fn a_prefix_has_a_twentieth_of_any_position_while_young_and_15_percent_ever() {
+    for (age, least, most) in [(167, 0.02, 0.05), (500, 0.08, 0.15)] {
+        for flags in [
+            Flags::empty(),
+            Flags::EXIT,
+            Flags::GUARD,
+            Flags::EXIT | Flags::GUARD,
+        ] {
+            if flags.contains(Flags::GUARD) && age < 192 {
+                continue;
+            }
+            let mut court = Court::founded(200);
+            let party = court.add(500, 201, 900_000, |entry| {
+                aged(age)(entry);
+                entry.flags |= flags;
+                if flags.contains(Flags::EXIT) {
+                    exit(entry);
+                }
+            });
+            court.round();
+            let share = court.largest_share(&party);
+            assert!((least..most).contains(&share), "{age} {flags}: {share}");
+            assert!(
+                court.entries[..200]
+                    .iter()
+                    .all(|entry| entry.weight == 1000)
+            );
+        }
+    }
+}
+
+#[test]
+fn a_capped_weight_stays_when_the_others_change_a_little() {
+    let mut court = Court::founded(200);
+    let party = court.add(50, 201, 900_000, aged(500));
+    let before = court.round()[party.start].weight;
+    (0..10).for_each(|relay| court.claim(relay, 500));
+    assert_eq!(court.round()[party.start].weight, before);
+}
+
+#[test]
+fn a_network_on_three_prefixes_keeps_its_weights() {
+    let mut court = Court::new(0);
+    for wide in 0..3 {
+        court.add(10, wide, 1000, |_| {});
+    }
+    (0..5).for_each(|_| drop(court.round()));
+    assert!(court.entries.iter().all(|entry| entry.weight == 1000));
+}
+
+#[test]
+fn capacity_needs_a_test_download_and_is_capped_by_prefix() {
+    let mut court = Court::new(0);
+    let cache = |entry: &mut Entry| entry.profile.role = Role::Cache;
+    for wide in 0..200 {
+        court.add(2, wide, 1000, cache);
+    }
+    let [idle, narrow, wide] = [(32, 201), (32, 202), (512, 203)]
+        .map(|(count, wide)| court.add(count, wide, 900_000, cache));
+    assert_eq!(court.round()[0].weight, None);
+    court.downloads(&(0..wide.end), true);
+    court.downloads(&idle, false);
+    court.round();
+    let capacity = |caches: Range| {
+        court.entries[caches]
+            .iter()
+            .map(|entry| f64::from(entry.weight))
+            .sum::<f64>()
+    };
+    let total = capacity(0..wide.end);
+    let [idle, narrow, wide] = [idle, narrow, wide].map(|caches| capacity(caches) / total);
+    assert!(
+        idle == 0.0 && (0.02..0.03).contains(&narrow) && (0.06..0.1).contains(&wide),
+        "{idle} {narrow} {wide}"
+    );
+}
