@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lanternway_format::{
-    Digest, DocumentId, Network, Period, PublicKey, Schedule, Seat, Signer, Trust,
+    Digest, DocumentId, Network, Period, PublicKey, Schedule, Seat, SecretKey, Signer, Trust,
     UnverifiedDocument,
 };
 use lanternway_protocol::{
@@ -15,7 +15,7 @@ use rand::SeedableRng as _;
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 
-use crate::Lie;
+use crate::{Lie, lies::Withheld};
 
 /// Rounds are remembered for this many periods.
 const ROUND_MEMORY: u64 = 3;
@@ -59,6 +59,14 @@ pub(crate) struct Round {
 pub(crate) struct Cabal {
     pub signer: Signer,
     pub accomplices: Vec<Signer>,
+    /// Every liar's identity key.
+    pub identities: Vec<SecretKey>,
+    /// This liar's replaced signing keys, newest first.
+    pub old_keys: Vec<Signer>,
+    /// Those that it has made, and the node inside has yet to get.
+    pub new_keys: Vec<Signer>,
+    /// By their batches' digests.
+    pub withheld: BTreeMap<Digest, Withheld>,
     pub trust: Trust,
     pub now: Now,
     /// The round that is open, or about to open.
@@ -73,11 +81,21 @@ pub(crate) struct Cabal {
 }
 
 impl Cabal {
-    pub fn new(network: Arc<Network>, signer: Signer, accomplices: Vec<Signer>, seed: u64) -> Self {
+    pub fn new(
+        network: Arc<Network>,
+        signer: Signer,
+        accomplices: Vec<Signer>,
+        identities: Vec<SecretKey>,
+        seed: u64,
+    ) -> Self {
         Self {
             rng: ChaCha8Rng::from_seed(Digest::of_value(&(seed, signer.identity)).0),
             signer,
             accomplices,
+            identities,
+            old_keys: Vec::new(),
+            new_keys: Vec::new(),
+            withheld: BTreeMap::new(),
             trust: Trust::new(network),
             now: Now::default(),
             period: Period(0),
@@ -103,6 +121,8 @@ impl Cabal {
         self.rounds.retain(|then, _| recent(*then, ROUND_MEMORY));
         self.certificates
             .retain(|_, held| recent(held.batch.header.period, CERTIFICATE_MEMORY));
+        self.withheld
+            .retain(|_, withheld| recent(withheld.due, ROUND_MEMORY));
         true
     }
 
@@ -119,6 +139,7 @@ impl Cabal {
                 if self.documents.len() as u64 > ROUND_MEMORY {
                     self.documents.pop_first();
                 }
+                self.replace_revoked_keys();
             }
             _ => {}
         }

@@ -9,6 +9,7 @@ mod cabal;
 mod forge;
 mod lies;
 mod next_merge;
+mod operator;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -17,7 +18,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use lanternway_format::{Network, Period, PublicKey, Signer};
+use lanternway_format::{Network, Period, PublicKey, SecretKey, Signer};
 use lanternway_protocol::{Action, Input, Message, Node, Now};
 
 use crate::{
@@ -38,6 +39,11 @@ pub struct Plot {
     pub signer: Signer,
     /// The other liars' signing keys.
     pub accomplices: Vec<Signer>,
+    /// Its own identity key and theirs, with which it does all that an operator can.
+    pub identities: Vec<SecretKey>,
+    /// Puts a signing key that it has made where its driver finds it, so that its links outlast a
+    /// revocation.
+    pub install_key: Box<dyn Fn(&Signer) + Send>,
     /// The same for all accomplices.
     pub seed: u64,
     /// The lies to tell from just before a period's cut until just before the next. They combine,
@@ -49,6 +55,7 @@ pub struct Plot {
 pub struct Liar {
     inner: Box<dyn Node>,
     plan: Box<dyn Fn(Period) -> Vec<Lie> + Send>,
+    install_key: Box<dyn Fn(&Signer) + Send>,
     cabal: Cabal,
     /// In the order of [`Lie`], so that what one forges, a later one may delay or withhold.
     behaviours: Vec<Box<dyn Behaviour>>,
@@ -64,7 +71,14 @@ impl Liar {
         Self {
             inner,
             plan: plot.plan,
-            cabal: Cabal::new(plot.network, plot.signer, plot.accomplices, plot.seed),
+            install_key: plot.install_key,
+            cabal: Cabal::new(
+                plot.network,
+                plot.signer,
+                plot.accomplices,
+                plot.identities,
+                plot.seed,
+            ),
             behaviours: Vec::new(),
             uploads: BTreeMap::new(),
             next_beat: Duration::ZERO,
@@ -182,8 +196,12 @@ impl Node for Liar {
             Input::Tick => self.beat(now),
             Input::Message { from, bytes } => self.hear(*from, bytes),
             Input::Upload { ticket, bytes } => drop(self.uploads.insert(*ticket, bytes.clone())),
-            Input::NewKey(signer) => self.cabal.signer = signer.clone(),
+            Input::NewKey(signer) => self.cabal.take_up(signer.clone()),
             _ => {}
+        }
+        for signer in std::mem::take(&mut self.cabal.new_keys) {
+            (self.install_key)(&signer);
+            self.inner.handle(Input::NewKey(signer), now);
         }
         if !self
             .behaviours

@@ -110,6 +110,10 @@ impl World<'_> {
                 .iter()
                 .map(signer)
                 .collect(),
+            identities: (plan.liars.iter())
+                .map(|liar| self.facts.hosts[liar].identity.clone())
+                .collect(),
+            install_key: Box::new(|_| {}),
             seed: plan.seed,
             plan: Box::new(move |period| lies.get(period.0 as usize).cloned().unwrap_or_default()),
         }

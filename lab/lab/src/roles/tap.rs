@@ -80,6 +80,12 @@ pub fn wrap(
             _ => {}
         }
     }
+    let nodes = stage.prepared.authorities();
+    let (keyring, liars) = (nodes[seat].keyring(), accomplices.keys().chain([&seat]));
+    let identities = liars
+        .filter(|_| !lies.is_empty())
+        .map(|liar| lanternway_files::config::read_key(&nodes[*liar].identity_file()))
+        .collect::<Result<_, _>>()?;
     let (supervisor, seed) = (Supervisor::connect()?, stage.layout.seed);
     Ok(
         move |mut authority: Authority, context: &Context| -> Box<dyn Node> {
@@ -101,6 +107,9 @@ pub fn wrap(
                         network,
                         signer,
                         accomplices: accomplices.into_values().collect(),
+                        identities,
+                        // A key that is there already is this one: both follow from the serial.
+                        install_key: Box::new(move |signer| drop(keyring.add_signer(signer))),
                         seed,
                         plan: Box::new(plan),
                     },

@@ -1,4 +1,4 @@
-//! Both liars report the same error: just past the tolerance, a period, or as far as a clock goes.
+//! Both liars report the same error: on either side of each tolerance, a period, or as far as a clock goes.
 //! A clock that is behind tempts a restarted peer into a round again; one that is ahead tempts it
 //! to sit out.
 
@@ -10,6 +10,8 @@ use rand::Rng as _;
 use super::Behaviour;
 use crate::cabal::{Cabal, Letter};
 
+const TICK: Duration = Duration::from_millis(1);
+
 pub(super) struct FalseClock;
 
 impl Behaviour for FalseClock {
@@ -17,7 +19,10 @@ impl Behaviour for FalseClock {
         if let Message::Pong { clock, .. } = &mut letter.message {
             let (schedule, mut agreed) = (cabal.schedule(), cabal.agreed("clock"));
             let errors = [
-                schedule.skew() * 2,
+                schedule.skew() - TICK,
+                schedule.skew() + TICK,
+                schedule.skew() * 2 - TICK,
+                schedule.skew() * 2 + TICK,
                 schedule.length,
                 Duration::from_millis(u64::MAX),
             ];

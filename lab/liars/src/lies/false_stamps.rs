@@ -42,9 +42,10 @@ impl Behaviour for FalseStamps {
 
     fn send(&mut self, cabal: &mut Cabal, mut letter: Letter) -> Option<Letter> {
         if let Message::Stamp { selection, stamp } = &mut letter.message {
-            let from = match cabal.agreed("stamp").random_range(0..3) {
+            let from = match cabal.agreed("stamp").random_range(0..4) {
                 0 => Period(1),
                 1 => stamp.from.next(),
+                2 => stamp.from.previous(),
                 _ => Period(stamp.from.0 + 1000),
             };
             let statement = Stamp::statement(cabal.network(), *selection, from);

@@ -14,14 +14,17 @@ mod hidden_document;
 mod hoarded_uploads;
 mod invented_relays;
 mod last_moment;
+mod misdated_batches;
 mod oversized_vote;
 mod replay;
 mod selective;
+mod shifting_keys;
 mod signs_everything;
 mod silent;
 mod split_proposal;
 mod split_signatures;
 mod stale_certificates;
+mod stolen_key;
 mod straddled_handover;
 mod two_faced_vote;
 mod view_rush;
@@ -32,6 +35,8 @@ use lanternway_protocol::{Input, Message, UploadError};
 use serde::{Deserialize, Serialize};
 
 use crate::cabal::{Cabal, Letter};
+use misdated_batches::MisdatedBatches;
+pub(crate) use misdated_batches::Withheld;
 
 /// One way to misbehave. Lies about content come first, lies about delivery last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -82,6 +87,14 @@ pub enum Lie {
     FalseClock,
     /// Releases the old committee at once, and goes on acting in it.
     StraddledHandover,
+    /// Gives four authorities a certificate dated ahead, and revokes the key with which it accepted.
+    RevokedAcceptance,
+    /// Dates batches, and hands out their certificates, on both sides of every limit.
+    EdgeBatches,
+    /// Revokes its key, while a thief who has that key announces a vote in its place.
+    StolenKey,
+    /// Rotates and revokes at any instant, and signs for each peer with another of its keys.
+    ShiftingKeys,
     /// Floods the peer links with junk, fetches, batches and claims for endless views and periods.
     Flood,
     /// Completes a document in secret, and shows it to some peers in the next round.
@@ -96,7 +109,7 @@ pub enum Lie {
 
 impl Lie {
     /// Every lie.
-    pub const ALL: [Self; 26] = [
+    pub const ALL: [Self; 30] = [
         Self::FalseOpinions,
         Self::InventedRelays,
         Self::FalseSupport,
@@ -118,6 +131,10 @@ impl Lie {
         Self::FalseCatchUp,
         Self::FalseClock,
         Self::StraddledHandover,
+        Self::RevokedAcceptance,
+        Self::EdgeBatches,
+        Self::StolenKey,
+        Self::ShiftingKeys,
         Self::Flood,
         Self::HiddenDocument,
         Self::Selective,
@@ -148,6 +165,10 @@ impl Lie {
             Self::FalseCatchUp => Box::new(false_catch_up::FalseCatchUp),
             Self::FalseClock => Box::new(false_clock::FalseClock),
             Self::StraddledHandover => Box::new(straddled_handover::StraddledHandover),
+            Self::RevokedAcceptance => Box::new(MisdatedBatches::RevokedAcceptance),
+            Self::EdgeBatches => Box::new(MisdatedBatches::Edges),
+            Self::StolenKey => Box::new(stolen_key::StolenKey::default()),
+            Self::ShiftingKeys => Box::new(shifting_keys::ShiftingKeys),
             Self::Flood => Box::new(flood::Flood),
             Self::HiddenDocument => Box::new(hidden_document::HiddenDocument),
             Self::Selective => Box::new(selective::Selective),
