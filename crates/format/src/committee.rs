@@ -62,23 +62,32 @@ impl Committee {
     /// The committee that a hand-over makes of this one, if a quorum of this one approved it.
     pub fn after(&self, handover: &Handover, network: Digest) -> Result<Self, HandoverError> {
         let next = self.preview(handover)?;
-        let statement = handover.statement(network);
-        if !handover.approvals.is_sorted_by(|a, b| a.0 < b.0) {
+        self.check_approvals(&handover.statement(network), &handover.approvals)?;
+        Ok(next)
+    }
+
+    /// Checks that a quorum of the members' identity keys signed a statement.
+    pub(crate) fn check_approvals(
+        &self,
+        statement: &Statement,
+        approvals: &[(Seat, Signature)],
+    ) -> Result<(), HandoverError> {
+        if !approvals.is_sorted_by(|a, b| a.0 < b.0) {
             return Err(HandoverError::Order);
         }
-        for (seat, signature) in &handover.approvals {
+        for (seat, signature) in approvals {
             let member = self.member(*seat).ok_or(HandoverError::NoSuchSeat(*seat))?;
-            if !member.identity.verify(&statement, signature) {
+            if !member.identity.verify(statement, signature) {
                 return Err(HandoverError::BadApproval(member.name.clone()));
             }
         }
-        if handover.approvals.len() < self.quorum {
+        if approvals.len() < self.quorum {
             return Err(HandoverError::TooFewApprovals {
-                got: handover.approvals.len(),
+                got: approvals.len(),
                 quorum: self.quorum,
             });
         }
-        Ok(next)
+        Ok(())
     }
 
     /// Checks all of a hand-over but its approvals, as an operator does before approving it.
@@ -220,6 +229,15 @@ pub struct Handover {
 impl Handover {
     /// The most hand-overs in a network's life.
     pub const MAX_EPOCH: usize = 1000;
+
+    /// How many periods before its start a document may name a hand-over. Until one does, a later
+    /// approval can replace it.
+    pub const NOTICE_PERIODS: u64 = 2;
+
+    /// Whether the document of this period may name it as the next.
+    pub fn may_be_named_in(&self, period: Period) -> bool {
+        self.from.0.saturating_sub(period.0) <= Self::NOTICE_PERIODS
+    }
 
     /// Identifies the change, whoever approved it.
     pub fn digest(&self) -> Digest {

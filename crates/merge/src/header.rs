@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternway_format::{
-    Body, Digest, Handover, KeyRecord, Network, Period, RequiredVersion, Word,
+    Body, Digest, Handover, Network, NextHandover, Period, RequiredVersion, Word,
 };
 
 use crate::{Ballot, MERGE_VERSION, tally};
@@ -13,6 +13,8 @@ pub(crate) fn merge(network: &Network, period: Period, old: &Body, ballots: &[Ba
     let handover = ballots
         .iter()
         .find_map(|ballot| ballot.vote.handover.as_ref());
+    let named = old.next_handover.as_ref().filter(|_| handover.is_none());
+    let (keys, earlier_revocations) = crate::keys::merge(network, old, handover, ballots);
     let digests: Vec<Digest> = ballots.iter().map(|ballot| ballot.digest).collect();
     let needed = tally::majority_of_seats(network);
     Body {
@@ -28,7 +30,9 @@ pub(crate) fn merge(network: &Network, period: Period, old: &Body, ballots: &[Ba
         recommended_versions: versions(old, ballots, needed),
         required_version: required_version(old, ballots, needed),
         handovers: old.handovers.iter().chain(handover).cloned().collect(),
-        keys: keys(network, old, handover, ballots),
+        keys,
+        earlier_revocations,
+        next_handover: next_handover(period, named, ballots),
         ..Body::default()
     }
 }
@@ -84,43 +88,26 @@ fn versions(old: &Body, ballots: &[Ballot<'_>], needed: usize) -> BTreeSet<Word>
     named.into_iter().filter(recommended).cloned().collect()
 }
 
-fn keys(
-    network: &Network,
-    old: &Body,
-    handover: Option<&Handover>,
+/// The first document to name a hand-over binds its descendants: authorities release it on that word.
+/// It takes a majority, so that liars can't bring back one that the operators have replaced.
+fn next_handover(
+    period: Period,
+    named: Option<&NextHandover>,
     ballots: &[Ballot<'_>],
-) -> Vec<KeyRecord> {
-    let mut records: BTreeMap<_, _> = old
-        .keys
-        .iter()
-        .map(|record| (record.seat, *record))
-        .collect();
-    if let Some(Handover { seat, member, .. }) = handover {
-        let seated = old
-            .handovers
+) -> Option<NextHandover> {
+    let carried = || {
+        ballots
             .iter()
-            .rfind(|earlier| earlier.seat == *seat)
-            .map(|earlier| &earlier.member);
-        let leaver = seated.or(network.founders().member(*seat));
-        if leaver.is_none_or(|leaver| leaver.identity != member.identity) {
-            records.remove(seat);
-        }
-    }
-    for Ballot { seat, vote, .. } in ballots {
-        let certificate = vote.certificate;
-        let record = records.entry(*seat).or_insert(KeyRecord {
-            seat: *seat,
-            floor: 0,
-            floor_since: 0,
-            certificate,
-        });
-        if certificate.serial > record.certificate.serial {
-            record.certificate = certificate;
-        }
-        let floor = certificate.revokes_below.min(certificate.serial);
-        if floor > record.floor {
-            (record.floor, record.floor_since) = (floor, old.height + 1);
-        }
-    }
-    records.into_values().collect()
+            .filter_map(|ballot| ballot.vote.next_handover.as_ref())
+    };
+    let has_majority = |handover: &&Handover| {
+        let digest = handover.digest();
+        carried().filter(|other| other.digest() == digest).count() > ballots.len() / 2
+    };
+    named.cloned().or_else(|| {
+        Some(NextHandover {
+            named_in: period,
+            handover: carried().find(has_majority)?.clone(),
+        })
+    })
 }

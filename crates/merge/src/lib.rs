@@ -10,6 +10,7 @@ mod addresses;
 pub mod budget;
 mod entries;
 mod header;
+mod keys;
 mod position;
 mod quiet;
 mod tally;

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use lanternway_format::{
     Digest, Entry, Flags, Handover, KeyCertificate, MAX_ENTRIES, Profile, PublicKey,
-    RequiredVersion, Timestamp, Word,
+    RequiredVersion, Seat, Timestamp, Word,
     binary::{self, BinaryError},
 };
 use serde::{
@@ -26,6 +26,10 @@ pub struct Vote {
     pub certificate: KeyCertificate,
     /// The hand-over that takes effect with this document.
     pub handover: Option<Handover>,
+    /// The hand-over that this document should name as the next.
+    pub next_handover: Option<Handover>,
+    /// Certificates that revoke keys which the parent doesn't, in order of seat.
+    pub revocations: Vec<(Seat, KeyCertificate)>,
     /// The upload certificates that hold something the parent doesn't show, ascending.
     pub uploads: Vec<Digest>,
     /// On each of the parent's entries, in order.
@@ -110,6 +114,8 @@ struct Wire {
     /// With its time in seconds, so that every value has a spelling in a document.
     required_version: Option<(Word, u32)>,
     merge: MergeOffer,
+    next_handover: Option<Handover>,
+    revocations: Vec<(Seat, KeyCertificate)>,
     /// One compressed column each, over the listed entries and then the newcomers.
     known: Bytes,
     flipped: Bytes,
@@ -162,6 +168,8 @@ impl Vote {
         Self {
             certificate,
             handover: None,
+            next_handover: None,
+            revocations: Vec::new(),
             uploads: Vec::new(),
             listed: Vec::new(),
             newcomers: Vec::new(),
@@ -210,6 +218,8 @@ impl Vote {
         binary::seal(&Wire {
             certificate: self.certificate,
             handover: self.handover.clone(),
+            next_handover: self.next_handover.clone(),
+            revocations: self.revocations.clone(),
             uploads: self.uploads.clone(),
             newcomers: self
                 .newcomers
@@ -256,7 +266,8 @@ impl Vote {
         if wire.uploads.len().max(wire.newcomers.len()) > MAX_ENTRIES {
             return Err(VoteError::TooMany);
         }
-        if !wire.uploads.is_sorted_by(|a, b| a < b)
+        if !wire.revocations.is_sorted_by(|a, b| a.0 < b.0)
+            || !wire.uploads.is_sorted_by(|a, b| a < b)
             || !wire.newcomers.is_sorted_by(|a, b| a.0 < b.0)
         {
             return Err(VoteError::Order);
@@ -292,6 +303,8 @@ impl Vote {
         Ok(Self {
             certificate: wire.certificate,
             handover: wire.handover,
+            next_handover: wire.next_handover,
+            revocations: wire.revocations,
             uploads: wire.uploads,
             listed,
             newcomers: newcomers
@@ -355,7 +368,7 @@ pub enum VoteError {
         Settings::MAX_NAMES
     )]
     TooMany,
-    #[error("the vote's uploads or newcomers are repeated or out of order")]
+    #[error("the vote's uploads, newcomers or revocations are repeated or out of order")]
     Order,
     #[error("the vote's opinions don't match its parent's entries")]
     Column,

@@ -8,6 +8,8 @@ fn vote(params: usize, versions: usize) -> Vote {
     Vote {
         certificate: testing::signer(&testing::key("authority", 0), 1, 0).certificate,
         handover: None,
+        next_handover: None,
+        revocations: Vec::new(),
         uploads: Vec::new(),
         listed: Vec::new(),
         newcomers: Vec::new(),
@@ -32,6 +34,6 @@ fn a_vote_has_at_most_64_parameters_and_64_versions() {
 fn names_are_counted_as_they_come_and_not_once_sorted() {
     let (no_handover, empty) = (0_u8, 0_u8);
     let head = (vote(0, 0).certificate, no_handover, [empty; 2]);
-    let bytes = binary::seal(&(head, vec![("same", 1_u32); 65], [empty; 8]));
+    let bytes = binary::seal(&(head, vec![("same", 1_u32); 65], [empty; 10]));
     assert_eq!(Vote::decode(&bytes, &[]), Err(VoteError::TooMany));
 }

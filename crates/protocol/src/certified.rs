@@ -2,14 +2,16 @@
 
 use bytes::Bytes;
 use lanternway_format::{
-    BatchHeader, DescriptorError, Digest, EndorsementError, MAX_BATCH_DESCRIPTORS,
-    MAX_DESCRIPTOR_BYTES, Revoked, SignedDescriptor, Trust, binary,
+    BatchHeader, DescriptorError, Digest, EndorsementError, KeyCertificate, MAX_BATCH_DESCRIPTORS,
+    MAX_DESCRIPTOR_BYTES, Revoked, Seat, SignedDescriptor, Trust, binary,
 };
 use lanternway_merge::Upload;
 
 use crate::message::{Acceptance, Batch, Certificate};
 
 /// How many hand-overs a certificate outlives. Each adds at most one retired key to the liars'.
+/// Two are enough for its uploads: an epoch doesn't end before one of its documents is beyond being
+/// passed over.
 const EPOCHS_OF_LIFE: u32 = 2;
 
 /// Descriptors that a quorum accepted, with the proof.
@@ -29,6 +31,8 @@ pub struct Certified {
     pub descriptors: Vec<SignedDescriptor>,
     /// The sealed [`Certificate`].
     pub sealed: Bytes,
+    /// The keys that accepted it.
+    keys: Vec<(Seat, KeyCertificate)>,
 }
 
 impl Certified {
@@ -43,19 +47,14 @@ impl Certified {
         certificate: &Certificate,
         trust: &Trust,
     ) -> Result<Self, CertificateError> {
-        let BatchHeader {
-            epoch,
-            period,
-            height,
-            ..
-        } = certificate.batch.header;
+        let period = certificate.batch.header.period;
         let signed = certificate.acceptances.iter().map(|acceptance| {
             (
                 Acceptance::statement(trust.network(), period, self.batch, acceptance.mask),
                 &acceptance.endorsement,
             )
         });
-        trust.check_quorum(epoch, Revoked::ByHeight(height.saturating_sub(1)), signed)?;
+        trust.check_quorum(self.epoch, self.revocations(), signed)?;
         Ok(self)
     }
 
@@ -95,12 +94,30 @@ impl Certified {
             height: header.height,
             descriptors: bits(mask).map(parse).collect::<Result<_, _>>()?,
             sealed: binary::seal(certificate).into(),
+            keys: (certificate.acceptances.iter())
+                .map(|each| (each.endorsement.seat, each.endorsement.certificate))
+                .collect(),
         })
     }
 
     /// The certificate that it was made from.
     pub fn certificate(&self) -> Certificate {
         binary::open(&self.sealed).expect("sealed here")
+    }
+
+    /// Whether [`Self::check`] would now refuse it for a revoked key.
+    pub(crate) fn has_revoked_key(&self, trust: &Trust) -> bool {
+        self.keys.iter().any(|(seat, key)| {
+            let member =
+                (trust.committee_at(self.epoch)).and_then(|committee| committee.member(*seat));
+            member.is_some_and(|member| trust.is_revoked(&member.identity, key, self.revocations()))
+        })
+    }
+
+    /// Whoever stamped it must name it in every vote until it is listed. So a revocation that comes
+    /// after a stamp must not make the others refuse it, or no six votes could be merged again.
+    fn revocations(&self) -> Revoked {
+        Revoked::BeforeBatch(self.height)
     }
 
     /// Whether the committee of this epoch honours it.

@@ -157,6 +157,7 @@ pub(crate) fn open(
     if !follows || !is_own_key {
         return Err(EvidenceError::Envelope(seat));
     }
+    check_carried(&vote, signed, trust)?;
     if let Some(order) = &vote.settings.merge.order {
         let committee = trust
             .committee_at(epoch)
@@ -167,6 +168,25 @@ pub(crate) fn open(
         )?;
     }
     Ok(vote)
+}
+
+/// Checks the revocations and the next hand-over in a vote. The merge takes them on trust.
+fn check_carried(vote: &Vote, signed: &SignedVote, trust: &Trust) -> Result<(), EvidenceError> {
+    let (voter, claim) = (signed.signed.seat(), signed.signed.claim);
+    let committee =
+        (trust.committee_at(claim.epoch)).ok_or(EndorsementError::UnknownEpoch(claim.epoch))?;
+    for (seat, certificate) in &vote.revocations {
+        if !(committee.member(*seat)).is_some_and(|member| certificate.is_from(&member.identity)) {
+            return Err(EvidenceError::ForgedRevocation(voter));
+        }
+    }
+    if let Some(next) = &vote.next_handover {
+        if !next.may_be_named_in(claim.period) {
+            return Err(EvidenceError::EarlyHandover(voter));
+        }
+        committee.after(next, trust.network().id())?;
+    }
+    Ok(())
 }
 
 /// Merges opened votes of one round on their parent.
@@ -225,6 +245,10 @@ pub enum EvidenceError {
     Vote(#[from] VoteError),
     #[error(transparent)]
     Certificate(#[from] CertificateError),
+    #[error("the vote of seat {0} carries a revocation that its identity key didn't sign")]
+    ForgedRevocation(Seat),
+    #[error("the vote of seat {0} names a hand-over whose start is too far off")]
+    EarlyHandover(Seat),
     #[error("a vote's hand-over is not valid: {0}")]
     Handover(#[from] HandoverError),
 }

@@ -154,6 +154,8 @@ fn vote(test: &TestNetwork, listed: Vec<Opinion>) -> Vote {
     Vote {
         certificate: test.signers[0].certificate,
         handover: None,
+        next_handover: None,
+        revocations: Vec::new(),
         uploads: Vec::new(),
         listed,
         newcomers: Vec::new(),

@@ -57,6 +57,8 @@ fn unanimous(net: &TestNetwork, parent: &Document, flags: Flags) -> Evidence {
         let vote = Vote {
             certificate: signer.certificate,
             handover: None,
+            next_handover: None,
+            revocations: Vec::new(),
             uploads: Vec::new(),
             listed: vec![opinion; entries.len()],
             newcomers: Vec::new(),

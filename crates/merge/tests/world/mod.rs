@@ -47,6 +47,8 @@ impl World {
         Vote {
             certificate,
             handover: None,
+            next_handover: None,
+            revocations: Vec::new(),
             uploads: Vec::new(),
             listed,
             newcomers: Vec::new(),

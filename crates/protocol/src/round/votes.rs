@@ -96,6 +96,8 @@ impl Round {
                 .get(parent_epoch)
                 .filter(|next| next.epoch == self.epoch())
                 .cloned(),
+            next_handover: None,
+            revocations: Vec::new(),
             uploads: uploads.into_iter().collect(),
             listed,
             newcomers: newcomers.collect(),

@@ -196,8 +196,12 @@ impl Holdings {
     }
 }
 
+/// Our vote must name nothing that another authority on the same parent would refuse. A later
+/// revocation spares what we hold, but we may move to a rival chain that had an earlier one.
 fn is_alive(cx: &Context, certified: &Certified) -> bool {
-    !is_expired(certified.height, cx.height()) && certified.is_honoured_in(cx.committee.epoch())
+    !is_expired(certified.height, cx.height())
+        && certified.is_honoured_in(cx.committee.epoch())
+        && !certified.has_revoked_key(&cx.trust)
 }
 
 fn forget(cx: &mut Context, id: &Digest) {

@@ -1,0 +1,68 @@
+//! Merges what a document says of the authorities' signing keys.
+
+use std::collections::BTreeMap;
+
+use lanternway_format::{Body, Handover, KeyRecord, MAX_BATCH_LEAD, Network, Revocation};
+
+use crate::{Ballot, is_expired};
+
+/// The `key` lines, and the earlier revocations that still matter.
+pub(crate) fn merge(
+    network: &Network,
+    old: &Body,
+    handover: Option<&Handover>,
+    ballots: &[Ballot<'_>],
+) -> (Vec<KeyRecord>, Vec<Revocation>) {
+    let height = old.height + 1;
+    let vacated = handover.filter(|handover| changes_identity(network, old, handover));
+    let stays = |seat| vacated.is_none_or(|handover| handover.seat != seat);
+    let kept = old.keys.iter().filter(|record| stays(record.seat));
+    let mut records: BTreeMap<_, _> = kept.map(|record| (record.seat, *record)).collect();
+
+    let own = ballots
+        .iter()
+        .map(|ballot| (ballot.seat, ballot.vote.certificate));
+    // A revocation is signed by the identity key, so it counts whoever carries it. A thief can keep
+    // the owner's vote out of the merge, but not four honest votes.
+    let carried = ballots.iter().flat_map(|ballot| &ballot.vote.revocations);
+    for (seat, certificate) in own.chain(carried.copied()) {
+        let record = records.entry(seat).or_insert(KeyRecord {
+            seat,
+            floor: 0,
+            floor_since: 0,
+            certificate,
+        });
+        if certificate.serial > record.certificate.serial {
+            record.certificate = certificate;
+        }
+        if certificate.revokes() > record.floor {
+            (record.floor, record.floor_since) = (certificate.revokes(), height);
+        }
+    }
+
+    // A key counts for batches from the time of the first revocation that covers it. So a revocation
+    // is kept until every batch that the next one spares has expired, or that one would revive keys.
+    let latest = records.values().filter_map(KeyRecord::revocation);
+    let mut all: Vec<_> = old
+        .revocations()
+        .filter(|each| stays(each.seat))
+        .chain(latest)
+        .collect();
+    all.sort_unstable();
+    all.dedup();
+    let matters = |pair: &&[Revocation]| {
+        pair[0].seat == pair[1].seat
+            && !is_expired(pair[1].since.saturating_add(MAX_BATCH_LEAD), height)
+    };
+    let earlier = all.windows(2).filter(matters).map(|pair| pair[0]).collect();
+    (records.into_values().collect(), earlier)
+}
+
+/// Whether the seat goes to another authority, and not just to another address.
+fn changes_identity(network: &Network, old: &Body, handover: &Handover) -> bool {
+    let earlier = (old.handovers.iter()).rfind(|earlier| earlier.seat == handover.seat);
+    let leaver = earlier
+        .map(|earlier| &earlier.member)
+        .or(network.founders().member(handover.seat));
+    leaver.is_none_or(|leaver| leaver.identity != handover.member.identity)
+}
