@@ -3,13 +3,14 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::Read;
+use std::io::{Read, Write as _};
 use std::path::{Path, PathBuf};
 
 use bytes::{Buf, BufMut, Bytes};
 use lanternway_files::checked;
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{Digest, Period, limits::MAX_DELTA_BYTES};
+use rustix::fs::{Mode, OFlags};
 
 use super::ArchiveError;
 
@@ -94,6 +95,14 @@ impl Disk {
             return Err(self.damaged(period, "its checksum is wrong"));
         }
         Ok(snapshot)
+    }
+
+    /// A file with no name, gone once closed. The kernel sends from it faster than from a file in
+    /// memory, whose pages it must look up one by one.
+    pub(super) fn unnamed_copy(&self, bytes: &[u8]) -> Option<File> {
+        let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
+        let mut file = File::from(rustix::fs::open(&self.folder, flags, Mode::RUSR).ok()?);
+        file.write_all(bytes).ok().map(|()| file)
     }
 
     pub(super) fn remove(&self, period: Period) {

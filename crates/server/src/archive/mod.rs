@@ -334,7 +334,7 @@ impl Archive {
         let whole = Bytes::from(lanternway_codec::encode(None, &document));
         let lean = lanternway_codec::lean_part(&whole).ok();
         let finished = lean.map(|lean| Finished::new(target, Bytes::copy_from_slice(lean)));
-        self.shared.index().replies.finish(snapshot, finished);
+        self.shared.finish(snapshot, finished);
         whole
     }
 

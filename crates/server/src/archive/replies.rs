@@ -2,14 +2,12 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
-use std::io::Write;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use http::HeaderValue;
 use lanternway_format::{Digest, Period};
 use lanternway_net::seal::Outline;
-use rustix::fs::{MemfdFlags, memfd_create};
 use tokio::sync::watch;
 
 /// Names a reply's body.
@@ -36,7 +34,7 @@ pub(crate) struct Finished {
     pub(crate) bytes: Bytes,
     pub(crate) etag: HeaderValue,
     pub(crate) period: HeaderValue,
-    file: OnceLock<Option<File>>,
+    file: OnceLock<File>,
     outline: OnceLock<Outline>,
 }
 
@@ -75,15 +73,15 @@ impl Finished {
             .get_or_init(|| Outline::of(period.0, &self.bytes))
     }
 
-    /// If `part` is a slice of the body: a file in memory with the same bytes, and where it is in it.
-    /// The kernel sends from a file without copying.
+    /// Keeps a file with the same bytes, from which the kernel can send without copying.
+    pub(super) fn keep_copy(&self, file: File) {
+        self.file.get_or_init(|| file);
+    }
+
+    /// If `part` is a slice of the body, and there is such a file: it, and where `part` is in it.
     pub(crate) fn locate(&self, part: &[u8]) -> Option<(&File, u64)> {
         let offset = self.bytes.element_offset(part.first()?)?;
-        let copy = || {
-            let mut file = File::from(memfd_create("reply", MemfdFlags::CLOEXEC).ok()?);
-            file.write_all(&self.bytes).ok().map(|()| file)
-        };
-        Some((self.file.get_or_init(copy).as_ref()?, offset as u64))
+        Some((self.file.get()?, offset as u64))
     }
 }
 

@@ -96,7 +96,19 @@ impl Shared {
             })
         };
         let finished = bytes().map(|bytes| Finished::new(item.target, bytes));
-        self.index().replies.finish(item, finished);
+        self.finish(item, finished);
+    }
+
+    pub(super) fn finish(&self, item: Item, finished: Option<Arc<Finished>>) {
+        self.index().replies.finish(item, finished.clone());
+        // Only a cache sends enough snapshots for the copy to pay.
+        if item.form == Form::Snapshot
+            && self.index().builds_ahead
+            && let Some(finished) = finished
+            && let Some(file) = self.disk.unnamed_copy(&finished.bytes)
+        {
+            finished.keep_copy(file);
+        }
     }
 
     /// As [`read`](Self::read), in a fraction of the time.

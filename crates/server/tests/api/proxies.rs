@@ -165,6 +165,7 @@ async fn varnish_keeps_only_what_it_may() {
 #[tokio::test]
 #[ignore = "needs Squid"]
 async fn squid_keeps_only_what_it_may() {
+    let name = format!("lanternway{}", std::process::id());
     check(|folder, proxy, server| {
         let configuration = format!(
             "http_port {proxy} accel no-vhost defaultsite={server}
@@ -183,9 +184,13 @@ async fn squid_keeps_only_what_it_may() {
         );
         fs::write(folder.join("squid.conf"), configuration).unwrap();
         let mut squid = Command::new("squid");
-        squid.args(["-N", "-n", &format!("test{}", proxy.port()), "-f"]);
+        squid.args(["-N", "-n", &name, "-f"]);
         squid.arg(folder.join("squid.conf"));
         squid
     })
     .await;
+    // Killed, it leaves its shared memory behind.
+    for part in ["metadata", "queues", "readers"] {
+        let _maybe_absent = fs::remove_file(format!("/dev/shm/{name}-cf__{part}.shm"));
+    }
 }
