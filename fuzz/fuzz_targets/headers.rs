@@ -3,7 +3,8 @@
 #![no_main]
 
 use http::{HeaderMap, HeaderValue, header::CONTENT_RANGE};
-use lanternway_format::{Digest, PublicKey, probe};
+use lanternway_format::{Digest, PublicKey};
+use lanternway_net::probe;
 use lanternway_net::{Endpoint, wire};
 
 fn run(input: &[u8]) {

@@ -12,8 +12,9 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
-use lanternway_format::{Network, PublicKey, probe};
+use lanternway_format::{Network, PublicKey};
 use lanternway_net::accept::{self, Room, Waiting};
+use lanternway_net::probe;
 use tokio::net::TcpListener;
 
 use crate::Identity;
@@ -79,7 +80,7 @@ fn reply<K: Identity>(
     let path = request.uri().path();
     let prober = request
         .headers()
-        .get(probe::PROBER_HEADER)
+        .get(lanternway_net::wire::PROBER)
         .and_then(|name| name.to_str().ok());
     let signature = probe::parse_path(path)
         .and_then(|(identity, _)| lookup(&identity, prober))

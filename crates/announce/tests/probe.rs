@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use lanternway_format::testing::{self, TestNetwork};
-use lanternway_format::{Digest, Signature, Timestamp, probe};
+use lanternway_format::{Digest, Signature, Timestamp};
 use lanternway_net::Tcp;
 use lanternway_net::http::{self, StatusCode};
+use lanternway_net::probe;
 use tokio::net::TcpListener;
 
 #[tokio::test]

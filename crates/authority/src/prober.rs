@@ -14,8 +14,8 @@ use std::{
 use lanternway_format::{
     Body, Digest, Network, Profile, PublicKey, Role, Signature, Standing,
     admission::{self, params::Rules},
-    probe,
 };
+use lanternway_net::probe;
 use lanternway_net::{
     Tcp,
     http::{self, HeaderValue, HttpError, StatusCode},

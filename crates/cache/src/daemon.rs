@@ -12,8 +12,8 @@ use lanternway_announce::{AddressError, Addresses, Agent, Description, describe,
 use lanternway_files::config::{FileError, read_or_create_key};
 use lanternway_files::keyring::{Keyring, create_private_dir};
 use lanternway_format::{Network, Role, SecretKey, Timestamp};
-use lanternway_net::Endpoint;
 use lanternway_net::seal::SealingKey;
+use lanternway_net::{Endpoint, wire};
 
 use crate::Config;
 use lanternway_server::Follower;
@@ -151,8 +151,8 @@ impl Routes {
     fn reply(&self, request: &Request<Bytes>) -> Response<Bytes> {
         match request.uri().path() {
             "/" => self.front_page(),
-            "/health" => self.health(),
-            "/metrics" => {
+            wire::HEALTH_PATH => self.health(),
+            wire::METRICS_PATH => {
                 let mut reply = Response::new(self.metrics.render().into());
                 reply.headers_mut().insert(
                     CONTENT_TYPE,

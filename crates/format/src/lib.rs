@@ -24,7 +24,6 @@ mod lean;
 pub mod limits;
 mod merge_order;
 mod network;
-pub mod probe;
 mod receipt;
 mod revocation;
 mod signed;

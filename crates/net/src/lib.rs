@@ -11,6 +11,7 @@ mod backoff;
 pub mod datagram;
 mod endpoint;
 pub mod http;
+pub mod probe;
 pub mod seal;
 mod socks;
 mod transport;

@@ -28,6 +28,8 @@ pub const SEALED_PATH: &str = "/v1/sealed";
 pub const OUTLINE_PATH: &str = "/v1/outline";
 /// Where a relay posts its descriptor.
 pub const UPLOAD_PATH: &str = "/v1/upload";
+/// Followed by an identity and a nonce: a [probe](crate::probe).
+pub const PROBE_PREFIX: &str = "/v1/probe/";
 /// Whether a server can serve clients: 200 or 503, and a line of text.
 pub const HEALTH_PATH: &str = "/health";
 /// A server's metrics, for Prometheus.
@@ -52,7 +54,7 @@ pub const WAIT: HeaderName = HeaderName::from_static("lanternway-wait");
 /// On a 409 to an upload, the revision that the next descriptor must exceed.
 pub const REVISION: HeaderName = HeaderName::from_static("lanternway-revision");
 /// On a probe, the name of the authority that sends it.
-pub const PROBER: HeaderName = HeaderName::from_static(lanternway_format::probe::PROBER_HEADER);
+pub const PROBER: HeaderName = HeaderName::from_static("lanternway-prober");
 
 /// The most addresses that are read from one [`CACHES`] header.
 pub const MAX_HINTS: usize = 16;

@@ -4,7 +4,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use lanternway_format::testing::TestNetwork;
-use lanternway_format::{Digest, Network, Signature, Timestamp, probe};
+use lanternway_format::{Digest, Network, Signature, Timestamp};
+use lanternway_net::probe;
 use lanternway_net::{Tcp, http};
 use lanternway_testnet::Ports;
 use lanternway_testnet::swarm::{Addressing, Population, Relay, Responder, Swarm};
@@ -18,7 +19,7 @@ async fn answers(network: &Network, relay: &Relay, prober: &str) -> bool {
     let mut request = http::get(&probe::path(&relay.profile.identity, &nonce));
     request
         .headers_mut()
-        .insert(probe::PROBER_HEADER, prober.parse().unwrap());
+        .insert(lanternway_net::wire::PROBER, prober.parse().unwrap());
     let reply = http::exchange(
         &Tcp,
         &address.into(),

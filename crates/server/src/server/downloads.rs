@@ -158,10 +158,21 @@ impl Downloads {
         }
     }
 
-    /// What a client that holds `held` is sent.
+    /// What a client that holds `held` is sent. Never an expired document, which it would refuse.
     pub(super) fn update(&self, held: Period, now: Timestamp) -> Option<Item> {
-        let current = self.archive.schedule().period_at(now);
-        self.archive.update(held, current)
+        let schedule = self.archive.schedule();
+        let current = schedule.period_at(now);
+        let item = self.archive.update(held, current)?;
+        if now <= schedule.usable_until(item.target) {
+            return Some(item);
+        }
+        // After a long outage, the first new document is published ahead of its period.
+        self.archive.update(
+            held,
+            self.archive
+                .newest_period()
+                .filter(|newest| *newest > current)?,
+        )
     }
 
     /// The outline of a snapshot, with a fresh draw of hints.

@@ -4,12 +4,14 @@ use bytes::Bytes;
 use http::{Method, Response, StatusCode};
 use lanternway_format::{Document, Role};
 use lanternway_net::http::get;
+use lanternway_net::seal::AnswerKind;
 use lanternway_net::wire;
 use lanternway_server::Limits;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
+use crate::sealed::over_a_stream;
 use crate::support::*;
 
 fn host(capacity_kb_s: u32) -> (Host, Vec<Document>) {
@@ -138,8 +140,12 @@ async fn an_expired_document_is_not_the_one_in_use() {
         let test = network_at(current, |_| {});
         let host = Host::open(&test, &chain(&test, 1..=2, relays(3)), Limits::default());
         let status = async |path| fetch(host.address, path).await.status();
-        let text = if is_usable { 200 } else { 404 };
+        let (text, update) = if is_usable { (200, 200) } else { (404, 204) };
         assert_eq!(status("/v1/document").await, text);
+        assert_eq!(status("/v1/update/0").await, update);
+        assert_eq!(status("/v1/update/1").await, update);
+        let (kind, _) = over_a_stream(host.address, 1).await;
+        assert_eq!(kind == AnswerKind::Unchanged { newest: 2 }, !is_usable);
         // Authorities rebuild on it, and anyone may audit it.
         assert_eq!(status("/v1/next/0").await, 200);
         assert_eq!(status("/v1/document/2").await, 200);
