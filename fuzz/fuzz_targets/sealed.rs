@@ -64,10 +64,8 @@ fn read_lie(answer: &[u8], body: &[u8]) {
     let (reply, mut reader) = (OPENED.reply(&answer, body), QUESTION.reader());
     let is_whole = reader.push(&reply).is_ok() && reader.is_complete();
     if is_whole {
-        assert_eq!(
-            (reader.answer(), &reader.take_body()[..]),
-            (Some(&answer), body)
-        );
+        assert_eq!(reader.answer(), Some(&answer));
+        assert_eq!(reader.take_body(), body);
         if let AnswerKind::Outline(outline) = &answer.kind {
             use_outline(outline);
         }
