@@ -26,6 +26,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use http::{HeaderValue, Response, StatusCode, Uri, header};
 use lanternway_format::{Digest, Period, Timestamp, binary};
+use lanternway_net::wire::{
+    ASSESSMENT_PREFIX, EVIDENCE_PREFIX, HEALTH_PATH, METRICS_PATH, PROOF_PREFIX, STATUS_PATH,
+    STYLE_PATH,
+};
 use lanternway_server::{Archive, Metrics, text_reply};
 use serde::Serialize;
 use tokio::runtime::Handle;
@@ -42,19 +46,9 @@ pub use participation::{Reboot, SittingOut};
 pub use search::{Match, search};
 pub use status::*;
 
-/// An authority's [`Status`], as JSON.
-pub const STATUS_PATH: &str = "/v1/status";
-/// Followed by a period: the sealed [`Evidence`](lanternway_protocol::Evidence) for its document.
-pub const EVIDENCE_PREFIX: &str = "/v1/evidence/";
-/// Followed by a [`Proof`]'s id: the sealed [`Equivocation`](lanternway_protocol::Equivocation).
-pub const PROOF_PREFIX: &str = "/v1/proof/";
-/// Followed by a relay's identity: this authority's [`Assessment`], as JSON.
-pub const ASSESSMENT_PREFIX: &str = "/v1/relay/";
-
 /// The most evidence that is kept, in all, and so the most for one period.
 pub const MAX_EVIDENCE_BYTES: usize = 256 << 20;
 
-const STYLE_PATH: &str = "/style.css";
 const BINARY: &str = "application/octet-stream";
 const POLICY: &str = "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'; \
                       base-uri 'none'; frame-ancestors 'none'";
@@ -84,10 +78,10 @@ impl Monitor {
     pub async fn reply(self: &Arc<Self>, uri: &Uri) -> Option<Response<Bytes>> {
         let path = uri.path();
         let route = match path {
-            "/health" => return Some(self.health()),
+            HEALTH_PATH => return Some(self.health()),
             STYLE_PATH => Route::Style,
             "/" => Route::Page(page::query(uri)),
-            "/metrics" => Route::Metrics,
+            METRICS_PATH => Route::Metrics,
             STATUS_PATH => Route::Status,
             _ => match path.split_at(path.match_indices('/').nth(2)?.0 + 1) {
                 (EVIDENCE_PREFIX, period) => Route::Evidence(Period(period.parse().ok()?)),

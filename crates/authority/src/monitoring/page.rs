@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use http::Uri;
 use lanternway_format::Timestamp;
+use lanternway_net::wire::{DOCUMENT_PATH, METRICS_PATH};
 use lanternway_protocol::Step;
 use maud::{DOCTYPE, Markup, html};
 
@@ -69,8 +70,8 @@ pub fn render(status: &Status, query: &str, results: Option<Markup>, refresh: Du
                 }
                 footer {
                     "This is one authority's own account. "
-                    a href=(STATUS_PATH) { "JSON" } " · " a href="/metrics" { "Metrics" } " · "
-                    a href="/v1/document" { "The list" }
+                    a href=(STATUS_PATH) { "JSON" } " · " a href=(METRICS_PATH) { "Metrics" } " · "
+                    a href=(DOCUMENT_PATH) { "The list" }
                 }
             }
         }

@@ -4,11 +4,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand};
-use lanternway_authority::monitoring::PROOF_PREFIX;
 use lanternway_files::config;
 use lanternway_format::{
     Digest, Document, MAX_DESCRIPTOR_BYTES, Period, Receipt, SignedDescriptor, Trust, Word, binary,
 };
+use lanternway_net::wire::PROOF_PREFIX;
 use lanternway_protocol::Equivocation;
 use serde::Serialize;
 use serde_json::json;

@@ -15,15 +15,14 @@ use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use clap::Args;
 use futures_util::future::join_all;
-use lanternway_authority::monitoring::{
-    EVIDENCE_PREFIX, MAX_EVIDENCE_BYTES, STATUS_PATH, Status, newest_period,
-};
+use lanternway_authority::monitoring::{MAX_EVIDENCE_BYTES, Status, newest_period};
 use lanternway_files::config;
 use lanternway_format::{
     Committee, Document, MAX_DOCUMENT_BYTES, Network, Period, Trust, UnverifiedDocument,
     UnverifiedLean,
 };
 use lanternway_net::wire::{BEFORE_PREFIX, NOW_QUERY};
+use lanternway_net::wire::{EVIDENCE_PREFIX, STATUS_PATH};
 use lanternway_net::{
     Endpoint, Tcp,
     http::{self, StatusCode},

@@ -5,11 +5,10 @@ mod text;
 use anyhow::{Context, bail};
 use clap::Args;
 use futures_util::future::join_all;
-use lanternway_authority::monitoring::{
-    ASSESSMENT_PREFIX, Assessment, Explanation, Merged, search,
-};
+use lanternway_authority::monitoring::{Assessment, Explanation, Merged, search};
 use lanternway_format::{Fingerprint, Member, PublicKey, Word};
 use lanternway_net::Endpoint;
+use lanternway_net::wire::ASSESSMENT_PREFIX;
 use serde::Serialize;
 
 use super::{
