@@ -11,7 +11,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     tokio::spawn(client.clone().follow());
 
     loop {
-        let path = directory.path(443, &mut rand::rng())?;
+        let path = directory.path(443)?;
         let hops = [path.guard, path.middle, path.exit].map(|relay| relay.id);
         println!("period {}: {hops:?}", directory.period());
         directory = client.directory_after(Some(directory.period())).await;

@@ -50,7 +50,7 @@ impl Client {
         let servers = self.held().memory.directory_guards.servers(
             &caches,
             document.period(),
-            &mut rand::rng(),
+            &mut crate::random::rng(),
         );
         let mut faults = Vec::new();
         for server in servers {

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use lanternway_files::config::FileError;
 use lanternway_format::{LeanDocument, Network, Timestamp, Trust};
 
-use crate::Client;
 use crate::clock::Clock;
 use crate::download::Policy;
 use crate::store::Store;
+use crate::{Client, Progress};
 use lanternway_net::{Endpoint, Tcp, Transport};
 
 /// The choices for a [`Client`]. By default it connects directly and keeps its state in memory.
@@ -28,6 +28,7 @@ pub(crate) struct Settings {
     pub store: Option<Store>,
     pub only: Option<Endpoint>,
     pub first: Option<Endpoint>,
+    pub on_progress: Box<dyn Fn(Progress) + Send + Sync>,
 }
 
 impl Builder {
@@ -40,6 +41,7 @@ impl Builder {
             store: None,
             only: None,
             first: None,
+            on_progress: Box::new(drop),
         };
         Self {
             settings,
@@ -77,6 +79,12 @@ impl Builder {
     /// Makes this cache the first directory guard, whether or not the list names it.
     pub fn first_choice(mut self, cache: Endpoint) -> Self {
         self.settings.first = Some(cache);
+        self
+    }
+
+    /// Calls `observe` as the bytes of a long download come, as in a cold start. It must not block.
+    pub fn on_progress(mut self, observe: impl Fn(Progress) + Send + Sync + 'static) -> Self {
+        self.settings.on_progress = Box::new(observe);
         self
     }
 

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use lanternway_files::config::FileError;
 use lanternway_format::{LeanDocument, Network, Period, Schedule, Timestamp, Trust};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use crate::builder::{Builder, Settings};
 use crate::download::Caches;
@@ -21,6 +21,7 @@ pub(crate) struct Shared {
     /// Its lock also keeps downloads from overlapping.
     pub saved: tokio::sync::Mutex<Saved>,
     pub gained: Notify,
+    pub dormant: watch::Sender<bool>,
 }
 
 /// What is on disk.
@@ -83,6 +84,7 @@ impl Client {
             held,
             saved,
             gained: Notify::new(),
+            dormant: watch::Sender::new(false),
         }));
         stored
             .into_iter()
@@ -118,7 +120,7 @@ impl Client {
                 let directory = self.directory_of(&document, &held);
                 held.memory
                     .path_guards
-                    .replenish(&directory, &mut rand::rng());
+                    .replenish(&directory, &mut crate::random::rng());
             }
             held.next = Some(document);
             self.0.gained.notify_waiters();

@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use lanternway_format::{
     Advice, AgeError, Fingerprint, LeanDocument, LeanEntry, Network, Period, Position,
-    PositionWeights, PublicKey,
+    PositionWeights,
 };
-use rand::Rng;
+use rand::RngExt;
 use rand::seq::IndexedRandom;
 
 use crate::clock::Clock;
@@ -102,9 +102,9 @@ impl Directory {
             .filter(|relay| relay.is_usable()))
     }
 
-    /// The relay with this identity, if paths may use it.
-    pub fn relay(&self, identity: &PublicKey) -> Result<Option<&LeanEntry>, AgeError> {
-        Ok(self.relays()?.find(|relay| relay.id == identity.id()))
+    /// The relay with this id, if paths may use it. An identity key's is `key.id()`.
+    pub fn relay(&self, id: Fingerprint) -> Result<Option<&LeanEntry>, AgeError> {
+        Ok(self.relays()?.find(|relay| relay.id == id))
     }
 
     /// The client's guards that this list lets it use, the preferred one first.
@@ -114,8 +114,8 @@ impl Directory {
     }
 
     /// A path to this destination port, from the client's first usable guard.
-    pub fn path(&self, port: u16, rng: &mut impl Rng) -> Result<Path<'_>, ChoiceError> {
-        self.path_avoiding(&[], port, rng)
+    pub fn path(&self, port: u16) -> Result<Path<'_>, ChoiceError> {
+        self.path_avoiding(&[], port)
     }
 
     /// The same, from the first guard that isn't among the `unreachable`.
@@ -123,7 +123,6 @@ impl Directory {
         &self,
         unreachable: &[Fingerprint],
         port: u16,
-        rng: &mut impl Rng,
     ) -> Result<Path<'_>, ChoiceError> {
         let mut error = ChoiceError::NoGuard;
         // A later guard is used only if the rest of the path can't be kept apart from this one.
@@ -131,7 +130,7 @@ impl Directory {
             .guards()?
             .filter(|guard| !unreachable.contains(&guard.id))
         {
-            match self.path_from(guard, port, rng) {
+            match self.path_from(guard, port) {
                 Ok(path) => return Ok(path),
                 Err(cause) => error = cause,
             }
@@ -144,11 +143,10 @@ impl Directory {
         &'a self,
         guard: &'a LeanEntry,
         port: u16,
-        rng: &mut impl Rng,
     ) -> Result<Path<'a>, ChoiceError> {
         // The exit is scarcer than the middle, so it is chosen first.
-        let exit = self.choose(Hop::Exit { port }, &[guard], rng)?;
-        let middle = self.choose(Hop::Middle, &[guard, exit], rng)?;
+        let exit = self.choose(Hop::Exit { port }, &[guard])?;
+        let middle = self.choose(Hop::Middle, &[guard, exit])?;
         Ok(Path {
             guard,
             middle,
@@ -160,21 +158,16 @@ impl Directory {
     ///
     /// It shares no family key, IPv4 /16 or IPv6 /32 with any relay of `apart_from`. A test
     /// network, which may have only one subnet, has no rule on subnets.
-    pub fn choose(
-        &self,
-        hop: Hop,
-        apart_from: &[&LeanEntry],
-        rng: &mut impl Rng,
-    ) -> Result<&LeanEntry, ChoiceError> {
+    pub fn choose(&self, hop: Hop, apart_from: &[&LeanEntry]) -> Result<&LeanEntry, ChoiceError> {
         self.document()?;
-        self.choose_at_any_age(hop, apart_from, rng)
+        self.choose_at_any_age(hop, apart_from, &mut crate::random::rng())
     }
 
     pub(crate) fn choose_at_any_age(
         &self,
         hop: Hop,
         apart_from: &[&LeanEntry],
-        rng: &mut impl Rng,
+        rng: &mut impl RngExt,
     ) -> Result<&LeanEntry, ChoiceError> {
         let apart = |relay: &&LeanEntry| {
             apart_from

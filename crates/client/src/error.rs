@@ -4,7 +4,6 @@ use std::fmt;
 use std::io::ErrorKind;
 
 use lanternway_codec::DecodeError;
-use lanternway_files::config::FileError;
 use lanternway_format::{AgeError, Timestamp, VerifyError};
 
 use crate::WrongClock;
@@ -32,9 +31,6 @@ pub enum RefreshError {
     /// It ended without a usable list.
     #[error(transparent)]
     NoList(Box<NoList>),
-    /// The state folder can't be written. What was fetched is still held in memory.
-    #[error("can't save the document: {0}")]
-    State(#[from] FileError),
 }
 
 /// A refresh that ended without a usable list, and all that is known of the cause.

@@ -43,6 +43,34 @@ impl Client {
         self,
         mut observe: impl FnMut(Result<Refresh, RefreshError>),
     ) -> Infallible {
+        let mut dormant = self.0.dormant.subscribe();
+        loop {
+            let _ = dormant.wait_for(|dormant| !dormant).await;
+            tokio::select! {
+                biased;
+                _ = dormant.wait_for(|dormant| *dormant) => {}
+                never = self.follow_while_awake(&mut observe) => match never {},
+            }
+            // An app that goes dormant is often ended next.
+            self.tidy_or_log().await;
+        }
+    }
+
+    /// Stops [`follow`](Self::follow) from using the network, a download under way included, or
+    /// lets it catch up. The list that is held stays in use for as long as it may.
+    pub fn set_dormant(&self, dormant: bool) {
+        self.0.dormant.send_replace(dormant);
+    }
+
+    /// See [`set_dormant`](Self::set_dormant).
+    pub fn is_dormant(&self) -> bool {
+        *self.0.dormant.borrow()
+    }
+
+    async fn follow_while_awake(
+        &self,
+        observe: &mut impl FnMut(Result<Refresh, RefreshError>),
+    ) -> Infallible {
         let schedule = *self.schedule();
         let mut retries = None;
         loop {
@@ -58,8 +86,14 @@ impl Client {
                 continue;
             }
             let (now, has_usable) = (self.now(), self.directory().is_ok());
-            let retry =
-                pacer.handle_miss(&schedule, attempt, miss, now, has_usable, rand::random());
+            let retry = pacer.handle_miss(
+                &schedule,
+                attempt,
+                miss,
+                now,
+                has_usable,
+                crate::random::random(),
+            );
             // A clock that was far ahead and is then set right must not put the retry off.
             let _ = tokio::time::timeout(retry.since(now), self.sleep_until(retry)).await;
         }
@@ -98,15 +132,20 @@ impl Client {
         if self.now() < schedule.valid_after(newest) {
             self.sleep_until(schedule.valid_after(newest)).await;
         }
-        if let Err(error) = self.tidy().await {
-            tracing::warn!("can't tidy the state folder: {error}");
-        }
+        self.tidy_or_log().await;
         self.sleep_until(pace::fetch_ahead_at(
             schedule,
             newest.next(),
-            rand::random(),
+            crate::random::random(),
         ))
         .await;
+    }
+
+    /// The next refresh warns, if the fault lasts.
+    async fn tidy_or_log(&self) {
+        if let Err(error) = self.tidy().await {
+            tracing::debug!("can't tidy the state folder: {error}");
+        }
     }
 
     async fn sleep_until(&self, time: Timestamp) {
@@ -127,6 +166,11 @@ impl Refresh {
         }
         if let Some(clock) = self.clock {
             tracing::warn!("{clock}");
+        }
+        if let Some(error) = &self.unsaved {
+            tracing::warn!(
+                "the state folder can't be written, so the next start downloads anew and may take other guards: {error}"
+            );
         }
         if let Some(advice) = self.directory.upgrade_advice() {
             tracing::warn!("{advice}");

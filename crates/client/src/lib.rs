@@ -24,6 +24,7 @@ mod memory;
 mod network;
 pub mod pace;
 mod path_guards;
+mod random;
 mod refresh;
 mod store;
 
@@ -33,9 +34,10 @@ pub use client::Client;
 pub use clock::WrongClock;
 pub use directory::{ChoiceError, Directory, Hop, Path};
 pub use error::{NoList, RefreshError, Unusable};
+pub use lanternway_files::config::FileError;
 pub use lanternway_format::{self as format, Fingerprint, LeanEntry, Period};
 pub use lanternway_net::{
-    Binding, Connecting, Endpoint, EndpointError, Host, Socks5, Stream, Tcp, Transport,
+    Binding, Connecting, Endpoint, EndpointError, Host, ProxyError, Socks5, Stream, Tcp, Transport,
 };
 pub use network::Network;
-pub use refresh::{Refresh, Via};
+pub use refresh::{Progress, Refresh, Via};

@@ -4,7 +4,7 @@
 //! address. So a guard that stops running keeps its place, and is used again when it is back.
 
 use lanternway_format::{Fingerprint, LeanEntry, Role};
-use rand::Rng;
+use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use crate::{Directory, Hop};
@@ -29,7 +29,7 @@ struct Guard {
 
 impl PathGuards {
     /// Drops the guards whose time is up, and draws new ones if `directory` has too few of the rest.
-    pub fn replenish(&mut self, directory: &Directory, rng: &mut impl Rng) {
+    pub fn replenish(&mut self, directory: &Directory, rng: &mut impl RngExt) {
         let period = directory.period().0;
         self.0.retain(|guard| guard.until > period);
         let mut usable: Vec<_> = self.usable(directory).collect();

@@ -3,11 +3,13 @@
 use std::fmt;
 use std::time::Duration;
 
+use lanternway_files::config::FileError;
 use lanternway_format::{AgeError, LeanDocument};
 use serde::Serialize;
 
 use crate::assembler::Assembler;
 use crate::client::Saved;
+use crate::download::machine::Download;
 use crate::download::{self, Fault, Job, Offence, Outcome, Report};
 use crate::pace::{Miss, Try};
 use crate::{Client, Directory, NoList, RefreshError, Unusable, WrongClock};
@@ -28,6 +30,17 @@ pub struct Refresh {
     pub clock: Option<WrongClock>,
     /// The requests made, and what went wrong with them.
     pub report: Report,
+    /// Why the state folder couldn't be written. The list and the guards are then held in memory only.
+    pub unsaved: Option<FileError>,
+}
+
+/// How far a long download has come. It starts again if a server's bytes prove false.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// The bytes that have come.
+    pub received_bytes: u64,
+    /// How many there are in all, once a server has said.
+    pub total_bytes: Option<u64>,
 }
 
 /// How a document reached the client.
@@ -75,7 +88,7 @@ impl Client {
             let caches = self.caches(held.newest());
             held.memory
                 .directory_guards
-                .active(&caches, newest, &mut rand::rng());
+                .active(&caches, newest, &mut crate::random::rng());
             (
                 caches,
                 held.memory.directory_guards.clone(),
@@ -115,8 +128,31 @@ impl Client {
             adopt,
             via: Via::Unchanged,
         };
+        let mut told = None;
+        let observe = |download: &Download<'_>| {
+            let progress = download
+                .progress()
+                .map(|(received_bytes, total_bytes)| Progress {
+                    received_bytes,
+                    total_bytes,
+                });
+            if let Some(progress) = progress.filter(|now| told.replace(*now) != Some(*now)) {
+                (settings.on_progress)(progress);
+            }
+        };
+        let transport = &*settings.transport;
         let mut report =
-            download::run(job, &mut guards, &*settings.transport, &mut assembler).await;
+            download::run_observed(job, &mut guards, transport, &mut assembler, observe).await;
+        // The step that brings the last bytes also ends the download.
+        if let Some(total) = told
+            .and_then(|told| told.total_bytes)
+            .filter(|_| assembler.via != Via::Unchanged)
+        {
+            (settings.on_progress)(Progress {
+                received_bytes: total,
+                total_bytes: Some(total),
+            });
+        }
         let mut via = assembler.via;
         // It proves this machine's clock slow, unless it was the authorities' clocks that were fast.
         // Holding it would then shut out every true list until its date.
@@ -149,7 +185,7 @@ impl Client {
     ) -> Result<Refresh, RefreshError> {
         let settings = &self.0.settings;
         let directory = self.directory_soon().await;
-        self.save(saved).await?;
+        let unsaved = self.save(saved).await.err();
         let named = report
             .faults
             .iter()
@@ -168,6 +204,7 @@ impl Client {
                 via,
                 clock,
                 report,
+                unsaved,
             }),
             Err(held) => Err(RefreshError::NoList(Box::new(NoList {
                 held,

@@ -27,15 +27,27 @@ pub(crate) struct Store {
 
 impl Store {
     pub fn open(folder: PathBuf) -> Result<Self, FileError> {
-        let error =
-            |error| FileError::new(&folder, format!("can't be used as a state folder: {error}"));
-        fs::create_dir_all(&folder).map_err(error)?;
-        Ok(Self { folder })
+        use io::ErrorKind::{PermissionDenied, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
+        match fs::create_dir_all(&folder) {
+            // The list can be had without it. Each refresh says that nothing was saved.
+            Err(error)
+                if !matches!(
+                    error.kind(),
+                    PermissionDenied | QuotaExceeded | ReadOnlyFilesystem | StorageFull
+                ) =>
+            {
+                Err(FileError::new(
+                    &folder,
+                    format!("can't be used as a state folder: {error}"),
+                ))
+            }
+            _ => Ok(Self { folder }),
+        }
     }
 
     /// The newest good document and, if that isn't valid yet, the one before it. Oldest first.
     pub fn load(&self, trust: &Trust, now: Timestamp) -> Result<Vec<LeanDocument>, FileError> {
-        let mut files = self.files()?;
+        let mut files = self.files().unwrap_or_default();
         files.retain(|(period, path)| *path == self.path(*period));
         files.sort_unstable();
         let mut documents = Vec::new();
@@ -53,6 +65,7 @@ impl Store {
     }
 
     pub fn save(&self, document: &LeanDocument) -> Result<(), FileError> {
+        self.make_folder()?;
         config::write_atomically(&self.path(document.period()), document.text())
     }
 
@@ -76,6 +89,7 @@ impl Store {
     }
 
     pub fn save_memory(&self, memory: &Memory) -> Result<(), FileError> {
+        self.make_folder()?;
         checked::write(&self.folder.join(MEMORY_FILE), &binary::encode(memory))
     }
 
@@ -94,6 +108,11 @@ impl Store {
             }
         }
         Ok(())
+    }
+
+    /// A system that is short of room may remove an app's folder at any time.
+    fn make_folder(&self) -> Result<(), FileError> {
+        fs::create_dir_all(&self.folder).map_err(|error| FileError::new(&self.folder, error))
     }
 
     fn path(&self, period: Period) -> PathBuf {

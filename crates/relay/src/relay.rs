@@ -10,7 +10,7 @@ use std::time::Duration;
 use lanternway_announce::{
     Acknowledgement, Addresses, Agent, Description, Event, Identity, describe, probe,
 };
-use lanternway_client::Client;
+use lanternway_client::{Client, RefreshError};
 use lanternway_files::config;
 use lanternway_format::{
     Descriptor, Document, Fingerprint, LeanDocument, Network, Period, PublicKey, Role, Standing,
@@ -334,6 +334,7 @@ impl Relay {
     async fn follow(&self, client: &Client) -> Infallible {
         let following = client.clone().follow_with(|refresh| match refresh {
             Ok(refresh) => refresh.log(),
+            Err(RefreshError::NoList(error)) if error.suggests_upgrade() => warn!("{error}"),
             Err(error) => debug!("{error}"),
         });
         tokio::select! {

@@ -36,7 +36,6 @@ pub(crate) async fn run(assignment: &Assignment, library: &Library, effort: &mut
             }
         }
         Err(RefreshError::NoList(no_list)) => effort.add_failure(&no_list.faults),
-        Err(RefreshError::State(_)) => unreachable!("there is no state folder to fail"),
     };
     let directory = tokio::select! {
         biased;

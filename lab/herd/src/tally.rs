@@ -60,7 +60,9 @@ impl Effort {
                 Offence::Busy => "busy",
                 Offence::Stale { .. } => "stale",
                 Offence::Slow(_) | Offence::Outsized => "slow",
-                Offence::Http(_) | Offence::Status(_) | Offence::Seal(_) => "broken",
+                Offence::Http(_) | Offence::Status(_) | Offence::WebPage | Offence::Seal(_) => {
+                    "broken"
+                }
                 Offence::WrongRange
                 | Offence::FalseRange
                 | Offence::Wrong(_)

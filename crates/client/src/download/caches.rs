@@ -7,7 +7,7 @@ use std::sync::Arc;
 use lanternway_format::{LeanBody, Network, PublicKey, admission};
 use lanternway_net::Endpoint;
 use lanternway_net::seal::Hint;
-use rand::Rng;
+use rand::RngExt;
 
 /// Draws that may hit an unwanted server before the table is searched instead.
 const MAX_DRAWS: usize = 16;
@@ -149,9 +149,9 @@ impl Table {
     }
 
     /// A server that `allowed` accepts, by weight.
-    pub fn draw(
+    pub(crate) fn draw(
         &self,
-        rng: &mut impl Rng,
+        rng: &mut impl RngExt,
         allowed: impl Fn(&Endpoint) -> bool,
     ) -> Option<Endpoint> {
         let total = self.rows.last()?.1;

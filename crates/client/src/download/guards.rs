@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use lanternway_format::Period;
 use lanternway_net::Endpoint;
-use rand::Rng;
+use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
 use super::Caches;
@@ -79,7 +79,7 @@ impl Guards {
         &mut self,
         caches: &Caches,
         newest: Option<Period>,
-        rng: &mut impl Rng,
+        rng: &mut impl RngExt,
     ) -> Vec<Endpoint> {
         if caches.is_one_server() {
             return Vec::new();
@@ -95,7 +95,7 @@ impl Guards {
         &mut self,
         caches: &Caches,
         newest: Period,
-        rng: &mut impl Rng,
+        rng: &mut impl RngExt,
     ) -> Vec<Endpoint> {
         let mut servers = self.active(caches, Some(newest), rng);
         for table in [&caches.fallbacks, &caches.authorities] {
@@ -110,7 +110,7 @@ impl Guards {
     pub(super) fn witness(
         &mut self,
         table: &super::caches::Table,
-        rng: &mut impl Rng,
+        rng: &mut impl RngExt,
         allowed: impl Fn(&Endpoint) -> bool,
     ) -> Option<Endpoint> {
         let mut stored = self.witnesses.iter();
@@ -133,7 +133,12 @@ impl Guards {
     }
 
     /// Every guard withheld a list that a witness had. A new one is tried first, while there is room.
-    pub(super) fn handle_betrayal(&mut self, caches: &Caches, newest: Period, rng: &mut impl Rng) {
+    pub(super) fn handle_betrayal(
+        &mut self,
+        caches: &Caches,
+        newest: Period,
+        rng: &mut impl RngExt,
+    ) {
         if self.draw(caches, newest, rng) {
             self.sample.rotate_right(1);
         }
@@ -187,7 +192,7 @@ impl Guards {
     }
 
     /// Adds a guard by capacity, unless the sample is full.
-    fn draw(&mut self, caches: &Caches, newest: Period, rng: &mut impl Rng) -> bool {
+    fn draw(&mut self, caches: &Caches, newest: Period, rng: &mut impl RngExt) -> bool {
         let is_new = |cache: &Endpoint| self.sample.iter().all(|guard| guard.cache != *cache);
         let drawn = caches.listed.draw(rng, is_new);
         let Some(cache) = drawn.filter(|_| self.sample.len() < Self::MAX_SAMPLE) else {

@@ -57,7 +57,7 @@ impl<'a> Job<'a> {
             wanted,
             thorough: true,
             policy: &Policy::DIRECT,
-            seed: rand::random(),
+            seed: crate::random::random(),
         }
     }
 }

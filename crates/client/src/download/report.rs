@@ -114,6 +114,11 @@ pub enum Offence {
     /// It answered with a status that the interface doesn't have.
     #[error("answered {0}")]
     Status(StatusCode),
+    /// What came is a web page, or the way to one.
+    #[error(
+        "answered with a web page (HTML) or a redirect, as a captive portal does: this network may want you to sign in"
+    )]
+    WebPage,
     /// Its reply isn't of the kind, the range or the length that was asked for.
     #[error("sent something else than what was asked for")]
     WrongRange,

@@ -5,8 +5,6 @@ use std::collections::HashSet;
 use lanternway_client::{ChoiceError, Client, Directory, Fingerprint, Hop};
 use lanternway_format::testing::{TestNetwork, entry, key};
 use lanternway_format::{Entry, Flags, LeanEntry, Period, Role, Timestamp};
-use rand::SeedableRng;
-use rand::rngs::SmallRng;
 
 use crate::mock::{Cache, Conduct::Honest};
 use crate::world::{PERIOD, World};
@@ -39,12 +37,13 @@ fn directory(entries: Vec<Entry>) -> Directory {
 
 /// How often in 10,000 draws each of the relays numbered from 0 is chosen.
 fn tally<const N: usize>(directory: &Directory, hop: Hop, apart_from: &[&LeanEntry]) -> [u32; N] {
-    let (mut rng, mut counts) = (SmallRng::seed_from_u64(1), [0; N]);
-    for _ in 0..10_000 {
-        let chosen = directory.choose(hop, apart_from, &mut rng).unwrap();
+    let mut counts = [0u32; N];
+    // Ten times as many, so that chance alone never comes near a test's limit.
+    for _ in 0..100_000 {
+        let chosen = directory.choose(hop, apart_from).unwrap();
         counts[usize::from(chosen.ipv4.unwrap().ip().octets()[1])] += 1;
     }
-    counts
+    counts.map(|count| count.div_ceil(10))
 }
 
 #[test]
@@ -96,7 +95,10 @@ fn a_family_or_subnet_is_not_used_twice() {
     entries[2].profile.ipv4 = Some("127.0.200.7:9001".parse().unwrap());
     entries[3].profile.ipv6 = Some("[2001:db8:2::1]:9001".parse().unwrap());
     let directory = directory(entries);
-    let taken = directory.relay(&key("relay", 0).public()).unwrap().unwrap();
+    let taken = directory
+        .relay(key("relay", 0).public().id())
+        .unwrap()
+        .unwrap();
     assert_eq!(
         tally(&directory, Hop::Middle, &[taken]),
         [0, 0, 0, 0, 10_000]
@@ -111,27 +113,22 @@ fn a_path_has_three_different_relays_and_keeps_its_guard() {
             .collect(),
     );
     let guard = directory.guards().unwrap().next().unwrap();
-    let mut rng = SmallRng::seed_from_u64(1);
     for _ in 0..100 {
-        let path = directory.path(443, &mut rng).unwrap();
+        let path = directory.path(443).unwrap();
         assert!(path.guard != path.middle && path.middle != path.exit && path.exit != path.guard);
         assert_eq!(path.guard, guard);
     }
     let all: Vec<_> = directory.guards().unwrap().map(|guard| guard.id).collect();
     assert_eq!(
-        directory
-            .path_avoiding(&all[..1], 443, &mut rng)
-            .unwrap()
-            .guard
-            .id,
+        directory.path_avoiding(&all[..1], 443).unwrap().guard.id,
         all[1]
     );
     assert_eq!(
-        directory.path_avoiding(&all, 443, &mut rng).unwrap_err(),
+        directory.path_avoiding(&all, 443).unwrap_err(),
         ChoiceError::NoGuard
     );
     assert_eq!(
-        directory.path(25, &mut rng).unwrap_err(),
+        directory.path(25).unwrap_err(),
         ChoiceError::NoRelay(Hop::Exit { port: 25 })
     );
 }
@@ -155,7 +152,7 @@ async fn a_guard_that_stops_running_is_stood_in_for_by_one_other_and_used_again_
             .await;
         let client = world.client().state_dir(state.path()).only(cache.into());
         let directory = client.build().unwrap().refresh().await.unwrap().directory;
-        let guard = |_| directory.path(443, &mut rand::rng()).unwrap().guard.id;
+        let guard = |_| directory.path(443).unwrap().guard.id;
         let guards: HashSet<_> = (0..200).map(guard).collect();
         assert_eq!((directory.period(), guards.len()), (Period(period), 1));
         guards.into_iter().next().unwrap()

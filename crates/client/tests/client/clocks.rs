@@ -94,10 +94,10 @@ async fn a_list_in_memory_is_stale_after_its_period_and_refused_three_later() {
     assert!(!directory.is_stale());
 
     world.sleep_until(world.top_of(104)).await;
-    assert!(directory.is_stale() && directory.choose(Hop::Middle, &[], &mut rand::rng()).is_ok());
+    assert!(directory.is_stale() && directory.choose(Hop::Middle, &[]).is_ok());
 
     tokio::time::sleep(Duration::from_millis(1)).await;
-    let choice = directory.choose(Hop::Middle, &[], &mut rand::rng());
+    let choice = directory.choose(Hop::Middle, &[]);
     assert!(matches!(
         choice,
         Err(ChoiceError::Age(AgeError::Expired { .. }))

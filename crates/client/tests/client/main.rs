@@ -4,6 +4,7 @@ mod choice;
 mod clocks;
 mod cold_starts;
 mod downloads;
+mod embedding;
 mod following;
 mod guards;
 mod mock;

@@ -30,7 +30,6 @@ fn stored(world: &World, state: &Path, cache: SocketAddr) -> Client {
 fn no_list(error: RefreshError) -> NoList {
     match error {
         RefreshError::NoList(no_list) => *no_list,
-        other => panic!("{other}"),
     }
 }
 

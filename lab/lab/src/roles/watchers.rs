@@ -53,7 +53,6 @@ async fn watch(stage: Arc<Stage>, index: usize) -> anyhow::Result<()> {
         let diagnosis = match &result {
             Ok(refresh) => refresh.clock,
             Err(RefreshError::NoList(no_list)) => no_list.clock,
-            Err(RefreshError::State(_)) => None,
         };
         if let Some(diagnosis) = diagnosis.filter(|new| last_diagnosis != Some(discriminant(new))) {
             last_diagnosis = Some(discriminant(&diagnosis));

@@ -70,7 +70,7 @@ pub(super) async fn probe(
     server: &Server,
     outbox: Outbox<'_>,
 ) -> Result<(), Offence> {
-    let (socket, id) = (open(transport, server).await?, rand::random());
+    let (socket, id) = (open(transport, server).await?, crate::random::random());
     socket
         .send(&datagram::probe(id))
         .await

@@ -2,6 +2,7 @@
 
 mod datagram;
 mod plain;
+mod portal;
 mod stream;
 
 use std::future::poll_fn;

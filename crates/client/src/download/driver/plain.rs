@@ -9,7 +9,7 @@ use lanternway_net::http::{self as client};
 use lanternway_net::seal::{Hint, MAX_ANSWER_BYTES, Outline};
 use lanternway_net::{Endpoint, Stream, wire};
 
-use super::{News, Outbox};
+use super::{News, Outbox, portal};
 use crate::download::Offence;
 use crate::download::machine::{Answer, Event, Head, Request};
 
@@ -30,6 +30,7 @@ pub(super) async fn exchange(
             .insert(RANGE, value.try_into().expect("plain ASCII"));
     }
     let (reply, mut body) = client::send_on(stream, server, get).await?.into_parts();
+    portal::check_head(reply.status, &reply.headers)?;
     // A server with a key is asked for ranges in plain text, but only its sealed word on the time counts.
     if let Some(time) =
         server_time(&reply.headers).filter(|_| !matches!(request, Request::Range(_)))
@@ -54,7 +55,9 @@ pub(super) async fn exchange(
             Answer::Busy(hints.collect())
         }
         StatusCode::OK if request == Request::Outline => {
-            let outline = Outline::from_bytes(&body.collect(MAX_ANSWER_BYTES).await?)?;
+            let bytes = body.collect(MAX_ANSWER_BYTES).await?;
+            portal::check_start(&bytes)?;
+            let outline = Outline::from_bytes(&bytes)?;
             outbox.tell(Event::Answer(Answer::Outline(outline)));
             return Ok(());
         }
@@ -72,9 +75,13 @@ pub(super) async fn exchange(
         status => return Err(Offence::Status(status)),
     };
     let has_body = matches!(answer, Answer::Body(_) | Answer::Range(..));
+    let mut is_start = matches!(answer, Answer::Body(_));
     outbox.tell(Event::Answer(answer));
     if has_body {
         while let Some(body) = body.chunk().await? {
+            if std::mem::take(&mut is_start) {
+                portal::check_start(&body)?;
+            }
             let wire_bytes = body.len();
             outbox.tell(Event::Bytes { body, wire_bytes });
         }

@@ -12,7 +12,7 @@ use lanternway_net::{Endpoint, Stream, Transport, wire};
 use tokio::io::AsyncReadExt;
 use tokio::sync::oneshot;
 
-use super::{Outbox, plain};
+use super::{Outbox, plain, portal};
 use crate::download::machine::{Answer, Event, Request};
 use crate::download::{Offence, Policy, Server};
 
@@ -73,6 +73,7 @@ async fn sealed(
     let question = Question::new(key, &Ask::update(held))?;
     let request = client::post(wire::SEALED_PATH, Bytes::copy_from_slice(question.bytes()));
     let reply = client::send_on(stream, server, request).await?;
+    portal::check_head(reply.status(), reply.headers())?;
     // Anyone on the path can write a status, so none is taken for "nothing newer".
     match reply.status() {
         StatusCode::OK => {}
@@ -87,6 +88,9 @@ async fn sealed(
     while !reader.is_complete() {
         let chunk = sealed.chunk().await?.ok_or(SealError::Forged)?;
         let had_answer = reader.answer().is_some();
+        if !had_answer {
+            portal::check_start(&chunk)?;
+        }
         reader.push(&chunk)?;
         if let Some(answer) = reader.answer().filter(|_| !had_answer) {
             outbox.tell_sealed(answer.clone());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanternway_format::Period;
-use rand::Rng;
+use rand::RngExt;
 
 use super::links::Links;
 use super::message::{LinkId, Request};
