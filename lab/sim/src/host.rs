@@ -21,6 +21,9 @@ pub(crate) struct Host {
     pub storage: Storage,
     /// What its operator has installed.
     pub handovers: Vec<Handover>,
+    /// The merge versions of its program, and the order in its key folder.
+    pub merges: lanternway_merge::Merges,
+    pub merge_order: Option<lanternway_format::MergeOrder>,
     pub clock_error_ms: i64,
     /// When it was down, paused or on a wrong clock. An open span ends at `Duration::MAX`.
     pub troubles: Vec<Range<Duration>>,
@@ -65,6 +68,8 @@ impl Host {
             process: None,
             storage: Storage::default(),
             handovers: Vec::new(),
+            merges: Default::default(),
+            merge_order: None,
             clock_error_ms,
             troubles: vec![Range {
                 start: Duration::ZERO,

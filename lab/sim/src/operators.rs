@@ -50,6 +50,7 @@ impl World<'_> {
             seed: self.rng.random(),
             now: machine.clocks(now),
         });
+        let started = started.map(|authority| authority.with_merges(machine.merges.clone()));
         let authority = Box::new(started.map_err(|error| {
             (
                 crate::Check::Robust,
@@ -61,6 +62,7 @@ impl World<'_> {
             .iter()
             .cloned()
             .map(Input::Handover)
+            .chain(machine.merge_order.clone().map(Input::MergeOrder))
             .collect();
         let role = match plan.liars.contains(host) {
             true => Role::Liar(Box::new(Liar::new(authority, self.plot(host)))),
@@ -154,6 +156,25 @@ impl World<'_> {
                     restart,
                 });
             }
+            Fault::Upgrade { host, back } => {
+                self.facts.hosts[host].merges = if back {
+                    Default::default()
+                } else {
+                    lanternway_liars::upgraded_merges()
+                };
+                self.kill(
+                    host,
+                    Duration::from_secs(1),
+                    Restart {
+                        reboots: false,
+                        disk: Disk::Kept,
+                    },
+                );
+            }
+            Fault::MergeOrder {
+                version,
+                installers,
+            } => self.order_merge(version, installers),
             Fault::Pause { host } => {
                 let machine = &mut self.facts.hosts[host];
                 machine.paused_until = machine.paused_until.max(span.end);
@@ -198,6 +219,25 @@ impl World<'_> {
             _ => {}
         }
         Ok(())
+    }
+
+    fn order_merge(&mut self, version: u32, installers: Hosts) {
+        let from = crate::schedule()
+            .round_at(crate::plan::ORIGIN + self.facts.now)
+            .next();
+        let mut order = lanternway_format::MergeOrder {
+            version,
+            from,
+            until: Period(u64::MAX),
+            approvals: Vec::new(),
+        };
+        for (seat, host) in (0..).zip(&self.facts.hosts).take(QUORUM) {
+            order.approve(self.network.id(), Seat(seat), &host.identity);
+        }
+        for host in installers.iter() {
+            self.facts.hosts[host].merge_order = Some(order.clone());
+            self.give(host, Duration::ZERO, Input::MergeOrder(order.clone()));
+        }
     }
 
     fn hand_over(&mut self, seat: usize, successor: usize, from: Period, mut installers: Hosts) {

@@ -80,6 +80,10 @@ pub enum Fault {
     FullDisk { host: usize },
     /// Its clock is wrong by this much.
     ClockStep { host: usize, error_ms: i64 },
+    /// It restarts into a program that also has the next merge version, or `back` into one without.
+    Upgrade { host: usize, back: bool },
+    /// These operators install an order for this merge version, which a quorum approved.
+    MergeOrder { version: u32, installers: Hosts },
     /// It gets a new signing key at the start of the span.
     NewKey { host: usize, revokes: bool },
     /// At the start of the span these operators install a hand-over of `seat` to `successor`, who

@@ -51,6 +51,10 @@ pub enum Counter {
     HandoversApproved,
     #[strum(to_string = "hand-overs completed")]
     HandoversCompleted,
+    #[strum(to_string = "moves to a higher merge version")]
+    MergeMovesUp,
+    #[strum(to_string = "moves to a lower merge version")]
+    MergeMovesDown,
     #[strum(to_string = "highest deciding view")]
     HighestView,
     #[strum(to_string = "longest from cut to publication when owed, ms")]

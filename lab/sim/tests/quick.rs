@@ -71,3 +71,13 @@ fn every_family_keeps_the_promises() {
         assert!(counts.get(name) > 0, "no {name}");
     }
 }
+
+#[test]
+fn no_period_is_missed_while_the_merge_version_moves_up_down_and_up_again() {
+    for seed in 0..3 {
+        let counts = run(Family::Upgrades, [seed]);
+        assert_every_period_on_time(&counts);
+        let moves = [Counter::MergeMovesUp, Counter::MergeMovesDown].map(|each| counts.get(each));
+        assert_eq!(moves, [2, 1], "seed {seed}");
+    }
+}

@@ -133,6 +133,9 @@ impl Documents {
             "period {period} builds on a document that nobody published"
         );
         let parent = parent.map_or(&nothing, |(parent, _)| parent.body());
+        let (was, is) = (parent.merge_version, body.merge_version);
+        counts.add(Counter::MergeMovesUp, (0 < was && was < is).into());
+        counts.add(Counter::MergeMovesDown, (is < was).into());
         ensure!(
             body.params.is_empty() && body.recommended_versions.is_empty(),
             HonestList,

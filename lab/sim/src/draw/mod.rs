@@ -4,6 +4,7 @@ mod clocks;
 mod membership;
 mod network;
 mod restarts;
+mod upgrades;
 
 use std::{ops::Range, time::Duration};
 
@@ -65,6 +66,8 @@ pub enum Family {
     Handovers,
     /// A relay stops, over enough periods for it to be dropped.
     Expiry,
+    /// A next merge version is rolled out, backed out, and ordered down and up.
+    Upgrades,
     /// All of it at once.
     Everything,
 }
@@ -75,6 +78,7 @@ impl Family {
         let rng = ChaCha8Rng::from_seed(Digest::of_value(&(self.to_string(), seed)).0);
         let periods = match self {
             Self::Expiry => 32,
+            Self::Upgrades => upgrades::PERIODS,
             Self::Handovers | Self::Everything => 14,
             _ => PERIODS,
         };
@@ -87,6 +91,9 @@ impl Family {
             rng,
         };
         draw.cast(self);
+        if self == Self::Upgrades {
+            draw.upgrades();
+        }
         draw.background();
         if self == Self::Expiry {
             draw.stop_a_relay();
@@ -147,7 +154,7 @@ impl Draw {
             placements[seed % placements.len()]
         };
         (self.plan.liars, self.plan.down) = match family {
-            Family::Calm => placement(0, 0),
+            Family::Calm | Family::Upgrades => placement(0, 0),
             Family::TwoLiarsOneDown => placement(2, 1),
             Family::ThreeDown => placement(0, 3),
             Family::TwoLiarsThreeDown => placement(2, 3),
