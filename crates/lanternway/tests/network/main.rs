@@ -5,6 +5,7 @@
 mod admission;
 mod clocks;
 mod damage;
+mod embedding;
 mod faults;
 mod inspect;
 mod keys;

@@ -1,0 +1,52 @@
+/* The client of the Lanternway directory. Link with lanternway_ffi.
+ *
+ * Strings are UTF-8 and end with a zero. Pass each returned string to lanternway_free.
+ * Any thread may call any function, but none may be using a client when it is closed. */
+
+#ifndef LANTERNWAY_H
+#define LANTERNWAY_H
+
+#include <stdbool.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+typedef struct lanternway_client lanternway_client;
+
+/* Starts a client, which keeps the list current on a thread of its own.
+ *   network    the text of the network file
+ *   state_dir  a folder for the guards and the newest lists, or NULL to keep them in memory
+ *   proxy      socks5h://USER:PASSWORD@HOST:PORT, or NULL to connect directly
+ * On failure it returns NULL and, if error isn't NULL, stores the reason there. */
+lanternway_client *lanternway_open(const char *network, const char *state_dir, const char *proxy, char **error);
+
+/* Waits up to timeout_ms for a list of a later period than after_period, and gives the status as JSON:
+ *   period, stale                the list in use; both null if there is none
+ *   received_bytes, total_bytes  the download under way; total_bytes is null until it is known
+ *   dormant                      see lanternway_set_dormant
+ *   error                        why the last download left no usable list, or null
+ *   unsaved                      why state_dir couldn't be written, or null */
+char *lanternway_wait(const lanternway_client *client, uint64_t after_period, uint32_t timeout_ms);
+
+/* Chooses a path to a destination port, from the first of the client's guards. unreachable is NULL,
+ * or the ids of guards to pass over, with spaces between them.
+ * Gives JSON: either error, or guard, middle and exit, each with id, onion_key and addresses. */
+char *lanternway_path(const lanternway_client *client, const char *unreachable, uint16_t port);
+
+/* The signed text of the list in use, or NULL if there is none. */
+char *lanternway_document(const lanternway_client *client);
+
+/* A dormant client sends nothing. On waking it catches up at once. */
+void lanternway_set_dormant(const lanternway_client *client, bool dormant);
+
+/* Both accept NULL. */
+void lanternway_close(lanternway_client *client);
+void lanternway_free(char *text);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif

@@ -1,0 +1,97 @@
+//! The client as a C library. `include/lanternway.h` documents each function and what it needs of
+//! its pointers. This file only converts; `session` does the work, in safe code.
+
+#![expect(clippy::missing_safety_doc, reason = "the header states the rules")]
+
+mod session;
+
+use std::ffi::{CStr, CString, c_char};
+use std::ptr::null_mut;
+use std::time::Duration;
+
+use serde_json::json;
+
+use session::Failure;
+pub use session::Session;
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lanternway_open(
+    network: *const c_char,
+    state_dir: *const c_char,
+    proxy: *const c_char,
+    error: Option<&mut *mut c_char>,
+) -> Option<Box<Session>> {
+    // SAFETY: each is null or a C string that outlives this call.
+    let (network, state_dir, proxy) =
+        unsafe { (borrow(network), borrow(state_dir), borrow(proxy)) };
+    let open = || Session::open(network?.ok_or("the network is NULL")?, state_dir?, proxy?);
+    let opened = open();
+    if let (Err(cause), Some(error)) = (&opened, error) {
+        *error = give(cause.to_string());
+    }
+    opened.ok().map(Box::new)
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn lanternway_wait(
+    client: &Session,
+    after_period: u64,
+    timeout_ms: u32,
+) -> *mut c_char {
+    give(
+        client
+            .wait(after_period, Duration::from_millis(timeout_ms.into()))
+            .to_string(),
+    )
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lanternway_path(
+    client: &Session,
+    unreachable: *const c_char,
+    port: u16,
+) -> *mut c_char {
+    // SAFETY: it is null or a C string that outlives this call.
+    let path = unsafe { borrow(unreachable) }.and_then(|ids| client.path(ids, port));
+    give(
+        path.unwrap_or_else(|cause| json!({ "error": cause.to_string() }))
+            .to_string(),
+    )
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn lanternway_document(client: &Session) -> *mut c_char {
+    client.document().map_or(null_mut(), give)
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn lanternway_set_dormant(client: &Session, dormant: bool) {
+    client.set_dormant(dormant);
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn lanternway_close(client: Option<Box<Session>>) {
+    if let Some(client) = client {
+        client.close();
+    }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lanternway_free(text: *mut c_char) {
+    if !text.is_null() {
+        // SAFETY: it came from `give`, and is freed once.
+        drop(unsafe { CString::from_raw(text) });
+    }
+}
+
+unsafe fn borrow<'a>(text: *const c_char) -> Result<Option<&'a str>, Failure> {
+    // SAFETY: the caller vouches for a pointer that isn't null.
+    let text = (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) });
+    Ok(text.map(CStr::to_str).transpose()?)
+}
+
+fn give(text: String) -> *mut c_char {
+    CString::new(text.replace('\0', " "))
+        .unwrap_or_default()
+        .into_raw()
+}

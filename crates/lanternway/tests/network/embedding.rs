@@ -1,0 +1,82 @@
+//! The client's C library, from Python and from C, against a real network.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use lanternway_testnet::Process;
+use serde_json::Value;
+
+use crate::net::{Net, await_some, relay_command};
+use crate::support::command;
+
+const BINDING: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../ffi");
+
+/// Cargo builds the library, as a dependency, beside this test's own program.
+fn library_folder() -> PathBuf {
+    std::env::current_exe().unwrap().parent().unwrap().into()
+}
+
+#[test]
+fn python_and_c_choose_paths_through_the_library() {
+    let net = Net::start(1);
+    let _relays = ["a", "b", "c", "d"].map(|name| {
+        let mut relay = command(
+            net.dir(),
+            &format!(
+                "{} --exit-policy accept:80,443 --log-level error",
+                relay_command(name)
+            ),
+        );
+        relay.stdout(Stdio::null());
+        Process::spawn(relay).unwrap()
+    });
+    let (script, out) = (
+        Path::new(BINDING).join("examples/paths.py"),
+        net.dir().join("paths"),
+    );
+    assert!(fs::read_to_string(&script).unwrap().lines().count() < 30);
+    let mut python = Command::new("python3");
+    python
+        .arg(script)
+        .arg(library_folder().join("liblanternway_ffi.so"));
+    python
+        .args(["network.toml", "state"])
+        .current_dir(net.dir());
+    python.stdout(fs::File::create(&out).unwrap());
+    let _python = Process::spawn(python).unwrap();
+    let path: Value = await_some("a path from Python", || {
+        let text = fs::read_to_string(&out).ok()?;
+        let line = text.lines().find(|line| line.ends_with("}}"))?;
+        serde_json::from_str(line.split_once(' ')?.1).ok()
+    });
+    let document = net.await_document(&net.authorities[0], "any document", |_| true);
+    let mut ids =
+        Vec::from(["guard", "middle", "exit"].map(|hop| path[hop]["id"].as_str().unwrap()));
+    ids.retain(|id| {
+        document
+            .body()
+            .relays()
+            .any(|relay| relay.id().to_string() == *id)
+    });
+    ids.sort();
+    ids.dedup();
+    assert_eq!(ids.len(), 3, "{path}");
+
+    let compiled = Command::new("cc")
+        .args([
+            "-Wall",
+            "-Werror",
+            "-o",
+            "check",
+            &format!("-I{BINDING}/include"),
+            &format!("{BINDING}/tests/check.c"),
+        ])
+        .arg(library_folder().join("liblanternway_ffi.so"))
+        .current_dir(net.dir())
+        .status();
+    assert!(compiled.unwrap().success());
+    let network = fs::read_to_string(net.dir().join("network.toml")).unwrap();
+    let checked = Command::new(net.dir().join("check")).arg(network).status();
+    assert!(checked.unwrap().success());
+}
