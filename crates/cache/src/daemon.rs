@@ -9,7 +9,7 @@ use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::{HeaderValue, Request, Response, StatusCode};
 use lanternway_announce::{AddressError, Addresses, Agent, Description, describe, probe};
-use lanternway_files::config::{FileError, read_or_create_key};
+use lanternway_files::config::{FileError, read_or_create_key, set_aside_damaged_key};
 use lanternway_files::keyring::{Keyring, create_private_dir};
 use lanternway_format::{Network, Role, SecretKey, Timestamp};
 use lanternway_net::seal::SealingKey;
@@ -48,6 +48,13 @@ pub enum CacheError {
 pub async fn run(config: Config) -> Result<Infallible, CacheError> {
     let network = Arc::new(lanternway_files::read_network(&config.network)?);
     create_private_dir(&config.keys)?;
+    for name in [KEY_FILE, lanternway_files::keyring::SEALING_KEY_FILE] {
+        if let Some(damage) = set_aside_damaged_key(&config.keys.join(name))? {
+            tracing::error!(
+                "{damage}; it was set aside as damaged, and a new key is made. If the network file names the old one, restore it from a backup"
+            );
+        }
+    }
     let key = read_or_create_key(&config.keys.join(KEY_FILE))?;
     let sealing_key = SealingKey::from_secret(Keyring::new(&config.keys).sealing_secret()?);
     let sealing_public = sealing_key.public();

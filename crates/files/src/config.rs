@@ -12,7 +12,9 @@ use lanternway_format::Network;
 use serde::de::DeserializeOwned;
 
 #[cfg(feature = "operator")]
-pub use crate::secrets::{create_key, create_secret, read_key, read_or_create_key};
+pub use crate::secrets::{
+    create_key, create_secret, read_key, read_or_create_key, set_aside_damaged_key,
+};
 
 /// The largest TOML file read.
 pub const MAX_TOML_BYTES: u64 = 4 << 20;

@@ -15,6 +15,9 @@ use lanternway_format::{Digest, Handover, KeyCertificate, Network, PublicKey, Se
 
 const FORMAT: u32 = 1;
 
+/// Holds the [sealing secret](Keyring::sealing_secret).
+pub const SEALING_KEY_FILE: &str = "sealing.key";
+
 /// A folder of `signing-SERIAL.key`, `handover-EPOCH.toml` and `sealing.key` files. Others are ignored.
 #[derive(Clone, Debug)]
 pub struct Keyring {
@@ -45,7 +48,7 @@ impl Keyring {
     /// The X25519 secret that clients' requests are sealed to. It is made if there is none.
     pub fn sealing_secret(&self) -> Result<[u8; 32], FileError> {
         create_private_dir(&self.dir)?;
-        Ok(config::read_or_create_key(&self.dir.join("sealing.key"))?.expose_seed())
+        Ok(config::read_or_create_key(&self.dir.join(SEALING_KEY_FILE))?.expose_seed())
     }
 
     /// Adds a signing key, and returns its file.

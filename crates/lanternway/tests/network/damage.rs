@@ -27,7 +27,12 @@ fn files(folder: &Path) -> Vec<PathBuf> {
 }
 
 fn stored_files(node: &Node) -> Vec<PathBuf> {
-    let folders = node.runtime_dir().into_iter().chain([node.data_dir()]);
+    // An authority's keys can't be had from peers. A cache makes new ones.
+    let folders = [
+        node.runtime_dir().unwrap_or(node.keys_dir()),
+        node.data_dir(),
+    ]
+    .into_iter();
     let mut all: Vec<_> = folders.flat_map(|folder| files(&folder)).collect();
     all.retain(|path| path.extension().is_none_or(|end| end != "damaged"));
     all
