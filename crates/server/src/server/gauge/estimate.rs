@@ -11,8 +11,11 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// A rise in the shortest round trip that counts as a queue.
-const QUEUE: Duration = Duration::from_millis(25);
+/// A rise in the shortest round trip that counts as a queue, if all clients are equally far.
+const QUEUE: Duration = Duration::from_millis(20);
+/// The more they differ, the more the nearest of a few varies by chance. So this part of the gap
+/// from the shortest trip to the median is added.
+const CHANCE: f64 = 0.5;
 /// A download that has lengthened its own round trips by this much explains its own losses.
 const OWN_QUEUE: Duration = Duration::from_millis(60);
 /// Well above what a sound path loses.
@@ -45,13 +48,16 @@ pub(super) struct Round {
     /// The rate sent meanwhile, as a share of the stated capacity.
     sent_share: f64,
     shortest_trip: Duration,
+    median_trip: Duration,
     /// The share of segments lost that the downloads' own queues don't explain, on average. It is
     /// zero unless many lost some, so that one bad path counts for nothing.
     loss: f64,
 }
 
 impl Round {
-    pub(super) fn of(shortest_trip: Duration, samples: &[Sample], sent_share: f64) -> Self {
+    /// `trips` are those of new connections, of which there is at least one.
+    pub(super) fn of(mut trips: Vec<Duration>, samples: &[Sample], sent_share: f64) -> Self {
+        trips.sort_unstable();
         let losses: Vec<f64> = samples
             .iter()
             .filter(|sample| sample.usual_trip < sample.shortest_trip + OWN_QUEUE)
@@ -63,7 +69,8 @@ impl Round {
         let is_common = losses.len() * 3 > samples.len();
         Self {
             sent_share,
-            shortest_trip,
+            shortest_trip: trips[0],
+            median_trip: trips[trips.len() / 2],
             loss: match is_common {
                 true => losses.iter().sum::<f64>() / samples.len() as f64,
                 false => 0.0,
@@ -76,7 +83,7 @@ impl Round {
 pub(super) struct Estimate {
     share: f64,
     step: f64,
-    /// The rate that was sent when the signs last showed.
+    /// What the link seemed to carry when the signs last showed.
     ceiling: f64,
     /// The shortest round trip with no queue, and that of the last round.
     empty_trip: Duration,
@@ -120,19 +127,16 @@ impl Estimate {
         let trip = round.shortest_trip;
         let last_trip = std::mem::replace(&mut self.last_trip, trip);
         self.empty_trip = self.empty_trip.min(trip);
-        // One round may happen to hold only distant clients, so a first cut takes two.
-        let lasting_trip = if self.share < 1.0 {
-            trip
-        } else {
-            trip.min(last_trip)
-        };
-        let is_queued = lasting_trip > self.empty_trip + QUEUE;
+        // One round may happen to hold only distant clients, so it takes two.
+        let margin = QUEUE + (round.median_trip - trip).mul_f64(CHANCE);
+        let rise = trip.min(last_trip).saturating_sub(self.empty_trip);
         let is_trusted = self.distrusted_until.is_none_or(|until| until <= now);
-        if !(is_trusted && round.sent_share > MIN_SHARE && (is_queued || round.loss > HEAVY_LOSS)) {
-            return self.grow(round);
+        let is_busy = self.cuts > 0 || round.sent_share > MIN_SHARE;
+        if !(is_trusted && is_busy && (rise > margin || round.loss > HEAVY_LOSS)) {
+            return self.adjust(round, rise > QUEUE);
         }
         let is_draining = self.cuts > 0 && trip + QUEUE / 2 < last_trip;
-        if self.cuts == MAX_CUTS_IN_A_ROW {
+        if self.cuts == MAX_CUTS_IN_A_ROW || self.cuts > 0 && self.share == MIN_SHARE {
             (self.share, self.cuts, self.empty_trip) = (self.share_before_cuts, 0, trip);
             self.distrusted_until = Some(now + DISTRUST);
         } else if !is_draining {
@@ -145,20 +149,28 @@ impl Estimate {
             self.share_before_cuts = self.share;
         }
         let kept = (1.0 - CUT - round.loss).max(0.5);
-        // One quiet round mustn't set the pace, so it never falls by more than three quarters.
-        let carried = round.sent_share.clamp(self.share / 2.0, self.share);
+        // One quiet round mustn't set the pace.
+        let carried = round.sent_share.clamp(self.share * 0.7, self.share);
         self.share = (carried * kept).max(MIN_SHARE);
-        (self.step, self.ceiling) = (FIRST_STEP, carried);
+        (self.step, self.ceiling) = (FIRST_STEP, self.share / (1.0 - CUT));
         self.cuts += 1;
     }
 
-    fn grow(&mut self, round: &Round) {
+    fn adjust(&mut self, round: &Round, may_be_queued: bool) {
         let was_cut = std::mem::take(&mut self.cuts) > 0;
         if was_cut && self.share < 0.7 * self.reported_share {
             (self.reported_share, self.finding) = (self.share, Some(self.share));
         }
-        // A pace that held nothing up has not been tested.
-        if round.sent_share > 0.85 * self.share {
+        if may_be_queued && self.share < 1.0 {
+            // Too little for a cut, but this link has been full before.
+            let least = (self.ceiling * 0.8).clamp(MIN_SHARE.min(self.share), self.share);
+            self.share = (self.share * (1.0 - 2.0 * FIRST_STEP)).max(least);
+            if self.share == least {
+                // It hasn't helped, so it is the nearest clients that have gone.
+                self.empty_trip += QUEUE / 4;
+            }
+        } else if round.sent_share > 0.85 * self.share {
+            // Only a pace that has held replies up has been tested.
             self.share = (self.share * (1.0 + self.step)).min(1.0);
             if self.share > self.ceiling * WELL_PAST {
                 self.step = (self.step * GROWTH).min(MAX_STEP);
@@ -169,6 +181,9 @@ impl Estimate {
 
 #[cfg(test)]
 mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng as _, SeedableRng as _};
+
     use super::*;
 
     const ROUND_S: f64 = 0.3;
@@ -185,7 +200,11 @@ mod tests {
     }
 
     fn round(samples: &[Sample], sent_share: f64) -> Round {
-        Round::of(samples[0].shortest_trip, samples, sent_share)
+        Round::of(
+            samples.iter().map(|sample| sample.shortest_trip).collect(),
+            samples,
+            sent_share,
+        )
     }
 
     /// A saturated server behind a link with a buffer. Gives each round's share and queue.
@@ -215,7 +234,7 @@ mod tests {
                 .sum::<f64>()
                 / 70.0;
             let queue_s = settled.iter().map(|(_, queue_s)| queue_s).sum::<f64>() / 70.0;
-            assert!(used > 0.85 && queue_s < 0.015, "{real}: {used} {queue_s}");
+            assert!(used > 0.85 && queue_s < 0.04, "{real}: {used} {queue_s}");
             assert!(real > 0.5 || estimate.take_finding().is_some());
         }
     }
@@ -233,12 +252,31 @@ mod tests {
 
     #[test]
     fn cuts_that_do_not_help_are_undone() {
-        let mut estimate = Estimate::default();
-        for _ in 0..=MAX_CUTS_IN_A_ROW + 20 {
-            let round = round(&samples(MS, MS, 0.2), estimate.share());
-            estimate.judge(&round, Instant::now());
+        for (loss, used) in [(0.2, 1.0), (0.6, 0.1)] {
+            let mut estimate = Estimate::default();
+            for _ in 0..=MAX_CUTS_IN_A_ROW {
+                let round = round(&samples(MS, MS, loss), estimate.share() * used);
+                estimate.judge(&round, Instant::now());
+            }
+            assert_eq!((estimate.share(), estimate.take_finding()), (1.0, None));
         }
-        assert_eq!((estimate.share(), estimate.take_finding()), (1.0, None));
+    }
+
+    #[test]
+    fn the_luck_of_who_asks_costs_a_sound_link_almost_nothing() {
+        let mut random = StdRng::seed_from_u64(1);
+        for (kinds, step_ms) in [(4, 73), (220, 1)] {
+            let (mut estimate, mut total) = (Estimate::default(), 0.0);
+            for _ in 0..10_000 {
+                let trips = [(); 16].map(|()| MS * (30 + random.random_range(0..kinds) * step_ms));
+                estimate.judge(
+                    &Round::of(trips.into(), &[], estimate.share()),
+                    Instant::now(),
+                );
+                total += estimate.share();
+            }
+            assert!(total > 9980.0, "{kinds} kinds of client: {total}");
+        }
     }
 
     #[test]

@@ -23,6 +23,7 @@ use kernel::Kernel;
 pub(super) const WATCHED_FROM_BYTES: usize = 14 * 1024;
 
 const MAX_WATCHED: usize = 32;
+const MAX_TRIPS: usize = 64;
 const ENOUGH_SAMPLES: usize = 16;
 const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 /// Long enough for a loss to be noticed on most paths.
@@ -70,7 +71,7 @@ impl Gauge {
     /// Now, because the reply may wait for seconds, and the kernel keeps only the shortest trip.
     pub(super) fn note_handshake(&self, socket: &socket2::Socket) {
         let mut seen = self.seen();
-        if seen.trips.len() < MAX_WATCHED
+        if seen.trips.len() < MAX_TRIPS
             && let Some(connection) = self.first_look(socket)
         {
             seen.trips.push(connection.latest.shortest_trip);
@@ -137,13 +138,13 @@ impl Gauge {
                 return None;
             }
             if seen.trips.len() >= ENOUGH_SAMPLES && start.elapsed() >= MIN_ROUND {
-                let shortest_trip = seen.trips.drain(..).min()?;
+                let trips = std::mem::take(&mut seen.trips);
                 let downloads = match seen.downloads.len() >= ENOUGH_SAMPLES {
                     true => std::mem::take(&mut seen.downloads),
                     false => Vec::new(),
                 };
                 let sent_share = uplink.take_usage()? / start.elapsed().as_secs_f64();
-                return Some(Round::of(shortest_trip, &downloads, sent_share));
+                return Some(Round::of(trips, &downloads, sent_share));
             }
         }
     }
