@@ -146,7 +146,9 @@ impl Keys {
         }
         // A key still signs for the period in which it expires.
         let until = Timestamp::from_secs(credential.certificate.until);
-        if Timestamp::now() > until + self.network.schedule().length {
+        // An authority that started far ahead needs its peers to confirm the corrected system clock.
+        let now = Timestamp::now().min(std::time::SystemTime::now().into());
+        if now > until + self.network.schedule().length {
             return Err(Refusal::Expired(until));
         }
         Ok(())

@@ -146,7 +146,8 @@ fn a_clock_that_is_set_right_is_believed_without_a_restart() {
     let (net, all) = found(PERIOD, None);
     let mut hosts = Hosts::default();
     hosts.start(&all[..1], -DAY_S);
-    hosts.start(&all[1..2], 400 * DAY_S);
+    // By this clock, every peer's key has expired.
+    hosts.start(&all[1..2], 90 * 365 * DAY_S);
     hosts.start(&all[2..], 0);
     await_alert(&net, &all[0], "its clock is 24 h behind its peers'");
     await_alert(
