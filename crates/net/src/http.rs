@@ -27,7 +27,7 @@ pub enum HttpError {
     Connect(io::Error),
     /// The reply was cut short, or wasn't HTTP.
     #[error("broken reply: {0}")]
-    Broken(hyper::Error),
+    Broken(Box<dyn std::error::Error + Send + Sync>),
     /// The body is longer than the caller allows.
     #[error("the reply is longer than the limit of {limit_bytes} bytes")]
     TooLarge {
@@ -102,12 +102,12 @@ pub async fn send_on(
         .max_buf_size(MAX_BUFFER_BYTES)
         .handshake(TokioIo::new(stream))
         .await
-        .map_err(HttpError::Broken)?;
+        .map_err(broken)?;
     let mut connection = Connection(Some(Box::new(connection)));
     let response = connection
         .drive(sender.send_request(request.map(Full::new)))
         .await;
-    Ok(response.map_err(HttpError::Broken)?.map(|incoming| Body {
+    Ok(response.map_err(broken)?.map(|incoming| Body {
         incoming,
         connection,
     }))
@@ -128,7 +128,7 @@ impl Body {
     /// The next bytes, or `None` at the end. Cancelling this future loses nothing.
     pub async fn chunk(&mut self) -> Result<Option<Bytes>, HttpError> {
         while let Some(frame) = self.connection.drive(self.incoming.frame()).await {
-            if let Ok(bytes) = frame.map_err(HttpError::Broken)?.into_data() {
+            if let Ok(bytes) = frame.map_err(broken)?.into_data() {
                 return Ok(Some(bytes));
             }
         }
@@ -172,4 +172,8 @@ impl Connection {
         }
         work.await
     }
+}
+
+fn broken(error: hyper::Error) -> HttpError {
+    HttpError::Broken(error.into())
 }

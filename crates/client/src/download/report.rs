@@ -3,7 +3,6 @@
 use std::fmt;
 use std::time::{Duration, Instant, SystemTime};
 
-use http::StatusCode;
 use lanternway_format::Period;
 use lanternway_net::Endpoint;
 use lanternway_net::http::HttpError;
@@ -112,8 +111,8 @@ pub enum Offence {
     #[error(transparent)]
     Seal(#[from] SealError),
     /// It answered with a status that the interface doesn't have.
-    #[error("answered {0}")]
-    Status(StatusCode),
+    #[error("answered with status {0}")]
+    Status(u16),
     /// What came is a web page, or the way to one.
     #[error(
         "answered with a web page (HTML) or a redirect, as a captive portal does: this network may want you to sign in"

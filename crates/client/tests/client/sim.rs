@@ -334,11 +334,7 @@ impl<'a> Wire<'a> {
         let answer = match request {
             _ if conduct == Conduct::Busy => Answer::Busy(Vec::new()),
             Request::Outline if conduct == Conduct::Mirror => {
-                return self.tell(
-                    at,
-                    id,
-                    Event::Failed(Offence::Status(http::StatusCode::NOT_FOUND)),
-                );
+                return self.tell(at, id, Event::Failed(Offence::Status(404)));
             }
             _ if period <= held => Answer::Unchanged(Some(Period(period))),
             Request::Outline | Request::Sealed(0, _) => {

@@ -72,7 +72,7 @@ pub(super) async fn exchange(
                 sent,
             )
         }
-        status => return Err(Offence::Status(status)),
+        status => return Err(Offence::Status(status.as_u16())),
     };
     let has_body = matches!(answer, Answer::Body(_) | Answer::Range(..));
     let mut is_start = matches!(answer, Answer::Body(_));

@@ -82,7 +82,7 @@ async fn sealed(
             return Ok(());
         }
         StatusCode::BAD_REQUEST => return Err(SealError::Unreadable.into()),
-        status => return Err(Offence::Status(status)),
+        status => return Err(Offence::Status(status.as_u16())),
     }
     let (mut sealed, mut reader) = (reply.into_body(), question.reader());
     while !reader.is_complete() {

@@ -21,8 +21,6 @@ mod session;
 
 use std::time::{Duration, Instant, SystemTime};
 
-use http::StatusCode;
-
 pub use self::message::{Action, Answer, Event, Head, LinkId, Request};
 use self::race::Race;
 pub use self::roster::{MAX_SEEN_BY, WITNESSES};
@@ -95,7 +93,7 @@ impl<'a> Download<'a> {
         session.wakeup = session.now;
         let event = match event {
             // A file server has no file for a period that it has no delta from.
-            Event::Failed(Offence::Status(StatusCode::NOT_FOUND))
+            Event::Failed(Offence::Status(404))
                 if session.report.held >= Some(session.job.wanted)
                     && session.roster[source].server.key.is_none() =>
             {
