@@ -174,8 +174,8 @@ impl UnverifiedLean {
     }
 
     fn lines(&self) -> impl Iterator<Item = (&LeanEntry, &[u8])> {
-        let bounds = self.line_bounds.array_windows();
-        let lines = bounds.map(|[start, end]| &self.text[*start..*end]);
+        let bounds = self.line_bounds.windows(2);
+        let lines = bounds.map(|pair| &self.text[pair[0]..pair[1]]);
         self.body.entries.iter().zip(lines)
     }
 

@@ -167,7 +167,8 @@ impl Plan {
         if self.lanes_of(lane.piece).count() >= MAX_LANES_PER_PIECE {
             self.abandon_lanes(session, |other| Some(other.id) == worst);
         }
-        self.lanes.push_mut(lane)
+        self.lanes.push(lane);
+        self.lanes.last_mut().expect("it was just pushed")
     }
 
     fn handle_time(&mut self, inflow: &Inflow, session: &mut Session) {

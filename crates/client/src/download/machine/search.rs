@@ -268,7 +268,7 @@ impl Search {
         let lost = started + session.job.policy.silence_limit;
         session.is_past(due);
         let (wants_outline, body) = (false, None);
-        self.visits.push_mut(Visit {
+        self.visits.push(Visit {
             id,
             source,
             way,
@@ -278,7 +278,8 @@ impl Search {
             lost,
             stage,
             body,
-        })
+        });
+        self.visits.last_mut().expect("it was just pushed")
     }
 
     fn try_event(
