@@ -185,7 +185,7 @@ impl Files {
             .filter(is_next)
         {
             if self.handovers_given.insert(handover.to_string()) {
-                give(Input::Handover(handover));
+                give(Input::Handover(handover.into()));
             }
         }
         Ok(())

@@ -207,8 +207,11 @@ impl Record {
                     self.equivocations.push(proof);
                 }
             }
+            Event::HandoverApproved(handover) => {
+                info!(epoch = handover.epoch, from = %handover.from, "holds an approved hand-over of seat {} to {}", handover.seat, handover.member.name);
+            }
             Event::Handover { handover, from } => {
-                info!(epoch = handover.epoch, %from, "holds a hand-over of seat {} to {}", handover.seat, handover.member.name);
+                info!(epoch = handover.epoch, %from, "has pledged to the hand-over of seat {} to {}", handover.seat, handover.member.name);
             }
             Event::Refused { from, cause } => {
                 match from {

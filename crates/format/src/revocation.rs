@@ -65,6 +65,13 @@ impl Revocations {
         }
     }
 
+    pub fn below(&self, identity: &PublicKey) -> u32 {
+        let own = self.all.iter().filter(|(owner, _)| owner == identity);
+        own.map(|(_, revocation)| revocation.below)
+            .max()
+            .unwrap_or(0)
+    }
+
     pub fn has(&self, identity: &PublicKey, key: &KeyCertificate, when: Revoked) -> bool {
         let applies = |since: u64| match when {
             Revoked::ByNow => true,

@@ -225,6 +225,11 @@ impl Trust {
         self.revocations.has(identity, key, when)
     }
 
+    /// The lowest serial of this authority's that the documents have not revoked.
+    pub fn revoked_below(&self, identity: &PublicKey) -> u32 {
+        self.revocations.below(identity)
+    }
+
     fn check_signatures<'a>(
         &self,
         committee: &Committee,

@@ -4,9 +4,9 @@ use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lanternway_format::{
-    Descriptor, DescriptorError, Digest, Document, Endorsement, Entry, Handover, Network, Period,
-    Profile, PublicKey, Receipt, Seat, Signer, Timestamp, Trust, UnverifiedDocument,
-    admission::AdmissionError,
+    Descriptor, DescriptorError, Digest, Document, Endorsement, Entry, Handover, KeyCertificate,
+    Network, Period, Profile, PublicKey, RankedHandover, Receipt, Seat, Signer, Timestamp, Trust,
+    UnverifiedDocument, admission::AdmissionError,
 };
 use lanternway_merge::{Opinion, Settings, budget::OverBudget};
 use serde::{Deserialize, Serialize};
@@ -96,11 +96,16 @@ pub enum Input {
     /// Until then an authority with no document doesn't vote.
     FallbacksChecked,
     /// A hand-over that the operator installed. It spreads to the other authorities.
-    Handover(Handover),
+    Handover(RankedHandover),
     /// An order that the operator installed. Votes carry it until it is carried out or lapses.
     MergeOrder(lanternway_format::MergeOrder),
-    /// A newer signing key.
+    /// Another signing key. The usable one with the highest serial signs.
     NewKey(Signer),
+    /// Any authority's revocation, which the operator installed.
+    Revocation {
+        identity: PublicKey,
+        certificate: KeyCertificate,
+    },
 }
 
 /// Something that the driver must do.
@@ -274,7 +279,9 @@ pub enum Event {
     Evidence(Arc<Evidence>),
     /// An authority signed two conflicting messages. Given again at each start.
     Equivocation(Arc<Equivocation>),
-    /// It holds an approved hand-over, and has left the old committee from this period on.
+    /// It has taken up a hand-over, in place of any of a lower rank.
+    HandoverApproved(Handover),
+    /// The hand-over can no longer be replaced, and it has left the old committee from this period on.
     Handover { handover: Handover, from: Period },
     /// A peer's message, or with no `from` a local input, was refused.
     Refused {

@@ -5,7 +5,8 @@ mod messages;
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use lanternway_format::{
-    Document, DocumentId, Period, PublicKey, Purpose, Trust, UnverifiedDocument, VerifyError,
+    Document, DocumentId, KeyCertificate, Period, PublicKey, Purpose, Trust, UnverifiedDocument,
+    VerifyError,
 };
 
 use crate::{
@@ -17,7 +18,8 @@ use crate::{
     message::Item,
     proofs::Proofs,
     records::{self, ENTERED, FLOOR, SIGNED, StartError},
-    round::Round,
+    revocations::Revocations,
+    round::{Carried, Round},
     seating::Seating,
     uploads::{Acceptor, Holdings, Ledger, Origin},
 };
@@ -27,6 +29,7 @@ pub struct Authority {
     cx: Context,
     clocks: Clocks,
     seating: Seating,
+    revocations: Revocations,
     /// `None` once it has caught up.
     catch_up: Option<CatchUp>,
     fallbacks_checked: bool,
@@ -72,6 +75,7 @@ impl Authority {
             seed,
             now,
         } = start;
+        let first_key = signer.certificate;
         let mut cx = Context::new(Trust::new(network), signer, judge, seed, now);
         let stored = records::forget_void_rounds(&mut cx, stored)?;
         let mut seating = Seating::restore(&mut cx, &stored)?;
@@ -84,6 +88,10 @@ impl Authority {
             None => {}
         }
         cx.committee = seating.learned().committee().clone();
+        let (mut revocations, identity) = (Revocations::default(), cx.identity);
+        if let Err(error) = revocations.handle(&mut cx, identity, first_key) {
+            cx.refuse(None, error);
+        }
         let round = Round::restore(&mut cx, &stored)?;
         let entered = records::read(&stored, ENTERED)?.unwrap_or(Period(0));
         let mut ledger = Ledger::new(&cx);
@@ -92,6 +100,7 @@ impl Authority {
         Ok(Self {
             clocks: Clocks::new(&mut cx),
             seating,
+            revocations,
             catch_up: Some(CatchUp::new(&mut cx)),
             fallbacks_checked: false,
             has_told_floor: false,
@@ -173,6 +182,8 @@ impl Authority {
             || schedule.round_at(self.cx.now.wall) > period;
         if self.clocks.tick(&mut self.cx, urgent) {
             self.seating.spread(&mut self.cx, None);
+            let peers = self.cx.peers();
+            self.revocations.spread(&mut self.cx, &peers);
         }
         if agreed.is_none() {
             self.report(schedule.round_at(self.cx.now.wall), Waiting::Clock);
@@ -236,7 +247,11 @@ impl Authority {
             match self.may_vote() {
                 Ok(()) => {
                     self.entered = self.round.period();
-                    self.round.cast_vote(&mut self.cx, &self.held);
+                    let carried = Carried {
+                        revocations: self.revocations.unrecorded(&self.cx),
+                        next_handover: self.seating.to_name(&self.cx, self.entered),
+                    };
+                    self.round.cast_vote(&mut self.cx, &self.held, carried);
                 }
                 // That it lacks its peers' clocks has been reported already.
                 Err(_) if self.clocks.agreed(&self.cx).is_none() => {}
@@ -335,9 +350,19 @@ impl Authority {
         Ok(())
     }
 
+    /// Takes a certificate from our operator. Peers hear at once of any keys that it revokes.
+    fn handle_revocation(&mut self, identity: PublicKey, certificate: KeyCertificate) {
+        let (peers, cx) = (self.cx.peers(), &mut self.cx);
+        match self.revocations.handle(cx, identity, certificate) {
+            Ok(()) => self.revocations.spread(cx, &peers),
+            Err(error) => cx.refuse(None, error),
+        }
+    }
+
     fn handle_connected(&mut self, peer: PublicKey) {
         let cx = &mut self.cx;
         self.clocks.ping(cx, &[peer]);
+        self.revocations.spread(cx, &[peer]);
         self.seating.spread(cx, Some(peer));
         self.round.repeat(cx, &[peer], true);
         self.fetcher.retry(peer);
@@ -383,7 +408,15 @@ impl Node for Authority {
                     cx.refuse(None, error);
                 }
             }
-            Input::NewKey(signer) if signer.identity == cx.identity => cx.add_signer(signer),
+            Input::NewKey(signer) if signer.identity == cx.identity => {
+                let (identity, certificate) = (signer.identity, signer.certificate);
+                cx.add_signer(signer);
+                self.handle_revocation(identity, certificate);
+            }
+            Input::Revocation {
+                identity,
+                certificate,
+            } => self.handle_revocation(identity, certificate),
             Input::NewKey(_) => cx.refuse(None, crate::Offence::ForeignKey),
         }
     }

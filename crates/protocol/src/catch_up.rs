@@ -103,10 +103,14 @@ impl CatchUp {
                 }
                 Some(answer) => {
                     partial += 1;
-                    for id in answer
+                    // Its certificates can be judged only by a document as new as its own.
+                    let missing = answer
                         .missing
                         .iter()
+                        .filter(|_| answer.newest <= cx.newest_period());
+                    for id in missing
                         .take(4 * crate::fetch::MAX_FETCH_ITEMS)
+                        .collect::<Vec<_>>()
                     {
                         fetcher.want(cx, Item::Certificate(*id), peer);
                     }

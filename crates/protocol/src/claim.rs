@@ -114,8 +114,8 @@ pub struct Claim {
     pub topic: Topic,
     /// The committee.
     pub epoch: u32,
-    /// The round. For a release it is the first period released, and for a confirmation the period
-    /// that the hand-over states.
+    /// The round. For a release it is the first period released, and for a confirmation the next
+    /// that its signer was to enter.
     pub period: Period,
     /// The digest of a vote, a document, a prepared value or a hand-over.
     pub subject: Digest,

@@ -18,7 +18,7 @@ const RECENT_DOCUMENTS: usize = 2;
 
 pub(crate) struct Context {
     pub identity: PublicKey,
-    /// Includes hand-overs that are still pending.
+    /// Includes hand-overs that are confirmed and not yet in a document.
     pub trust: Trust,
     /// The committee in force.
     pub committee: Arc<Committee>,
@@ -94,20 +94,25 @@ impl Context {
 
     pub fn add_signer(&mut self, signer: Signer) {
         self.signers
-            .retain(|older| older.certificate.serial != signer.certificate.serial);
+            .retain(|older| older.certificate != signer.certificate);
         self.signers.push(signer);
         self.signers.sort_by_key(|signer| signer.certificate.serial);
     }
 
     /// This authority's seat, and its newest key that is good for the period.
     pub fn signer(&self, period: Period) -> Option<(&Signer, Seat)> {
+        self.key_for(period).zip(self.seat())
+    }
+
+    /// Its key with the highest serial among those that are good for the period.
+    pub fn key_for(&self, period: Period) -> Option<&Signer> {
         let good = |signer: &&Signer| {
             signer.certificate.covers(self.network().schedule(), period)
                 && !self
                     .trust
                     .is_revoked(&self.identity, &signer.certificate, Revoked::ByNow)
         };
-        self.signers.iter().rfind(good).zip(self.seat())
+        self.signers.iter().rfind(good)
     }
 
     pub fn newest(&self) -> Option<&Document> {

@@ -102,6 +102,17 @@ impl Evidence {
     }
 }
 
+impl SignedVote {
+    /// Decodes it on its parent, and checks all that it carries but the uploads that it names.
+    pub fn open(
+        &self,
+        trust: &Trust,
+        parent: Option<&UnverifiedDocument>,
+    ) -> Result<Vote, EvidenceError> {
+        open(self, trust, parent)
+    }
+}
+
 /// Checks that a vote's claim is for this round and names this content.
 pub(crate) fn check_envelope(
     vote: &SignedVote,

@@ -23,6 +23,7 @@ pub mod message;
 mod offence;
 mod proofs;
 mod records;
+mod revocations;
 mod round;
 mod seating;
 mod steady_clock;

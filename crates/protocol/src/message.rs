@@ -3,8 +3,8 @@
 
 use bytes::Bytes;
 use lanternway_format::{
-    BatchHeader, Digest, DocumentId, Endorsement, Handover, Network, Period, Purpose, Stamp,
-    Statement, Timestamp,
+    BatchHeader, Digest, DocumentId, Endorsement, Handover, KeyCertificate, Network, Period,
+    PublicKey, Purpose, RankedHandover, Stamp, Statement, Timestamp,
     binary::{self, BinaryError},
     limits::MAX_DELTA_BYTES,
 };
@@ -49,9 +49,10 @@ pub enum Message {
     },
     /// Asks what the peer holds.
     CatchUp { nonce: u64 },
-    /// A pending hand-over, and the releases known for it.
+    /// The hand-over that the sender has confirmed, and the signatures that it knows of for it.
     Handover {
         handover: Handover,
+        confirmations: Vec<Signed>,
         releases: Vec<Signed>,
     },
 
@@ -92,6 +93,13 @@ pub enum Message {
     },
     /// Proof against an authority.
     Equivocation(Box<Equivocation>),
+    /// The next hand-over, while it can still be replaced.
+    Approved(RankedHandover),
+    /// A certificate that revokes keys which the sender's newest document doesn't.
+    Revocation {
+        identity: PublicKey,
+        certificate: KeyCertificate,
+    },
 }
 
 impl Message {

@@ -22,6 +22,9 @@ pub(crate) const FLOOR: Name = (Place::Journal, "floor");
 pub(crate) const ROUND: Name = (Place::Journal, "round");
 pub(crate) const VOTE: Name = (Place::Journal, "vote");
 pub(crate) const BODY: Name = (Place::Journal, "body-");
+/// By epoch: the hand-over of the highest rank, the one confirmed, and the pledge for it.
+pub(crate) const APPROVED: Name = (Place::Keys, "approved-");
+pub(crate) const CONFIRMED: Name = (Place::Keys, "confirmed-");
 pub(crate) const PLEDGE: Name = (Place::Keys, "pledge-");
 
 /// A stored record can't be read. Starting without it could break a promise that it holds.

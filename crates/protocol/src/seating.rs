@@ -3,19 +3,26 @@
 //! Six of the old nine and six of the new nine share only two authorities, who may both lie. So
 //! the new committee acts only once a quorum of the old one has *released* the period: pledged,
 //! beside its keys, never to act in the old committee from then on.
+//!
+//! A release can't be recalled, so a hand-over comes to it by steps:
+//!
+//! 1. *Approved* by a quorum of operators. One with a higher rank replaces it.
+//! 2. *Named* by a document, shortly before its start. That document may yet be passed over.
+//! 3. *Confirmed* by each authority that learns that it won't be. Each confirms one an epoch.
+//! 4. *Released* by each authority that has a quorum's confirmations.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, slice, sync::Arc};
 
 use lanternway_format::{
-    Committee, Document, Handover, HandoverError, Period, PublicKey, Revoked, Seat, Trust,
+    Committee, Document, Handover, Period, PublicKey, RankedHandover, Revoked, Seat, Trust,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Action, Claim, Event, Message, Signed, Stored,
+    Action, Checked, Claim, Event, Message, Signed, Stored, Topic,
     context::Context,
     offence::{Offence, require},
-    records::{self, PLEDGE, StartError},
+    records::{self, APPROVED, CONFIRMED, PLEDGE, StartError},
 };
 
 /// How long before a cut a pledge for that round is made, so that it reaches every member in time.
@@ -24,12 +31,18 @@ const NOTICE_SKEWS: u32 = 3;
 pub(crate) struct Seating {
     /// What documents alone have shown.
     learned: Trust,
-    /// Approved hand-overs, by epoch, whether or not a document shows them yet.
-    known: BTreeMap<u32, Handover>,
+    /// By epoch, the hand-over of the highest rank that we have seen.
+    approved: BTreeMap<u32, RankedHandover>,
+    /// The next hand-over, as our newest document names it.
+    named: Option<Handover>,
+    /// By epoch. Nothing replaces these.
+    confirmed: BTreeMap<u32, Handover>,
     /// The period from which we don't act in any epoch below the key.
     pledges: BTreeMap<u32, Period>,
-    /// For the pending hand-over.
-    releases: BTreeMap<Seat, Signed>,
+    /// Each member's, of whichever hand-over to the next epoch.
+    confirmations: BTreeMap<Seat, Checked<Signed>>,
+    /// Of the hand-over to the next epoch that we have confirmed.
+    releases: BTreeMap<Seat, Checked<Signed>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -42,13 +55,23 @@ impl Seating {
     pub fn restore(cx: &mut Context, stored: &Stored) -> Result<Self, StartError> {
         let mut seating = Self {
             learned: cx.trust.clone(),
-            known: BTreeMap::new(),
+            approved: BTreeMap::new(),
+            named: None,
+            confirmed: BTreeMap::new(),
             pledges: BTreeMap::new(),
+            confirmations: BTreeMap::new(),
             releases: BTreeMap::new(),
         };
+        for (_, ranked) in records::read_all::<RankedHandover>(stored, APPROVED)? {
+            seating.approved.insert(ranked.handover.epoch, ranked);
+        }
+        for (_, handover) in records::read_all::<Handover>(stored, CONFIRMED)? {
+            seating.confirmed.insert(handover.epoch, handover);
+        }
+        // Whatever we have pledged for, we may have released, so it stays ours.
         for (_, Pledge { handover, from }) in records::read_all(stored, PLEDGE)? {
             seating.pledges.insert(handover.epoch, from);
-            seating.known.insert(handover.epoch, handover);
+            seating.confirmed.insert(handover.epoch, handover);
         }
         seating.refresh(cx);
         Ok(seating)
@@ -60,71 +83,182 @@ impl Seating {
     }
 
     pub fn learn(&mut self, cx: &mut Context, document: &Document) {
-        let before = self.epoch();
+        let (before, body) = (self.next_epoch(), document.body());
         self.learned.learn(document);
-        if self.epoch() != before {
-            self.releases.clear();
+        if self.next_epoch() != before {
+            (self.confirmations, self.releases) = Default::default();
+        }
+        self.named = body
+            .next_handover
+            .as_ref()
+            .map(|next| next.handover.clone());
+        // If the parent named it too, and nothing can pass over that parent, then every later
+        // document names it. Confirming sooner could leave the honest authorities divided between
+        // two hand-overs, with a quorum for neither.
+        if let Some(next) = &body.next_handover
+            && next.named_in < body.period
+            && body.follows_at_once()
+        {
+            self.confirm(cx, &next.handover);
         }
         self.refresh(cx);
-        // Peers refuse a release whose key is now revoked. Its signer makes another.
-        self.releases
-            .retain(|_, release| release.check(&cx.trust, Revoked::ByNow).is_ok());
+        // Peers refuse a signature whose key is now revoked. Its signer makes another.
+        for claims in [&mut self.confirmations, &mut self.releases] {
+            claims.retain(|_, signed| signed.check(&cx.trust, Revoked::ByNow).is_ok());
+        }
     }
 
-    pub fn install(&mut self, cx: &mut Context, handover: Handover) -> Result<(), HandoverError> {
-        let is_new = handover.epoch > cx.trust.committee().epoch();
-        cx.trust.extended(std::slice::from_ref(&handover))?;
-        if is_new {
-            self.known.insert(handover.epoch, handover);
-            self.refresh(cx);
+    /// Takes a hand-over from our operator, who should hear if it comes to nothing.
+    pub fn install(&mut self, cx: &mut Context, ranked: RankedHandover) -> Result<(), Offence> {
+        let (epoch, digest) = (ranked.handover.epoch, ranked.handover.digest());
+        if epoch < self.next_epoch() {
+            return Ok(());
         }
+        self.approve(cx, ranked)?;
+        require(
+            self.expected(epoch)
+                .is_some_and(|expected| expected.digest() == digest),
+            Offence::HandoverSuperseded { epoch },
+        )
+    }
+
+    pub fn handle_approved(
+        &mut self,
+        cx: &mut Context,
+        ranked: RankedHandover,
+    ) -> Result<(), Offence> {
+        if ranked.handover.epoch != self.next_epoch() {
+            return Ok(());
+        }
+        self.approve(cx, ranked)
+    }
+
+    fn approve(&mut self, cx: &mut Context, ranked: RankedHandover) -> Result<(), Offence> {
+        let epoch = ranked.handover.epoch;
+        if (self.approved.get(&epoch)).is_some_and(|known| !ranked.replaces(known)) {
+            return Ok(());
+        }
+        let trust = self.extended_by(|epoch| self.expected(epoch));
+        let before = trust.committee_at(epoch.saturating_sub(1));
+        ranked.check(before.unwrap_or(trust.committee()), cx.network().id())?;
+        // If we forgot it, a liar could offer us the one that it replaced.
+        cx.store(APPROVED.0, format!("{}{epoch}", APPROVED.1), &ranked);
+        cx.emit(Event::HandoverApproved(ranked.handover.clone()));
+        self.approved.insert(epoch, ranked);
+        self.refresh(cx);
+        self.spread(cx, None);
         Ok(())
     }
 
+    /// Takes the confirmations and releases that a peer knows of.
     pub fn handle_handover(
         &mut self,
         cx: &mut Context,
-        handover: Handover,
-        releases: Vec<Signed>,
+        handover: &Handover,
+        confirmations: &[Signed],
+        releases: &[Signed],
     ) -> Result<(), Offence> {
-        if handover.epoch != self.epoch() + 1 {
+        let is_rival = |ours: &Handover| ours.digest() != handover.digest();
+        if handover.epoch != self.next_epoch() || self.pending().is_some_and(is_rival) {
             return Ok(());
         }
-        let claim = self.release_claim(&handover, handover.from);
-        self.install(cx, handover)?;
-        require(
-            releases.len() <= Committee::MAX_MEMBERS,
-            Offence::TooManyReleases(releases.len()),
-        )?;
-        for release in releases {
+        for (topic, claims) in [
+            (Topic::Confirmation, confirmations),
+            (Topic::Release, releases),
+        ] {
             require(
-                release.claim
-                    == Claim {
-                        period: release.claim.period,
-                        ..claim
-                    },
-                Offence::ReleaseOfOtherHandover(release.seat()),
+                claims.len() <= Committee::MAX_MEMBERS,
+                Offence::TooManyReleases(claims.len()),
             )?;
-            if self
-                .releases
-                .get(&release.seat())
-                .is_none_or(|known| release.claim.period < known.claim.period)
-            {
-                release.check(&cx.trust, Revoked::ByNow)?;
-                self.releases.insert(release.seat(), release);
+            for signed in claims {
+                require(
+                    signed.claim == self.claim(topic, handover, signed.claim.period),
+                    Offence::ReleaseOfOtherHandover(signed.seat()),
+                )?;
             }
         }
-        Ok(())
+        // The peer may not know of a revocation yet, so one bad signature doesn't spoil the rest.
+        let mut outcome = Ok(());
+        let mut check = |cx: &Context, signed: &Signed| {
+            let checked = signed.check(&cx.trust, Revoked::ByNow);
+            checked.map_err(|error| outcome = Err(error.into())).ok()
+        };
+        for signed in confirmations {
+            let known = self.confirmations.get(&signed.seat());
+            if known.is_none_or(|known| known.claim.subject != signed.claim.subject) {
+                self.confirmations
+                    .extend(check(cx, signed).map(|checked| (signed.seat(), checked)));
+            }
+        }
+        // More than the liars include one who knew. Following them gives every honest authority a
+        // quorum of confirmations as soon as any has one, whichever documents each has seen.
+        if self.pending().is_none()
+            && self.confirmations_of(handover).count() > cx.committee.liars()
+        {
+            self.learned.extended(slice::from_ref(handover))?;
+            self.confirm(cx, handover);
+            self.refresh(cx);
+        }
+        for signed in releases {
+            let known = self.releases.get(&signed.seat());
+            if self.pending().is_some()
+                && known.is_none_or(|known| signed.claim.period < known.claim.period)
+            {
+                self.releases
+                    .extend(check(cx, signed).map(|checked| (signed.seat(), checked)));
+            }
+        }
+        outcome
     }
 
-    /// Pledges and releases the pending hand-over. `unused` is the first round that this
+    /// Two quorums of confirmations share an honest authority. So if each confirms one hand-over an
+    /// epoch, and remembers that beside its keys, only one is ever released.
+    fn confirm(&mut self, cx: &mut Context, handover: &Handover) {
+        self.confirmed.entry(handover.epoch).or_insert_with(|| {
+            cx.store(
+                CONFIRMED.0,
+                format!("{}{}", CONFIRMED.1, handover.epoch),
+                handover,
+            );
+            handover.clone()
+        });
+    }
+
+    /// Tells of our confirmation, then pledges and releases. `unused` is the first round that this
     /// authority can't have taken part in.
     pub fn tick(&mut self, cx: &mut Context, unused: Period) {
-        let Some(handover) = self.pending(cx).cloned() else {
+        let Some(handover) = self.pending().cloned() else {
             return;
         };
         let seat = self.learned.committee().seat_of(&cx.identity);
+        let mut has_news = false;
+        if let Some(seat) = seat.filter(|seat| !self.confirmations.contains_key(seat))
+            && let Some(signed) = sign(cx, seat, self.claim(Topic::Confirmation, &handover, unused))
+        {
+            self.confirmations.insert(seat, signed);
+            has_news = true;
+        }
+        if let Some(from) = self.pledge(cx, &handover, unused)
+            && let Some(seat) = seat
+            && (self.releases.get(&seat)).is_none_or(|known| known.claim.period > from)
+            && let Some(signed) = sign(cx, seat, self.claim(Topic::Release, &handover, from))
+        {
+            self.releases.insert(seat, signed);
+            has_news = true;
+        }
+        if has_news {
+            self.spread(cx, None);
+        }
+    }
+
+    /// The period from which we have left the old committee, if we have.
+    fn pledge(&mut self, cx: &mut Context, handover: &Handover, unused: Period) -> Option<Period> {
         let pledged = self.pledges.get(&handover.epoch).copied();
+        // A pledge takes us out of the old committee, so the others must be sure to follow.
+        if pledged.is_none() && self.confirmations_of(handover).count() < cx.committee.quorum() {
+            return None;
+        }
+        // We can't promise to stay out of a round that we may have entered.
         let from = self.period_to_pledge(cx, handover.from.max(unused), pledged);
         if pledged != Some(from) {
             self.pledges.insert(handover.epoch, from);
@@ -138,21 +272,7 @@ impl Seating {
                 from,
             });
         }
-        let is_unsaid = |seat: &Seat| {
-            self.releases
-                .get(seat)
-                .is_none_or(|said| said.claim.period > from)
-        };
-        if let Some(seat) = seat.filter(is_unsaid)
-            && let Some((signer, _)) = cx.signer(from)
-        {
-            self.releases.insert(
-                seat,
-                self.release_claim(&handover, from)
-                    .sign(cx.network(), signer, seat),
-            );
-            self.spread(cx, None);
-        }
+        Some(from)
     }
 
     /// Members that pledge different periods may leave neither committee a quorum in between. So
@@ -169,28 +289,33 @@ impl Seating {
             .fold(own, Period::min)
     }
 
-    /// Tells one peer, or all, of the pending hand-over.
+    /// Tells one peer, or all, how far the next hand-over has come.
     pub fn spread(&self, cx: &mut Context, peer: Option<PublicKey>) {
-        if let Some(handover) = self.pending(cx).cloned() {
-            let old = self
-                .learned
-                .committee()
-                .members()
-                .iter()
-                .map(|member| member.identity);
-            let mut peers: Vec<_> = old
-                .chain([handover.member.identity])
-                .filter(|other| *other != cx.identity)
-                .collect();
-            peers.retain(|other| peer.is_none_or(|peer| peer == *other));
-            cx.send_to(
-                &peers,
-                Message::Handover {
-                    handover,
-                    releases: self.releases.values().copied().collect(),
-                },
-            );
-        }
+        let Some(handover) = self.expected(self.next_epoch()) else {
+            return;
+        };
+        let old = self.learned.committee().members().iter();
+        let peers: Vec<_> = (old.chain([&handover.member]).map(|member| member.identity))
+            .filter(|other| *other != cx.identity && peer.is_none_or(|peer| peer == *other))
+            .collect();
+        let message = match (self.pending(), self.approved.get(&handover.epoch)) {
+            (Some(handover), _) => Message::Handover {
+                handover: handover.clone(),
+                confirmations: self.confirmations_of(handover).collect(),
+                releases: self.releases.values().map(|signed| **signed).collect(),
+            },
+            (None, Some(ranked)) => Message::Approved(ranked.clone()),
+            (None, None) => return,
+        };
+        cx.send_to(&peers, message);
+    }
+
+    /// The hand-over that our vote in this round asks the document to name.
+    pub fn to_name(&self, cx: &Context, period: Period) -> Option<Handover> {
+        let handover = self.expected(cx.committee.epoch() + 1)?;
+        let is_checked = handover.epoch == self.next_epoch();
+        (is_checked && self.named.is_none() && handover.may_be_named_in(period))
+            .then(|| handover.clone())
     }
 
     /// The committee for a round, as far as we can tell.
@@ -200,7 +325,8 @@ impl Seating {
             .values()
             .filter(|release| release.claim.period <= period)
             .count();
-        let next = cx.trust.committee_at(self.epoch() + 1);
+        let next = cx.trust.committee_at(self.next_epoch());
+        // A quorum of releases leaves the old committee at most five signers, liars included.
         let next = next.filter(|next| next.from() <= period && released >= next.quorum());
         next.unwrap_or(self.learned.committee()).clone()
     }
@@ -212,40 +338,63 @@ impl Seating {
             .all(|(_, from)| period < *from)
     }
 
-    fn epoch(&self) -> u32 {
-        self.learned.committee().epoch()
+    fn next_epoch(&self) -> u32 {
+        self.learned.committee().epoch() + 1
     }
 
-    fn pending<'a>(&self, cx: &'a Context) -> Option<&'a Handover> {
-        cx.trust.handovers().get(self.epoch() as usize)
+    /// The hand-over to the next epoch, once we have confirmed it.
+    fn pending(&self) -> Option<&Handover> {
+        self.confirmed.get(&self.next_epoch())
     }
 
-    fn release_claim(&self, handover: &Handover, period: Period) -> Claim {
+    /// The hand-over to an epoch that has come furthest.
+    fn expected(&self, epoch: u32) -> Option<&Handover> {
+        (self.confirmed.get(&epoch))
+            .or(self.named.as_ref().filter(|named| named.epoch == epoch))
+            .or(self.approved.get(&epoch).map(|ranked| &ranked.handover))
+    }
+
+    fn confirmations_of(&self, handover: &Handover) -> impl Iterator<Item = Signed> {
+        let (all, digest) = (self.confirmations.values(), handover.digest());
+        (all.map(|signed| **signed)).filter(move |signed| signed.claim.subject == digest)
+    }
+
+    fn claim(&self, topic: Topic, handover: &Handover, period: Period) -> Claim {
         Claim {
-            topic: crate::Topic::Release,
-            epoch: self.epoch(),
+            topic,
+            epoch: self.learned.committee().epoch(),
             period,
-
             subject: handover.digest(),
         }
     }
 
+    /// A newcomer needs its links early. But signatures count only in committees that can't be
+    /// replaced, or a newcomer that never gets its seat would be a third liar.
     fn refresh(&mut self, cx: &mut Context) {
-        let mut trust = self.learned.clone();
-        for handover in self
-            .known
-            .range(self.epoch() + 1..)
-            .map(|(_, handover)| handover)
-        {
-            match trust.extended(std::slice::from_ref(handover)) {
-                Ok(extended) => trust = extended,
-                Err(_) => break,
-            }
-        }
-        cx.trust = trust.clone();
+        cx.trust = self.extended_by(|epoch| self.confirmed.get(&epoch));
         cx.actions.push_back(Action::Peers {
-            trust,
-            epoch: self.epoch(),
+            trust: self.extended_by(|epoch| self.expected(epoch)),
+            epoch: self.learned.committee().epoch(),
         });
     }
+
+    /// What the documents have shown, and as many further hand-overs as follow from it.
+    fn extended_by<'a>(&self, to: impl Fn(u32) -> Option<&'a Handover>) -> Trust {
+        let mut trust = self.learned.clone();
+        while let Some(handover) = to(trust.committee().epoch() + 1)
+            && let Ok(extended) = trust.extended(slice::from_ref(handover))
+        {
+            trust = extended;
+        }
+        trust
+    }
+}
+
+fn sign(cx: &Context, seat: Seat, claim: Claim) -> Option<Checked<Signed>> {
+    let signer = cx.key_for(claim.period)?;
+    Some(Checked::without_checking(claim.sign(
+        cx.network(),
+        signer,
+        seat,
+    )))
 }

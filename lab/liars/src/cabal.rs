@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lanternway_format::{
-    Digest, DocumentId, Network, Period, PublicKey, Schedule, Seat, SecretKey, Signer, Trust,
-    UnverifiedDocument,
+    Digest, DocumentId, Network, Period, PublicKey, RankedHandover, Schedule, Seat, SecretKey,
+    Signer, Trust, UnverifiedDocument,
 };
 use lanternway_protocol::{
     Action, Certified, Message, Now, Signed, Timing, View,
@@ -76,6 +76,10 @@ pub(crate) struct Cabal {
     pub rounds: BTreeMap<Period, Round>,
     pub certificates: BTreeMap<Digest, Certificate>,
     documents: BTreeMap<DocumentId, UnverifiedDocument>,
+    /// Each that a quorum approved, replaced or not.
+    pub handovers: Vec<RankedHandover>,
+    /// The latest in which anyone has voted.
+    epoch: u32,
     seed: u64,
     started: bool,
 }
@@ -102,6 +106,8 @@ impl Cabal {
             rounds: BTreeMap::new(),
             certificates: BTreeMap::new(),
             documents: BTreeMap::new(),
+            handovers: Vec::new(),
+            epoch: 0,
             seed,
             started: false,
         }
@@ -129,17 +135,16 @@ impl Cabal {
     /// Takes what the honest node inside has found out.
     pub fn learn(&mut self, action: &Action) {
         match action {
-            Action::Peers { trust, .. }
-                if trust.handovers().len() >= self.trust.handovers().len() =>
-            {
+            Action::Peers { trust, epoch } => {
                 self.trust = trust.clone();
+                self.epoch = self.epoch.max(*epoch).min(trust.committee().epoch());
+                self.replace_revoked_keys();
             }
             Action::Publish(document) => {
                 self.documents.insert(document.id(), (**document).clone());
                 if self.documents.len() as u64 > ROUND_MEMORY {
                     self.documents.pop_first();
                 }
-                self.replace_revoked_keys();
             }
             _ => {}
         }
@@ -150,6 +155,20 @@ impl Cabal {
         match message {
             Message::Hold(certificate) | Message::Certificate(certificate) => {
                 self.note_certificate(certificate)
+            }
+            Message::Approved(ranked) => {
+                let before = self
+                    .trust
+                    .committee_at(ranked.handover.epoch.saturating_sub(1));
+                if !self
+                    .handovers
+                    .iter()
+                    .any(|known| known.handover.digest() == ranked.handover.digest())
+                    && before
+                        .is_some_and(|before| ranked.check(before, self.network().id()).is_ok())
+                {
+                    self.handovers.push(ranked.clone());
+                }
             }
             Message::Handover { handover, .. } => {
                 if let Ok(trust) = self.trust.extended(std::slice::from_ref(handover)) {
@@ -174,6 +193,9 @@ impl Cabal {
         }) else {
             return;
         };
+        if matches!(message, Message::Vote(_)) && self.trust.committee_at(claim.epoch).is_some() {
+            self.epoch = self.epoch.max(claim.epoch);
+        }
         let round = self.rounds.entry(claim.period).or_default();
         match message {
             Message::Vote(vote) => drop(round.votes.insert(claim.subject, vote.clone())),
@@ -274,7 +296,7 @@ impl Cabal {
     }
 
     pub fn epoch(&self) -> u32 {
-        self.trust.committee().epoch()
+        self.epoch
     }
 
     pub fn quorum(&self) -> usize {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternway_format::{
-    BatchHeader, Digest, Endorsement, Purpose, Seat, SignedDescriptor, Statement,
+    BatchHeader, Digest, Endorsement, Handover, Purpose, Seat, SignedDescriptor, Statement,
     UnverifiedDocument,
 };
 use lanternway_merge::Vote;
@@ -320,6 +320,23 @@ impl Cabal {
             prepared: lock,
         };
         Some(Message::ViewChange(ViewChange { request, prepared }))
+    }
+
+    /// Every liar's confirmation and release of a hand-over, whatever has become of it.
+    pub fn release(&self, handover: &Handover) -> Message {
+        let sign = |topic| {
+            self.sign_by_all(Claim {
+                topic,
+                epoch: handover.epoch.saturating_sub(1),
+                period: handover.from,
+                subject: handover.digest(),
+            })
+        };
+        Message::Handover {
+            handover: handover.clone(),
+            confirmations: sign(Topic::Confirmation),
+            releases: sign(Topic::Release),
+        }
     }
 
     /// A batch of this liar's own.

@@ -16,7 +16,10 @@ impl Cabal {
     /// Rotates this liar's signing key, or revokes all its earlier ones.
     pub fn renew_key(&mut self, revokes: bool) {
         let own = self.signer.certificate;
-        let serial = own.serial.max(self.revoked_below(&self.signer.identity)) + 1;
+        let serial = own
+            .serial
+            .max(self.trust.revoked_below(&self.signer.identity))
+            + 1;
         if let Some(identity) = self.identity_key(&self.signer.identity) {
             let revokes_below = if revokes { serial } else { own.revokes_below };
             let signer = testing::signer(identity, serial, revokes_below);
@@ -36,7 +39,7 @@ impl Cabal {
 
     /// Replaces each liar's key that the newest document revokes.
     pub fn replace_revoked_keys(&mut self) {
-        if self.signer.certificate.serial < self.revoked_below(&self.signer.identity) {
+        if self.signer.certificate.serial < self.trust.revoked_below(&self.signer.identity) {
             self.renew_key(false);
         }
         for index in 0..self.accomplices.len() {
@@ -45,7 +48,7 @@ impl Cabal {
                 certificate,
                 ..
             } = self.accomplices[index];
-            let serial = self.revoked_below(&identity);
+            let serial = self.trust.revoked_below(&identity);
             if let Some(key) = self
                 .identity_key(&identity)
                 .filter(|_| certificate.serial < serial)
@@ -65,15 +68,5 @@ impl Cabal {
             certificate: KeyCertificate::issue(identity, key, serial, 0, span),
             ..self.signer.clone()
         })
-    }
-
-    fn revoked_below(&self, identity: &PublicKey) -> u32 {
-        let record = || {
-            let body = self.newest()?.unverified_body();
-            let committee = self.trust.committee_at(body.handovers.len() as u32)?;
-            let seat = committee.seat_of(identity)?;
-            body.keys.iter().find(|record| record.seat == seat)
-        };
-        record().map_or(0, |record| record.floor)
     }
 }

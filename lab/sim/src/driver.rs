@@ -258,6 +258,20 @@ impl World<'_> {
             }
             Err(_) => return Ok(Class::Other),
         };
+        if let Message::Handover { handover, .. } = &message
+            && is_honest
+        {
+            let digest = handover.digest();
+            self.checks
+                .operators
+                .committed_to(host, handover.epoch, digest)?;
+            if self.facts.trust.handovers()[handover.epoch as usize - 1].digest() != digest {
+                self.facts.expect(handover);
+                self.checks
+                    .counts
+                    .add(crate::Counter::ReplacementsTooLate, 1);
+            }
+        }
         self.checks.sent(&self.facts, host, &message)?;
         if is_honest {
             for liar in self.facts.plan.liars.iter() {

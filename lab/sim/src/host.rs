@@ -4,7 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use lanternway_format::{
-    Handover, Period, SecretKey, Signer, Timestamp, UnverifiedDocument, testing,
+    Period, RankedHandover, SecretKey, Signer, Timestamp, UnverifiedDocument, testing,
 };
 use lanternway_liars::Liar;
 use lanternway_protocol::{Authority, Input, Node, Now, Place, Stored};
@@ -20,7 +20,9 @@ pub(crate) struct Host {
     pub process: Option<Process>,
     pub storage: Storage,
     /// What its operator has installed.
-    pub handovers: Vec<Handover>,
+    pub handovers: Vec<RankedHandover>,
+    /// When its operator revoked the keys below a serial.
+    pub revocations: Vec<(Duration, u32)>,
     /// The merge versions of its program, and the order in its key folder.
     pub merges: lanternway_merge::Merges,
     pub merge_order: Option<lanternway_format::MergeOrder>,
@@ -68,6 +70,7 @@ impl Host {
             process: None,
             storage: Storage::default(),
             handovers: Vec::new(),
+            revocations: Vec::new(),
             merges: Default::default(),
             merge_order: None,
             clock_error_ms,

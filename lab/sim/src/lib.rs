@@ -18,6 +18,7 @@ mod world;
 pub use check::Check;
 pub use draw::Family;
 pub use plan::{
-    Class, Disk, Fault, Hosts, LinkFault, Plan, Restart, Trigger, Upload, schedule, time_of,
+    Class, Disk, Fault, Hosts, LinkFault, Plan, Replaces, Restart, Trigger, Upload, schedule,
+    time_of,
 };
 pub use report::{Counter, Counts, Failure, Report};

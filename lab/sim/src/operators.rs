@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use lanternway_format::{Handover, Member, Period, Seat, testing};
+use lanternway_format::{Handover, Member, Period, Rank, RankedHandover, Seat, testing};
 use lanternway_liars::{Liar, Plot};
 use lanternway_protocol::{Authority, Input, Place, Start};
 use rand::Rng as _;
 
 use crate::{
-    Disk, Fault, Hosts, Restart, Trigger,
+    Counter, Disk, Fault, Hosts, Replaces, Restart, Trigger,
     check::Verdict,
     host::{Process, Role},
     plan::{HOSTS, QUORUM},
@@ -197,6 +197,7 @@ impl World<'_> {
                     old.revokes_below
                 };
                 machine.signer = testing::signer(&machine.identity, old.serial + 1, floor);
+                machine.revocations.push((self.facts.now, floor));
                 let input = Input::NewKey(machine.signer.clone());
                 self.give(host, Duration::ZERO, input);
             }
@@ -205,7 +206,8 @@ impl World<'_> {
                 successor,
                 from,
                 installers,
-            } => self.hand_over(seat, successor, from, installers),
+                replaces,
+            } => self.hand_over((seat, successor), from, installers, replaces),
         }
         Ok(())
     }
@@ -240,26 +242,36 @@ impl World<'_> {
         }
     }
 
-    fn hand_over(&mut self, seat: usize, successor: usize, from: Period, mut installers: Hosts) {
+    fn hand_over(
+        &mut self,
+        (seat, successor): (usize, usize),
+        from: Period,
+        mut installers: Hosts,
+        replaces: Replaces,
+    ) {
         let facts = &mut self.facts;
-        let mut committee = *facts
-            .committees
-            .last()
-            .expect("the founders are always there");
+        let epoch = facts.committees.len() - usize::from(replaces != Replaces::Nothing);
+        let committee = facts.committees[epoch - 1];
         let member = testing::member(successor as u64, &facts.hosts[successor].identity);
-        let handover = Handover {
-            epoch: facts.committees.len() as u32,
-            from,
-            seat: Seat(seat as u8),
-            member: Member {
-                peer: "127.0.0.1:2".into(),
-                ..member
+        let draft = RankedHandover {
+            handover: Handover {
+                epoch: epoch as u32,
+                from,
+                seat: Seat(seat as u8),
+                member: Member {
+                    peer: "127.0.0.1:2".into(),
+                    ..member
+                },
+                approvals: Vec::new(),
             },
-            approvals: Vec::new(),
+            rank: Rank {
+                number: (replaces != Replaces::Nothing).into(),
+                approvals: Vec::new(),
+            },
         };
         // Each operator's copy has the approvals that it happened to collect.
         let mut copy = || {
-            let (mut copy, first) = (handover.clone(), self.rng.random_range(0..committee.len()));
+            let (mut copy, first) = (draft.clone(), self.rng.random_range(0..committee.len()));
             for (seat, host) in (0..).zip(committee).cycle().skip(first).take(QUORUM) {
                 copy.approve(self.network.id(), Seat(seat), &facts.hosts[host].identity);
             }
@@ -267,15 +279,26 @@ impl World<'_> {
         };
         installers.set(successor, true);
         let copies: Vec<_> = installers.iter().map(|host| (host, copy())).collect();
-        let is_new = std::mem::replace(&mut committee[seat], successor) != successor;
+        let is_new = committee[seat] != successor;
         if is_new {
-            facts.hosts[successor].handovers = facts.trust.handovers().to_vec();
+            let earlier = facts.trust.handovers()[..epoch - 1].iter().cloned();
+            facts.hosts[successor].handovers = earlier.map(Into::into).collect();
         }
-        facts.trust = facts
-            .trust
-            .extended(&[copies[0].1.clone()])
-            .expect("a quorum approved it");
-        facts.committees.push(committee);
+        let operators = &mut self.checks.operators;
+        if replaces == Replaces::InTime {
+            operators
+                .withdrawn
+                .insert(facts.trust.handovers()[epoch - 1].digest());
+        }
+        let is_too_late = operators.confirmed.contains_key(&(epoch as u32));
+        if is_too_late {
+            self.checks.counts.add(Counter::ReplacementsTooLate, 1);
+        } else {
+            facts.expect(&copies[0].1.handover);
+            self.checks
+                .counts
+                .add(Counter::HandoversReplaced, draft.rank.number);
+        }
         for (host, copy) in copies {
             self.facts.hosts[host].handovers.push(copy.clone());
             self.give(host, Duration::ZERO, Input::Handover(copy));
@@ -307,7 +330,7 @@ impl World<'_> {
             let pending: Vec<_> = machine
                 .handovers
                 .iter()
-                .filter(|handover| handover.epoch as usize > epoch)
+                .filter(|ranked| ranked.handover.epoch as usize > epoch)
                 .cloned()
                 .collect();
             pending

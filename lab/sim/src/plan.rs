@@ -93,7 +93,19 @@ pub enum Fault {
         successor: usize,
         from: Period,
         installers: Hosts,
+        replaces: Replaces,
     },
+}
+
+/// How a hand-over stands to the one approved before it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Replaces {
+    /// It follows that one.
+    Nothing,
+    /// It is for the same epoch, and reaches everybody before a document could name that one.
+    InTime,
+    /// It is for the same epoch, and either may win.
+    Racing,
 }
 
 /// The instant of a crash.
@@ -171,7 +183,7 @@ impl Class {
         match message {
             Message::Ping { .. } | Message::Pong { .. } => Self::Clock,
             Message::CatchUp { .. } | Message::Holdings { .. } => Self::CatchUp,
-            Message::Handover { .. } => Self::Handover,
+            Message::Handover { .. } | Message::Approved(_) => Self::Handover,
             Message::Admit(_) => Self::Admit,
             Message::Accept { .. } => Self::Accept,
             Message::Hold(_) => Self::Hold,

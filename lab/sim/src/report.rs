@@ -51,6 +51,12 @@ pub enum Counter {
     HandoversApproved,
     #[strum(to_string = "hand-overs completed")]
     HandoversCompleted,
+    #[strum(to_string = "hand-overs replaced")]
+    HandoversReplaced,
+    #[strum(to_string = "replacements that came too late")]
+    ReplacementsTooLate,
+    #[strum(to_string = "revocations recorded")]
+    Revocations,
     #[strum(to_string = "moves to a higher merge version")]
     MergeMovesUp,
     #[strum(to_string = "moves to a lower merge version")]

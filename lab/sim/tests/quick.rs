@@ -53,6 +53,23 @@ fn a_two_faced_vote_leaves_a_proof() {
 }
 
 #[test]
+fn a_thief_delays_no_revocation() {
+    let counts = run(Family::OneLie, [Lie::StolenKey as u64]);
+    // Both liars' owners revoke before every round, so each document must have both.
+    assert_eq!(
+        counts.get(Counter::Revocations),
+        2 * counts.get(Counter::Documents)
+    );
+}
+
+#[test]
+fn a_hand_over_that_is_years_off_gives_way_to_its_replacement() {
+    let counts = run(Family::Replacements, [0]);
+    assert_eq!(counts.get(Counter::HandoversReplaced), 1);
+    assert_eq!(counts.get(Counter::HandoversCompleted), 1);
+}
+
+#[test]
 fn three_authorities_down_delay_no_period() {
     assert_every_period_on_time(&run(Family::ThreeDown, [0, 41, 83]));
 }

@@ -3,7 +3,9 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use lanternway_format::{Digest, DocumentId, Endorsement, PublicKey, Purpose, Stamp};
+use lanternway_format::{
+    Digest, DocumentId, Endorsement, MAX_BATCH_LEAD, PublicKey, Purpose, Stamp,
+};
 use lanternway_merge::CERTIFICATE_DOCUMENTS;
 
 use super::Authority;
@@ -83,9 +85,18 @@ impl Authority {
                     catch_up.handle_holdings(cx, &self.held, from, nonce, newest, certificates)?;
                 }
             }
-            Message::Handover { handover, releases } => {
-                self.seating.handle_handover(cx, handover, releases)?
-            }
+            Message::Approved(ranked) => self.seating.handle_approved(cx, ranked)?,
+            Message::Handover {
+                handover,
+                confirmations,
+                releases,
+            } => self
+                .seating
+                .handle_handover(cx, &handover, &confirmations, &releases)?,
+            Message::Revocation {
+                identity,
+                certificate,
+            } => self.revocations.handle(cx, identity, certificate)?,
             Message::Admit(batch) => {
                 if let Some(next) = next {
                     self.acceptor
@@ -152,6 +163,9 @@ impl Authority {
         }
         let certified = self.keep(from, certificate)?;
         let is_young = self.cx.height() <= certified.height.saturating_add(MAX_AGE_FOR_STAMP);
+        if is_too_far_ahead(&self.cx, &certified) {
+            return Ok(());
+        }
         if let Some(next) = self.next_vote().filter(|_| is_young)
             && let Some((signer, seat)) = self.cx.signer(next)
         {
@@ -186,8 +200,11 @@ impl Authority {
             None if from == cx.identity => Arc::new(unchecked),
             None => Arc::new(unchecked.checked(certificate, &cx.trust)?),
         };
-        self.held.hold(cx, &certified);
         self.round.handle_certificate(&certified);
+        if is_too_far_ahead(cx, &certified) {
+            return Ok(certified);
+        }
+        self.held.hold(cx, &certified);
         if let Some(catch_up) = &mut self.catch_up {
             catch_up.handle_certificate(&certified.id);
         }
@@ -292,6 +309,12 @@ impl Authority {
             self.cx.send_to(peers, message);
         }
     }
+}
+
+/// Whether a revocation that we have yet to hear of could void it. We neither stamp nor hold such a
+/// certificate: it would push out older ones that we have stamped, and might then be lost itself.
+fn is_too_far_ahead(cx: &Context, certified: &Certified) -> bool {
+    certified.height > cx.height().saturating_add(MAX_BATCH_LEAD)
 }
 
 /// Allows a peer one costly answer of a kind for each grace.

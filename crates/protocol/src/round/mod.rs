@@ -30,6 +30,7 @@ use crate::{
     uploads::Holdings,
 };
 use claims::Claims;
+pub(crate) use votes::Carried;
 use votes::Votes;
 
 pub(crate) struct Round {

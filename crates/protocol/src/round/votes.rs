@@ -5,7 +5,10 @@ use std::{
     sync::Arc,
 };
 
-use lanternway_format::{Digest, DocumentId, Period, PublicKey, Standing, UnverifiedDocument};
+use lanternway_format::{
+    Digest, DocumentId, Handover, KeyCertificate, Period, PublicKey, Seat, Standing,
+    UnverifiedDocument,
+};
 use lanternway_merge::{Newcomer, Opinion, Settings, Vote, continues};
 
 use super::Round;
@@ -19,6 +22,12 @@ use crate::{
     uploads::Holdings,
 };
 
+/// What a vote carries on behalf of the operators.
+pub(crate) struct Carried {
+    pub revocations: Vec<(Seat, KeyCertificate)>,
+    pub next_handover: Option<Handover>,
+}
+
 impl Round {
     /// Whether we have yet to vote on our newest document. Votes are merged only with others on
     /// the same parent, so an authority that learns of a newer one votes again.
@@ -31,8 +40,8 @@ impl Round {
                 .is_none_or(|vote| is_on_older_parent(cx, &vote.signed))
     }
 
-    pub fn cast_vote(&mut self, cx: &mut Context, held: &Holdings) {
-        let Some(vote) = self.make_vote(cx, held) else {
+    pub fn cast_vote(&mut self, cx: &mut Context, held: &Holdings, carried: Carried) {
+        let Some(vote) = self.make_vote(cx, held, carried) else {
             return;
         };
         // All three are durable before the vote leaves. The first keeps us out of this round after a
@@ -45,7 +54,12 @@ impl Round {
         cx.broadcast(Message::Vote(vote));
     }
 
-    fn make_vote(&mut self, cx: &mut Context, held: &Holdings) -> Option<SignedVote> {
+    fn make_vote(
+        &mut self,
+        cx: &mut Context,
+        held: &Holdings,
+        carried: Carried,
+    ) -> Option<SignedVote> {
         let (certificate, seat) = cx
             .signer(self.period())
             .map(|(signer, seat)| (signer.certificate, seat))?;
@@ -96,8 +110,8 @@ impl Round {
                 .get(parent_epoch)
                 .filter(|next| next.epoch == self.epoch())
                 .cloned(),
-            next_handover: None,
-            revocations: Vec::new(),
+            next_handover: carried.next_handover,
+            revocations: carried.revocations,
             uploads: uploads.into_iter().collect(),
             listed,
             newcomers: newcomers.collect(),
@@ -152,7 +166,7 @@ impl Round {
 pub(super) struct Wanted {
     signed: Signed,
     /// The leader that proposed it, and so should have it.
-    leader: Option<lanternway_format::Seat>,
+    leader: Option<Seat>,
 }
 
 #[derive(Default)]

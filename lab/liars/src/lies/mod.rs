@@ -17,6 +17,7 @@ mod last_moment;
 mod misdated_batches;
 mod oversized_vote;
 mod replay;
+mod rival_handover;
 mod selective;
 mod shifting_keys;
 mod signs_everything;
@@ -87,6 +88,8 @@ pub enum Lie {
     FalseClock,
     /// Releases the old committee at once, and goes on acting in it.
     StraddledHandover,
+    /// Presses for hand-overs that the operators replaced, or that only liars approved.
+    RivalHandover,
     /// Gives four authorities a certificate dated ahead, and revokes the key with which it accepted.
     RevokedAcceptance,
     /// Dates batches, and hands out their certificates, on both sides of every limit.
@@ -109,7 +112,7 @@ pub enum Lie {
 
 impl Lie {
     /// Every lie.
-    pub const ALL: [Self; 30] = [
+    pub const ALL: [Self; 31] = [
         Self::FalseOpinions,
         Self::InventedRelays,
         Self::FalseSupport,
@@ -131,6 +134,7 @@ impl Lie {
         Self::FalseCatchUp,
         Self::FalseClock,
         Self::StraddledHandover,
+        Self::RivalHandover,
         Self::RevokedAcceptance,
         Self::EdgeBatches,
         Self::StolenKey,
@@ -169,6 +173,7 @@ impl Lie {
             Self::EdgeBatches => Box::new(MisdatedBatches::Edges),
             Self::StolenKey => Box::new(stolen_key::StolenKey::default()),
             Self::ShiftingKeys => Box::new(shifting_keys::ShiftingKeys),
+            Self::RivalHandover => Box::new(rival_handover::RivalHandover),
             Self::Flood => Box::new(flood::Flood),
             Self::HiddenDocument => Box::new(hidden_document::HiddenDocument),
             Self::Selective => Box::new(selective::Selective),

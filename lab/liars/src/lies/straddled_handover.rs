@@ -2,7 +2,7 @@
 //! over. Told with signs-everything, the liar takes part in both committees at once.
 
 use lanternway_format::PublicKey;
-use lanternway_protocol::{Claim, Input, Message, Topic};
+use lanternway_protocol::{Input, Message};
 
 use super::Behaviour;
 use crate::cabal::{Cabal, Letter};
@@ -14,20 +14,7 @@ impl Behaviour for StraddledHandover {
         let Message::Handover { handover, .. } = message else {
             return Vec::new();
         };
-        let releases = cabal.sign_by_all(Claim {
-            topic: Topic::Release,
-            epoch: handover.epoch.saturating_sub(1),
-            period: handover.from,
-
-            subject: handover.digest(),
-        });
-        let mut letter = Letter::new(
-            from,
-            Message::Handover {
-                handover: handover.clone(),
-                releases,
-            },
-        );
+        let mut letter = Letter::new(from, cabal.release(handover));
         // Two authorities that each answer the other at once would never stop.
         letter.delay = cabal.timing().grace;
         vec![letter]
@@ -36,7 +23,10 @@ impl Behaviour for StraddledHandover {
     fn ignores(&self, input: &Input) -> bool {
         match input {
             Input::Message { bytes, .. } => {
-                matches!(Message::decode(bytes), Ok(Message::Handover { .. }))
+                matches!(
+                    Message::decode(bytes),
+                    Ok(Message::Handover { .. } | Message::Approved(_))
+                )
             }
             input => matches!(input, Input::Handover(_)),
         }

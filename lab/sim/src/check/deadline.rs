@@ -54,6 +54,24 @@ impl Deadline {
             OnTime,
             "of {owing:?}, {late:?} don't serve period {period}"
         );
+        for host in owing.iter() {
+            let machine = &facts.hosts[host];
+            let due = machine
+                .revocations
+                .iter()
+                .rfind(|(at, _)| *at <= during.start);
+            let mut trust = facts.trust.clone();
+            documents
+                .all()
+                .filter(|document| due.is_some() && document.period() == period)
+                .for_each(|document| trust.learn(document));
+            let recorded = trust.revoked_below(&machine.signer.identity);
+            ensure!(
+                due.is_none_or(|(_, below)| *below <= recorded),
+                Revokes,
+                "period {period} lacks the revocation of host {host}, {due:?}"
+            );
+        }
         if let Some(last) = owing
             .iter()
             .filter_map(|host| self.published.get(&(host, period)))

@@ -111,6 +111,9 @@ impl Documents {
             .next_back()
             .map(|(_, (previous, _))| previous.id());
         counts.add(Counter::Documents, 1);
+        let body = document.body();
+        let revocations = body.revocations().filter(|each| each.since == body.height);
+        counts.add(Counter::Revocations, revocations.count() as u64);
         counts.add(
             Counter::DocumentsPassingOver,
             (document.body().parent != previous).into(),

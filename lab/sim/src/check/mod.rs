@@ -2,12 +2,13 @@
 
 mod deadline;
 mod documents;
+mod operators;
 mod receipts;
 mod signatures;
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use lanternway_format::{Document, Network, Period, Receipt, Trust};
+use lanternway_format::{Document, Handover, Network, Period, Receipt, Trust};
 use lanternway_protocol::{Event, Message, UploadError};
 
 use crate::{
@@ -37,6 +38,12 @@ pub enum Check {
     VotesInTime,
     /// An honest authority doesn't begin a new history while a cache has the old one.
     CatchesUp,
+    /// Whatever an honest vote names, every honest authority on that parent accepts.
+    VotesAreAccepted,
+    /// Honest authorities confirm and release one hand-over an epoch, and none that was replaced in time.
+    OneHandover,
+    /// An honest authority's revocation is in the next document that is owed.
+    Revokes,
     /// Every proof of equivocation verifies, and accuses a liar.
     NoFalseAccusation,
     /// What an honest authority publishes is newer than what it had, and a new client accepts it.
@@ -76,13 +83,35 @@ pub(crate) struct Facts<'a> {
     pub now: Duration,
     pub hosts: Vec<Host>,
     pub relays: Relays,
-    /// Knows every hand-over that was approved, and no revocation.
+    /// Knows every hand-over that was approved and not replaced, and no revocation.
     pub trust: Trust,
     /// By epoch, the host in each seat.
     pub committees: Vec<[usize; SEATS]>,
 }
 
 impl Facts<'_> {
+    /// Takes this as the last hand-over, in place of any other for its epoch.
+    pub fn expect(&mut self, handover: &Handover) {
+        let epoch = handover.epoch as usize;
+        let chain = [
+            &self.trust.handovers()[..epoch - 1],
+            std::slice::from_ref(handover),
+        ]
+        .concat();
+        self.trust = Trust::new(self.trust.network().clone())
+            .extended(&chain)
+            .expect("a quorum approved it");
+        let mut committee = self.committees[epoch - 1];
+        let is_successor = |host: &Host| host.signer.identity == handover.member.identity;
+        committee[handover.seat.index()] = self
+            .hosts
+            .iter()
+            .position(is_successor)
+            .expect("it is one of the hosts");
+        self.committees.truncate(epoch);
+        self.committees.push(committee);
+    }
+
     pub fn is_honest(&self, host: usize) -> bool {
         !self.plan.liars.contains(host)
     }
@@ -124,6 +153,7 @@ pub(crate) struct Checks {
     pub messages: u64,
     pub documents: documents::Documents,
     pub receipts: receipts::Receipts,
+    pub operators: operators::Operators,
     signatures: signatures::Signatures,
     deadline: deadline::Deadline,
     /// Those for whom a cache had a document when they last started.
@@ -137,6 +167,7 @@ impl Checks {
             messages: 0,
             documents: documents::Documents::new(network),
             receipts: receipts::Receipts::default(),
+            operators: operators::Operators::default(),
             signatures: signatures::Signatures::default(),
             deadline: deadline::Deadline::default(),
             had_cache: Hosts::default(),
@@ -165,6 +196,12 @@ impl Checks {
         }
         let voted = self.signatures.voted(host);
         self.signatures.sent(facts, host, message)?;
+        if let Message::Vote(vote) = message
+            && facts.committees[vote.signed.claim.epoch as usize][vote.signed.seat().index()]
+                == host
+        {
+            self.operators.voted(facts, &self.documents, host, vote)?;
+        }
         if let Message::Stamp { selection, stamp } = message {
             ensure!(
                 stamp.from > voted,

@@ -7,7 +7,7 @@ use rand::{Rng as _, seq::IteratorRandom as _};
 
 use super::{Draw, WIPE};
 use crate::{
-    Class, Fault, Hosts, Trigger,
+    Class, Fault, Hosts, Replaces, Trigger,
     plan::{HOSTS, SEATS, cut},
     schedule,
 };
@@ -30,7 +30,7 @@ impl Draw {
         for newcomer in SEATS..self.rng.random_range(SEATS + 1..=HOSTS) {
             period += self.rng.random_range(0..3);
             // Some are installed too late for the period that they state.
-            from = (period + self.rng.random_range(0..3)).max(from + 1);
+            from = (period + self.pick(&[0, 1, 3, 3, 3])).max(from + 3);
             let Some(seat) = founders.iter().choose(&mut self.rng) else {
                 return;
             };
@@ -56,6 +56,7 @@ impl Draw {
                     successor,
                     from: Period(from),
                     installers,
+                    replaces: Replaces::Nothing,
                 },
             ));
             if newcomer == SEATS && self.plan.seed % 3 == 2 {
@@ -65,6 +66,38 @@ impl Draw {
                 self.forget_handover(Period(from));
             }
             period += 1;
+        }
+    }
+
+    /// Two hand-overs for one epoch. By the seed, the second replaces one that is years off, or puts off
+    /// one that is near, or comes just as the first is being named.
+    pub(super) fn rival_handovers(&mut self) {
+        let (first_from, second_from, second_in, replaces) = match self.plan.seed % 4 {
+            0 => (1_500_000, self.rng.random_range(3..8), 4, Replaces::InTime),
+            1 => (8, self.pick(&[9, 1_500_000]), 4, Replaces::InTime),
+            _ => (
+                6,
+                self.rng.random_range(5..8),
+                self.rng.random_range(4..7),
+                Replaces::Racing,
+            ),
+        };
+        let honest = (0..SEATS)
+            .filter(|host| !self.plan.liars.contains(*host))
+            .collect();
+        for (successor, from, period, replaces) in [
+            (SEATS, first_from, 2, Replaces::Nothing),
+            (SEATS + 1, second_from, second_in, replaces),
+        ] {
+            let fault = Fault::Handover {
+                seat: self.honest(),
+                successor,
+                from: Period(from),
+                installers: self.some(honest, 1),
+                replaces,
+            };
+            let at = self.moment(Period(period));
+            self.plan.faults.push((at..at, fault));
         }
     }
 

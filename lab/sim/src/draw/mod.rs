@@ -64,6 +64,10 @@ pub enum Family {
     Keys,
     /// Up to three hand-overs.
     Handovers,
+    /// A hand-over and its replacement, while documents are hidden and passed over.
+    Replacements,
+    /// Liars rotate, revoke and misdate at the edge of every limit, while documents are hidden.
+    Operators,
     /// A relay stops, over enough periods for it to be dropped.
     Expiry,
     /// A next merge version is rolled out, backed out, and ordered down and up.
@@ -79,7 +83,8 @@ impl Family {
         let periods = match self {
             Self::Expiry => 32,
             Self::Upgrades => upgrades::PERIODS,
-            Self::Handovers | Self::Everything => 14,
+            Self::Operators => 20,
+            Self::Handovers | Self::Replacements | Self::Everything => 14,
             _ => PERIODS,
         };
         let mut draw = Draw {
@@ -102,6 +107,12 @@ impl Family {
             draw.faults(self, period);
         }
         if self == Self::Handovers || self == Self::Everything && draw.rng.random() {
+            draw.handovers();
+        }
+        if self == Self::Replacements {
+            draw.rival_handovers();
+        }
+        if self == Self::Operators && seed % 4 == 3 {
             draw.handovers();
         }
         draw.plan
@@ -169,9 +180,12 @@ impl Draw {
                 )
             }
             Family::Handovers if seed % 5 == 4 => placement(2, 1),
-            Family::Split | Family::Receipts | Family::Forks | Family::Expiry => {
-                (self.some(all, 2), Hosts::default())
-            }
+            Family::Split
+            | Family::Receipts
+            | Family::Forks
+            | Family::Expiry
+            | Family::Replacements
+            | Family::Operators => (self.some(all, 2), Hosts::default()),
             _ => {
                 let liars = self.pick(&[0, 1, 2, 2]);
                 (self.some(all, liars), Hosts::default())
@@ -222,6 +236,33 @@ impl Draw {
             Family::Handovers if self.plan.seed % 6 == 2 => {
                 (&[FalseOpinions, FalseCatchUp], &[CensoringProposal])
             }
+            Family::Replacements => (
+                &[RivalHandover],
+                &[
+                    HiddenDocument,
+                    SignsEverything,
+                    StraddledHandover,
+                    CensoringProposal,
+                    Selective,
+                ],
+            ),
+            Family::Operators => (
+                &[ShiftingKeys],
+                &[
+                    RevokedAcceptance,
+                    EdgeBatches,
+                    EdgeBatches,
+                    StolenKey,
+                    HiddenDocument,
+                    HiddenDocument,
+                    SignsEverything,
+                    SplitProposal,
+                    CensoringProposal,
+                    FalseStamps,
+                    FalseClock,
+                    RivalHandover,
+                ],
+            ),
             Family::Forks => (
                 &[HiddenDocument],
                 &[Silent, CensoringProposal, FalseOpinions, Selective],
@@ -286,6 +327,22 @@ impl Draw {
                 Self::uploads_at_the_cut,
                 Self::lose_a_holder,
                 Self::lose_steps,
+            ],
+            Family::Replacements if self.plan.seed % 4 >= 2 => &[
+                Self::hide_document,
+                Self::hide_document,
+                Self::partition,
+                Self::crash,
+                Self::lose_steps,
+            ],
+            Family::Operators => &[
+                Self::uploads_at_the_cut,
+                Self::uploads_at_the_cut,
+                Self::hide_document,
+                Self::lose_decision,
+                Self::partition,
+                Self::crash,
+                Self::new_key,
             ],
             Family::Keys => &[
                 Self::new_key,

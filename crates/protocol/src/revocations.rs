@@ -1,0 +1,66 @@
+//! Revocations on their way into a document.
+//!
+//! A thief can speak for the seat whose key he stole, and so keep its vote out of every merge. So
+//! each authority passes on the revocations that it learns of, and carries them in its own vote.
+
+use std::collections::BTreeMap;
+
+use lanternway_format::{KeyCertificate, PublicKey, Seat};
+
+use crate::{
+    Message,
+    context::Context,
+    offence::{Offence, require},
+};
+
+/// For each authority, the certificate that revokes the most. It is kept once a document has it, as
+/// that document may be passed over.
+#[derive(Default)]
+pub(crate) struct Revocations(BTreeMap<PublicKey, KeyCertificate>);
+
+impl Revocations {
+    pub fn handle(
+        &mut self,
+        cx: &mut Context,
+        identity: PublicKey,
+        certificate: KeyCertificate,
+    ) -> Result<(), Offence> {
+        let known = self.0.get(&identity).map_or(0, KeyCertificate::revokes);
+        let is_member = [&cx.committee, cx.trust.committee()]
+            .iter()
+            .any(|each| each.seat_of(&identity).is_some());
+        if certificate.revokes() > known && (is_member || identity == cx.identity) {
+            require(
+                certificate.is_from(&identity),
+                Offence::ForgedRevocation(identity),
+            )?;
+            self.0.insert(identity, certificate);
+        }
+        Ok(())
+    }
+
+    /// Tells peers of those that our newest document lacks.
+    pub fn spread(&self, cx: &mut Context, peers: &[PublicKey]) {
+        for (seat, certificate) in self.unrecorded(cx) {
+            let identity = cx.identity_of(seat);
+            cx.send_to(
+                peers,
+                Message::Revocation {
+                    identity,
+                    certificate,
+                },
+            );
+        }
+    }
+
+    /// Those that our newest document lacks, in order of seat.
+    pub fn unrecorded(&self, cx: &Context) -> Vec<(Seat, KeyCertificate)> {
+        let of_seat = |seat| {
+            let identity = cx.identity_of(seat);
+            let certificate = self.0.get(&identity)?;
+            (certificate.revokes() > cx.trust.revoked_below(&identity))
+                .then_some((seat, *certificate))
+        };
+        cx.committee.seats().filter_map(of_seat).collect()
+    }
+}
