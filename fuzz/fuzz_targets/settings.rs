@@ -24,7 +24,7 @@ fn run(input: &[u8]) {
             let _ = (schedule.cut(period), schedule.check_usable(period, GENESIS));
         }
     }
-    if let Ok(handover) = keyring::read_handover(path, &OPEN.network)
+    if let Ok(handover) = keyring::read_handover(path, &OPEN.network).map(|ranked| ranked.handover)
         && OPEN
             .trust()
             .extended(std::slice::from_ref(&handover))
@@ -34,6 +34,7 @@ fn run(input: &[u8]) {
     }
     let _ = founding::read_public(path);
     let _ = config::read_key(path);
+let _ = keyring::CertificateFile::read(path);
     let _ = Keyring::new(path.parent().unwrap()).find_signer();
     let _ = lanternway_authority::Config::load(path);
     let _ = lanternway_cache::Config::load(path);
@@ -42,7 +43,7 @@ fn run(input: &[u8]) {
 fn seeds() -> [String; 7] {
     [
         OPEN.network.file().to_toml(),
-        keyring::handover_text(&OPEN.network, &handover(&OPEN)),
+        keyring::handover_text(&OPEN.network, &handover(&OPEN).into()),
         founding::public_text(
             &OPEN.network.founders().members()[0],
             Some(Default::default()),

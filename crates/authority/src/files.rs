@@ -2,10 +2,10 @@
 //!
 //! A file that can't be read is named in the log and the status, and its last good content stays.
 
+mod keys;
 mod scanner;
 
 use std::{
-    collections::HashSet,
     fs,
     os::unix::fs::MetadataExt as _,
     path::{Path, PathBuf},
@@ -13,14 +13,14 @@ use std::{
     time::Duration,
 };
 
-use lanternway_files::{config::FileError, keyring::Keyring, merge_order};
-use lanternway_format::{Body, Handover, MergeOrder, Timestamp};
+use lanternway_files::{config::FileError, merge_order};
+use lanternway_format::{Body, MergeOrder, Timestamp};
 use lanternway_merge::{is_pending, plan_after};
 use lanternway_protocol::Input;
 use tokio::sync::watch;
 use tracing::{info, warn};
 
-use self::scanner::Scanner;
+use self::{keys::KeyFolder, scanner::Scanner};
 use crate::{
     Config,
     inbox::Source,
@@ -38,7 +38,7 @@ pub struct Files {
     started_with: Config,
     config_version: Option<Version>,
     scanner: Scanner,
-    handovers_given: HashSet<String>,
+    keys: KeyFolder,
     order_given: Option<MergeOrder>,
     list: watch::Receiver<Option<Arc<Body>>>,
 }
@@ -64,10 +64,11 @@ impl Files {
             state,
             links,
             config_file: config_file.into(),
+            keys: KeyFolder::new(started_with.keys.clone()),
             started_with,
             config_version: None,
             scanner: Scanner::default(),
-            handovers_given: HashSet::new(),
+
             order_given: None,
         };
         files.poll();
@@ -90,8 +91,7 @@ impl Files {
         }
         let names = self.check_peer_names(&self.state.policy.borrow().config);
         self.state.record().note("peer addresses", names);
-        let keys = self.poll_keys();
-        self.state.record().note("keys", keys);
+        self.keys.poll(&self.state);
         let order = self.poll_merge_order();
         self.state.record().note("merge order", order);
     }
@@ -148,47 +148,6 @@ impl Files {
                     format!("`peer_addresses` names {name}, but the authorities are {known}");
                 Err(FileError::new(&self.config_file, cause))
             })
-    }
-
-    fn poll_keys(&mut self) -> Result<(), FileError> {
-        let keyring = Keyring::new(&self.started_with.keys);
-        let give = |input| self.state.inbox.push(Source::Local, vec![input], None);
-
-        let (found, held) = (keyring.signer()?, self.state.signer.borrow().clone());
-        if found.identity != held.identity {
-            return Err(FileError::new(
-                &self.started_with.keys,
-                "its newest signing key is another authority's",
-            ));
-        }
-        if found.certificate.serial > held.certificate.serial {
-            info!(
-                serial = found.certificate.serial,
-                "took up a new signing key"
-            );
-            self.state.signer.send_replace(found.clone());
-            give(Input::NewKey(found));
-        }
-
-        // The protocol takes a hand-over only when it knows the one before.
-        let next_epoch = self
-            .state
-            .list
-            .borrow()
-            .as_ref()
-            .map_or(0, |body| body.handovers.len())
-            + 1;
-        let is_next = |handover: &Handover| handover.epoch as usize == next_epoch;
-        for handover in keyring
-            .handovers(&self.state.network)?
-            .into_iter()
-            .filter(is_next)
-        {
-            if self.handovers_given.insert(handover.to_string()) {
-                give(Input::Handover(handover.into()));
-            }
-        }
-        Ok(())
     }
 
     fn poll_merge_order(&mut self) -> Result<(), FileError> {

@@ -1,4 +1,5 @@
-//! An authority's key folder: its signing keys, and the hand-overs that its operator installed.
+//! An authority's key folder: its signing keys, and the revocations and hand-overs that its
+//! operator installed.
 //!
 //! Operators add files while the authority runs, and it reads the folder again unasked.
 
@@ -11,14 +12,16 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use crate::config::{self, FileError, MAX_TOML_BYTES};
-use lanternway_format::{Digest, Handover, KeyCertificate, Network, PublicKey, SecretKey, Signer};
+use lanternway_format::{
+    Digest, Handover, KeyCertificate, Network, PublicKey, Rank, RankedHandover, SecretKey, Signer,
+};
 
 const FORMAT: u32 = 1;
 
 /// Holds the [sealing secret](Keyring::sealing_secret).
 pub const SEALING_KEY_FILE: &str = "sealing.key";
 
-/// A folder of `signing-SERIAL.key`, `handover-EPOCH.toml` and `sealing.key` files. Others are ignored.
+/// A folder of `signing-SERIAL.key`, `revocation-SERIAL.toml`, `handover-EPOCH.toml` and `sealing.key` files. Others are ignored.
 #[derive(Clone, Debug)]
 pub struct Keyring {
     dir: PathBuf,
@@ -30,19 +33,38 @@ impl Keyring {
         Self { dir: dir.into() }
     }
 
-    /// The signing key with the highest serial.
+    /// The readable signing key with the highest serial.
     pub fn signer(&self) -> Result<Signer, FileError> {
         let cause = "holds no signing key (signing-SERIAL.key); `lanternway keys` makes one";
         self.find_signer()?
             .ok_or_else(|| FileError::new(&self.dir, cause))
     }
 
-    /// The signing key with the highest serial, if there is any.
+    /// The readable signing key with the highest serial, if the folder has any signing key.
     pub fn find_signer(&self) -> Result<Option<Signer>, FileError> {
-        self.numbered("signing-", ".key")?
-            .last()
-            .map(|path| read_signer(path))
-            .transpose()
+        let signers = self.signers()?.into_iter();
+        signers.max_by_key(Result::is_ok).transpose()
+    }
+
+    /// Every signing key, or why it can't be read, in order of serial.
+    pub fn signers(&self) -> Result<Vec<Result<Signer, FileError>>, FileError> {
+        let paths = self.numbered("signing-", ".key")?;
+        Ok(paths.iter().map(|path| read_signer(path)).collect())
+    }
+
+    /// Every revocation, of whichever authority, or why it can't be read.
+    pub fn revocations(&self) -> Result<Vec<Result<CertificateFile, FileError>>, FileError> {
+        let paths = self.numbered("revocation-", ".toml")?;
+        Ok(paths
+            .iter()
+            .map(|path| CertificateFile::read(path))
+            .collect())
+    }
+
+    /// Adds a revocation, and returns its file.
+    pub fn add_revocation(&self, revocation: &CertificateFile) -> Result<PathBuf, FileError> {
+        let path = (self.dir).join(format!("revocation-{}.toml", revocation.certificate.serial));
+        revocation.write(&path).map(|()| path)
     }
 
     /// The X25519 secret that clients' requests are sealed to. It is made if there is none.
@@ -69,7 +91,7 @@ impl Keyring {
     }
 
     /// The hand-overs, in order of epoch. Their approvals are not checked.
-    pub fn handovers(&self, network: &Network) -> Result<Vec<Handover>, FileError> {
+    pub fn handovers(&self, network: &Network) -> Result<Vec<RankedHandover>, FileError> {
         let paths = self.numbered("handover-", ".toml")?;
         paths
             .iter()
@@ -77,22 +99,35 @@ impl Keyring {
             .collect()
     }
 
-    /// Adds a hand-over, and returns its file. Never replaces one.
+    /// Adds a hand-over, in place of one of a lower rank, and returns its file.
     pub fn add_handover(
         &self,
         network: &Network,
-        handover: &Handover,
+        ranked: &RankedHandover,
     ) -> Result<PathBuf, FileError> {
-        let path = self.dir.join(format!("handover-{}.toml", handover.epoch));
-        if !path.exists() {
-            config::create_secret(&path, handover_text(network, handover).as_bytes())?;
-        } else if read_handover(&path, network)?.digest() != handover.digest() {
+        let path = self.handover_path(&ranked.handover);
+        if path.exists() && read_handover(&path, network)?.replaces(ranked) {
             return Err(FileError::new(
                 &path,
-                "is another hand-over for the same epoch",
+                "is a later hand-over for the same epoch",
             ));
         }
+        config::write_atomically(&path, handover_text(network, ranked).as_bytes())?;
         Ok(path)
+    }
+
+    /// Adds a hand-over that has taken effect, in place of any other for its epoch.
+    pub fn add_past_handover(
+        &self,
+        network: &Network,
+        handover: &Handover,
+    ) -> Result<(), FileError> {
+        let text = handover_text(network, &handover.clone().into());
+        config::write_atomically(&self.handover_path(handover), text.as_bytes())
+    }
+
+    fn handover_path(&self, handover: &Handover) -> PathBuf {
+        self.dir.join(format!("handover-{}.toml", handover.epoch))
     }
 
     fn numbered(&self, prefix: &str, suffix: &str) -> Result<Vec<PathBuf>, FileError> {
@@ -138,6 +173,47 @@ struct SignerFile {
     certificate: KeyCertificate,
 }
 
+/// A key certificate with its issuer, and no secret.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CertificateFile {
+    format: u32,
+    /// The authority.
+    pub identity: PublicKey,
+    /// Signed by its identity key.
+    pub certificate: KeyCertificate,
+}
+
+impl CertificateFile {
+    /// The public part of a signing key.
+    pub fn of(signer: &Signer) -> Self {
+        Self {
+            format: FORMAT,
+            identity: signer.identity,
+            certificate: signer.certificate,
+        }
+    }
+
+    /// Reads one, and checks its signature.
+    pub fn read(path: &Path) -> Result<Self, FileError> {
+        let file: Self = config::read_toml(path)?;
+        check_format(path, file.format, FORMAT)?;
+        if !file.certificate.is_from(&file.identity) {
+            return Err(FileError::new(
+                path,
+                "its identity key didn't sign its certificate",
+            ));
+        }
+        Ok(file)
+    }
+
+    /// Writes it, in place of any file there.
+    pub fn write(&self, path: &Path) -> Result<(), FileError> {
+        let text = toml::to_string(self).expect("a certificate has only TOML's types");
+        config::write_atomically(path, text.as_bytes())
+    }
+}
+
 /// No error quotes the file.
 fn read_signer(path: &Path) -> Result<Signer, FileError> {
     let parse = |text: &str| {
@@ -171,26 +247,32 @@ struct HandoverFile {
     format: u32,
     network: Digest,
     handover: Handover,
+    #[serde(default)]
+    rank: Rank,
 }
 
 /// The text of a hand-over's file, be it a draft or approved.
-pub fn handover_text(network: &Network, handover: &Handover) -> String {
+pub fn handover_text(network: &Network, ranked: &RankedHandover) -> String {
     let file = HandoverFile {
         format: FORMAT,
         network: network.id(),
-        handover: handover.clone(),
+        handover: ranked.handover.clone(),
+        rank: ranked.rank.clone(),
     };
     toml::to_string(&file).expect("a hand-over has only TOML's types")
 }
 
 /// Reads what [`handover_text`] wrote. Its approvals are not checked.
-pub fn read_handover(path: &Path, network: &Network) -> Result<Handover, FileError> {
+pub fn read_handover(path: &Path, network: &Network) -> Result<RankedHandover, FileError> {
     let file: HandoverFile = config::read_toml(path)?;
     check_format(path, file.format, FORMAT)?;
     if file.network != network.id() {
         return Err(FileError::new(path, "is a hand-over of another network"));
     }
-    Ok(file.handover)
+    Ok(RankedHandover {
+        handover: file.handover,
+        rank: file.rank,
+    })
 }
 
 /// Refuses a file whose `format` key is not the one that this release reads.

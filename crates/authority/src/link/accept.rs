@@ -67,6 +67,13 @@ async fn admit(socket: TcpStream, shared: Arc<Shared>) -> io::Result<()> {
     });
     let channel = channel.ok_or_else(|| io::Error::other("it names an unknown lane"))?;
 
+    // A new connection replaces the old. A thief who kept dialling could so keep the owner from being
+    // heard, and its revocation with it.
+    let key = credential.certificate;
+    if key.serial < channel.revoked_below.fetch_max(key.revokes(), Relaxed) {
+        return Err(io::Error::other("its owner has revoked its signing key"));
+    }
+
     let replaced = CancellationToken::new();
     *channel.inbound.lock().expect("no holder panics") = Some(replaced.clone().drop_guard());
     tokio::spawn(async move {

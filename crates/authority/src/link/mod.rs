@@ -94,6 +94,8 @@ struct Channel {
     inbound_budget: Arc<Semaphore>,
     /// Replacing it closes the connection that the peer dialled before.
     inbound: Mutex<Option<DropGuard>>,
+    /// The serial below which the peer's own credentials have revoked its keys.
+    revoked_below: std::sync::atomic::AtomicU32,
     traffic: Arc<Traffic>,
 }
 
@@ -219,6 +221,7 @@ impl Channel {
             outbox_changed: Notify::new(),
             inbound_budget: Arc::new(Semaphore::new(INBOUND_BUDGET_BYTES)),
             inbound: Mutex::default(),
+            revoked_below: 0.into(),
             traffic: Arc::default(),
         })
     }

@@ -111,10 +111,11 @@ impl Alerts {
         }
         // The causes name files on the operator's machine, so they stay in the log.
         for part in record.problems.keys().filter(|part| **part != STORAGE) {
-            add(
-                Level::Warning,
-                format!("trouble with its {part}; its log has the cause"),
-            );
+            let (level, trouble) = match *part {
+                "revocation" => (Level::Critical, "a revocation has not taken effect".into()),
+                _ => (Level::Warning, format!("trouble with its {part}")),
+            };
+            add(level, format!("{trouble}; its log has the cause"));
         }
         for file in &record.damaged_files {
             add(

@@ -11,9 +11,11 @@ use lanternway_files::config::{self, FileError};
 use lanternway_files::founding;
 use lanternway_files::keyring::{Keyring, handover_text, read_handover};
 use lanternway_format::{
-    Handover, MAX_DOCUMENT_BYTES, Period, Timestamp, Trust, UnverifiedLean, Word,
+    Handover, HandoverError, LeanDocument, MAX_DOCUMENT_BYTES, NextHandover, Period, Rank,
+    RankedHandover, Timestamp, Trust, UnverifiedLean, Word,
 };
 use serde_json::json;
+use tracing::warn;
 
 use super::check_absent;
 use crate::output::Output;
@@ -38,11 +40,14 @@ pub enum Command {
         /// The first period after the change, by number or by an RFC 3339 time within it
         #[arg(long, value_name = "PERIOD", value_parser = Start::parse)]
         from: Start,
+        /// A draft or hand-over that this one must outrank. Needed only if that was made while a clock was ahead
+        #[arg(long, value_name = "FILE")]
+        replaces: Option<PathBuf>,
         /// The file to write
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
-    /// Approve a draft with your identity key. Approve only one draft for each epoch
+    /// Approve a draft with your identity key. A later draft replaces an earlier one
     #[command(after_help = "Example:
   lanternway handover approve --network network.toml --document current.txt \\
       --identity offline/identity.key --out alpha-approves.toml draft.toml")]
@@ -92,10 +97,10 @@ pub enum Command {
 pub struct Current {
     /// The network file
     #[arg(long, value_name = "FILE")]
-    network: PathBuf,
+    pub(super) network: PathBuf,
     /// A recent document, which carries all earlier hand-overs
     #[arg(long, value_name = "FILE")]
-    document: PathBuf,
+    pub(super) document: PathBuf,
 }
 
 #[derive(Clone, Copy)]
@@ -120,10 +125,15 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             replace,
             with,
             from,
+            replaces,
             out,
         } => {
-            let trust = committee.load()?;
-            let handover = draft(&trust, &replace, &with, from)?;
+            let (trust, document) = committee.load_with_document()?;
+            check_not_too_late(&document, None)?;
+            let handover = RankedHandover {
+                handover: draft(&trust, &replace, &with, from)?,
+                rank: next_rank(&trust, replaces.as_deref())?,
+            };
             write(&trust, &handover, &out)?;
             (trust, handover, out)
         }
@@ -133,9 +143,13 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             out,
             draft,
         } => {
-            let trust = committee.load()?;
+            let (trust, document) = committee.load_with_document()?;
             check_absent(&out)?;
-            let handover = approve(&trust, &identity, &draft)?;
+            let ranked = read_handover(&draft, trust.network())?;
+            check_not_too_late(&document, Some(&ranked.handover))?;
+            (trust.committee().check_draft(&ranked.handover))
+                .map_err(|error| FileError::new(&draft, error))?;
+            let handover = approve(&trust, &identity, ranked)?;
             write(&trust, &handover, &out)?;
             (trust, handover, out)
         }
@@ -154,23 +168,22 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             keys,
             handover: path,
         } => {
-            let trust = committee.load()?;
+            let (trust, document) = committee.load_with_document()?;
             let handover = read_handover(&path, trust.network())?;
-            trust
-                .extended(std::slice::from_ref(&handover))
-                .map_err(|error| FileError::new(&path, error))?;
+            check_finished(&trust, &handover).map_err(|error| FileError::new(&path, error))?;
+            check_not_too_late(&document, Some(&handover.handover))?;
             let keyring = Keyring::new(keys);
             // A folder without a signing key is no authority's.
             keyring.signer()?;
             // A newcomer learns from the earlier ones who its peers are.
             for earlier in trust.handovers() {
-                keyring.add_handover(trust.network(), earlier)?;
+                keyring.add_past_handover(trust.network(), earlier)?;
             }
             let written = keyring.add_handover(trust.network(), &handover)?;
             (trust, handover, written)
         }
     };
-    describe(&trust, &handover, &written, output)
+    describe(&trust, &handover.handover, &written, output)
 }
 
 impl Current {
@@ -178,9 +191,7 @@ impl Current {
         Ok(self.load_with_document()?.0)
     }
 
-    pub(super) fn load_with_document(
-        &self,
-    ) -> anyhow::Result<(Trust, lanternway_format::LeanDocument)> {
+    pub(super) fn load_with_document(&self) -> anyhow::Result<(Trust, LeanDocument)> {
         let mut trust = Trust::new(lanternway_files::read_network(&self.network)?);
         let text = config::read_bytes(&self.document, MAX_DOCUMENT_BYTES as u64)?;
         let name = || self.document.display().to_string();
@@ -218,62 +229,110 @@ fn draft(trust: &Trust, replace: &Word, with: &Path, from: Start) -> anyhow::Res
     Ok(handover)
 }
 
-fn approve(trust: &Trust, identity_file: &Path, draft: &Path) -> anyhow::Result<Handover> {
-    let (network, committee) = (trust.network(), trust.committee());
-    let mut handover = read_handover(draft, network)?;
-    committee
-        .check_draft(&handover)
-        .map_err(|error| FileError::new(draft, error))?;
-    let identity = config::read_key(identity_file)?;
-    let seat = committee.seat_of(&identity.public()).ok_or_else(|| {
-        FileError::new(
-            identity_file,
-            format!("{} is not one of the authorities", identity.public()),
-        )
-    })?;
-    handover.approvals.clear();
-    handover.approve(network.id(), seat, &identity);
-
-    // Two finished hand-overs for one epoch would split the clients. A quorum for each needs an
-    // honest operator to approve both, which a record beside the identity key prevents.
-    let record = identity_file.with_added_extension(format!("approved-{}.toml", handover.epoch));
-    if !record.exists() {
-        config::create_secret(&record, handover_text(network, &handover).as_bytes())?;
-    }
-    ensure!(
-        read_handover(&record, network)?.digest() == handover.digest(),
-        "{}: this key has approved another hand-over for epoch {}",
-        record.display(),
-        handover.epoch
-    );
-    Ok(handover)
+/// Ranks follow the clock, so that a draft outranks earlier ones without knowing of them.
+fn next_rank(trust: &Trust, replaces: Option<&Path>) -> anyhow::Result<Rank> {
+    let replaced = replaces
+        .map(|path| read_handover(path, trust.network()))
+        .transpose()?;
+    let least = replaced.map_or(1, |replaced| replaced.rank.number.saturating_add(1));
+    Ok(Rank {
+        number: Timestamp::now().0.max(least),
+        approvals: Vec::new(),
+    })
 }
 
-fn combine(trust: &Trust, paths: &[PathBuf]) -> anyhow::Result<Handover> {
+/// Refuses any hand-over but the one that the document names, if it names one.
+fn check_not_too_late(document: &LeanDocument, handover: Option<&Handover>) -> anyhow::Result<()> {
+    if let Some(NextHandover {
+        handover: named, ..
+    }) = &document.body().next_handover
+    {
+        ensure!(
+            handover
+                .is_some_and(|ours| ours.epoch < named.epoch || ours.digest() == named.digest()),
+            "the document names the hand-over of seat {} to {}, which can no longer be replaced; draft the next once it has started",
+            named.seat,
+            named.member.name
+        );
+    }
+    Ok(())
+}
+
+fn check_finished(trust: &Trust, ranked: &RankedHandover) -> Result<(), HandoverError> {
+    trust.extended(std::slice::from_ref(&ranked.handover))?;
+    let before = trust.committee_at(ranked.handover.epoch.saturating_sub(1));
+    ranked.check(before.unwrap_or(trust.committee()), trust.network().id())
+}
+
+fn approve(
+    trust: &Trust,
+    identity_file: &Path,
+    mut ranked: RankedHandover,
+) -> anyhow::Result<RankedHandover> {
+    let network = trust.network();
+    let identity = config::read_key(identity_file)?;
+    let seat = trust
+        .committee()
+        .seat_of(&identity.public())
+        .ok_or_else(|| {
+            FileError::new(
+                identity_file,
+                format!("{} is not one of the authorities", identity.public()),
+            )
+        })?;
+    (ranked.handover.approvals, ranked.rank.approvals) = Default::default();
+    ranked.approve(network.id(), seat, &identity);
+
+    // Authorities go by rank, and the operator by what they approved last. A record beside the
+    // identity key keeps the two the same, whatever clock each draft was made under.
+    let epoch = ranked.handover.epoch;
+    let record = identity_file.with_added_extension(format!("approved-{epoch}.toml"));
+    if record.exists() {
+        let earlier = read_handover(&record, network)?;
+        ensure!(
+            !earlier.replaces(&ranked),
+            "this key has approved another hand-over for epoch {epoch}, which outranks this one; to replace it, draft again with `--replaces {}`",
+            record.display(),
+        );
+        if earlier.handover.digest() != ranked.handover.digest() {
+            warn!(
+                "this replaces the hand-over of seat {} to {}, which this key approved before",
+                earlier.handover.seat, earlier.handover.member.name
+            );
+        }
+    }
+    config::write_atomically(&record, handover_text(network, &ranked).as_bytes())?;
+    Ok(ranked)
+}
+
+fn combine(trust: &Trust, paths: &[PathBuf]) -> anyhow::Result<RankedHandover> {
     let network = trust.network();
     let mut combined = read_handover(&paths[0], network)?;
     for path in &paths[1..] {
         let other = read_handover(path, network)?;
         ensure!(
-            other.digest() == combined.digest(),
+            !other.replaces(&combined) && !combined.replaces(&other),
             "{} and {} approve different drafts",
             paths[0].display(),
             path.display()
         );
-        combined.approvals.extend(other.approvals);
+        combined.handover.approvals.extend(other.handover.approvals);
+        combined.rank.approvals.extend(other.rank.approvals);
     }
-    combined.approvals.sort();
-    combined.approvals.dedup_by_key(|(seat, _)| *seat);
-    trust
-        .committee()
-        .after(&combined, network.id())
-        .context("the hand-over is not finished")?;
+    for approvals in [
+        &mut combined.handover.approvals,
+        &mut combined.rank.approvals,
+    ] {
+        approvals.sort();
+        approvals.dedup_by_key(|(seat, _)| *seat);
+    }
+    (combined.check(trust.committee(), network.id())).context("the hand-over is not finished")?;
     Ok(combined)
 }
 
-fn write(trust: &Trust, handover: &Handover, path: &Path) -> Result<(), FileError> {
+fn write(trust: &Trust, ranked: &RankedHandover, path: &Path) -> Result<(), FileError> {
     check_absent(path)?;
-    config::write_atomically(path, handover_text(trust.network(), handover).as_bytes())
+    config::write_atomically(path, handover_text(trust.network(), ranked).as_bytes())
 }
 
 fn describe(

@@ -1,18 +1,22 @@
 //! `lanternway keys`: the offline identity key, and the signing keys that it certifies.
 
+use std::fmt::Write as _;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
-use lanternway_files::keyring::{Keyring, create_private_dir};
+use lanternway_files::keyring::{CertificateFile, Keyring, create_private_dir};
 use lanternway_files::{config, founding};
-use lanternway_format::{Committee, KeyCertificate, Member, SecretKey, Signer, Timestamp, Word};
+use lanternway_format::{
+    Committee, KeyCertificate, Member, PublicKey, SecretKey, Signer, Timestamp, Word,
+};
 use lanternway_net::Endpoint;
 use lanternway_net::seal::SealingKey;
 use serde_json::json;
+use tracing::warn;
 
-use super::check_absent;
+use super::{check_absent, handover::Current};
 use crate::output::Output;
 
 pub const EXAMPLE: &str = "Example:
@@ -31,12 +35,12 @@ pub enum Command {
     #[command(
         after_help = "Example:\n  lanternway keys rotate --identity offline/identity.key --keys keys"
     )]
-    Rotate(Certify),
+    Rotate(Renew),
     /// Certify a new signing key that revokes all earlier ones
     #[command(
-        after_help = "Example:\n  lanternway keys revoke --identity offline/identity.key --keys keys"
+        after_help = "Example:\n  lanternway keys revoke --identity offline/identity.key --keys keys \\\n      --network network.toml --document current.txt"
     )]
-    Revoke(Certify),
+    Revoke(Renew),
     /// Print the key that clients seal their requests to, first making one if there is none
     #[command(after_help = "Example:\n  lanternway keys sealing --keys keys")]
     Sealing {
@@ -77,6 +81,18 @@ pub struct Certify {
     lifetime: Duration,
 }
 
+#[derive(Args)]
+pub struct Renew {
+    #[command(flatten)]
+    certify: Certify,
+    /// The network file
+    #[arg(long, value_name = "FILE", requires = "document")]
+    network: Option<PathBuf>,
+    /// A recent document, which tells of keys that this machine doesn't remember
+    #[arg(long, value_name = "FILE", requires = "network")]
+    document: Option<PathBuf>,
+}
+
 pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     match command {
         Command::Init(init) => init.run(output),
@@ -84,12 +100,12 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             let key = sealing_key(&keys)?;
             output.report(&json!({ "sealing_key": key }), key)
         }
-        Command::Rotate(certify) => certify.renew(false, output),
-        Command::Revoke(certify) => certify.renew(true, output),
+        Command::Rotate(renew) => renew.run(false, output),
+        Command::Revoke(renew) => renew.run(true, output),
     }
 }
 
-fn sealing_key(keys: &Path) -> anyhow::Result<lanternway_format::PublicKey> {
+fn sealing_key(keys: &Path) -> anyhow::Result<PublicKey> {
     Ok(SealingKey::from_secret(Keyring::new(keys).sealing_secret()?).public())
 }
 
@@ -131,8 +147,8 @@ impl Init {
         config::write_atomically(&public_file, public_text.as_bytes())?;
         config::create_key(identity_file, &identity)
             .inspect_err(|_| drop(std::fs::remove_file(&public_file)))?;
-        let (signing_file, certificate) = self.certify.issue(&identity, false)?;
-        let until = Timestamp::from_secs(certificate.until);
+        let (signing_file, signer) = self.certify.issue(&identity, &[], false)?;
+        let until = Timestamp::from_secs(signer.certificate.until);
         output.report(
             &json!({
                 "identity": identity.public(),
@@ -151,80 +167,128 @@ impl Init {
     }
 }
 
-impl Certify {
-    fn renew(&self, revoke: bool, output: &Output) -> anyhow::Result<()> {
-        let identity = config::read_key(&self.identity)?;
-        let (
-            file,
-            KeyCertificate {
-                serial,
-                revokes_below,
-                until,
-                ..
-            },
-        ) = self.issue(&identity, revoke)?;
-        let until = Timestamp::from_secs(until).to_string();
-        let revocation = if revoke {
-            "\nIt revokes every earlier key, from the first document that it votes for."
-        } else {
-            ""
-        };
+impl Renew {
+    fn run(&self, revoke: bool, output: &Output) -> anyhow::Result<()> {
+        let identity = config::read_key(&self.certify.identity)?;
+        let earlier = self.earlier_keys(&identity.public())?;
+        let (signing_file, signer) = self.certify.issue(&identity, &earlier, revoke)?;
+        let KeyCertificate {
+            serial,
+            revokes_below,
+            from,
+            until,
+            ..
+        } = signer.certificate;
+        let [from, until] = [from, until].map(|time| Timestamp::from_secs(time).to_string());
+        let mut text = format!(
+            "Copy to the server's key folder: {} (good from {from} until {until})",
+            signing_file.display()
+        );
+        let revocation_file = revoke
+            .then(|| Keyring::new(&self.certify.keys).add_revocation(&CertificateFile::of(&signer)))
+            .transpose()?;
+        if let Some(file) = &revocation_file {
+            write!(
+                text,
+                "\nIt revokes every key with a serial below {serial}, from the next document after that.\n\
+                 If the server is lost, any other operator can put this in their key folder: {}",
+                file.display()
+            )?;
+            if earlier.is_empty() {
+                warn!(
+                    "this machine knows of no earlier key. One that was made while a clock was ahead may \
+                     have a higher serial, and is then NOT revoked. To be sure, run this again with \
+                     --network and --document"
+                );
+            }
+        }
         output.report(
-            &json!({ "signing_file": file, "serial": serial, "revokes_below": revokes_below, "until": until }),
-            format_args!("Copy to the server's key folder: {} (good until {until}){revocation}", file.display()),
+            &json!({
+                "signing_file": signing_file,
+                "revocation_file": revocation_file,
+                "serial": serial,
+                "revokes_below": revokes_below,
+                "highest_earlier_serial": earlier.iter().map(|key| key.serial).max(),
+                "from": from,
+                "until": until,
+            }),
+            text,
         )
     }
 
-    fn issue(
-        &self,
-        identity: &SecretKey,
-        revoke: bool,
-    ) -> anyhow::Result<(PathBuf, KeyCertificate)> {
-        let keyring = Keyring::new(&self.keys);
-        let previous = previous_certificate(&keyring, identity, &self.keys)?;
-        let now = Timestamp::now();
-        // Serials follow the clock, so that they rise even when every earlier key is lost.
-        let serial = now
-            .as_secs()
-            .max(previous.map_or(0, |previous| u64::from(previous.serial) + 1));
-        let serial =
-            u32::try_from(serial).with_context(|| format!("this machine's clock reads {now}"))?;
-        let revokes_below = if revoke {
-            serial
-        } else {
-            previous.map_or(0, |previous| previous.revokes_below)
-        };
-        let key = SecretKey::generate();
-        let span = now - BACKDATING..now + self.lifetime;
-        let certificate =
-            KeyCertificate::issue(identity, key.public(), serial, revokes_below, span);
-        Ok((
-            keyring.add_signer(&Signer {
-                identity: identity.public(),
-                key,
-                certificate,
-            })?,
-            certificate,
-        ))
+    /// The identity's earlier keys, as far as the folder, the record beside the identity key and the
+    /// document tell. Any of them may be lost or old.
+    fn earlier_keys(&self, identity: &PublicKey) -> anyhow::Result<Vec<KeyCertificate>> {
+        let (folder, record) = (&self.certify.keys, self.certify.record());
+        let mut earlier = Vec::new();
+        if let Some(signer) = Keyring::new(folder).find_signer()? {
+            ensure!(
+                signer.identity == *identity,
+                "{}: its keys are those of {}, and the identity key is {identity}",
+                folder.display(),
+                signer.identity,
+            );
+            earlier.push(signer.certificate);
+        }
+        match record.exists().then(|| CertificateFile::read(&record)) {
+            Some(Ok(file)) if file.identity == *identity => earlier.push(file.certificate),
+            Some(Err(error)) => warn!("{error}; going on without it"),
+            _ => {}
+        }
+        if let Some((network, document)) = self.network.clone().zip(self.document.clone()) {
+            let (trust, document) = Current { network, document }.load_with_document()?;
+            let seat = (trust.committee().seat_of(identity))
+                .with_context(|| format!("{identity} is not one of the authorities"))?;
+            let listed = document
+                .body()
+                .keys
+                .iter()
+                .filter(|record| record.seat == seat);
+            earlier.extend(listed.map(|record| record.certificate));
+        }
+        Ok(earlier)
     }
 }
 
-fn previous_certificate(
-    keyring: &Keyring,
-    identity: &SecretKey,
-    dir: &Path,
-) -> anyhow::Result<Option<KeyCertificate>> {
-    let Some(signer) = keyring.find_signer()? else {
-        return Ok(None);
-    };
-    ensure!(
-        signer.identity == identity.public(),
-        "{}: its keys are those of {}, and the identity key is {}",
-        dir.display(),
-        signer.identity,
-        identity.public()
-    );
-    Ok(Some(signer.certificate))
+impl Certify {
+    fn issue(
+        &self,
+        identity: &SecretKey,
+        earlier: &[KeyCertificate],
+        revoke: bool,
+    ) -> anyhow::Result<(PathBuf, Signer)> {
+        let now = Timestamp::now();
+        // Serials follow the clock, so that they rise even when every earlier key is forgotten. But a
+        // clock may once have been ahead, so they also pass every serial that is known.
+        let serial =
+            (earlier.iter().map(|key| u64::from(key.serial) + 1)).fold(now.as_secs(), u64::max);
+        let serial = u32::try_from(serial)
+            .with_context(|| format!("no serial is left; this machine's clock reads {now}"))?;
+        let inherited = earlier.iter().map(KeyCertificate::revokes).max();
+        let revokes_below = if revoke {
+            serial
+        } else {
+            inherited.unwrap_or(0)
+        };
+        let key = SecretKey::generate();
+        let span = now - BACKDATING..now + self.lifetime;
+        let signer = Signer {
+            identity: identity.public(),
+            certificate: KeyCertificate::issue(identity, key.public(), serial, revokes_below, span),
+            key,
+        };
+        let file = Keyring::new(&self.keys).add_signer(&signer)?;
+        // The identity key may be on a medium that can't be written.
+        if let Err(error) = CertificateFile::of(&signer).write(&self.record()) {
+            warn!("{error}; pass --document when you next revoke a key");
+        }
+        Ok((file, signer))
+    }
+
+    /// Where the newest certificate is remembered, for when the key folder is lost or stolen.
+    fn record(&self) -> PathBuf {
+        self.identity.with_added_extension("newest.toml")
+    }
 }
 
 fn lifetime(text: &str) -> anyhow::Result<Duration> {

@@ -31,7 +31,9 @@ fn an_operators_files_of_format_1_open() {
     let keyring = Keyring::new(dir.join("keys"));
     assert_eq!(keyring.signer().unwrap().identity, member.identity);
     let handovers = keyring.handovers(&network).unwrap();
-    let trust = Trust::new(network).extended(&handovers).unwrap();
+    let trust = Trust::new(network)
+        .extended(&[handovers[0].handover.clone()])
+        .unwrap();
     assert_eq!(trust.committee().members()[0].peer, "127.0.0.1:9041");
     assert_eq!(
         succeed(&dir, "network fingerprint network.toml")["fingerprint"],

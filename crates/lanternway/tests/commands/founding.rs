@@ -146,7 +146,7 @@ fn secrets_are_private_and_never_printed() {
     let outcome = run(dir.path(), &format!("{} --log-level trace", init("a")));
     let public = fs::read_to_string(dir.path().join("a.toml")).unwrap();
     let mode = |path: &Path| fs::metadata(path).unwrap().permissions().mode() & 0o777;
-    for (folder, count) in [("a/offline", 1), ("a/keys", 2)] {
+    for (folder, count) in [("a/offline", 2), ("a/keys", 2)] {
         let folder = dir.path().join(folder);
         assert_eq!(mode(&folder), 0o700);
         let files: Vec<_> = fs::read_dir(folder)
@@ -155,6 +155,10 @@ fn secrets_are_private_and_never_printed() {
             .collect();
         assert_eq!(files.len(), count);
         for file in files {
+            if file.ends_with("identity.key.newest.toml") {
+                assert!(!fs::read_to_string(&file).unwrap().contains("secret"));
+                continue;
+            }
             assert_eq!(mode(&file), 0o600);
             let text = fs::read_to_string(&file).unwrap();
             let secret = &text.split_once("secret = \"").unwrap().1[..64];

@@ -2,7 +2,7 @@ use std::fs;
 use std::path::Path;
 
 use lanternway_files::config;
-use lanternway_files::keyring::Keyring;
+use lanternway_files::keyring::{Keyring, handover_text, read_handover};
 use lanternway_format::testing::TestNetwork;
 use lanternway_format::{Period, Trust};
 use tempfile::{TempDir, tempdir};
@@ -83,7 +83,9 @@ fn six_approvals_make_a_handover() {
     let installed = Keyring::new(dir.join("a/keys"))
         .handovers(&network)
         .unwrap();
-    let trust = Trust::new(network).extended(&installed).unwrap();
+    let trust = Trust::new(network)
+        .extended(&[installed[0].handover.clone()])
+        .unwrap();
     assert_eq!(trust.committee().members()[2].name.as_str(), "j");
     assert_eq!(trust.committee().from(), Period(25));
 }
@@ -114,7 +116,7 @@ fn five_approvals_do_not_make_a_handover() {
 }
 
 #[test]
-fn an_operator_approves_one_handover_an_epoch() {
+fn an_operator_approves_no_draft_after_its_replacement() {
     let folder = drafted();
     let dir = folder.path();
     succeed(
@@ -122,18 +124,58 @@ fn an_operator_approves_one_handover_an_epoch() {
         &format!("handover draft {CURRENT} --replace d --with j.toml --from 30 --out rival"),
     );
     succeed(dir, &approve("a", "draft"));
+    succeed(dir, &approve("a", "rival"));
+    succeed(dir, &approve("b", "rival"));
     fail(
         dir,
-        &approve("a", "rival"),
+        &approve("b", "draft"),
         1,
         "has approved another hand-over for epoch 1",
     );
-    succeed(dir, &approve("b", "rival"));
     fail(
         dir,
         &format!("handover combine {CURRENT} --out done a-draft b-rival"),
         1,
         "approve different drafts",
+    );
+}
+
+#[test]
+fn a_draft_made_under_a_clock_that_was_ahead_can_be_replaced() {
+    let folder = drafted();
+    let dir = folder.path();
+    let network = lanternway_files::read_network(&dir.join("network.toml")).unwrap();
+    let mut ahead = read_handover(&dir.join("draft"), &network).unwrap();
+    ahead.rank.number *= 2;
+    fs::write(dir.join("draft"), handover_text(&network, &ahead)).unwrap();
+    let finish = |draft: &str| {
+        let files = approvals(dir, &NAMES[3..], draft);
+        succeed(
+            dir,
+            &format!("handover combine {CURRENT} --out {draft}-done {files}"),
+        );
+        succeed(
+            dir,
+            &format!("handover install {CURRENT} --keys a/keys {draft}-done"),
+        );
+    };
+    finish("draft");
+
+    let rival = format!("handover draft {CURRENT} --replace d --with j.toml --from 30");
+    succeed(dir, &format!("{rival} --out outranked"));
+    fail(
+        dir,
+        &approve("d", "outranked"),
+        1,
+        "draft again with `--replaces",
+    );
+    succeed(dir, &format!("{rival} --replaces draft --out rival"));
+    finish("rival");
+    fail(
+        dir,
+        &format!("handover install {CURRENT} --keys a/keys draft-done"),
+        1,
+        "is a later hand-over for the same epoch",
     );
 }
 

@@ -1,14 +1,15 @@
 use std::fs;
 use std::path::Path;
 
-use lanternway_files::founding;
 use lanternway_files::keyring::Keyring;
-use lanternway_format::{Document, KeyCertificate, Period, Seat, Timestamp};
+use lanternway_files::{config, founding};
+use lanternway_format::{Document, KeyCertificate, Period, Seat, SecretKey, Signer, Timestamp};
 use lanternway_testnet::{AuthorityPlan, Node, Ports, Process};
 
-use crate::net::{Net, await_document, relay_command, sleep_until};
+use crate::net::{Net, PERIOD, await_document, await_some, relay_command, request, sleep_until};
 use crate::support::{command, fail, succeed};
 
+const YEAR: std::time::Duration = std::time::Duration::from_secs(365 * 24 * 3600);
 const FETCH: &str = "fetch --network network.toml --state client";
 
 fn certify(net: &Net, verb: &str, node: &Node, options: &str) -> KeyCertificate {
@@ -236,8 +237,157 @@ fn an_authority_moves_to_another_address() {
     net.upload_once("relay", "--authority authority1");
 }
 
+#[test]
+fn a_hand_over_that_is_years_off_gives_way_to_an_urgent_one() {
+    let mut net = Net::start(0);
+    let newcomer = |net: &mut Net, name: &str| {
+        let ports = net.cluster.ports();
+        let plan = AuthorityPlan {
+            public: ports.free().unwrap().into(),
+            peer: ports.free().unwrap().into(),
+        };
+        let (node, member) = Node::found_authority(net.dir(), name, &plan).unwrap();
+        fs::write(
+            net.dir().join("newcomer.toml"),
+            founding::public_text(&member, None),
+        )
+        .unwrap();
+        node
+    };
+    let distant = newcomer(&mut net, "distant");
+    hand_over_in(&net, 0, &distant, 3 * YEAR.as_secs() / PERIOD.as_secs());
+    let document = net.await_everyone(&net.authorities[8]);
+    assert_eq!(document.body().next_handover, None);
+
+    let urgent = newcomer(&mut net, "urgent");
+    hand_over_in(&net, 1, &urgent, 2);
+    net.cluster.start(std::slice::from_ref(&urgent)).unwrap();
+    let named = net.await_document(&net.authorities[8], "its naming", |document| {
+        document.body().next_handover.is_some()
+    });
+    fs::write(net.dir().join("current"), named.text()).unwrap();
+    fail(
+        net.dir(),
+        "handover draft --network network.toml --document current --replace authority3 --with newcomer.toml --from 9 --out late",
+        1,
+        "can no longer be replaced",
+    );
+    let key = urgent.keyring().signer().unwrap().certificate;
+    let document = net.await_document(&net.authorities[8], "the newcomer", |document| {
+        signed_with(document, &key)
+    });
+    let [handover] = &document.body().handovers[..] else {
+        panic!("{:?}", document.body().handovers);
+    };
+    assert_eq!(handover.member.name.as_str(), "urgent");
+}
+
+/// Adds the key that `keys rotate` makes on a machine whose clock is a year ahead.
+fn rotate_a_year_ahead(node: &Node) {
+    let identity = config::read_key(&node.identity_file()).unwrap();
+    let (then, key) = (Timestamp::now() + YEAR, SecretKey::generate());
+    let serial = then.as_secs() as u32;
+    let signer = Signer {
+        identity: identity.public(),
+        certificate: KeyCertificate::issue(&identity, key.public(), serial, 0, then..then + YEAR),
+        key,
+    };
+    node.keyring().add_signer(&signer).unwrap();
+}
+
+/// Runs a `keys` command into an empty folder, and copies the file that it names to `server`.
+fn certify_afresh(net: &Net, words: &str, file: &str, server: &Node) -> u32 {
+    let folder = tempfile::tempdir().unwrap();
+    let made = succeed(
+        net.dir(),
+        &format!(
+            "keys {words} --identity authority1/identity.key --keys {}",
+            folder.path().display()
+        ),
+    );
+    let file = Path::new(made[file].as_str().unwrap());
+    let content = fs::read(file).unwrap();
+    config::create_secret(&server.keys_dir().join(file.file_name().unwrap()), &content).unwrap();
+    made["serial"].as_u64().unwrap() as u32
+}
+
+fn revokes(document: &Document, key: &KeyCertificate) -> bool {
+    document.body().keys[0].floor > key.serial
+}
+
+fn forget_serials(node: &Node) {
+    fs::remove_file(node.identity_file().with_added_extension("newest.toml")).unwrap();
+}
+
+#[test]
+fn a_revocation_into_an_empty_folder_passes_a_key_from_a_clock_that_was_ahead() {
+    let net = Net::start(0);
+    let all = &net.authorities;
+    rotate_a_year_ahead(&all[0]);
+    let in_use = certify(&net, "rotate", &all[0], "");
+    net.await_document(&all[1], "the key", |document| {
+        signed_with(document, &in_use)
+    });
+    certify_afresh(&net, "revoke", "signing_file", &all[0]);
+    net.await_document(&all[1], "the revocation", |document| {
+        revokes(document, &in_use)
+    });
+}
+
+#[test]
+fn a_usable_key_is_used_though_one_that_is_not_has_a_higher_serial() {
+    let mut net = Net::start(0);
+    let all = net.authorities.clone();
+    net.cluster.kill(&all[..1]);
+    fs::remove_file(all[0].keys_dir().join("signing-1.key")).unwrap();
+    rotate_a_year_ahead(&all[0]);
+    let serial = certify_afresh(&net, "rotate", "signing_file", &all[0]);
+    net.cluster.start(&all[..1]).unwrap();
+    net.await_document(&all[1], "the proper key", |document| {
+        (document.signatures().iter()).any(|each| each.certificate.serial == serial)
+    });
+}
+
+#[test]
+fn a_revocation_that_misses_is_reported_and_then_works_without_its_authority() {
+    let mut net = Net::start(0);
+    let all = net.authorities.clone();
+    rotate_a_year_ahead(&all[0]);
+    let in_use = certify(&net, "rotate", &all[0], "");
+    let current = net.await_document(&all[1], "the key", |document| {
+        document.body().keys[0].certificate == in_use
+    });
+    fs::write(net.dir().join("current"), current.text()).unwrap();
+
+    forget_serials(&all[0]);
+    certify_afresh(&net, "revoke", "signing_file", &all[0]);
+    await_some("the alert", || {
+        let reply = request(&all[0].url, lanternway_net::http::get("/v1/status"))?;
+        String::from_utf8_lossy(reply.body())
+            .contains("has not taken effect")
+            .then_some(())
+    });
+
+    net.cluster.kill(&all[..1]);
+    certify_afresh(
+        &net,
+        "revoke --network network.toml --document current",
+        "revocation_file",
+        &all[4],
+    );
+    net.await_document(&all[1], "the revocation", |document| {
+        revokes(document, &in_use)
+    });
+}
+
 /// Goes through the operators' commands, for the member in `newcomer.toml`.
 fn hand_over(net: &Net, seat: usize, newcomer: &Node) {
+    hand_over_in(net, seat, newcomer, 2);
+    let installed = Keyring::new(newcomer.keys_dir()).handovers(net.testnet.network());
+    assert_eq!(installed.unwrap().len(), seat + 1);
+}
+
+fn hand_over_in(net: &Net, seat: usize, newcomer: &Node, periods: u64) {
     let dir: &Path = net.dir();
     let current = net.await_document(&net.authorities[8], "a document", |_| true);
     fs::write(dir.join("current"), current.text()).unwrap();
@@ -248,7 +398,10 @@ fn hand_over(net: &Net, seat: usize, newcomer: &Node) {
         )
     };
 
-    let (outgoing, from) = (&net.authorities[seat].name, Period(current.period().0 + 2));
+    let (outgoing, from) = (
+        &net.authorities[seat].name,
+        Period(current.period().0 + periods),
+    );
     step(
         "draft",
         format!("--replace {outgoing} --with newcomer.toml --from {from} --out draft{seat}"),
@@ -268,11 +421,4 @@ fn hand_over(net: &Net, seat: usize, newcomer: &Node) {
     for Node { name, .. } in net.authorities.iter().chain([newcomer]) {
         step("install", format!("--keys {name}/keys handover{seat}"));
     }
-    assert_eq!(
-        Keyring::new(newcomer.keys_dir())
-            .handovers(net.testnet.network())
-            .unwrap()
-            .len(),
-        seat + 1
-    );
 }

@@ -72,6 +72,6 @@ fn move_authority5(net: &Net, url: &str, from: Period) {
     }
     net.authorities[2]
         .keyring()
-        .add_handover(network, &handover)
+        .add_handover(network, &handover.into())
         .unwrap();
 }

@@ -1,0 +1,180 @@
+//! Follows the key folder: gives the protocol all that is in it, and chooses the key for links.
+
+use std::{collections::HashSet, path::PathBuf};
+
+use lanternway_files::{
+    config::FileError,
+    keyring::{CertificateFile, Keyring},
+};
+use lanternway_format::{KeyCertificate, Period, PublicKey, Signer, Timestamp, Trust};
+use lanternway_protocol::Input;
+use tracing::info;
+
+use crate::{inbox::Source, state::State};
+
+pub struct KeyFolder {
+    path: PathBuf,
+    /// All that this run has seen. A key stays usable when its file is deleted.
+    signers: Vec<Signer>,
+    revocations_given: HashSet<KeyCertificate>,
+    handovers_given: HashSet<(String, u64)>,
+}
+
+impl KeyFolder {
+    pub fn new(path: PathBuf) -> Self {
+        Self {
+            path,
+            signers: Vec::new(),
+            revocations_given: HashSet::new(),
+            handovers_given: HashSet::new(),
+        }
+    }
+
+    /// Takes up what is new, and reports what is wrong. No bad file holds up the others.
+    pub fn poll(&mut self, state: &State) {
+        let trust = state.record().trust.clone();
+        let signers = self.poll_signers(state, &trust);
+        state.record().note("keys", signers);
+        let revocations = self.poll_revocations(state, &trust);
+        state.record().note("revocation", revocations);
+        let handovers = self.poll_handovers(state);
+        state.record().note("hand-over", handovers);
+    }
+
+    /// Serials follow the offline machine's clock, which may once have been wrong. So the highest
+    /// serial needn't be a key that can sign today, and every key is taken up.
+    fn poll_signers(&mut self, state: &State, trust: &Trust) -> Result<(), FileError> {
+        let (keyring, identity) = (Keyring::new(&self.path), state.signer.borrow().identity);
+        let found = keyring.signers()?;
+        let mut outcome = if found.is_empty() {
+            keyring.signer().map(drop)
+        } else {
+            Ok(())
+        };
+        for signer in found {
+            match signer {
+                Err(error) => outcome = Err(error),
+                Ok(signer) if signer.identity != identity => {
+                    outcome = Err(self.error("it has a signing key of another authority"));
+                }
+                Ok(signer)
+                    if self
+                        .signers
+                        .iter()
+                        .any(|known| known.certificate == signer.certificate) => {}
+                Ok(signer) => {
+                    info!(serial = signer.certificate.serial, "took up a signing key");
+                    give(state, Input::NewKey(signer.clone()));
+                    self.signers.push(signer);
+                }
+            }
+        }
+        let schedule = state.network.schedule();
+        let round = schedule.round_at(Timestamp::now()).max(Period(1));
+        let revoked_below = trust.revoked_below(&identity);
+        let merit = |Signer { certificate, .. }: &&Signer| {
+            (
+                certificate.serial >= revoked_below,
+                certificate.covers(schedule, round),
+                certificate.serial,
+            )
+        };
+        if let Some(best) = self.signers.iter().max_by_key(merit) {
+            if state.signer.borrow().certificate != best.certificate {
+                state.signer.send_replace(best.clone());
+            }
+            if best.certificate.serial < revoked_below {
+                return Err(self.error(format!("every signing key in it is revoked, as its serial is below {revoked_below}; run `lanternway keys rotate` with `--document`")));
+            }
+        }
+        outcome
+    }
+
+    fn poll_revocations(&mut self, state: &State, trust: &Trust) -> Result<(), FileError> {
+        let mut outcome = Ok(());
+        let mut all: Vec<_> = self.signers.iter().map(CertificateFile::of).collect();
+        for file in Keyring::new(&self.path).revocations()? {
+            match file {
+                Err(error) => outcome = Err(error),
+                Ok(file) => {
+                    let CertificateFile {
+                        identity,
+                        certificate,
+                        ..
+                    } = file;
+                    if trust.committee().seat_of(&identity).is_some()
+                        && self.revocations_given.insert(certificate)
+                    {
+                        info!(%identity, below = certificate.revokes(), "took up a revocation");
+                        give(
+                            state,
+                            Input::Revocation {
+                                identity,
+                                certificate,
+                            },
+                        );
+                    }
+                    all.push(file);
+                }
+            }
+        }
+        for CertificateFile {
+            identity,
+            certificate,
+            ..
+        } in &all
+        {
+            let others = all.iter().filter(|other| other.identity == *identity);
+            let mut known: Vec<_> = others.map(|other| other.certificate).collect();
+            known.extend(listed_key(state, trust, identity));
+            let revoked_below = (known.iter().map(KeyCertificate::revokes))
+                .fold(trust.revoked_below(identity), u32::max);
+            if let Some(key) = known
+                .iter()
+                .find(|key| key.serial >= revoked_below && misses(certificate, key))
+            {
+                return Err(self.error(format!("revocation {} has not taken effect on the signing key with serial {}, which still counts; run `lanternway keys revoke` again, with `--document`", certificate.serial, key.serial)));
+            }
+        }
+        outcome
+    }
+
+    fn poll_handovers(&mut self, state: &State) -> Result<(), FileError> {
+        // The protocol takes a hand-over only when it knows the one before.
+        let epoch = (state.list.borrow().as_ref()).map_or(0, |body| body.handovers.len());
+        for ranked in Keyring::new(&self.path).handovers(&state.network)? {
+            if ranked.handover.epoch as usize == epoch + 1
+                && (self.handovers_given).insert((ranked.handover.to_string(), ranked.rank.number))
+            {
+                give(state, Input::Handover(ranked));
+            }
+        }
+        Ok(())
+    }
+
+    fn error(&self, cause: impl std::fmt::Display) -> FileError {
+        FileError::new(&self.path, cause)
+    }
+}
+
+/// Whether `revocation` was meant to revoke `key`, and has too low a serial. A key that is dated
+/// later, and not in the future, is one that the operator made afterwards.
+fn misses(revocation: &KeyCertificate, key: &KeyCertificate) -> bool {
+    revocation.revokes() == revocation.serial
+        && key.serial > revocation.serial
+        && key.revokes() < revocation.serial
+        && (key.from <= revocation.from || key.from > Timestamp::now().as_secs())
+}
+
+fn listed_key(state: &State, trust: &Trust, identity: &PublicKey) -> Option<KeyCertificate> {
+    let list = state.list.borrow().clone()?;
+    let seat = trust
+        .committee_at(list.handovers.len() as u32)?
+        .seat_of(identity)?;
+    let record = list.keys.iter().find(|record| record.seat == seat)?;
+    Some(record.certificate)
+}
+
+fn give(state: &State, input: Input) {
+    state.inbox.push(Source::Local, vec![input], None);
+}
