@@ -38,6 +38,14 @@ impl Bit {
         seen: 0,
     };
 
+    /// Expects a yes once in `times`, as firmly as if it had seen `seen` answers.
+    pub(crate) const fn rarely(times: i32, seen: u8) -> Self {
+        Self {
+            no: i32::MAX - i32::MAX / times,
+            seen,
+        }
+    }
+
     #[inline]
     pub(crate) fn code(&mut self, coder: &mut impl Coder, value: bool) -> bool {
         let value = coder.symbol(self, u16::from(value)) == 1;
@@ -97,6 +105,16 @@ impl Nibble {
         }
         Self { last, seen: 0 }
     };
+
+    /// Expects each symbol in proportion to its weight, as firmly as if it had seen `seen` symbols.
+    pub(crate) fn expecting(weights: [u16; 16], seen: u8) -> Self {
+        let (total, mut sum) = (weights.map(i32::from).iter().sum::<i32>(), 0);
+        let last = std::array::from_fn(|symbol| {
+            sum += i32::from(weights[symbol]);
+            (symbol as i32 + sum * i32::from(i16::MAX - 15) / total) as i16
+        });
+        Self { last, seen }
+    }
 
     /// Codes the low four bits of `value`.
     #[inline(always)]

@@ -55,11 +55,6 @@ pub(crate) trait Coder {
         }
         result
     }
-
-    /// Passes an index into a list of `length` items, which is not empty. A decoder may return one past its end.
-    fn index(&mut self, length: usize, value: usize) -> usize {
-        self.bits(usize::BITS - (length - 1).leading_zeros(), value as u64) as usize
-    }
 }
 
 #[derive(Default)]
@@ -97,6 +92,30 @@ impl Coder for Encoder {
 
     fn raw_bytes(&mut self, _: usize, value: &[u8]) -> Result<Vec<u8>, DecodeError> {
         self.raw.extend_from_slice(value);
+        Ok(value.to_vec())
+    }
+
+    fn check(&self) -> Result<(), DecodeError> {
+        Ok(())
+    }
+}
+
+/// Lets models learn from values that both ends know. It chooses as an encoder does, and sends nothing.
+pub(crate) struct Rehearsal;
+
+impl Coder for Rehearsal {
+    const ENCODING: bool = true;
+
+    #[inline]
+    fn symbol(&mut self, _: &impl Distribution, value: u16) -> u16 {
+        value
+    }
+
+    fn raw<const N: usize>(&mut self, value: &[u8; N]) -> [u8; N] {
+        *value
+    }
+
+    fn raw_bytes(&mut self, _: usize, value: &[u8]) -> Result<Vec<u8>, DecodeError> {
         Ok(value.to_vec())
     }
 

@@ -7,7 +7,7 @@ use crate::{
     adaptive::{Bit, Nibble, Number},
     coder::{Coder, Decoder, Encoder},
     families,
-    model::{self, Fields, Likeness, weight},
+    model::{self, Fields, Likeness},
     newcomers::{self, Newcomers},
 };
 
@@ -36,12 +36,13 @@ pub(crate) fn encode(
 
     Number::NEW.clone().code(encoder, joined.len() as u64);
     let (mut fields, mut changes) = (Fields::new(old), Changes::new());
+    let mut newcomers = Newcomers::new(old, joined.len());
+    newcomers.rehearse(&mut fields)?;
     for (entry, successor) in old.iter().zip(successors) {
         if changes.code_touched(encoder, entry, successor != Some(entry)) {
             changes.code(encoder, &mut fields, entry, successor)?;
         }
     }
-    let mut newcomers = Newcomers::new(old, joined.len());
     joined
         .into_iter()
         .try_for_each(|entry| newcomers.code(encoder, &mut fields, Some(entry)))
@@ -62,6 +63,8 @@ pub(crate) fn decode(
     }
 
     let (mut fields, mut changes) = (Fields::new(old), Changes::new());
+    let mut newcomers = Newcomers::new(old, count);
+    newcomers.rehearse(&mut fields)?;
     let mut changed = Vec::new();
     for (index, entry) in old.iter().enumerate() {
         if changes.code_touched(decoder, entry, false) {
@@ -72,7 +75,6 @@ pub(crate) fn decode(
     if total > MAX_ENTRIES {
         return Err(DecodeError::DocumentTooLarge);
     }
-    let mut newcomers = Newcomers::new(old, count);
     for _ in 0..count {
         newcomers.code(decoder, &mut fields, None)?;
     }
@@ -125,12 +127,16 @@ struct Changes {
 }
 
 impl Changes {
-    const KINDS: usize = weight::CLASSES + 1;
+    const KINDS: usize = 5;
 
+    /// A delta has too few changes to learn much from, so these start at what an hour usually brings.
     fn new() -> Self {
         Self {
-            touched: [Bit::NEW; Self::KINDS],
-            parts: [Nibble::NEW; 2],
+            touched: [Bit::rarely(20, 16); Self::KINDS],
+            parts: [
+                Nibble::expecting([30, 1, 1, 0, 40, 4, 8, 1, 1, 0, 0, 0, 1, 1, 1, 0], 10),
+                Nibble::expecting([6, 6, 140, 1, 24, 1, 4, 0, 1, 2, 0, 0, 0, 0, 0, 0], 20),
+            ],
             same_ipv4: Bit::NEW,
         }
     }
@@ -138,11 +144,8 @@ impl Changes {
     #[inline]
     fn code_touched(&mut self, coder: &mut impl Coder, old: &LeanEntry, touched: bool) -> bool {
         // Entries of one kind change about as often.
-        let kind = if old.flags.contains(Flags::RUNNING) {
-            weight::class(old.weight)
-        } else {
-            weight::CLASSES
-        };
+        let has = |flag| usize::from(old.flags.contains(flag));
+        let kind = has(Flags::RUNNING) * (1 + has(Flags::FAST) + 2 * has(Flags::GUARD));
         self.touched[kind].code(coder, touched)
     }
 

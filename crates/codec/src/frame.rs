@@ -52,6 +52,14 @@ pub(crate) fn write(summary: Summary, encoder: Encoder, target: &UnverifiedLean)
         checksum(target),
     ));
     put_sections(encoder, &mut bytes);
+    if body.format == Format::V2 {
+        let seats = usual_seats(target).unwrap_or(0);
+        bytes.extend(binary::encode(&seats));
+        if seats != 0 {
+            bytes.extend(target.signatures().iter().flat_map(|each| each.signature.0));
+            return bytes;
+        }
+    }
     bytes.extend(binary::encode(&target.signatures().len()));
     for endorsement @ Endorsement {
         seat,
@@ -68,6 +76,16 @@ pub(crate) fn write(summary: Summary, encoder: Encoder, target: &UnverifiedLean)
         });
     }
     bytes
+}
+
+/// A bit for each signer's seat, if they sign in order and under their certificates in the body.
+fn usual_seats(target: &UnverifiedLean) -> Option<u32> {
+    let keys = &target.unverified_body().keys;
+    target.signatures().iter().try_fold(0, |seats, each| {
+        let bit = 1u32.checked_shl(each.seat.0.into())?;
+        (bit > seats && certificate_of(keys, each.seat) == Some(each.certificate))
+            .then_some(seats | bit)
+    })
 }
 
 pub(crate) fn write_annex(summary: Summary, encoder: Encoder) -> Vec<u8> {
@@ -111,7 +129,7 @@ impl<'a> Frame<'a> {
             checksum: take(bytes)?,
             sections: take_sections(bytes)?,
             signatures_offset: whole.len() - bytes.len(),
-            signatures: take_signatures(bytes)?,
+            signatures: take_signatures(format, bytes)?,
             annex: bytes,
         })
     }
@@ -169,8 +187,20 @@ fn take_sections<'a>(bytes: &mut &'a [u8]) -> Result<Sections<'a>, DecodeError> 
 }
 
 fn take_signatures(
+    format: Format,
     bytes: &mut &[u8],
 ) -> Result<Vec<(Seat, Option<KeyCertificate>, Signature)>, DecodeError> {
+    let seats: u32 = if format == Format::V2 {
+        take(bytes)?
+    } else {
+        0
+    };
+    if seats != 0 {
+        let signers = (0..u32::BITS as u8).filter(|seat| seats >> seat & 1 == 1);
+        return signers
+            .map(|seat| Ok((Seat(seat), None, take(bytes)?)))
+            .collect();
+    }
     let count: usize = take(bytes)?;
     if count > MAX_SIGNATURES {
         return Err(DecodeError::Invalid("number of signatures"));

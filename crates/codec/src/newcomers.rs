@@ -10,9 +10,12 @@ use lanternway_format::{ExitPolicy, Extension, Fingerprint, Flags, LeanEntry, Pu
 use crate::{
     DecodeError,
     adaptive::{Bit, Number},
-    coder::Coder,
+    coder::{Coder, Rehearsal},
     model::{Fields, Likeness, flags},
 };
+
+/// How many of the base's entries the models learn from.
+const REHEARSED: u64 = 64;
 
 pub(crate) struct Newcomers<'a> {
     base: &'a [LeanEntry],
@@ -23,9 +26,8 @@ pub(crate) struct Newcomers<'a> {
     coded: Vec<LeanEntry>,
     /// The neighbour of a newcomer that has none, and what a decoder passes for the entry that it doesn't know yet.
     blank: LeanEntry,
-    last_ipv6: Option<SocketAddrV6>,
     skip: Number,
-    is_usual: Bit,
+    model: Model,
 }
 
 impl<'a> Newcomers<'a> {
@@ -43,10 +45,28 @@ impl<'a> Newcomers<'a> {
             passed: 0,
             coded: Vec::with_capacity(count),
             blank: blank(),
-            last_ipv6: None,
             skip: Number::NEW,
-            is_usual: Bit::NEW,
+            model: Model {
+                last_ipv6: None,
+                is_usual: Bit::NEW,
+            },
         }
+    }
+
+    /// Lets the models learn from the base's first entries, which their ids make a fair sample. The few newcomers of
+    /// one period would otherwise pay for teaching them.
+    pub(crate) fn rehearse(&mut self, fields: &mut Fields<'_>) -> Result<(), DecodeError> {
+        for (entry, index) in self.base.iter().zip(0..REHEARSED) {
+            let before = self
+                .by_place
+                .partition_point(|other| *other < place(entry.ipv4) << 31 | index);
+            let like = before.checked_sub(1).map_or(&self.blank, |before| {
+                entry_at(self.base, self.by_place[before])
+            });
+            self.model.code(&mut Rehearsal, fields, like, entry)?;
+            fields.rehearse_spelling(&entry.policy)?;
+        }
+        Ok(())
     }
 
     pub(crate) fn into_entries(self) -> Vec<LeanEntry> {
@@ -63,6 +83,47 @@ impl<'a> Newcomers<'a> {
         let old_neighbour = self.code_old_neighbour(coder, wanted)?;
         let like = old_neighbour.or(self.coded.last()).unwrap_or(&self.blank);
         let wanted = wanted.unwrap_or(&self.blank);
+        let entry = self.model.code(coder, fields, like, wanted)?;
+        self.coded.push(entry);
+        Ok(())
+    }
+
+    /// Codes how many of the base's entries lie between the last newcomer and this one, and returns the last of them.
+    fn code_old_neighbour(
+        &mut self,
+        coder: &mut impl Coder,
+        entry: Option<&LeanEntry>,
+    ) -> Result<Option<&'a LeanEntry>, DecodeError> {
+        let ahead = &self.by_place[self.passed..];
+        if ahead.is_empty() {
+            return Ok(None);
+        }
+        let skip = entry.map_or(0, |entry| {
+            ahead.partition_point(|old| old >> 31 <= place(entry.ipv4))
+        });
+        let skip = usize::try_from(self.skip.code(coder, skip as u64)).ok();
+        let skipped = skip
+            .and_then(|skip| ahead.get(..skip))
+            .ok_or(DecodeError::Invalid("neighbour"))?;
+        self.passed += skipped.len();
+        Ok(skipped.last().map(|old| entry_at(self.base, *old)))
+    }
+}
+
+struct Model {
+    last_ipv6: Option<SocketAddrV6>,
+    is_usual: Bit,
+}
+
+impl Model {
+    #[inline]
+    fn code<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        fields: &mut Fields<'_>,
+        like: &LeanEntry,
+        wanted: &LeanEntry,
+    ) -> Result<LeanEntry, DecodeError> {
         self.last_ipv6 = like.ipv6.or(self.last_ipv6);
 
         let ip = fields.ipv4.code_ip(coder, like.ipv4, wanted.ipv4);
@@ -114,7 +175,7 @@ impl<'a> Newcomers<'a> {
             fields.code_extension(coder, likeness, flags, &like.extension, &wanted.extension)?
         };
         coder.check()?;
-        self.coded.push(LeanEntry {
+        Ok(LeanEntry {
             role,
             id,
             onion_key,
@@ -126,32 +187,12 @@ impl<'a> Newcomers<'a> {
             policy,
             family,
             extension,
-        });
-        Ok(())
+        })
     }
+}
 
-    /// Codes how many of the base's entries lie between the last newcomer and this one, and returns the last of them.
-    fn code_old_neighbour(
-        &mut self,
-        coder: &mut impl Coder,
-        entry: Option<&LeanEntry>,
-    ) -> Result<Option<&'a LeanEntry>, DecodeError> {
-        let ahead = &self.by_place[self.passed..];
-        if ahead.is_empty() {
-            return Ok(None);
-        }
-        let skip = entry.map_or(0, |entry| {
-            ahead.partition_point(|old| old >> 31 <= place(entry.ipv4))
-        });
-        let skip = usize::try_from(self.skip.code(coder, skip as u64)).ok();
-        let skipped = skip
-            .and_then(|skip| ahead.get(..skip))
-            .ok_or(DecodeError::Invalid("neighbour"))?;
-        self.passed += skipped.len();
-        Ok(skipped
-            .last()
-            .map(|old| &self.base[(old & ((1 << 31) - 1)) as usize]))
-    }
+fn entry_at(base: &[LeanEntry], placed: u64) -> &LeanEntry {
+    &base[(placed & ((1 << 31) - 1)) as usize]
 }
 
 /// An entry's place in the order of addresses: its IPv4 address, or after them all.

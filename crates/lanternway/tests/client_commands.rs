@@ -8,7 +8,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use lanternway_format::testing::{TestNetwork, entry};
-use lanternway_format::{Document, Entry, Period, Role, Timestamp};
+use lanternway_format::{Document, Entry, Period, Role, Timestamp, UnknownLine};
 use lanternway_net::http::StatusCode;
 use lanternway_net::seal::SealingKey;
 use lanternway_server::{Archive, Limits, Server, text_reply};
@@ -306,4 +306,78 @@ fn show_lists_a_document_and_compares_two() {
         text.contains("1 added, 1 removed, 1 changed") && text.contains("weight 1000 -> 2000"),
         "{text}"
     );
+}
+
+#[test]
+fn fetch_adds_the_annex_when_asked_and_show_then_has_nicknames() {
+    let site = Site::new(HOUR);
+    let (dir, document) = (site.folder.path(), site.publish(10, 50));
+    succeed(dir, FETCH);
+    let first = || succeed(dir, "show list.txt")["entries"][0].clone();
+    let entry = &document.body().entries[0];
+    assert_eq!(
+        (&first()["id"], &first()["nickname"]),
+        (&json!(entry.id()), &json!(null))
+    );
+
+    succeed(dir, &format!("{FETCH} --annex"));
+    assert!(fs::read(dir.join("list.txt.annex")).unwrap() == document.annex_text());
+    assert_eq!(first()["nickname"], json!(entry.profile.nickname));
+    assert_eq!(first()["identity"], json!(entry.profile.identity));
+}
+
+#[test]
+fn a_cache_and_a_client_follow_what_they_do_not_know_by_deltas_to_the_exact_bytes() {
+    let site = Site::new(HOUR);
+    let dir = site.folder.path();
+    let listen = std::net::TcpListener::bind("127.0.0.1:0")
+        .unwrap()
+        .local_addr()
+        .unwrap();
+    let settings = format!(
+        "network = 'network.toml'\nkeys = 'keys'\ndata_dir = 'data'\nlisten = '{listen}'\n"
+    );
+    fs::write(dir.join("cache.toml"), settings).unwrap();
+    site.publish(7, 200);
+    let mut cache = command(dir, "cache --config cache.toml");
+    let _cache = Running(cache.stderr(Stdio::null()).spawn().unwrap());
+
+    let mut vias = Vec::new();
+    for period in 8..=10 {
+        let mut body = site
+            .test
+            .body(Period(period), None, (0..200).map(entry).collect());
+        let text = format!("weather {period}");
+        body.unknown_annex_lines.push(text.clone());
+        body.unknown_lines.push(UnknownLine {
+            after: period as usize,
+            text,
+        });
+        for entry in body.entries.iter_mut().step_by(period as usize) {
+            entry.extension = format!("Running,Shiny,Valid pq={period}").parse().unwrap();
+            entry.annex_extension = format!(" note={period}").parse().unwrap();
+        }
+        let document = site.test.sign(body);
+        site.archive.insert(document.clone()).unwrap();
+        let line = format!("{FETCH} --json --annex --from http://{listen}");
+        let fetch = || {
+            std::thread::sleep(Duration::from_millis(50));
+            let output = command(dir, &line).output().unwrap();
+            let json: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+            (json["period"] == period).then(|| json["via"].clone())
+        };
+        vias.push((0..400).find_map(|_| fetch()).expect("the cache follows"));
+        assert!(site.list() == document.text()[..]);
+        assert!(fs::read(dir.join("list.txt.annex")).unwrap() == document.annex_text());
+    }
+    assert_eq!(vias[1..], ["delta", "delta"]);
+}
+
+/// A process that ends with its test.
+struct Running(std::process::Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _already_gone = self.0.kill().and_then(|()| self.0.wait());
+    }
 }

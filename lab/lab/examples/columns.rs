@@ -7,7 +7,8 @@ use std::{net::SocketAddrV4, path::PathBuf, time::Duration};
 
 use lanternway_codec::{encode_annex, encode_lean};
 use lanternway_format::{
-    Body, Digest, Document, Entry, ExitPolicy, Flags, Period, PublicKey, Role, Timestamp,
+    Body, Digest, Document, DocumentId, Entry, ExitPolicy, Flags, Period, PublicKey, Role,
+    Timestamp,
     testing::{self, TestNetwork},
 };
 use lanternway_testnet::swarm::{Addressing, Churn, Population};
@@ -112,7 +113,11 @@ fn signed(network: &TestNetwork, bodies: &[Body], blank: Blank) -> Vec<Document>
     let mut documents: Vec<Document> = Vec::new();
     for mut body in bodies.iter().cloned() {
         body.entries.iter_mut().for_each(blank);
-        body.parent = documents.last().map(|parent| parent.id());
+        let unseen = DocumentId {
+            period: body.period.previous(),
+            digest: Digest::default(),
+        };
+        body.parent = Some(documents.last().map_or(unseen, |parent| parent.id()));
         documents.push(network.sign(body));
     }
     documents

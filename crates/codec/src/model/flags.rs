@@ -27,8 +27,13 @@ impl Model {
         Self {
             common: [[Nibble::NEW; 16]; 3],
             rare: Nibble::NEW,
-            rare_change: [Nibble::NEW; 8],
-            common_change: [Nibble::NEW; 2],
+            // Mostly `Running` alone flips, or else one of `Guard`, `Stable` and `Fast`.
+            rare_change: [Nibble::expecting([12, 2, 24, 0, 1, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0], 4);
+                8],
+            common_change: [
+                Nibble::expecting([0, 1, 4, 0, 10, 0, 1, 0, 10, 0, 1, 0, 2, 0, 1, 0], 6),
+                Nibble::expecting([40, 1, 1, 0, 1, 0, 1, 0, 1, 0, 1, 0, 1, 0, 1, 0], 4),
+            ],
         }
     }
 

@@ -17,7 +17,7 @@ use self::shared::{Policies, Shared};
 use crate::{
     DecodeError,
     adaptive::{Bit, Number},
-    coder::Coder,
+    coder::{Coder, Rehearsal},
     families,
 };
 
@@ -199,6 +199,11 @@ impl<'a> Fields<'a> {
         self.count_long(extension.as_str())?;
         check_flags(flags, &extension)?;
         Ok(extension)
+    }
+
+    /// Lets the model of new policies learn the ports of a known one.
+    pub(crate) fn rehearse_spelling(&mut self, policy: &ExitPolicy) -> Result<(), DecodeError> {
+        self.policies.code(&mut Rehearsal, policy).map(drop)
     }
 
     fn count_long(&mut self, field: &str) -> Result<(), DecodeError> {

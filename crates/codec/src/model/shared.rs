@@ -27,6 +27,8 @@ pub(crate) struct Shared<'a, T> {
     small_number: [Nibble; 2],
     large_number: Number,
     in_base: Bit,
+    /// A common value is first held early in the base.
+    holder_index: Number,
 }
 
 impl<'a, T: Clone + Eq + Hash> Shared<'a, T> {
@@ -48,6 +50,7 @@ impl<'a, T: Clone + Eq + Hash> Shared<'a, T> {
             small_number: [Nibble::NEW; 2],
             large_number: Number::NEW,
             in_base: Bit::NEW,
+            holder_index: Number::NEW,
         }
     }
 
@@ -80,7 +83,8 @@ impl<'a, T: Clone + Eq + Hash> Shared<'a, T> {
         let value = if let Some((base, field)) = self.base
             && self.in_base.code(coder, holder.is_some())
         {
-            let holder = base.get(coder.index(base.len(), holder.unwrap_or(0)));
+            let holder =
+                base.get(self.holder_index.code(coder, holder.unwrap_or(0) as u64) as usize);
             field(holder.ok_or(DecodeError::Invalid("reference to the base"))?).clone()
         } else {
             spell(coder, new)?

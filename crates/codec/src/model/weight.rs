@@ -10,23 +10,13 @@ use crate::{
     coder::Coder,
 };
 
-/// How many values [`class`] has.
-pub(crate) const CLASSES: usize = 6;
-
-/// Weights of one class change about as often.
-#[inline]
-pub(crate) fn class(weight: u32) -> usize {
-    [100, 1000, 3000, 10_000, 30_000]
-        .into_iter()
-        .map(|bound| usize::from(weight >= bound))
-        .sum()
-}
-
 pub(crate) struct Model {
     rank: Words,
     near: [Number; Likeness::COUNT],
     /// By the first digit: a step of rank is a smaller ratio at 90 than at 10.
-    change: [Number; 3],
+    steps: [Nibble; 3],
+    more_steps: Number,
+    rises: Bit,
     is_round: Bit,
     third_digit: Nibble,
 }
@@ -39,7 +29,9 @@ impl Model {
         Self {
             rank: Words::new(9),
             near: [Number::NEW; Likeness::COUNT],
-            change: [Number::NEW; 3],
+            steps: [Nibble::expecting([12, 32, 12, 6, 4, 3, 2, 2, 1, 1, 1, 1, 1, 1, 1, 4], 12); 3],
+            more_steps: Number::NEW,
+            rises: Bit::rarely(2, 30),
             is_round: Bit::NEW,
             third_digit: Nibble::NEW,
         }
@@ -78,7 +70,20 @@ impl Model {
             10..35 => 1,
             _ => 2,
         };
-        let rank = self.change[model].code_near(coder, rank(old), rank(new));
+        let (from, to) = (rank(old), rank(new));
+        let mut steps = self.steps[model].code(coder, from.abs_diff(to).min(15) as usize) as u64;
+        if steps == 15 {
+            steps = steps.wrapping_add(
+                self.more_steps
+                    .code(coder, from.abs_diff(to).wrapping_sub(15)),
+            );
+        }
+        let rises = steps == 0 || self.rises.code(coder, to > from);
+        let rank = if rises {
+            from.wrapping_add(steps)
+        } else {
+            from.wrapping_sub(steps)
+        };
         self.code_rest(coder, rank, new)
     }
 

@@ -7,9 +7,9 @@ use std::{
 };
 
 use lanternway_format::{
-    Body, Digest, DocumentId, Endorsement, Entry, ExitPolicy, Flags, Handover, KeyCertificate,
-    KeyRecord, Member, Period, PositionWeights, Profile, PublicKey, Role, Seat, Signature,
-    Standing, Timestamp, UnverifiedDocument, Word,
+    Allowance, Body, Digest, DocumentId, Endorsement, Entry, ExitPolicy, Flags, Handover,
+    KeyCertificate, KeyRecord, Member, Period, PositionWeights, Profile, PublicKey, Role, Seat,
+    Signature, Standing, Timestamp, UnknownLine, UnverifiedDocument, Word,
 };
 use proptest::{
     collection::{btree_map, btree_set, vec},
@@ -76,19 +76,41 @@ fn blend(old: &Entry, new: &Entry, changed: u16) -> Entry {
         version: from(6).profile.version.clone(),
         policy: from(7).profile.policy.clone(),
         family: from(8).profile.family,
-        probe_port: None,
-        contact: None,
-        standing: Standing::Active,
+        probe_port: from(12).profile.probe_port,
+        contact: from(13).profile.contact.clone(),
+        standing: from(12).profile.standing,
     };
     Entry {
         flags: from(9).flags,
         weight: from(10).weight,
         idle_since: from(11).idle_since,
-        ..Entry::new(profile)
+        extension: from(9).extension.clone(),
+        second_confirmed: from(15).second_confirmed,
+        profile,
+        ..from(14).clone()
     }
 }
 
 fn body() -> impl Strategy<Value = Body> {
+    let line = || "(x-|next)[a-c]( [!-~]{1,9}){0,2}";
+    let retired = btree_map(key().prop_map(|key| key.id()), 0..3u32, 0..4);
+    let lines = (vec((1..9usize, line()), 0..3), vec(line(), 0..3));
+    (plain_body(), lines, retired).prop_map(|(body, (mut lines, unknown_annex_lines), retired)| {
+        lines.sort();
+        let unknown_lines = lines
+            .into_iter()
+            .map(|(after, text)| UnknownLine { after, text })
+            .collect();
+        Body {
+            unknown_lines,
+            unknown_annex_lines,
+            retired,
+            ..body
+        }
+    })
+}
+
+fn plain_body() -> impl Strategy<Value = Body> {
     let time = || (0..253_402_300_799u64).prop_map(Timestamp::from_secs);
     let parent = option::of((number(), any::<[u8; 32]>()));
     let scalars = (
@@ -171,6 +193,50 @@ fn body() -> impl Strategy<Value = Body> {
 }
 
 fn entry() -> impl Strategy<Value = Entry> {
+    let standing = select(&[Standing::Active, Standing::Leaving, Standing::Retired]);
+    let contact = option::of(prop_oneof!["ab?", "[ -~é✓]{1,60}"]);
+    let told = (any::<Option<u16>>(), contact, standing, any::<bool>());
+    let rarely = |pattern: &'static str| prop_oneof![3 => Just(String::new()), 1 => pattern];
+    let unknown = (
+        rarely("Early|Late"),
+        rarely("( [!-~]{1,4}){0,2}(\nx-[ab]( 1)?){0,2}"),
+        rarely("( [a-b-]){1,2}"),
+    );
+    let numbers = [number(), number(), number(), number()];
+    (plain_entry(), told, numbers, unknown).prop_map(
+        |(mut entry, told, numbers, (flag, tail, annex_tail))| {
+            let profile = &mut entry.profile;
+            let contact;
+            (
+                profile.probe_port,
+                contact,
+                profile.standing,
+                entry.second_confirmed,
+            ) = told;
+            profile.contact = contact.map(|text| text.parse().unwrap());
+            let [listed_since, bandwidth, spent_bytes, since] = numbers;
+            let mut flags: Vec<_> = entry.flags.names().collect();
+            match &flag[..] {
+                "" => flags.clear(),
+                "Early" => flags.insert(0, "Early"),
+                _ => flags.push("Late"),
+            }
+            Entry {
+                listed_since,
+                bandwidth: bandwidth as u32,
+                allowance: Allowance {
+                    spent_bytes: spent_bytes as u32,
+                    since,
+                },
+                extension: (flags.join(",") + &tail).parse().unwrap(),
+                annex_extension: annex_tail.parse().unwrap(),
+                ..entry
+            }
+        },
+    )
+}
+
+fn plain_entry() -> impl Strategy<Value = Entry> {
     let nickname = prop_oneof![
         "[a-zA-Z0-9]{1,19}",
         "(relay|LanternwayRelay00|Un)[0-2]{0,2}"

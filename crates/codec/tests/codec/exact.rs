@@ -1,7 +1,10 @@
 //! What is encoded comes back, and small changes are small.
 
-use lanternway_codec::{Summary, apply, decode, encode, encode_lean, peek};
-use lanternway_format::{Body, Period, UnverifiedDocument};
+use lanternway_codec::{
+    Summary, apply, decode, decode_annex, decode_lean, encode, encode_annex, encode_lean,
+    lean_part, peek,
+};
+use lanternway_format::{Body, Period, UnverifiedDocument, UnverifiedLean, testing};
 use proptest::prelude::*;
 
 use crate::{arbitrary, network, pair};
@@ -18,6 +21,19 @@ proptest! {
             prop_assert_eq!(rebuilt.unverified_body(), new.unverified_body());
             prop_assert_eq!(peek(&bytes[..22])?, Summary { period: new.period(), base: base.map(|base| base.period) });
         }
+    }
+
+    #[test]
+    fn a_client_rebuilds_the_document_from_its_stored_text_and_may_add_the_annex((old, new) in arbitrary::pair()) {
+        let stored = UnverifiedLean::parse(old.text())?;
+        let rebuilt = decode_lean(Some(&stored), &encode_lean(Some(&old), &new))?;
+        prop_assert_eq!(rebuilt.text(), new.text());
+        prop_assert_eq!(&**rebuilt.unverified_body(), &new.unverified_body().lean());
+        let base = Some(&**old.unverified_body());
+        let whole = decode_annex(&rebuilt, base, &encode_annex(base, &new))?;
+        prop_assert_eq!(whole.unverified_body(), new.unverified_body());
+        let snapshot = encode(None, &new);
+        prop_assert_eq!(lean_part(&snapshot)?, encode_lean(None, &new));
     }
 
     #[test]
@@ -50,36 +66,56 @@ fn a_snapshot_ignores_the_document_held() {
 fn sources_with_other_signatures_differ_only_in_them() {
     let (_, new) = pair(50);
     let unsigned = encode_lean(None, &new.with_signatures(Vec::new()));
-    let shared = &unsigned[..unsigned.len() - 1];
+    let shared = &unsigned[..unsigned.len() - 2];
     for seats in [0..9, 3..9] {
         let snapshot = encode_lean(
             None,
             &network().sign_by(Body::clone(new.body()), seats.clone()),
         );
         assert!(snapshot.starts_with(shared));
-        assert_eq!(snapshot.len(), unsigned.len() + 65 * seats.len());
+        assert_eq!(snapshot.len(), unsigned.len() + 64 * seats.len());
     }
 }
 
+/// The bytes that a client is sent for this change to a list of 2,000 relays, beyond those for none.
+fn cost(prepare: impl Fn(&mut Body), change: impl Fn(&mut Body)) -> usize {
+    let mut body = Body::clone(pair(2000).0.body());
+    prepare(&mut body);
+    let old = UnverifiedDocument::new(body.clone(), Vec::new());
+    body.period = Period(2);
+    let size = |body: &Body| {
+        encode_lean(
+            Some(&old),
+            &UnverifiedDocument::new(body.clone(), Vec::new()),
+        )
+        .len()
+    };
+    let unchanged = size(&body);
+    change(&mut body);
+    size(&body) - unchanged
+}
+
 #[test]
-fn an_upload_that_changes_nothing_else_costs_under_two_bytes() {
-    let (old, _) = pair(2000);
-    let size = |uploads: usize| {
-        let mut body = Body {
-            period: Period(2),
-            ..Body::clone(old.body())
-        };
+fn what_only_the_annex_shows_costs_clients_nothing() {
+    let upload = |body: &mut Body| {
+        for entry in &mut body.entries {
+            entry.profile.revision += 1;
+            entry.profile.nickname = "renamed".parse().unwrap();
+            entry.profile.contact = Some("an operator <at> example.org".parse().unwrap());
+            entry.profile.ipv6 = Some("[2001:db8::1]:443".parse().unwrap());
+        }
+    };
+    assert_eq!(cost(|_| {}, upload), 0);
+}
+
+#[test]
+fn a_family_that_loses_its_first_member_is_renamed_for_nothing() {
+    let family = Some(testing::key("family", 0).public());
+    let join = |body: &mut Body| {
         body.entries
             .iter_mut()
-            .step_by(20)
-            .take(uploads)
-            .for_each(|entry| entry.profile.revision += 1);
-        encode(Some(old.body()), &UnverifiedDocument::new(body, Vec::new())).len()
+            .step_by(4)
+            .for_each(|entry| entry.profile.family = family)
     };
-    assert!(
-        size(100) < size(0) + 200,
-        "{} bytes against {}",
-        size(100),
-        size(0)
-    );
+    assert!(cost(join, |body| drop(body.entries.remove(0))) <= 4);
 }

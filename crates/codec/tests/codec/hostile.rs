@@ -1,8 +1,12 @@
 //! Bytes that no honest source sent.
 
-use lanternway_codec::{DecodeError, MAX_DELTA_BYTES, decode, encode};
+use lanternway_codec::{
+    DecodeError, MAX_DELTA_BYTES, decode, decode_annex, decode_lean, encode, encode_annex,
+    encode_lean, lean_part,
+};
 use lanternway_format::{
-    Body, Handover, MAX_ENTRIES, ParseError, Period, PublicKey, Seat, UnverifiedDocument, testing,
+    Body, Flags, Handover, MAX_ENTRIES, ParseError, Period, PublicKey, Seat, UnverifiedDocument,
+    testing,
 };
 use proptest::{collection::vec, prelude::*, sample::Index};
 
@@ -179,4 +183,70 @@ fn a_field_cannot_swallow_the_signed_lines_after_it() {
         decode(None, &encode(None, &forged)),
         Err(DecodeError::Invalid("header"))
     );
+}
+
+/// The annex that a cache would send to make a client believe in `edit`.
+fn forged_annex(edit: impl FnOnce(&mut Body)) -> Result<UnverifiedDocument, DecodeError> {
+    let (_, signed) = pair(3);
+    let mut body = Body::clone(signed.body());
+    edit(&mut body);
+    let forged = UnverifiedDocument::new(body, Vec::new());
+    decode_annex(&signed, None, &encode_annex(None, &forged))
+}
+
+#[test]
+fn an_annex_is_taken_only_if_the_document_names_it() {
+    assert!(forged_annex(|_| {}).is_ok());
+    let other = Err(DecodeError::Annex(ParseError::OtherAnnex));
+    assert_eq!(
+        forged_annex(|body| body.entries[1].profile.revision += 1),
+        other
+    );
+    assert_eq!(
+        forged_annex(|body| body.entries[1].profile.identity.0[31] ^= 0x80),
+        other
+    );
+}
+
+#[test]
+fn a_servers_delta_without_its_annex_is_refused() {
+    let (old, new) = pair(3);
+    let delta = encode(Some(old.body()), &new);
+    assert_eq!(
+        decode(Some(old.body()), lean_part(&delta).unwrap()),
+        Err(DecodeError::Truncated)
+    );
+}
+
+#[test]
+fn an_unknown_line_of_the_annex_cannot_swallow_a_retired_key() {
+    let mut body = Body::clone(pair(3).1.body());
+    let id = testing::key("relay", 9).public().id();
+    body.retired.insert(id, 5);
+    let signed = UnverifiedDocument::new(body.clone(), Vec::new());
+    body.retired.clear();
+    body.unknown_annex_lines.push(format!("retired {id} 5"));
+    let forged = UnverifiedDocument::new(body, Vec::new());
+    assert_eq!(forged.text(), signed.text());
+    assert_eq!(
+        decode(None, &encode(None, &forged)),
+        Err(DecodeError::Annex(ParseError::OtherAnnex))
+    );
+}
+
+#[test]
+fn an_unknown_flag_cannot_hide_other_known_ones() {
+    let mut body = Body::clone(pair(3).1.body());
+    body.entries[0].extension = "Running,Valid,Watchful".parse().unwrap();
+    let signed = UnverifiedDocument::new(body.clone(), Vec::new());
+    body.entries[0].flags |= Flags::GUARD;
+    let forged = UnverifiedDocument::new(body, Vec::new());
+    assert_eq!(forged.text(), signed.text());
+    for base in [None, Some(&*signed)] {
+        let delta = encode_lean(base, &forged);
+        assert_eq!(
+            decode_lean(base, &delta),
+            Err(DecodeError::Invalid("list of flags"))
+        );
+    }
 }

@@ -1,7 +1,7 @@
 //! Stored bytes, which every release must read alike.
 
 use lanternway_codec::{DecodeError, apply, decode, decode_lean, encode, encode_lean};
-use lanternway_format::{Body, Document, Format, Period, UnverifiedLean};
+use lanternway_format::{Body, Document, Format, Period, Profile, UnverifiedLean};
 
 use crate::network;
 
@@ -53,4 +53,60 @@ fn a_document_of_format_1_is_a_base_for_the_first_of_format_2() {
         decode_lean(Some(&stored), &delta).unwrap().text(),
         new.text()
     );
+}
+
+#[test]
+fn the_vector_in_the_specification_is_what_the_codec_does() {
+    let page = include_str!("../../../../docs/formats/delta.md");
+    let (_, vector) = page.split_once("## Test vector").unwrap();
+    let blocks = vector.split("```text\n").skip(1);
+    let blocks: Vec<_> = blocks
+        .map(|block| block.split("```").next().unwrap())
+        .collect();
+    let [base, document] =
+        [0, 1].map(|index| UnverifiedLean::parse(blocks[index].as_bytes()).unwrap());
+    let delta = encode_lean(Some(&base), &document);
+    assert_eq!(hex::encode(&delta), blocks[2].replace('\n', ""));
+    assert_eq!(
+        decode_lean(Some(&base), &delta).unwrap().text(),
+        document.text()
+    );
+}
+
+/// `LANTERNWAY_WRITE_VECTORS=1` writes them anew.
+#[test]
+fn a_stored_snapshot_and_delta_give_signed_documents_and_the_same_bytes_again() {
+    let first = stored_by_release_0_1();
+    let (kept, last) = first
+        .body()
+        .entries
+        .split_at(first.body().entries.len() - 20);
+    let old = network().sign(network().body(Period(7), None, kept.to_vec()));
+    let mut entries = [&kept[5..], last].concat();
+    for (entry, other) in entries.iter_mut().step_by(7).zip(last) {
+        (entry.flags, entry.weight) = (other.flags, other.weight);
+        entry.profile = Profile {
+            identity: entry.profile.identity,
+            ..other.profile.clone()
+        };
+    }
+    let new = network().sign(network().body(Period(8), Some(&old), entries));
+    for (name, base, document) in [
+        ("snapshot", None, &old),
+        ("delta", Some(&**old.body()), &new),
+    ] {
+        let path = format!(
+            "{}/tests/fixtures/{name}-v2.bin",
+            env!("CARGO_MANIFEST_DIR")
+        );
+        if std::env::var_os("LANTERNWAY_WRITE_VECTORS").is_some() {
+            std::fs::write(&path, encode(base, document)).unwrap();
+        }
+        let stored = std::fs::read(&path).unwrap();
+        assert_eq!(
+            decode(base, &stored).unwrap().unverified_body(),
+            document.body()
+        );
+        assert!(encode(base, document) == stored, "the {name} has changed");
+    }
 }
