@@ -111,6 +111,13 @@ fn it_runs_beside_a_server_that_owns_the_relays_port() {
             .unwrap();
     }
     agent.await_log("it lacks Valid, since most authorities have its key or address");
+
+    for authority in &net.authorities {
+        let settings =
+            toml::toml! { required_version = { version = "99", from = "2020-01-01T00:00:00Z" } };
+        authority.configure(settings).unwrap();
+    }
+    agent.await_log("has been too old since 2020");
 }
 
 #[test]

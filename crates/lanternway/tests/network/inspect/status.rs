@@ -134,6 +134,10 @@ fn lagging_caches_expiring_keys_pending_handovers_and_bad_files_are_reported() {
         .unwrap();
     await_alert(&net, &all[3], "trouble with its bandwidth file");
     assert!(!get(&all[3], "/v1/status").1.contains("private-name"));
+    all[2]
+        .configure(toml::toml! { peer_addresses = { authorty1 = "127.0.0.1:1" } })
+        .unwrap();
+    await_alert(&net, &all[2], "trouble with its peer addresses");
     let everyone = format!("status {NETWORK}");
     assert_has(
         &run(net.dir(), &everyone).stdout,
