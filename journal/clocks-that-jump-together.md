@@ -17,14 +17,19 @@ reaches only the protocol, and so can't show what the download server and the pe
 | **A peer has jumped if it moved and says that its clock was set meanwhile** | Chosen (a936eb3). Each answer to a ping carries a number that changes at a start and at a confirmed jump |
 | That, or any five peers, since the network runs on their time anyway | Built in the commit before a936eb3, and removed |
 
-The last row was a wrong guess. When five had rebooted on a wrong time, the other four followed them, and then nobody was left to confirm the
-correction: 13 of 60 seeds of the `clocks` family missed a deadline.
+The last row was a wrong guess: when five had rebooted on a wrong time, the other four would follow them, and nobody would be left to confirm the
+correction. With it, 13 of 60 seeds of the `clocks` family missed a deadline. Removing it was right, but did not mend those seeds, in which nearly every
+authority reboots on the wrong time.
 
 If seven or more start on a wrong time, its correction is a jump of almost every clock, which nothing can tell from the fault. That takes the
 operator. A restart is the confirmation, since a new process has no other time to go by. A separate command would have
 needed the clock's anchor in the journal, and would still not have covered a reboot.
 
-Jumps are measured from the start or the last confirmation, or many small steps would add up. The monotonic clock is the one that counts time
+The first version followed steps of up to one skew unasked, counted from the start or the last confirmation. The simulator's `clock-jumps` family broke it
+(seed 69) with 50 steps of 1.2 s: each authority followed the first, which made it a witness for the others' second, and all nine ratcheted ahead. Now no step is
+followed unconfirmed, and a witness must disagree with the old time too. Honest clocks within a skew of each other then never move one another.
+
+The monotonic clock is the one that counts time
 suspended; otherwise a laptop's test network would wake with nine jumped clocks.
 
 The rest of the process needs the same time: with the system's, a jumped authority judges its own list expired and its peers' keys too. A

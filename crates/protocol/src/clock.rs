@@ -19,6 +19,9 @@ use crate::{Event, Message, Now, context::Context, steady_clock::SteadyClock};
 /// Pings that may still be answered.
 const OPEN_PINGS: usize = 32;
 
+/// Smaller moves of a clock are taken for drift and rounding.
+const LEAST_JUMPS_IN_A_SKEW: i128 = 8;
+
 pub(crate) struct Clocks {
     steady: SteadyClock,
     /// The jump that was last reported.
@@ -67,15 +70,16 @@ impl Clocks {
 
     /// Sets the time that the whole protocol goes by, from the machine's clocks.
     pub fn read(&mut self, cx: &mut Context, machine: Now) {
-        let skew = cx.network().schedule().skew();
-        cx.now = self.steady.read(machine, skew);
-        let is_confirmed = (self.steady.jumped_to()).is_some_and(|to| self.is_confirmed(cx, to));
+        let skew = millis(cx.network().schedule().skew());
+        cx.now = self.steady.read(machine);
+        let is_confirmed =
+            self.steady.jump().abs() > skew / LEAST_JUMPS_IN_A_SKEW && self.is_confirmed(cx);
         if is_confirmed {
             cx.now = self.steady.confirm(machine.monotonic);
         }
-        let jump = self.steady.jumped_to().map(|to| to - own(cx));
+        let jump = Some(self.steady.jump()).filter(|jump| jump.abs() > skew);
         let is_news = match (jump, self.reported_jump) {
-            (Some(jump), Some(reported)) => (jump - reported).abs() > millis(skew),
+            (Some(jump), Some(reported)) => (jump - reported).abs() > skew,
             (jump, reported) => jump != reported || is_confirmed,
         };
         if is_news {
@@ -94,14 +98,18 @@ impl Clocks {
         self.steady.setting()
     }
 
-    /// Whether peers bear out a system clock that has jumped to this offset.
+    /// Whether peers bear out the system clock: one more than can lie, of those that didn't jump.
     ///
-    /// It takes one more than can lie, of those whose clocks didn't jump.
-    fn is_confirmed(&self, cx: &Context, offset: i128) -> bool {
+    /// Each must also disagree with the time that we go by. Otherwise clocks that creep ahead
+    /// together would confirm each other, one skew at a time.
+    fn is_confirmed(&self, cx: &Context) -> bool {
         let (skew, members) = (millis(cx.network().schedule().skew()), cx.peers());
+        let (old, new) = (own(cx), own(cx) + self.steady.jump());
         let clocks = members.iter().filter_map(|peer| self.peers.get(peer));
-        let agreeing = clocks.filter(|clock| clock.offset.is_near(offset, skew));
-        agreeing.filter(|clock| !clock.has_jumped).count() > cx.committee.liars()
+        let witnesses = clocks.filter(|clock| {
+            !clock.has_jumped && clock.offset.is_near(new, skew) && !clock.offset.is_near(old, skew)
+        });
+        witnesses.count() > cx.committee.liars()
     }
 
     /// Pings all peers when it is time, sooner when `urgent`. Returns whether it did.
@@ -158,7 +166,8 @@ impl Clocks {
         // If it seems to have moved without being set, it is our monotonic clock that stood still,
         // as in a paused virtual machine.
         let skew = millis(cx.network().schedule().skew());
-        let has_moved = narrowed.is_some_and(|both| both.least - both.most > skew);
+        let has_moved =
+            narrowed.is_some_and(|both| both.least - both.most > skew / LEAST_JUMPS_IN_A_SKEW);
         let has_jumped = known
             .is_some_and(|old| old.has_jumped || has_moved && old.setting != setting)
             && !offset.is_near(own(cx), skew);

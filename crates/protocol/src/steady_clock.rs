@@ -13,11 +13,9 @@ use crate::Now;
 
 /// Each `i128` is a time of day less the monotonic clock, in milliseconds.
 pub(crate) struct SteadyClock {
-    /// The system clock, at the start or when a jump was last confirmed. Jumps are measured from
-    /// here, so that small steps can't add up unnoticed.
+    /// The system clock, at the start or when a jump was last confirmed. No other step of it is
+    /// followed, however small, or many could add up.
     anchor: i128,
-    /// The system clock, when it was last near the anchor.
-    followed: i128,
     system: i128,
     /// Changes with the anchor, so that peers can tell when this clock was set.
     setting: u64,
@@ -28,29 +26,25 @@ impl SteadyClock {
         let system = offset(now);
         Self {
             anchor: system,
-            followed: system,
             system,
             setting,
         }
     }
 
     /// Takes a reading of the machine's clocks, and returns the one to go by.
-    pub fn read(&mut self, machine: Now, skew: Duration) -> Now {
+    pub fn read(&mut self, machine: Now) -> Now {
         self.system = offset(machine);
-        if self.system.abs_diff(self.anchor) <= skew.as_millis() {
-            self.followed = self.system;
-        }
         self.at(machine.monotonic)
     }
 
-    /// The system clock's offset from the monotonic one, if it has jumped.
-    pub fn jumped_to(&self) -> Option<i128> {
-        (self.system != self.followed).then_some(self.system)
+    /// How many milliseconds the system clock is ahead of this one.
+    pub fn jump(&self) -> i128 {
+        self.system - self.anchor
     }
 
     /// Goes by the system clock from now on, and returns the new time.
     pub fn confirm(&mut self, monotonic: Duration) -> Now {
-        (self.anchor, self.followed) = (self.system, self.system);
+        self.anchor = self.system;
         self.setting = self.setting.wrapping_add(1);
         self.at(monotonic)
     }
@@ -60,7 +54,7 @@ impl SteadyClock {
     }
 
     fn at(&self, monotonic: Duration) -> Now {
-        let wall = self.followed + monotonic.as_millis() as i128;
+        let wall = self.anchor + monotonic.as_millis() as i128;
         Now {
             wall: Timestamp(wall.clamp(0, u64::MAX.into()) as u64),
             monotonic,

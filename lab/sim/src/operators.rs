@@ -188,6 +188,9 @@ impl World<'_> {
                 self.facts.hosts[host].clock_error_ms += error_ms;
                 self.facts.hosts[host].troubles.push(span.clone());
             }
+            Fault::ClockJump { host, error_ms } => {
+                self.facts.hosts[host].clock_error_ms += error_ms
+            }
             Fault::NewKey { host, revokes } => {
                 let machine = &mut self.facts.hosts[host];
                 let old = machine.signer.certificate;
@@ -215,7 +218,7 @@ impl World<'_> {
     pub fn end(&mut self, index: usize) -> Verdict {
         match self.facts.plan.faults[index].1 {
             Fault::Pause { host } => return self.step(host),
-            Fault::ClockStep { host, error_ms } => {
+            Fault::ClockStep { host, error_ms } | Fault::ClockJump { host, error_ms } => {
                 self.facts.hosts[host].clock_error_ms -= error_ms
             }
             _ => {}

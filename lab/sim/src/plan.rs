@@ -80,6 +80,8 @@ pub enum Fault {
     FullDisk { host: usize },
     /// Its clock is wrong by this much.
     ClockStep { host: usize, error_ms: i64 },
+    /// The same, and it is owed no excuse, since it runs throughout and can tell.
+    ClockJump { host: usize, error_ms: i64 },
     /// It restarts into a program that also has the next merge version, or `back` into one without.
     Upgrade { host: usize, back: bool },
     /// These operators install an order for this merge version, which a quorum approved.

@@ -75,6 +75,11 @@ fn three_authorities_down_delay_no_period() {
 }
 
 #[test]
+fn six_clocks_that_jump_together_delay_no_period() {
+    assert_every_period_on_time(&run(Family::ClockJumps, 0..8));
+}
+
+#[test]
 fn every_family_keeps_the_promises() {
     let mut counts = Counts::default();
     for family in Family::value_variants() {

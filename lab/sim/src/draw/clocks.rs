@@ -24,6 +24,61 @@ impl Draw {
         }
     }
 
+    /// Six clocks or more go wrong by the same amount, at about the same time or in small steps.
+    /// The liars and one honest authority may restart, and so know of no jump.
+    pub(super) fn clocks_jump_together(&mut self) {
+        let error_ms = self.pick(&[60_000, -60_000, 86_400_000, -86_400_000, 32_000_000_000]);
+        let start = cut(Period(2)) + self.up_to(60_000);
+        let end = start + Duration::from_secs(60) + self.up_to(300_000);
+        let (count, restarted) = (self.pick(&[6, 6, 7, 9]), self.honest());
+        let steps: u32 = self.pick(&[1, 1, 1, 50]);
+        for host in self.some((0..SEATS).collect(), count).iter() {
+            let start = start + self.up_to(3000);
+            let restarts = self.plan.liars.contains(host) || host == restarted && self.rng.random();
+            if restarts {
+                let kept = Restart {
+                    reboots: self.rng.random(),
+                    disk: Disk::Kept,
+                };
+                self.restart(
+                    host,
+                    start + Duration::from_millis(1)..end,
+                    Trigger::AtOnce,
+                    kept,
+                );
+                self.plan
+                    .faults
+                    .push((start..end, Fault::ClockStep { host, error_ms }));
+                continue;
+            }
+            for step in 0..steps {
+                let (start, error_ms) = (
+                    start + Duration::from_secs(1) * step,
+                    error_ms / i64::from(steps),
+                );
+                self.plan
+                    .faults
+                    .push((start..end, Fault::ClockJump { host, error_ms }));
+            }
+        }
+    }
+
+    /// An authority starts on a clock that is ahead, and so sees no jump until that is set right.
+    pub(super) fn reboot_into_the_future(&mut self, period: Period) {
+        let Some(host) = self.wrong_clock() else {
+            return;
+        };
+        let (span, error_ms) = (self.span(period), self.pick(&[10_000, 70_000, 86_400_000]));
+        let kept = Restart {
+            reboots: self.rng.random(),
+            disk: Disk::Kept,
+        };
+        self.restart(host, span.start..span.start, Trigger::AtOnce, kept);
+        self.plan
+            .faults
+            .push((span, Fault::ClockStep { host, error_ms }));
+    }
+
     /// An authority votes, and comes back with nothing, on a clock that says the cut is yet to come.
     pub(super) fn reboot_into_the_past(&mut self, period: Period) {
         let Some(host) = self.wrong_clock() else {
@@ -114,24 +169,53 @@ impl Draw {
     /// No clock can be believed, so only the disk knows of the round.
     pub(super) fn reboot_when_all_clocks_go_back(&mut self, period: Period) {
         let start = cut(period) + self.up_to(1000);
+        let end = start + schedule().length / 2;
         for host in 0..SEATS {
             self.plan.faults.push((
-                start..start + schedule().length / 2,
+                start..end,
                 Fault::ClockStep {
                     host,
                     error_ms: -10_000,
                 },
             ));
             if self.rng.random() {
-                self.restart(
-                    host,
-                    start..start,
-                    Trigger::AtOnce,
-                    Restart {
-                        reboots: true,
-                        disk: Disk::Kept,
+                let restart = Restart {
+                    reboots: true,
+                    disk: Disk::Kept,
+                };
+                self.restart(host, start..start, Trigger::AtOnce, restart);
+            }
+        }
+        let mut rebooted = Hosts::default();
+        for (span, fault) in &self.plan.faults {
+            if let Fault::Crash { host, downtime, .. } = fault
+                && span.start + *downtime >= cut(period)
+                && span.start < end
+            {
+                rebooted.set(*host, true);
+            }
+        }
+        // To those that started on the wrong time, its correction is a jump. If too few are left
+        // to confirm that, their operators do, by a restart.
+        let witnesses =
+            (0..SEATS).filter(|host| !rebooted.contains(*host) && !self.plan.liars.contains(*host));
+        if witnesses.count() < 3 {
+            let end = cut(period) + Duration::from_millis(1001) + schedule().length / 2;
+            for host in rebooted.iter() {
+                let restart = Restart {
+                    reboots: false,
+                    disk: Disk::Kept,
+                };
+                let (trigger, downtime) = (Trigger::AtOnce, Duration::ZERO);
+                self.plan.faults.push((
+                    end..end,
+                    Fault::Crash {
+                        host,
+                        trigger,
+                        downtime,
+                        restart,
                     },
-                );
+                ));
             }
         }
     }

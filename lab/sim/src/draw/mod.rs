@@ -54,6 +54,8 @@ pub enum Family {
     Restarts,
     /// Clock steps, with reboots.
     Clocks,
+    /// Most clocks jump together, as from one bad time server.
+    ClockJumps,
     /// Liars and the network work together for two decisions in a period.
     Split,
     /// Liars, lost disks and the network work together to lose an acknowledged upload.
@@ -100,6 +102,9 @@ impl Family {
             draw.upgrades();
         }
         draw.background();
+        if self == Self::ClockJumps {
+            draw.clocks_jump_together();
+        }
         if self == Self::Expiry {
             draw.stop_a_relay();
         }
@@ -224,7 +229,9 @@ impl Draw {
                 (&[InventedRelays], &[Replay, CensoringProposal])
             }
             Family::Expiry => (&[StaleCertificates], &[CensoringProposal]),
-            Family::Clocks => (&[FalseClock], &[SignsEverything, SplitProposal, Silent]),
+            Family::Clocks | Family::ClockJumps => {
+                (&[FalseClock], &[SignsEverything, SplitProposal, Silent])
+            }
             Family::Handovers if self.plan.seed.is_multiple_of(3) => (
                 &[StraddledHandover, SignsEverything],
                 &[SplitProposal, Replay],
@@ -309,6 +316,7 @@ impl Draw {
             Family::Clocks if self.plan.seed % 4 == 3 => &[Self::reboot_when_all_clocks_go_back],
             Family::Clocks => &[
                 Self::reboot_among_wrong_clocks,
+                Self::reboot_into_the_future,
                 Self::reboot_just_before_the_cut,
                 Self::clock_step,
                 Self::reboot_into_the_past,
