@@ -9,6 +9,7 @@ mod embedding;
 mod faults;
 mod inspect;
 mod keys;
+mod merge_order;
 mod net;
 mod real_relay;
 mod relays;

@@ -1,0 +1,50 @@
+//! Operators order a merge version with the shipped commands.
+
+use crate::net::Net;
+use crate::support::{fail, succeed};
+
+const CURRENT: &str = "--network network.toml --document document";
+
+#[test]
+fn six_approvals_order_a_merge_version_once() {
+    let net = Net::start(0);
+    let (dir, first) = (net.dir(), &net.authorities[0]);
+    let before = net.await_everyone(first);
+    std::fs::write(dir.join("document"), before.text()).unwrap();
+    let draft = |merge| format!("merge-order draft {CURRENT} --merge {merge} --out draft");
+    fail(dir, &draft(99), 1, "can't run merge version 99");
+    let from = succeed(dir, &draft(2))["from"].as_u64().unwrap();
+
+    let approve = |node: &lanternway_testnet::Node| {
+        let (identity, out) = (node.identity_file(), format!("{}.approval", node.name));
+        let identity = identity.display();
+        succeed(
+            dir,
+            &format!("merge-order approve {CURRENT} --identity {identity} --out {out} draft"),
+        );
+        out
+    };
+    let approvals: Vec<_> = net.authorities[3..].iter().map(approve).collect();
+    let install = |approvals: &[String]| {
+        let (keys, files) = (first.keys_dir(), approvals.join(" "));
+        format!(
+            "merge-order install {CURRENT} --keys {} {files}",
+            keys.display()
+        )
+    };
+    fail(dir, &install(&approvals[1..]), 1, "5 of the 6 approvals");
+    succeed(dir, &install(&approvals));
+
+    let after = net.await_document(&net.authorities[8], "the order", |document| {
+        document.body().merge_plan.is_some()
+    });
+    assert_eq!(after.body().merge_plan.unwrap().ordered_from.0, from);
+    std::fs::write(dir.join("document"), after.text()).unwrap();
+    fail(dir, &install(&approvals), 1, "carried out already");
+
+    let status = succeed(dir, "status --network network.toml").to_string();
+    assert!(
+        status.matches(r#""merge_versions":[2]"#).count() >= 9,
+        "{status}"
+    );
+}
