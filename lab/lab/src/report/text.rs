@@ -8,6 +8,8 @@ use crate::record::Traffic;
 
 /// Of a longer run only the first and last periods, and the worst, get a line.
 const MAX_ROWS: usize = 40;
+/// Hundreds of hosts may all note the same thing.
+const MAX_NOTES: usize = 20;
 const MIB: f64 = (1 << 20) as f64;
 
 impl Display for Report {
@@ -56,9 +58,12 @@ impl Display for Report {
                 each.other_profile, each.other_weight
             )?;
         }
-        self.notes
-            .iter()
-            .try_for_each(|note| writeln!(f, "{note}"))?;
+        for note in self.notes.iter().take(MAX_NOTES) {
+            writeln!(f, "{note}")?;
+        }
+        if let more @ 1.. = self.notes.len().saturating_sub(MAX_NOTES) {
+            writeln!(f, "{more} more notes are in the history")?;
+        }
         self.accused
             .iter()
             .try_for_each(|name| writeln!(f, "{name} was proved to have equivocated"))?;
