@@ -2,8 +2,8 @@
 
 #![no_main]
 
-use lanternway_codec::{apply, decode, encode, peek};
-use lanternway_fuzz::{DOCUMENTS, check_document};
+use lanternway_codec::{apply, decode, decode_lean, encode, encode_lean, lean_part, peek};
+use lanternway_fuzz::{DOCUMENTS, check_document, check_lean, format_1};
 
 fn run(input: &[u8]) {
     let Ok(summary) = peek(input) else { return };
@@ -11,6 +11,9 @@ fn run(input: &[u8]) {
         .iter()
         .find(|base| Some(base.period()) == summary.base);
     let base = named.unwrap_or(&DOCUMENTS[0]);
+    if let Ok(lean) = lean_part(input).and_then(|lean| decode_lean(Some(base), lean)) {
+        check_lean(&lean);
+    }
     match (
         decode(named.map(|base| &**base.body()), input),
         apply(base, input),
@@ -23,7 +26,8 @@ fn run(input: &[u8]) {
             assert_eq!(decoded.period(), summary.period);
             check_document(&applied);
         }
-        (decoded, applied) => assert!(decoded.is_err() && applied.is_err()),
+        // Only one who holds the base's text can take its digest as the parent's.
+        (decoded, _) => assert!(decoded.is_err()),
     }
 }
 
@@ -32,7 +36,11 @@ fn seeds() -> impl Iterator<Item = Vec<u8>> {
         .iter()
         .map(|base| Some(&**base.body()))
         .chain([None]);
-    bases.flat_map(|base| DOCUMENTS.iter().map(move |target| encode(base, target)))
+    let deltas = bases.flat_map(|base| DOCUMENTS.iter().map(move |target| encode(base, target)));
+    deltas.chain([
+        encode(None, &format_1()),
+        encode_lean(Some(&DOCUMENTS[0]), &DOCUMENTS[1]),
+    ])
 }
 
 libfuzzer_sys::fuzz_target!(init: lanternway_fuzz::seed("delta", seeds()), |input: &[u8]| run(input));

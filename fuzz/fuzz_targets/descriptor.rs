@@ -15,7 +15,8 @@ fn run(input: &[u8]) {
     {
         let entry = Entry {
             flags: Flags::all(),
-            weight: signed.descriptor().bandwidth, ..Entry::new(signed.profile().clone())
+            weight: signed.descriptor().bandwidth,
+            ..Entry::new(signed.profile().clone())
         };
         check_document(&OPEN.sign(OPEN.body(Period(1), None, vec![entry])));
     }

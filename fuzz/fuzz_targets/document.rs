@@ -2,24 +2,25 @@
 
 #![no_main]
 
-use lanternway_format::UnverifiedDocument;
-use lanternway_fuzz::{DOCUMENTS, OPEN, check_document};
+use lanternway_format::UnverifiedLean;
+use lanternway_fuzz::{DOCUMENTS, OPEN, check_lean, format_1};
 
 fn run(input: &[u8]) {
-    let Ok(document) = UnverifiedDocument::parse(input) else {
+    let Ok(document) = UnverifiedLean::parse(input) else {
         return;
     };
     assert_eq!(document.text(), input);
-    check_document(&document);
+    check_lean(&document);
     let mut trust = OPEN.trust();
     if let Ok(document) = trust.verify(document) {
         trust.learn(&document);
-        lanternway_merge::position_weights(&document.body().entries);
+        document.body().advice(&"0.1".parse().unwrap());
     }
 }
 
 fn seeds() -> impl Iterator<Item = impl AsRef<[u8]>> {
-    DOCUMENTS.iter().map(|document| document.text())
+    let texts = DOCUMENTS.iter().map(|document| document.text().clone());
+    texts.chain([format_1().text().clone()])
 }
 
 libfuzzer_sys::fuzz_target!(init: lanternway_fuzz::seed("document", seeds()), |input: &[u8]| run(input));

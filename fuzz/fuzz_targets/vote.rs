@@ -49,6 +49,8 @@ fn seeds() -> [Vec<u8>; 2] {
     [None, Some(handover(&OPEN))].map(|handover| {
         let vote = Vote {
             certificate: OPEN.signers[0].certificate,
+            next_handover: None,
+            revocations: Vec::new(),
             handover,
             uploads: vec![Digest::default()],
             listed: vec![opinion; entries.len()],
@@ -60,6 +62,7 @@ fn seeds() -> [Vec<u8>; 2] {
             settings: Settings {
                 params: [("max-per-ipv4".parse().unwrap(), 4)].into(),
                 recommended_versions: Some(["0.1.0".parse().unwrap()].into()),
+                ..Settings::default()
             },
         };
         vote.encode(entries)

@@ -10,8 +10,8 @@ use std::{
 };
 
 use lanternway_format::{
-    Document, Entry, Flags, Handover, KeyCertificate, Period, Role, Seat, SecretKey,
-    SignedDescriptor, Signer, Timestamp, UnverifiedDocument,
+    Body, Document, Entry, Flags, Format, Handover, KeyCertificate, Period, Role, Seat, SecretKey,
+    SignedDescriptor, Signer, Timestamp, UnknownLine, UnverifiedDocument, UnverifiedLean,
     testing::{self, TestNetwork},
 };
 use tokio::{
@@ -43,6 +43,19 @@ pub static DOCUMENTS: LazyLock<[Document; 3]> = LazyLock::new(|| {
         entry.profile = other.profile;
         (entry.profile.identity, entry.profile.revision) = (identity, 7);
     }
+    let later = &mut body.entries[1];
+    later.extension = format!("{},Later x=1\nx-line", later.flags)
+        .replace("-,", "")
+        .parse()
+        .unwrap();
+    later.annex_extension = " y=2".parse().unwrap();
+    later.profile.contact = "an operator".parse().ok();
+    body.unknown_lines.push(UnknownLine {
+        after: 4,
+        text: "x-later 1".into(),
+    });
+    body.unknown_annex_lines.push("x-later 2".into());
+    body.retired.insert(open_key("retired", 0).public().id(), 9);
     let second = OPEN.sign(body);
     let mut body = OPEN.body(Period(3), Some(&second), (5..8).map(entry).collect());
     body.handovers.push(handover(&OPEN));
@@ -139,7 +152,8 @@ pub fn descriptor(network: &TestNetwork, number: u8) -> SignedDescriptor {
 
 /// Checks that a document's text says just what its fields do, and that it travels unchanged.
 pub fn check_document(document: &UnverifiedDocument) {
-    let parsed = UnverifiedDocument::parse(document.text()).expect("its text parses");
+    let parsed = UnverifiedDocument::parse(document.text(), &document.annex_text())
+        .expect("its text parses");
     assert_eq!(parsed.unverified_body(), document.unverified_body());
     assert_eq!(parsed.signatures(), document.signatures());
     let written = UnverifiedDocument::new(
@@ -153,6 +167,27 @@ pub fn check_document(document: &UnverifiedDocument) {
         let rebuilt = lanternway_codec::decode(base, &delta).expect("its delta decodes");
         assert_eq!(rebuilt.text(), document.text());
     }
+}
+
+/// The same for a document without its annex.
+pub fn check_lean(document: &UnverifiedLean) {
+    let parsed = UnverifiedLean::parse(document.text()).expect("its text parses");
+    assert_eq!(parsed.unverified_body(), document.unverified_body());
+    assert_eq!(parsed.annex_digest(), document.annex_digest());
+    for base in [None, Some(&**DOCUMENTS[1])] {
+        let delta = lanternway_codec::encode_lean(base, document);
+        let rebuilt = lanternway_codec::decode_lean(base, &delta).expect("its delta decodes");
+        assert_eq!(rebuilt.text(), document.text());
+    }
+}
+
+/// The first of [`DOCUMENTS`] as format 1 has it.
+pub fn format_1() -> UnverifiedDocument {
+    let body = Body {
+        format: Format::V1,
+        ..Body::clone(DOCUMENTS[0].body())
+    };
+    UnverifiedDocument::new(body, DOCUMENTS[0].signatures().to_vec())
 }
 
 /// Puts these bytes in the process's scratch folder, which holds nothing else under that name.

@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, ensure};
 use clap::Parser;
 use cpu_time::ThreadTime;
-use lanternway_codec::{apply, decode, encode};
+use lanternway_codec::{decode_lean, encode_lean};
 use lanternway_format::Document;
 use lanternway_tor::{Chain, Consensus, Microdescriptors};
 use tor_checkable::{ExternallySigned, TimeBound};
@@ -111,8 +111,9 @@ fn compare<T, const N: usize>(
     downloads: [&str; N],
     arti: impl Fn([&str; N]) -> anyhow::Result<(MdConsensus, T)>,
 ) -> anyhow::Result<()> {
-    let bytes = encode(base.map(|base| &**base.body()), document);
-    let rebuild = || base.map_or_else(|| decode(None, &bytes), |base| apply(base, &bytes));
+    let base = base.map(|base| &***base);
+    let bytes = encode_lean(base, document);
+    let rebuild = || decode_lean(base, &bytes);
     let compress = |text: &&str| zstd::encode_all(text.as_bytes(), ZSTD_LEVEL);
     let compressed = downloads
         .iter()
