@@ -1,6 +1,6 @@
 //! Exhaustive checks of the rules behind "at most one document a period".
 //!
-//! Both models keep only what the honest authorities have said. A message, once sent, can be
+//! The models keep only what the honest authorities have said. A message, once sent, can be
 //! delivered to anyone at any later time or never, which covers loss, delay, reordering and every
 //! partition. The liars have signed every possible message already, so a quorum exists as soon as
 //! [`Committee::honest_in_quorum`] honest authorities agree. Honest authorities of one committee
@@ -10,6 +10,7 @@
 
 pub mod agreement;
 pub mod handover;
+pub mod replacement;
 pub mod suite;
 
 /// The sizes of a committee.

@@ -8,6 +8,7 @@ use stateright::{Checker, Expectation, HasDiscoveries, Model};
 use crate::Committee;
 use crate::agreement::{self, Agreement, Restarts};
 use crate::handover::{self, Handover};
+use crate::replacement::{self, Replacement};
 
 /// One model at one size.
 #[derive(Clone, Copy, Debug)]
@@ -16,6 +17,8 @@ pub enum Case {
     Agreement(Agreement),
     /// The change of committee.
     Handover(Handover),
+    /// Two hand-overs for one epoch.
+    Replacement(Replacement),
 }
 
 /// What a check found.
@@ -45,6 +48,9 @@ pub fn quick() -> Vec<Case> {
         round(Committee::FOUR, 2, Restarts::AnyClocks, None),
         round(Committee::NINE, 1, Restarts::AnyDisk, None),
         change(Committee::FOUR, 2, 3, None),
+        rivals(Committee::FOUR, 4, false, None),
+        rivals(Committee::NINE, 1, true, None),
+        rivals(Committee::NINE, 3, false, None),
     ]
 }
 
@@ -57,6 +63,8 @@ pub fn large() -> Vec<Case> {
         change(Committee::FOUR, 3, 2, None),
         round(Committee::FOUR, 4, Restarts::Never, None),
         change(Committee::NINE, 2, 2, None),
+        rivals(Committee::FOUR, 5, false, None),
+        rivals(Committee::NINE, 4, false, None),
     ]
 }
 
@@ -64,6 +72,7 @@ pub fn large() -> Vec<Case> {
 pub fn broken() -> Vec<Case> {
     use agreement::Broken as Round;
     use handover::Broken as Change;
+    use replacement::Broken as Rivalry;
     let four = |views, restarts, rule| round(Committee::FOUR, views, restarts, Some(rule));
     let handed = |epochs, rule| change(Committee::FOUR, epochs, 2, Some(rule));
     vec![
@@ -101,6 +110,16 @@ pub fn broken() -> Vec<Case> {
         handed(2, Change::PledgeCoversEnteredRound),
         handed(2, Change::PledgeCoversSatOutRound),
         handed(3, Change::ReleaseBeforeEpochBegins),
+        rivals(Committee::FOUR, 1, true, Some(Rivalry::ReleaseOnApproval)),
+        rivals(Committee::FOUR, 2, false, Some(Rivalry::ConfirmOnNaming)),
+        rivals(Committee::FOUR, 4, false, Some(Rivalry::ConfirmAfterGap)),
+        rivals(Committee::FOUR, 4, false, Some(Rivalry::Renaming)),
+        rivals(
+            Committee::FOUR,
+            1,
+            true,
+            Some(Rivalry::ConfirmationOnDataDisk),
+        ),
     ]
 }
 
@@ -142,6 +161,20 @@ fn change(
     })
 }
 
+fn rivals(
+    committee: Committee,
+    periods: u8,
+    loses_disks: bool,
+    broken: Option<replacement::Broken>,
+) -> Case {
+    Case::Replacement(Replacement {
+        committee,
+        periods,
+        loses_disks,
+        broken,
+    })
+}
+
 impl fmt::Display for Case {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (
@@ -161,6 +194,16 @@ impl fmt::Display for Case {
             }) => (
                 committee,
                 format!("views {views}, restarts {restarts:?}"),
+                broken.map(|rule| format!(", {rule:?}")),
+            ),
+            Self::Replacement(Replacement {
+                committee,
+                periods,
+                loses_disks,
+                broken,
+            }) => (
+                committee,
+                format!("rival hand-overs, periods {periods}, lost disks {loses_disks}"),
                 broken.map(|rule| format!(", {rule:?}")),
             ),
             Self::Handover(Handover {
@@ -188,6 +231,7 @@ impl Case {
         match self {
             Self::Agreement(model) => explore(model, threads),
             Self::Handover(model) => explore(model, threads),
+            Self::Replacement(model) => explore(model, threads),
         }
     }
 }
