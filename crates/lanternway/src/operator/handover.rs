@@ -218,6 +218,12 @@ fn draft(trust: &Trust, replace: &Word, with: &Path, from: Start) -> anyhow::Res
         member: founding::read_public(with)?,
         approvals: Vec::new(),
     };
+    for address in [&handover.member.url, &handover.member.peer] {
+        trust
+            .network()
+            .check_reachable(address)
+            .map_err(|error| FileError::new(with, error))?;
+    }
     ensure!(
         handover.member != *outgoing,
         "{}: says of {replace} what the network says already",

@@ -202,3 +202,19 @@ fn an_impossible_draft_is_refused() {
         "what the network says already",
     );
 }
+
+#[test]
+fn no_seat_of_a_real_network_moves_to_a_private_address() {
+    let folder = drafted();
+    succeed(
+        folder.path(),
+        &init("k").replace("k.example.org", "192.168.1.2"),
+    );
+    let draft = format!("handover draft {CURRENT} --replace c --with k.toml --from 30 --out other");
+    fail(
+        folder.path(),
+        &draft,
+        1,
+        "k.toml: http://192.168.1.2:9030 is a private address",
+    );
+}
