@@ -18,6 +18,7 @@ fn library_folder() -> PathBuf {
 }
 
 #[test]
+#[ignore = "needs Python"]
 fn python_and_c_choose_paths_through_the_library() {
     let net = Net::start(1);
     let _relays = ["a", "b", "c", "d"].map(|name| {
