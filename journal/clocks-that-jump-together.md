@@ -15,7 +15,7 @@ reaches only the protocol, and so can't show what the download server and the pe
 | Three peers that say they didn't jump | A peer that restarted under the same bad time server knows of no jump. With two liars, one such restart would take everybody along |
 | The same, but we track each peer's jumps against our own monotonic clock | A paused virtual machine sees all its peers jump, and would never recover |
 | **A peer has jumped if it moved and says that its clock was set meanwhile** | Chosen (a936eb3). Each answer to a ping carries a number that changes at a start and at a confirmed jump |
-| That, or any five peers, since the network runs on their time anyway | Built in the commit before a936eb3, and removed |
+| That, or any five peers, since the network runs on their time anyway | Built in d17527a, and removed in a936eb3 |
 
 The last row was a wrong guess: when five had rebooted on a wrong time, the other four would follow them, and nobody would be left to confirm the
 correction. With it, 13 of 60 seeds of the `clocks` family missed a deadline. Removing it was right, but did not mend those seeds, in which nearly every
@@ -27,7 +27,7 @@ needed the clock's anchor in the journal, and would still not have covered a reb
 
 The first version followed steps of up to one skew unasked, counted from the start or the last confirmation. The simulator's `clock-jumps` family broke it
 (seed 69) with 50 steps of 1.2 s: each authority followed the first, which made it a witness for the others' second, and all nine ratcheted ahead. Now no step is
-followed unconfirmed, and a witness must disagree with the old time too. Honest clocks within a skew of each other then never move one another.
+followed unconfirmed, and a witness must disagree with the old time too (e282746). Honest clocks within a skew of each other then never move one another.
 
 The monotonic clock is the one that counts time
 suspended; otherwise a laptop's test network would wake with nine jumped clocks.

@@ -111,6 +111,7 @@ impl Draw {
                     error_ms: -20_000,
                 },
             ));
+            self.confirm_clock(host, start);
             prompt.set(host, true);
         }
         let late = self.some(
@@ -163,6 +164,7 @@ impl Draw {
                     error_ms: 1500,
                 },
             ));
+            self.confirm_clock(host, start);
         }
     }
 
@@ -201,23 +203,28 @@ impl Draw {
             (0..SEATS).filter(|host| !rebooted.contains(*host) && !self.plan.liars.contains(*host));
         if witnesses.count() < 3 {
             let end = cut(period) + Duration::from_millis(1001) + schedule().length / 2;
-            for host in rebooted.iter() {
-                let restart = Restart {
-                    reboots: false,
-                    disk: Disk::Kept,
-                };
-                let (trigger, downtime) = (Trigger::AtOnce, Duration::ZERO);
-                self.plan.faults.push((
-                    end..end,
-                    Fault::Crash {
-                        host,
-                        trigger,
-                        downtime,
-                        restart,
-                    },
-                ));
-            }
+            rebooted
+                .iter()
+                .for_each(|host| self.confirm_clock(host, end));
         }
+    }
+
+    /// Its operator restarts it, so that it goes by whatever its system clock says then.
+    fn confirm_clock(&mut self, host: usize, at: Duration) {
+        let (trigger, downtime) = (Trigger::AtOnce, Duration::ZERO);
+        let restart = Restart {
+            reboots: false,
+            disk: Disk::Kept,
+        };
+        self.plan.faults.push((
+            at..at,
+            Fault::Crash {
+                host,
+                trigger,
+                downtime,
+                restart,
+            },
+        ));
     }
 
     /// One of the hosts whose clocks go wrong in this run. With the liars they are three at most:
