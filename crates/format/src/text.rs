@@ -54,6 +54,12 @@ pub(crate) fn render_entries<'a>(
     known: impl Iterator<Item = (&'a LeanEntry, &'a [u8])>,
     out: &mut Vec<u8>,
 ) -> Arc<[usize]> {
+    // Room for usual lines and the signatures, since growing would copy the text and double its memory.
+    let usual_bytes = |entry: &LeanEntry| {
+        let (ipv6, family) = (entry.ipv6.map_or(0, |_| 40), entry.family.map_or(0, |_| 21));
+        146 + ipv6 + family + entry.policy.as_str().len()
+    };
+    out.reserve_exact(entries.iter().map(usual_bytes).sum::<usize>() + 8192);
     let (start, mut known) = (out.len(), known.peekable());
     let write = |entry: &LeanEntry| {
         while known.next_if(|(old, _)| old.id < entry.id).is_some() {}
