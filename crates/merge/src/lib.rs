@@ -19,7 +19,7 @@ mod vote;
 mod weight;
 
 use lanternway_format::{
-    Body, Digest, Network, Period, Seat, SignedDescriptor, UnverifiedDocument,
+    Body, Digest, Entry, Network, Period, Seat, SignedDescriptor, UnverifiedDocument,
 };
 
 pub use position::{position_totals, position_weights};
@@ -31,13 +31,20 @@ pub use vote::{Newcomer, Opinion, Settings, Vote, VoteError, continues};
 pub use weight::round_weight;
 
 /// For how many documents a certified upload can be merged. Fewer than
-/// [`Entry::IDLE_DOCUMENTS`](lanternway_format::Entry::IDLE_DOCUMENTS), so that an old one can't
+/// [`Entry::IDLE_DOCUMENTS`], so that an old one can't
 /// revive a relay that was dropped.
 pub const CERTIFICATE_DOCUMENTS: u64 = 12;
 
 /// Whether an upload certified at one height is too old to merge into a parent of the other.
 pub fn is_expired(certified_at: u64, parent_height: u64) -> bool {
     parent_height > certified_at.saturating_add(CERTIFICATE_DOCUMENTS)
+}
+
+/// Whether an entry of the document of this height is sure to be listed for as long as an upload
+/// that is certified now can be merged. The certificate's height may be a few documents off.
+pub fn outlasts_a_certificate(entry: &Entry, height: u64) -> bool {
+    let most = Entry::IDLE_DOCUMENTS - CERTIFICATE_DOCUMENTS - 4;
+    (entry.idle_since).is_none_or(|since| height.saturating_sub(since) < most)
 }
 
 /// One authority's vote.

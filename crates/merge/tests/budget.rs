@@ -221,6 +221,11 @@ fn a_new_network_takes_everyone_at_once_but_stops_at_half_of_what_readers_take()
 
     desk.publish();
     assert!(desk.upload(rekeyed(heavy(0))).is_ok());
+    for (number, idle_documents, fits) in [(2, 7, true), (3, 8, false)] {
+        let index = desk.body.index_of(&heavy(number).identity).unwrap();
+        desk.body.entries[index].idle_since = Some(desk.body.height - idle_documents);
+        assert_eq!(desk.upload(rekeyed(heavy(number))).is_ok(), fits);
+    }
     let longer = |number: u32| Profile {
         version: "2".repeat(40).parse().unwrap(),
         ..heavy(number * 200)

@@ -17,6 +17,7 @@ use lanternway_format::{
     },
 };
 
+use crate::outlasts_a_certificate;
 pub use cost::{Footprint, allowance};
 use {cost::Vocabulary, size::Size};
 
@@ -77,9 +78,10 @@ impl Change<'_> {
         self.listed.map(|entry| &entry.profile)
     }
 
-    fn growth(&self) -> Size {
-        // An idle entry may be dropped, and its room taken, while this waits to be listed.
-        let lasting = self.listed.filter(|entry| entry.idle_since.is_none());
+    fn growth(&self, rules: &Rules) -> Size {
+        // One that has long been idle may be dropped, and its room taken, while this waits.
+        let lasting =
+            (self.listed).filter(|entry| outlasts_a_certificate(entry, rules.height() - 1));
         Size::growth(lasting.map(|entry| &entry.profile), self.profile)
     }
 }
@@ -193,7 +195,10 @@ impl Budgets {
 
     /// Whether every budget has room for a change.
     pub fn check(&self, change: Change<'_>, part: Part) -> Result<(), OverBudget> {
-        if !self.size.has_room(change.growth(), Size::ADMITTED) {
+        if !self
+            .size
+            .has_room(change.growth(&self.rules), Size::ADMITTED)
+        {
             return Err(OverBudget::List);
         }
         change.prefixes().try_for_each(|prefix| {
@@ -267,7 +272,7 @@ impl Budgets {
     }
 
     fn hold(&mut self, change: Change<'_>) {
-        self.size = self.size.plus(change.growth());
+        self.size = self.size.plus(change.growth(&self.rules));
         self.footprint.add(change.old(), change.profile);
         for prefix in change.prefixes() {
             self.accounts.entry(prefix).or_default().waiting_bytes += change.charge.prefix_bytes;

@@ -10,9 +10,8 @@ use lanternway_format::{
     admission::{self, AdmissionError, Crowding, Prefix},
 };
 use lanternway_merge::{
-    CERTIFICATE_DOCUMENTS,
     budget::{Budgets, Change, Charge, OverBudget, Part},
-    continues, is_expired,
+    continues, is_expired, outlasts_a_certificate,
 };
 
 use super::{Holdings, Target};
@@ -28,10 +27,6 @@ const MAX_UNLISTED_RETIREMENTS: usize = 64;
 /// [`QUOTA_PER_ENTRY`] for each entry if that is more.
 const LEAST_QUOTA: usize = 32_768;
 const QUOTA_PER_ENTRY: usize = 2;
-
-/// How long an entry may have been idle for its listed descriptor to get another receipt. It must
-/// outlast that receipt's certificate, whose height may be a few documents off ours.
-const MAX_IDLE_FOR_REPEAT: u64 = Entry::IDLE_DOCUMENTS - CERTIFICATE_DOCUMENTS - 4;
 
 /// Room in the list is freed only as entries leave, so relays are told to wait this much longer.
 const PERIODS_FOR_ROOM: u32 = 3;
@@ -305,12 +300,7 @@ fn is_repeat(
 ) -> Result<bool, UploadError> {
     let profile = descriptor.profile();
     let is_same = match listed.filter(|entry| entry.profile.revision >= profile.revision) {
-        Some(entry) => {
-            entry.profile == *profile
-                && entry
-                    .idle_since
-                    .is_none_or(|since| height.saturating_sub(since) < MAX_IDLE_FOR_REPEAT)
-        }
+        Some(entry) => entry.profile == *profile && outlasts_a_certificate(entry, height),
         None => match earlier
             .iter()
             .find(|waiting| waiting.profile.revision == profile.revision)
