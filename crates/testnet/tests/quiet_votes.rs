@@ -6,7 +6,7 @@ use std::{collections::HashMap, thread, time::Duration};
 use lanternway_format::{
     Body, Digest, Period, PublicKey, Seat, Timestamp, UnverifiedDocument, testing::TestNetwork,
 };
-use lanternway_merge::{Ballot, Opinion, QuietVotes, Settings, Vote, merge, round_weight};
+use lanternway_merge::{Ballot, Opinion, QuietVotes, Vote, merge, round_weight};
 use lanternway_testnet::swarm::{Addressing, Churn, Population, Scanner};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
@@ -152,14 +152,8 @@ fn run(trouble: Trouble, notice: f64, quiet: bool) -> Figures {
 
 fn vote(test: &TestNetwork, listed: Vec<Opinion>) -> Vote {
     Vote {
-        certificate: test.signers[0].certificate,
-        handover: None,
-        next_handover: None,
-        revocations: Vec::new(),
-        uploads: Vec::new(),
         listed,
-        newcomers: Vec::new(),
-        settings: Settings::default(),
+        ..Vote::new(test.signers[0].certificate)
     }
 }
 

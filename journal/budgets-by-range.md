@@ -1,0 +1,49 @@
+# Budgets by range of addresses
+
+## The problem
+
+One IPv6 /64 made every delta 130 kB for good, and 167 of them had all nine sign a list of 102 MB that nobody could read. The
+only limits counted entries, not bytes. Anything refused has to be refused before the receipt, since a receipt is a promise, so
+each authority must decide alone, on uploads that reach the nine in different orders.
+
+## Counting
+
+| Option | Fault |
+|---|---|
+| A token bucket alone | A lying origin can hold certificates for 12 documents and bring them in one delta |
+| A limit on what waits, alone | It limits each delta, and so gives no lower average |
+| Count only certified uploads, and allow each origin a few uncertified | Everyone would count alike, but nine origins' slack, at one large upload each, is more than the whole burst |
+| The bucket, and what waits, whichever is higher | Chosen (1727b5b) |
+
+Only the last was built. Prices are fixed estimates and not the codec's own output, because the merge charges allowances and
+must not change when the codec does. They came out high: a crowd admitted at 950 B a period added 735 B, and one with 1 kB
+policies took 54 kB of a snapshot at a budget of 116 kB.
+
+## Nine desks, one budget
+
+If 300 relays of one /24 upload at once, each origin fills its budget with the first that it sees, and then refuses its peers'.
+Nothing is certified, and what was accepted blocks the range until it expires.
+
+Sending each range to one authority would have ordered them, but makes that authority the range's gatekeeper. Instead an origin
+has under way only a ninth of what a range has left, or one upload, and stops a quarter short of the burst, which its peers
+don't. `scenarios/admission/honest-operators.toml`, one run each:
+
+With no delay between authorities, all 300 were listed in 19 periods with those two rules and also without them.
+
+## The allowance
+
+At first every change was to draw on it. But a real relay uploads about nine times in 168 hours, which would have spent 27 of
+its 64 bytes before the day it needs a new key. So only a new key or address draws on it, and it is 68 bytes, to hold two keys.
+
+A move paid by the allowance can't be free of the size budget of the range that it enters: a party with two /48s would admit
+relays in one and move them to the other without end. Movers get a thirtieth more than newcomers, and then are refused too.
+
+## What Tor's data corrected
+
+No budget refused anything in 15 consensuses. Two older rules did (28562ee, fixed in b97c8a4): an address had nine relays, where
+the limit was eight, and up to four relays had a 6to4 or Teredo address beside a good IPv4 one.
+
+## What I expected to need, and didn't
+
+Going up and down needs no upload, so no budget sees it, and I meant to damp it. 900 relays of one /24 that each changed every
+second period added 177 B to a delta. A second address costs 18 B each time it comes back, so that is rationed in the merge.
