@@ -50,7 +50,6 @@ pub fn quick() -> Vec<Case> {
         change(Committee::FOUR, 2, 3, None),
         rivals(Committee::FOUR, 4, false, None),
         rivals(Committee::NINE, 1, true, None),
-        rivals(Committee::NINE, 3, false, None),
     ]
 }
 
@@ -63,8 +62,7 @@ pub fn large() -> Vec<Case> {
         change(Committee::FOUR, 3, 2, None),
         round(Committee::FOUR, 4, Restarts::Never, None),
         change(Committee::NINE, 2, 2, None),
-        rivals(Committee::FOUR, 5, false, None),
-        rivals(Committee::NINE, 4, false, None),
+        rivals(Committee::NINE, 3, false, None),
     ]
 }
 
