@@ -7,13 +7,13 @@ use lanternway_fuzz::{
     SEATS,
     world::{Recorder, Tamper, World},
 };
-use lanternway_protocol::{Place, Stored};
+use lanternway_protocol::{StoragePlace, Stored};
 
 /// Records that the run itself doesn't have at the restart.
-const OTHERS: [(Place, &str); 3] = [
-    (Place::Disk, "proof-0"),
-    (Place::Keys, "pledge-1"),
-    (Place::Journal, "body-0"),
+const OTHERS: [(StoragePlace, &str); 3] = [
+    (StoragePlace::Disk, "proof-0"),
+    (StoragePlace::Keys, "pledge-1"),
+    (StoragePlace::Journal, "body-0"),
 ];
 
 struct Damage<'a> {

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use lanternway_format::{
+use lanternway_format::{Epoch, 
     Body, Document, Entry, Flags, Format, Handover, KeyCertificate, Period, Role, Seat, SecretKey,
     SignedDescriptor, Signer, Timestamp, UnknownLine, UnverifiedDocument, UnverifiedLean,
     testing::{self, TestNetwork},
@@ -103,7 +103,7 @@ pub fn handover(network: &TestNetwork) -> Handover {
     let mut member = testing::member(1, &network.identities[1]);
     member.peer = "127.0.0.1:2".into();
     let mut handover = Handover {
-        epoch: 1,
+        epoch: Epoch(1),
         from: Period(3),
         seat: Seat(1),
         member,

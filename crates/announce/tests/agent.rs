@@ -14,8 +14,8 @@ use hyper_util::rt::TokioIo;
 use lanternway_announce::{Agent, Description, Event};
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{
-    BatchHeader, Digest, Document, Entry, Flags, Period, Receipt, Seat, SignedDescriptor, Stamp,
-    Timestamp,
+    BatchHeader, Digest, Document, Entry, Epoch, Flags, Height, Period, Receipt, Seat,
+    SignedDescriptor, Stamp, Timestamp,
 };
 use lanternway_net::{Connecting, Endpoint, Stream, Transport, wire};
 
@@ -107,10 +107,10 @@ impl Authorities {
 
     fn receipt(&self, descriptor: Digest, stamps: u8) -> Full<Bytes> {
         let batch = BatchHeader {
-            epoch: 0,
+            epoch: Epoch(0),
             origin: Seat(0),
             period: LISTED_FROM,
-            height: 4,
+            height: Height(4),
             descriptors: vec![descriptor],
         };
         let statement = Stamp::statement(

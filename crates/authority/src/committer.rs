@@ -11,7 +11,7 @@ use std::{
 };
 
 use lanternway_format::{Document, Timestamp};
-use lanternway_protocol::{Action, Place};
+use lanternway_protocol::{Action, StoragePlace};
 use lanternway_server::{Archive, Gate};
 use tokio_util::sync::CancellationToken;
 use tracing::{debug, warn};
@@ -62,7 +62,8 @@ impl Committer {
             match action {
                 // It may forget uploads because the document lists them, so that must be durable first.
                 Action::Store {
-                    place: Place::Disk, ..
+                    place: StoragePlace::Disk,
+                    ..
                 } if !publications.is_empty() => {
                     actions.push_front(action);
                     break;

@@ -6,7 +6,7 @@ use std::{
 };
 
 use http::HeaderValue;
-use lanternway_format::{Timestamp, Trust};
+use lanternway_format::{Epoch, Timestamp, Trust};
 use lanternway_protocol::{Action, Event, Input, Node, Now};
 use tokio::runtime::Handle;
 
@@ -155,7 +155,7 @@ impl Driver {
         self.state.record().add_event(event, Timestamp::now());
     }
 
-    fn set_members(&self, trust: Trust, epoch: u32) {
+    fn set_members(&self, trust: Trust, epoch: Epoch) {
         let identity = self.state.signer.borrow().identity;
         let members = trust.committee().members();
         if let Some(own) = members.iter().find(|member| member.identity == identity) {

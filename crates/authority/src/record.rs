@@ -7,7 +7,9 @@ use std::{
     time::Duration,
 };
 
-use lanternway_format::{Digest, Document, Network, Period, PublicKey, Seat, Timestamp, Trust};
+use lanternway_format::{
+    Digest, Document, Epoch, Network, Period, PublicKey, Seat, Timestamp, Trust,
+};
 use lanternway_protocol::{Equivocation, Event, Evidence};
 use tracing::{debug, error, info, warn};
 
@@ -83,7 +85,7 @@ pub struct Publication {
     /// Its parent's period, or zero.
     pub parent: Period,
     /// The committee that signed it.
-    pub epoch: u32,
+    pub epoch: Epoch,
     /// Whose votes were merged.
     pub voters: Vec<Seat>,
     /// Whose signatures it carries.
@@ -208,10 +210,10 @@ impl Record {
                 }
             }
             Event::HandoverApproved(handover) => {
-                info!(epoch = handover.epoch, from = %handover.from, "holds an approved hand-over of seat {} to {}", handover.seat, handover.member.name);
+                info!(epoch = %handover.epoch, from = %handover.from, "holds an approved hand-over of seat {} to {}", handover.seat, handover.member.name);
             }
             Event::Handover { handover, from } => {
-                info!(epoch = handover.epoch, %from, "has pledged to the hand-over of seat {} to {}", handover.seat, handover.member.name);
+                info!(epoch = %handover.epoch, %from, "has pledged to the hand-over of seat {} to {}", handover.seat, handover.member.name);
             }
             Event::Refused { from, cause } => {
                 match from {
@@ -234,7 +236,7 @@ impl Record {
                 .body()
                 .parent
                 .map_or(Period(0), |parent| parent.period),
-            epoch: document.body().handovers.len() as u32,
+            epoch: document.body().epoch(),
             voters: document.body().voters.clone(),
             signers: document
                 .signatures()

@@ -165,22 +165,22 @@ impl Uploads {
 struct Senders(Mutex<HashMap<Prefix, usize>>);
 
 /// One of a sender's places, until it is dropped.
-struct Place<'a>(&'a Senders, [Prefix; 2]);
+struct StoragePlace<'a>(&'a Senders, [Prefix; 2]);
 
 impl Senders {
-    fn enter(&self, sender: IpAddr) -> Option<Place<'_>> {
+    fn enter(&self, sender: IpAddr) -> Option<StoragePlace<'_>> {
         let prefixes =
             [Width::Host, Width::Wide].map(|width| Prefix::of(sender.to_canonical(), width));
         let mut open = self.0.lock().expect("no holder panics");
         let [host, range] = prefixes.map(|prefix| open.get(&prefix).copied().unwrap_or(0));
         (host < MAX_UPLOADS_PER_SENDER && range < MAX_UPLOADS_PER_RANGE).then(|| {
             open.extend(prefixes.into_iter().zip([host + 1, range + 1]));
-            Place(self, prefixes)
+            StoragePlace(self, prefixes)
         })
     }
 }
 
-impl Drop for Place<'_> {
+impl Drop for StoragePlace<'_> {
     fn drop(&mut self) {
         let mut open = self.0.0.lock().expect("no holder panics");
         for prefix in self.1 {

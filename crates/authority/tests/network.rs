@@ -252,7 +252,7 @@ async fn changed_files_are_taken_up_and_broken_ones_stop_no_vote() {
         body.entry(&identity)
             .is_some_and(|entry| entry.weight == 77_700 && !entry.flags.contains(Flags::VALID))
             && body.param("circuit-window") == Some(80)
-            && (body.keys[0].certificate, body.keys[0].floor) == (certificate, 2)
+            && (body.keys[0].certificate, body.keys[0].revoked_below) == (certificate, 2)
     };
     let changed = network
         .document_where(0, "the changes", shows_all)

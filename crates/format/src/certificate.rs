@@ -157,9 +157,11 @@ pub struct KeyRecord {
     /// The authority.
     pub seat: Seat,
     /// Keys with a lower serial than this are revoked.
-    pub floor: u32,
-    /// The height of the first document with this floor.
-    pub floor_since: u64,
+    #[serde(rename = "floor")]
+    pub revoked_below: u32,
+    /// The height of the first document that said so.
+    #[serde(rename = "floor_since")]
+    pub revoked_since: u64,
     /// The certificate with the highest serial that a vote has shown for it.
     pub certificate: KeyCertificate,
 }
@@ -167,10 +169,10 @@ pub struct KeyRecord {
 impl KeyRecord {
     /// The authority's latest revocation, if it has made any.
     pub fn revocation(&self) -> Option<Revocation> {
-        (self.floor > 0).then_some(Revocation {
+        (self.revoked_below > 0).then_some(Revocation {
             seat: self.seat,
-            below: self.floor,
-            since: self.floor_since,
+            below: self.revoked_below,
+            since: self.revoked_since,
         })
     }
 }

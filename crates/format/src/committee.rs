@@ -5,14 +5,14 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, FieldError, Period, PublicKey, Purpose, SecretKey, Signature, Statement, Word,
+    Digest, Epoch, FieldError, Period, PublicKey, Purpose, SecretKey, Signature, Statement, Word,
     text::Fields,
 };
 
 /// The authorities of one epoch. The founders are epoch 0, and each hand-over starts the next.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Committee {
-    epoch: u32,
+    epoch: Epoch,
     from: Period,
     quorum: usize,
     liars: usize,
@@ -49,7 +49,7 @@ impl Committee {
             });
         }
         let committee = Self {
-            epoch: 0,
+            epoch: Epoch::FOUNDING,
             from: Period(0),
             quorum,
             liars,
@@ -96,9 +96,9 @@ impl Committee {
     }
 
     fn preview(&self, handover: &Handover) -> Result<Self, HandoverError> {
-        if handover.epoch != self.epoch + 1 {
+        if handover.epoch != self.epoch.next() {
             return Err(HandoverError::Epoch {
-                expected: self.epoch + 1,
+                expected: self.epoch.next(),
                 got: handover.epoch,
             });
         }
@@ -137,7 +137,7 @@ impl Committee {
     }
 
     /// How many hand-overs led to it.
-    pub fn epoch(&self) -> u32 {
+    pub fn epoch(&self) -> Epoch {
         self.epoch
     }
 
@@ -215,7 +215,7 @@ pub struct Member {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Handover {
     /// The epoch that it starts.
-    pub epoch: u32,
+    pub epoch: Epoch,
     /// The first period of that epoch.
     pub from: Period,
     /// The seat that changes.
@@ -277,7 +277,7 @@ impl Handover {
 
     pub(crate) fn read(fields: &mut Fields<'_>) -> Result<Self, FieldError> {
         let mut handover = Self {
-            epoch: fields.next("an epoch")?,
+            epoch: Epoch(fields.next("an epoch")?),
             from: Period(fields.next("a period")?),
             seat: Seat(fields.next("a seat")?),
             member: Member {
@@ -398,7 +398,7 @@ pub enum CommitteeError {
 #[allow(missing_docs, reason = "each message names its fields")]
 pub enum HandoverError {
     #[error("it starts epoch {got}, but the next epoch is {expected}")]
-    Epoch { expected: u32, got: u32 },
+    Epoch { expected: Epoch, got: Epoch },
     #[error("it starts at period {from}, which is not after period {previous}")]
     TooEarly { from: Period, previous: Period },
     #[error("there is no seat {0}")]
@@ -410,7 +410,7 @@ pub enum HandoverError {
     #[error("it has {got} approvals and needs {quorum}")]
     TooFewApprovals { got: usize, quorum: usize },
     #[error("it contradicts the hand-over already known for epoch {0}")]
-    Contradicts(u32),
+    Contradicts(Epoch),
     #[error("a network has at most {} hand-overs", Handover::MAX_EPOCH)]
     TooMany,
     #[error(transparent)]

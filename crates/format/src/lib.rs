@@ -13,6 +13,7 @@ mod annex;
 pub mod binary;
 mod certificate;
 mod committee;
+mod counts;
 mod descriptor;
 mod descriptor_v1;
 mod document;
@@ -40,6 +41,7 @@ pub use certificate::{Endorsement, KeyCertificate, KeyRecord, Signer};
 pub use committee::{
     Committee, CommitteeError, Handover, HandoverError, Member, NextHandover, Seat,
 };
+pub use counts::{Epoch, Height};
 pub use descriptor::{Descriptor, DescriptorError, SignedDescriptor};
 pub use document::{Body, DocumentId, Format, Position, PositionWeights};
 pub use entry::{Allowance, Entry, Flags, Profile, Role, Standing};

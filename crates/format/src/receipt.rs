@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Endorsement, EndorsementError, Network, Period, Purpose, Revoked, Seat, Statement,
-    Trust,
+    Digest, Endorsement, EndorsementError, Epoch, Height, Network, Period, Purpose, Revoked, Seat,
+    Statement, Trust,
     binary::{self, BinaryError},
 };
 
@@ -15,13 +15,13 @@ pub const MAX_BATCH_DESCRIPTORS: usize = 64;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BatchHeader {
     /// The committee that certifies it.
-    pub epoch: u32,
+    pub epoch: Epoch,
     /// The authority that took the uploads.
     pub origin: Seat,
     /// The next period that the origin was to vote in.
     pub period: Period,
     /// The height of the origin's newest document. The batch's life counts from it.
-    pub height: u64,
+    pub height: Height,
     /// Each descriptor's digest.
     pub descriptors: Vec<Digest>,
 }

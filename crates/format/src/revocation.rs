@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Body, Committee, KeyCertificate, PublicKey, Seat};
+use crate::{Body, Committee, Height, KeyCertificate, PublicKey, Seat};
 
 /// How many documents a batch's height may be ahead of the newest document of an authority that
 /// accepts, holds or stamps it.
@@ -31,11 +31,11 @@ pub enum Revoked {
     /// not have had our newest document when it did.
     ForGood,
     /// Those in the documents up to this height. For a vote on a parent of that height.
-    ByHeight(u64),
+    ByHeight(Height),
     /// Those that came too early for a batch of this height. An authority may have stamped the
     /// batch while it was [`MAX_BATCH_LEAD`] documents short of that height, so no revocation
     /// from then on may take the batch's acceptances or stamps away.
-    BeforeBatch(u64),
+    BeforeBatch(Height),
     /// None. For proofs of what a key once did.
     Ignored,
 }
@@ -45,7 +45,7 @@ pub enum Revoked {
 pub(crate) struct Revocations {
     all: Vec<(PublicKey, Revocation)>,
     /// The height up to which every later document has the same ancestors as this one.
-    common_height: u64,
+    common_height: Height,
 }
 
 impl Revocations {
@@ -61,7 +61,7 @@ impl Revocations {
         };
         Self {
             all: body.revocations().filter_map(identified).collect(),
-            common_height: body.height.saturating_sub(unsure),
+            common_height: Height(body.height.saturating_sub(unsure)),
         }
     }
 
@@ -73,15 +73,15 @@ impl Revocations {
     }
 
     pub fn has(&self, identity: &PublicKey, key: &KeyCertificate, when: Revoked) -> bool {
-        let applies = |since: u64| match when {
+        let applies = |since: Height| match when {
             Revoked::ByNow => true,
             Revoked::ForGood => since <= self.common_height,
             Revoked::ByHeight(height) => since <= height,
-            Revoked::BeforeBatch(height) => since.saturating_add(MAX_BATCH_LEAD) < height,
+            Revoked::BeforeBatch(height) => since.after(MAX_BATCH_LEAD) < height,
             Revoked::Ignored => false,
         };
         self.all.iter().any(|(owner, revocation)| {
-            owner == identity && key.serial < revocation.below && applies(revocation.since)
+            owner == identity && key.serial < revocation.below && applies(Height(revocation.since))
         })
     }
 }

@@ -136,8 +136,8 @@ impl TestNetwork {
         let seats = || self.network.founders().seats();
         let record = |(seat, signer): (Seat, &Signer)| KeyRecord {
             seat,
-            floor: 0,
-            floor_since: 0,
+            revoked_below: 0,
+            revoked_since: 0,
             certificate: signer.certificate,
         };
         Body {

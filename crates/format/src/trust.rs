@@ -6,8 +6,8 @@ use std::{
 };
 
 use crate::{
-    Committee, Digest, Endorsement, Format, Handover, HandoverError, KeyCertificate, Network,
-    Period, PublicKey, Purpose, Revoked, Seat, Statement, UnverifiedLean, Verified, Word,
+    Committee, Digest, Endorsement, Epoch, Format, Handover, HandoverError, KeyCertificate,
+    Network, Period, PublicKey, Purpose, Revoked, Seat, Statement, UnverifiedLean, Verified, Word,
     keys::verify_all_by_zip_215, revocation::Revocations,
 };
 
@@ -71,22 +71,26 @@ impl Trust {
         if self.network.is_void(period) {
             return Err(VerifyError::Void(period));
         }
-        let (epoch, is_newer) = (body.handovers.len() as u32, period > self.newest);
+        let (epoch, is_newer) = (body.epoch(), period > self.newest);
         if is_newer && epoch < self.committee().epoch() {
             return Err(VerifyError::RetiredEpoch {
                 got: epoch,
                 known: self.committee().epoch(),
             });
         }
-        if let Some(first) = body.handovers.first().filter(|first| first.epoch != 1) {
+        if let Some(first) = body
+            .handovers
+            .first()
+            .filter(|first| first.epoch != Epoch(1))
+        {
             return Err(HandoverError::Epoch {
-                expected: 1,
+                expected: Epoch(1),
                 got: first.epoch,
             }
             .into());
         }
         let extended = self.extended(&body.handovers)?;
-        let committee = &extended.committees[epoch as usize];
+        let committee = &extended.committees[epoch.index()];
         if period < committee.from() {
             return Err(VerifyError::EarlyEpoch { epoch, period });
         }
@@ -118,7 +122,7 @@ impl Trust {
             let revoked_here = body
                 .keys
                 .iter()
-                .any(|key| key.seat == *seat && certificate.serial < key.floor);
+                .any(|key| key.seat == *seat && certificate.serial < key.revoked_below);
             !(revoked_here || self.is_revoked(identity, certificate, known))
         };
         let (got, quorum) = (signatures.iter().filter(counts).count(), committee.quorum());
@@ -155,7 +159,7 @@ impl Trust {
         let mut trust = self.clone();
         for (handover, epoch) in chain
             .iter()
-            .zip(chain.first().map_or(1, |first| first.epoch as usize)..)
+            .zip(chain.first().map_or(1, |first| first.epoch.index())..)
         {
             match epoch
                 .checked_sub(1)
@@ -177,7 +181,7 @@ impl Trust {
     /// Checks signatures by members of `epoch`, none of whose keys may be `revoked`.
     pub fn check<'a>(
         &self,
-        epoch: u32,
+        epoch: Epoch,
         revoked: Revoked,
         signed: impl IntoIterator<Item = (Statement, &'a Endorsement)> + Clone,
     ) -> Result<(), EndorsementError> {
@@ -204,7 +208,7 @@ impl Trust {
     /// As [`check`](Self::check), and the signatures must be a quorum's, in order of seat.
     pub fn check_quorum<'a>(
         &self,
-        epoch: u32,
+        epoch: Epoch,
         revoked: Revoked,
         signed: impl IntoIterator<Item = (Statement, &'a Endorsement)> + Clone,
     ) -> Result<(), EndorsementError> {
@@ -302,8 +306,8 @@ impl Trust {
     }
 
     /// The committee of an epoch.
-    pub fn committee_at(&self, epoch: u32) -> Option<&Arc<Committee>> {
-        self.committees.get(epoch as usize)
+    pub fn committee_at(&self, epoch: Epoch) -> Option<&Arc<Committee>> {
+        self.committees.get(epoch.index())
     }
 
     /// Every hand-over known, oldest first.
@@ -325,11 +329,11 @@ pub enum VerifyError {
     #[error(
         "it is signed by the authorities of epoch {got}, who have handed over to epoch {known}"
     )]
-    RetiredEpoch { got: u32, known: u32 },
+    RetiredEpoch { got: Epoch, known: Epoch },
     #[error(
         "the authorities of epoch {epoch} can't sign for period {period}, which is before their hand-over"
     )]
-    EarlyEpoch { epoch: u32, period: Period },
+    EarlyEpoch { epoch: Epoch, period: Period },
     #[error("a hand-over in it is not valid: {0}")]
     Handover(#[from] HandoverError),
     #[error("its signatures repeat an authority or are not in order of seat")]
@@ -349,7 +353,7 @@ pub enum VerifyError {
 #[allow(missing_docs, reason = "each message names its fields")]
 pub enum EndorsementError {
     #[error("the authorities of epoch {0} are not known yet")]
-    UnknownEpoch(u32),
+    UnknownEpoch(Epoch),
     #[error("a signature names seat {0}, which doesn't exist")]
     NoSuchSeat(Seat),
     #[error("the signing key of {name} is not certified for period {period}")]

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use lanternway_format::{
-    AgeError, Body, Committee, CommitteeError, EndorsementError, Handover, HandoverError,
+    AgeError, Body, Committee, CommitteeError, EndorsementError, Epoch, Handover, HandoverError,
     KeyCertificate, ParseError, Period, Purpose, Seat, Signer, Timestamp, UnverifiedLean,
     VerifyError,
     testing::{self, TestNetwork},
@@ -19,7 +19,7 @@ fn handover(test: &TestNetwork, approvals: u8) -> (Handover, Signer) {
     let identity = testing::key("authority", 9);
     let member = testing::member(9, &identity);
     let mut handover = Handover {
-        epoch: 1,
+        epoch: Epoch(1),
         from: Period(5),
         seat: Seat(0),
         member,
@@ -159,7 +159,7 @@ fn a_key_signs_only_for_the_periods_of_its_certificate() {
 fn a_revoked_key_stops_counting_once_a_document_says_so() {
     let test = network();
     let mut revoking = body(&test, 1);
-    revoking.keys[0].floor = 2;
+    revoking.keys[0].revoked_below = 2;
     let mut trust = test.trust();
     assert!(trust.verify(test.sign_by(body(&test, 2), 0..6)).is_ok());
     trust.learn(&trust.verify(test.sign_by(revoking, 1..7)).unwrap());
@@ -197,14 +197,17 @@ fn a_hand_over_needs_a_quorum_and_retires_the_old_committee() {
     assert_eq!(
         trust.verify(document(&approved, 4)),
         Err(VerifyError::EarlyEpoch {
-            epoch: 1,
+            epoch: Epoch(1),
             period: Period(4)
         })
     );
     trust.learn(&trust.verify(document(&approved, 5)).unwrap());
     assert_eq!(
         trust.verify(old.sign_by(body(&old, 6), 0..9)),
-        Err(VerifyError::RetiredEpoch { got: 0, known: 1 })
+        Err(VerifyError::RetiredEpoch {
+            got: Epoch(0),
+            known: Epoch(1)
+        })
     );
 }
 

@@ -1,8 +1,8 @@
 use std::time::Duration;
 
 use lanternway_format::{
-    BatchHeader, DescriptorError, Digest, EndorsementError, MAX_DESCRIPTOR_BYTES, Period, Receipt,
-    ReceiptError, Seat, SignedDescriptor, Stamp, Timestamp,
+    BatchHeader, DescriptorError, Digest, EndorsementError, Epoch, Height, MAX_DESCRIPTOR_BYTES,
+    Period, Receipt, ReceiptError, Seat, SignedDescriptor, Stamp, Timestamp,
     admission::{self, AdmissionError, MAX_DATE_ERROR},
     testing::{self, TestNetwork},
 };
@@ -24,10 +24,10 @@ fn descriptor(test: &TestNetwork) -> SignedDescriptor {
 fn receipt(test: &TestNetwork, stamps: u8) -> Receipt {
     let descriptors = vec![Digest::of(b"not certified"), descriptor(test).digest()];
     let batch = BatchHeader {
-        epoch: 0,
+        epoch: Epoch(0),
         origin: Seat(0),
         period: Period(2),
-        height: 1,
+        height: Height(1),
         descriptors,
     };
     let selection = BatchHeader::selection(batch.digest(), 0b10);

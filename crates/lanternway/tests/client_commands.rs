@@ -270,7 +270,7 @@ fn show_lists_a_document_and_compares_two() {
         ("new", 2, vec![heavier, entry(3), entry(4)]),
     ] {
         let mut body = site.test.body(Period(period), None, entries);
-        body.keys[8].floor = period as u32 - 1;
+        body.keys[8].revoked_below = period as u32 - 1;
         let document = site.test.sign_by(body, 0..4 + period as u8);
         fs::write(dir.join(file), document.text()).unwrap();
         fs::write(dir.join(format!("{file}.annex")), document.annex_text()).unwrap();

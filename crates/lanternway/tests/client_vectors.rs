@@ -15,8 +15,8 @@ use lanternway_client::Client;
 use lanternway_files::config;
 use lanternway_format::testing::{TestNetwork, entry, key, member, signer};
 use lanternway_format::{
-    Body, Document, Flags, Handover, KeyCertificate, Period, PublicKey, Role, Seat, Timestamp,
-    UnknownLine, UnverifiedDocument,
+    Body, Document, Epoch, Flags, Handover, KeyCertificate, Period, PublicKey, Role, Seat,
+    Timestamp, UnknownLine, UnverifiedDocument,
 };
 use serde::Deserialize;
 
@@ -127,7 +127,7 @@ fn documents(test: &TestNetwork) -> Vec<(&'static str, UnverifiedDocument)> {
 
     let mut revoked = body();
     revoked.keys[0].certificate = signer(&test.identities[0], 2, 2).certificate;
-    (revoked.keys[0].floor, revoked.keys[0].floor_since) = (2, 2);
+    (revoked.keys[0].revoked_below, revoked.keys[0].revoked_since) = (2, 2);
     let mut rotated = test.clone();
     rotated.signers[0] = signer(&test.identities[0], 2, 2);
     let mut lapsed = test.clone();
@@ -228,7 +228,7 @@ fn replace_five(test: &TestNetwork) -> (TestNetwork, Vec<Handover>) {
         let number = 9 + u64::from(seat);
         let identity = key("authority", number);
         let mut handover = Handover {
-            epoch: u32::from(seat) + 1,
+            epoch: Epoch(u32::from(seat) + 1),
             from: Period(u64::from(seat) + 3),
             seat: Seat(seat),
             member: member(number, &identity),

@@ -28,15 +28,15 @@ pub(crate) fn merge(
     for (seat, certificate) in own.chain(carried.copied()) {
         let record = records.entry(seat).or_insert(KeyRecord {
             seat,
-            floor: 0,
-            floor_since: 0,
+            revoked_below: 0,
+            revoked_since: 0,
             certificate,
         });
         if certificate.serial > record.certificate.serial {
             record.certificate = certificate;
         }
-        if certificate.revokes() > record.floor {
-            (record.floor, record.floor_since) = (certificate.revokes(), height);
+        if certificate.revokes() > record.revoked_below {
+            (record.revoked_below, record.revoked_since) = (certificate.revokes(), height);
         }
     }
 

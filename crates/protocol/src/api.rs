@@ -4,9 +4,9 @@ use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lanternway_format::{
-    Descriptor, DescriptorError, Digest, Document, Endorsement, Entry, Handover, KeyCertificate,
-    Network, Period, Profile, PublicKey, RankedHandover, Receipt, Seat, Signer, Timestamp, Trust,
-    UnverifiedDocument, admission::AdmissionError,
+    Descriptor, DescriptorError, Digest, Document, Endorsement, Entry, Epoch, Handover,
+    KeyCertificate, Network, Period, Profile, PublicKey, RankedHandover, Receipt, Seat, Signer,
+    Timestamp, Trust, UnverifiedDocument, admission::AdmissionError,
 };
 use lanternway_merge::{Opinion, Settings, budget::OverBudget};
 use serde::{Deserialize, Serialize};
@@ -58,11 +58,11 @@ pub struct Start {
 }
 
 /// The content of the three places.
-pub type Stored = BTreeMap<(Place, String), Bytes>;
+pub type Stored = BTreeMap<(StoragePlace, String), Bytes>;
 
 /// Where a record is kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Place {
+pub enum StoragePlace {
     /// The data folder. It may come back old or empty.
     Disk,
     /// The runtime folder. It survives a crash of the process, and is otherwise lost whole: it is
@@ -115,7 +115,7 @@ pub enum Action {
     /// Keep a record, or with `None` forget it. Keys are short, of `a-z`, `0-9` and `-`. Within a
     /// place, stores take effect in order.
     Store {
-        place: Place,
+        place: StoragePlace,
         key: String,
         value: Option<Bytes>,
     },
@@ -141,7 +141,7 @@ pub enum Action {
     /// Keep links to the members of `trust.committee()`, and to those of epoch `epoch`, which is
     /// one behind while a hand-over is pending. Refuse keys that `trust` knows as revoked.
     /// Given at the start and with each change or new document.
-    Peers { trust: Trust, epoch: u32 },
+    Peers { trust: Trust, epoch: Epoch },
     /// For logs and status. Needs nothing done.
     Event(Event),
 }

@@ -17,7 +17,7 @@ use crate::{
     fetch::Fetcher,
     message::Item,
     proofs::Proofs,
-    records::{self, ENTERED, FLOOR, SIGNED, StartError},
+    records::{self, ENTERED, FIRST_ROUND, SIGNED, StartError},
     revocations::Revocations,
     round::{Carried, Round},
     seating::Seating,
@@ -35,10 +35,10 @@ pub struct Authority {
     fallbacks_checked: bool,
     /// The first round that it may vote in: it knows all that it has said from then on. `None`
     /// after a start without a journal, until the peers' clocks tell.
-    floor: Option<Period>,
+    first_round: Option<Period>,
     /// The highest period that it is known to have voted in, or that an earlier run sat out.
     entered: Period,
-    has_told_floor: bool,
+    has_told_first_round: bool,
     signed: Option<DocumentId>,
     round: Round,
     reported: Option<(Period, Waiting)>,
@@ -103,8 +103,8 @@ impl Authority {
             revocations,
             catch_up: Some(CatchUp::new(&mut cx)),
             fallbacks_checked: false,
-            has_told_floor: false,
-            floor: records::read(&stored, FLOOR)?,
+            has_told_first_round: false,
+            first_round: records::read(&stored, FIRST_ROUND)?,
             entered: if round.has_voted() {
                 entered.max(round.period())
             } else {
@@ -146,21 +146,24 @@ impl Authority {
         }
     }
 
-    /// Fixes the floor, and opens each round at its cut.
+    /// Fixes the first round that it may vote in, and opens each round at its cut.
     fn follow_clocks(&mut self) {
-        if self.floor.is_none()
+        if self.first_round.is_none()
             && let Some(unused) = self.clocks.first_unused_round(&self.cx)
         {
-            let floor = unused.max(self.entered.next());
+            let first_round = unused.max(self.entered.next());
             // Receipts will count on these rounds being sat out, also after another reboot.
-            self.cx.store(ENTERED.0, ENTERED.1, &floor.previous());
-            self.cx.store(FLOOR.0, FLOOR.1, &floor);
-            self.floor = Some(floor);
+            self.cx.store(ENTERED.0, ENTERED.1, &first_round.previous());
+            self.cx.store(FIRST_ROUND.0, FIRST_ROUND.1, &first_round);
+            self.first_round = Some(first_round);
         }
-        if let Some(floor) = self.floor
-            && !mem::replace(&mut self.has_told_floor, true)
+        if let Some(first_round) = self.first_round
+            && !mem::replace(&mut self.has_told_first_round, true)
         {
-            let (first, entered) = (floor.max(self.entered), self.entered.max(floor.previous()));
+            let (first, entered) = (
+                first_round.max(self.entered),
+                self.entered.max(first_round.previous()),
+            );
             self.cx.emit(Event::SitsOut { first, entered });
         }
         if let Some(unused) = self.first_unentered() {
@@ -177,7 +180,7 @@ impl Authority {
                     .after(schedule.cut(period.next()).since(time).min(schedule.length)),
             );
         }
-        let urgent = self.floor.is_none()
+        let urgent = self.first_round.is_none()
             || agreed.is_none()
             || schedule.round_at(self.cx.now.wall) > period;
         if self.clocks.tick(&mut self.cx, urgent) {
@@ -278,8 +281,9 @@ impl Authority {
     /// Whether it may act in the open round at all, if only to sign.
     fn is_in_round(&self) -> bool {
         let (epoch, period) = (self.round.epoch(), self.round.period());
-        // Without a journal it may have voted in any round below its floor.
-        self.floor.is_some_and(|floor| floor <= period.next())
+        // Without a journal it may have voted in any round below its first_round.
+        self.first_round
+            .is_some_and(|first_round| first_round <= period.next())
             && self.entered <= period
             && epoch == self.cx.committee.epoch()
             && !self.cx.network().is_void(period)
@@ -291,7 +295,7 @@ impl Authority {
         let period = self.round.period();
         require(!self.cx.network().is_void(period), Waiting::Void)?;
         require(
-            self.floor.ok_or(Waiting::Clock)? <= period && self.entered <= period,
+            self.first_round.ok_or(Waiting::Clock)? <= period && self.entered <= period,
             Waiting::SittingOut,
         )?;
         require(
@@ -315,7 +319,7 @@ impl Authority {
     /// One past the highest period that it has voted in, sat out or seen published.
     fn first_unentered(&self) -> Option<Period> {
         let after = self.entered.max(self.cx.newest_period()).next();
-        Some(self.floor?.max(after).max(self.round.period()))
+        Some(self.first_round?.max(after).max(self.round.period()))
     }
 
     /// The period from which all its votes will have an upload that it holds now, if it may stamp.

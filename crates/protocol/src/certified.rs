@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use lanternway_format::{
-    BatchHeader, DescriptorError, Digest, EndorsementError, KeyCertificate, MAX_BATCH_DESCRIPTORS,
-    MAX_DESCRIPTOR_BYTES, Revoked, Seat, SignedDescriptor, Trust, binary,
+    BatchHeader, DescriptorError, Digest, EndorsementError, Epoch, Height, KeyCertificate,
+    MAX_BATCH_DESCRIPTORS, MAX_DESCRIPTOR_BYTES, Revoked, Seat, SignedDescriptor, Trust, binary,
 };
 use lanternway_merge::Upload;
 
@@ -24,9 +24,9 @@ pub struct Certified {
     /// Which of the batch's descriptors are certified.
     pub mask: u64,
     /// The batch's epoch.
-    pub epoch: u32,
+    pub epoch: Epoch,
     /// The batch's height.
-    pub height: u64,
+    pub height: Height,
     /// The certified descriptors.
     pub descriptors: Vec<SignedDescriptor>,
     /// The sealed [`Certificate`].
@@ -121,14 +121,14 @@ impl Certified {
     }
 
     /// Whether the committee of this epoch honours it.
-    pub fn is_honoured_in(&self, epoch: u32) -> bool {
-        self.epoch.saturating_add(EPOCHS_OF_LIFE) >= epoch
+    pub fn is_honoured_in(&self, epoch: Epoch) -> bool {
+        epoch.0 <= self.epoch.0.saturating_add(EPOCHS_OF_LIFE)
     }
 
     /// Its descriptors, as the merge takes them.
     pub fn uploads(&self) -> impl Iterator<Item = Upload<'_>> {
         self.descriptors.iter().map(|descriptor| Upload {
-            height: self.height,
+            height: self.height.0,
             descriptor,
         })
     }

@@ -3,7 +3,7 @@
 use std::{fmt, ops::Deref};
 
 use lanternway_format::{
-    Digest, Endorsement, EndorsementError, Network, Period, Purpose, Revoked, Seat, Signer,
+    Digest, Endorsement, EndorsementError, Epoch, Network, Period, Purpose, Revoked, Seat, Signer,
     Statement, Trust,
 };
 use serde::{Deserialize, Serialize};
@@ -113,7 +113,7 @@ pub struct Claim {
     /// What it is about.
     pub topic: Topic,
     /// The committee.
-    pub epoch: u32,
+    pub epoch: Epoch,
     /// The round. For a release it is the first period released, and for a confirmation the next
     /// that its signer was to enter.
     pub period: Period,
@@ -124,7 +124,7 @@ pub struct Claim {
 #[derive(Serialize, Deserialize)]
 struct EncodedClaim {
     purpose: Purpose,
-    epoch: u32,
+    epoch: Epoch,
     period: Period,
     #[serde(rename = "slot")]
     number: u64,

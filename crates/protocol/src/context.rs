@@ -4,13 +4,14 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lanternway_format::{
-    Body, Committee, Digest, Document, Network, Period, PublicKey, Revoked, Seat, Signer, Trust,
-    binary,
+    Body, Committee, Digest, Document, Height, Network, Period, PublicKey, Revoked, Seat, Signer,
+    Trust, binary,
 };
 use serde::Serialize;
 
 use crate::{
-    Action, Event, Judge, Message, Now, Offence, Place, Timing, merge_versions::MergeVersions,
+    Action, Event, Judge, Message, Now, Offence, StoragePlace, Timing,
+    merge_versions::MergeVersions,
 };
 
 /// Documents kept in memory: the newest, and those that a peer is likely still on.
@@ -128,8 +129,8 @@ impl Context {
             .map_or(Period(0), |document| document.period())
     }
 
-    pub fn height(&self) -> u64 {
-        self.newest_body().map_or(0, |body| body.height)
+    pub fn height(&self) -> Height {
+        Height(self.newest_body().map_or(0, |body| body.height))
     }
 
     pub fn documents(&self) -> impl Iterator<Item = &Document> {
@@ -212,11 +213,16 @@ impl Context {
         }
     }
 
-    pub fn store(&mut self, place: Place, key: impl Into<String>, value: &impl Serialize) {
+    pub fn store(&mut self, place: StoragePlace, key: impl Into<String>, value: &impl Serialize) {
         self.store_bytes(place, key, Some(binary::seal(value).into()));
     }
 
-    pub fn store_bytes(&mut self, place: Place, key: impl Into<String>, value: Option<Bytes>) {
+    pub fn store_bytes(
+        &mut self,
+        place: StoragePlace,
+        key: impl Into<String>,
+        value: Option<Bytes>,
+    ) {
         self.actions.push_back(Action::Store {
             place,
             key: key.into(),

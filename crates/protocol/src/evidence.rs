@@ -4,8 +4,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use lanternway_format::{
-    Committee, Digest, EndorsementError, Handover, HandoverError, Period, Revoked, Seat, Trust,
-    UnverifiedDocument,
+    Committee, Digest, EndorsementError, Epoch, Handover, HandoverError, Period, Revoked, Seat,
+    Trust, UnverifiedDocument,
 };
 use lanternway_merge::{Ballot, Merges, UnknownVersion, Vote, VoteError};
 use serde::{Deserialize, Serialize};
@@ -45,7 +45,10 @@ impl Evidence {
         trust: &Trust,
         parent: Option<&UnverifiedDocument>,
     ) -> Result<BTreeMap<Digest, Arc<Certified>>, EvidenceError> {
-        let epoch = self.votes.first().map_or(0, |vote| vote.signed.claim.epoch);
+        let epoch = self
+            .votes
+            .first()
+            .map_or(Epoch::FOUNDING, |vote| vote.signed.claim.epoch);
         let signed = self.votes.iter().map(|vote| {
             (
                 vote.signed.claim.statement(trust.network()),
@@ -54,7 +57,9 @@ impl Evidence {
         });
         trust.check_quorum(
             epoch,
-            Revoked::ByHeight(parent.map_or(0, |parent| parent.unverified_body().height)),
+            Revoked::ByHeight(lanternway_format::Height(
+                parent.map_or(0, |parent| parent.unverified_body().height),
+            )),
             signed,
         )?;
         for vote in &self.votes {
@@ -116,7 +121,7 @@ impl SignedVote {
 /// Checks that a vote's claim is for this round and names this content.
 pub(crate) fn check_envelope(
     vote: &SignedVote,
-    epoch: u32,
+    epoch: Epoch,
     period: Period,
 ) -> Result<(), EvidenceError> {
     let (claim, parent) = (
@@ -147,10 +152,10 @@ pub(crate) fn open(
         &signed.content,
         parent.map_or(&[], |parent| &parent.entries),
     )?;
-    let parent_epoch = parent.map_or(0, |parent| parent.handovers.len() as u32);
+    let parent_epoch = parent.map_or(Epoch::FOUNDING, |parent| parent.epoch());
     let known = trust
         .handovers()
-        .get(parent_epoch as usize)
+        .get(parent_epoch.index())
         .map(Handover::digest);
     let follows = match (&vote.handover, trust.committee_at(parent_epoch)) {
         (None, _) => parent_epoch == epoch,

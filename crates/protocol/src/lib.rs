@@ -31,8 +31,8 @@ mod timing;
 mod uploads;
 
 pub use api::{
-    Action, Event, Input, Judge, Lane, Node, Now, Place, Start, Step, Stored, Subject, UploadError,
-    Waiting,
+    Action, Event, Input, Judge, Lane, Node, Now, Start, Step, StoragePlace, Stored, Subject,
+    UploadError, Waiting,
 };
 pub use authority::Authority;
 pub use certified::{CertificateError, Certified};

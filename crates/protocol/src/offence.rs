@@ -2,7 +2,7 @@
 
 use lanternway_codec::DecodeError;
 use lanternway_format::{
-    Digest, EndorsementError, HandoverError, Period, PublicKey, Purpose, Seat, VerifyError,
+    Digest, EndorsementError, Epoch, HandoverError, Period, PublicKey, Purpose, Seat, VerifyError,
 };
 
 use crate::{CertificateError, EquivocationError, EvidenceError, View, message::MessageError};
@@ -86,7 +86,7 @@ pub enum Offence {
     #[error("a confirmation or release by seat {0} is for another hand-over")]
     ReleaseOfOtherHandover(Seat),
     #[error("another hand-over to epoch {epoch} has a higher rank, or can no longer be replaced")]
-    HandoverSuperseded { epoch: u32 },
+    HandoverSuperseded { epoch: Epoch },
     #[error("the revocation is not signed by the identity key {0}")]
     ForgedRevocation(PublicKey),
     #[error("the new signing key is another authority's")]

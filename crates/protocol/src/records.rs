@@ -6,33 +6,33 @@ use lanternway_format::{
 };
 use serde::de::DeserializeOwned;
 
-use crate::{Place, Stored, context::Context};
+use crate::{StoragePlace, Stored, context::Context};
 
 /// A record's place, and its key or the start of its keys.
-pub(crate) type Name = (Place, &'static str);
+pub(crate) type Name = (StoragePlace, &'static str);
 
 /// The highest period voted in or sat out.
-pub(crate) const ENTERED: Name = (Place::Disk, "entered");
+pub(crate) const ENTERED: Name = (StoragePlace::Disk, "entered");
 /// The newest document signed.
-pub(crate) const SIGNED: Name = (Place::Disk, "signed");
-pub(crate) const CERTIFICATE: Name = (Place::Disk, "certificate-");
-pub(crate) const PROOF: Name = (Place::Disk, "proof-");
+pub(crate) const SIGNED: Name = (StoragePlace::Disk, "signed");
+pub(crate) const CERTIFICATE: Name = (StoragePlace::Disk, "certificate-");
+pub(crate) const PROOF: Name = (StoragePlace::Disk, "proof-");
 /// The first period of which the journal knows all that was said.
-pub(crate) const FLOOR: Name = (Place::Journal, "floor");
-pub(crate) const ROUND: Name = (Place::Journal, "round");
-pub(crate) const VOTE: Name = (Place::Journal, "vote");
-pub(crate) const BODY: Name = (Place::Journal, "body-");
+pub(crate) const FIRST_ROUND: Name = (StoragePlace::Journal, "floor");
+pub(crate) const ROUND: Name = (StoragePlace::Journal, "round");
+pub(crate) const VOTE: Name = (StoragePlace::Journal, "vote");
+pub(crate) const BODY: Name = (StoragePlace::Journal, "body-");
 /// By epoch: the hand-over of the highest rank, the one confirmed, and the pledge for it.
-pub(crate) const APPROVED: Name = (Place::Keys, "approved-");
-pub(crate) const CONFIRMED: Name = (Place::Keys, "confirmed-");
-pub(crate) const PLEDGE: Name = (Place::Keys, "pledge-");
+pub(crate) const APPROVED: Name = (StoragePlace::Keys, "approved-");
+pub(crate) const CONFIRMED: Name = (StoragePlace::Keys, "confirmed-");
+pub(crate) const PLEDGE: Name = (StoragePlace::Keys, "pledge-");
 
 /// A stored record can't be read. Starting without it could break a promise that it holds.
 #[derive(Debug, thiserror::Error)]
 #[error("the record `{key}` ({place:?}) can't be read: {cause}")]
 pub struct StartError {
     /// Where it is.
-    pub place: Place,
+    pub place: StoragePlace,
     /// Its key.
     pub key: String,
     /// What is wrong.
@@ -49,13 +49,13 @@ pub(crate) fn forget_void_rounds(
     mut stored: Stored,
 ) -> Result<Stored, StartError> {
     let signed = read::<DocumentId>(&stored, SIGNED)?.map(|id| id.period);
-    let sat_out = read(&stored, FLOOR)?.map(Period::previous);
+    let sat_out = read(&stored, FIRST_ROUND)?.map(Period::previous);
     let mut used = [read(&stored, ENTERED)?, signed, sat_out]
         .into_iter()
         .flatten();
     if used.any(|period| cx.network().is_void(period)) {
-        let is_of_rounds = |(place, key): &(Place, String), _: &mut _| {
-            *place == FLOOR.0 || [ENTERED, SIGNED].contains(&(*place, key))
+        let is_of_rounds = |(place, key): &(StoragePlace, String), _: &mut _| {
+            *place == FIRST_ROUND.0 || [ENTERED, SIGNED].contains(&(*place, key))
         };
         for ((place, key), _) in stored.extract_if(.., is_of_rounds) {
             cx.store_bytes(place, key, None);

@@ -14,7 +14,7 @@
 use std::{collections::BTreeMap, slice, sync::Arc};
 
 use lanternway_format::{
-    Committee, Document, Handover, Period, PublicKey, RankedHandover, Revoked, Seat, Trust,
+    Committee, Document, Epoch, Handover, Period, PublicKey, RankedHandover, Revoked, Seat, Trust,
 };
 use serde::{Deserialize, Serialize};
 
@@ -32,13 +32,13 @@ pub(crate) struct Seating {
     /// What documents alone have shown.
     learned: Trust,
     /// By epoch, the hand-over of the highest rank that we have seen.
-    approved: BTreeMap<u32, RankedHandover>,
+    approved: BTreeMap<Epoch, RankedHandover>,
     /// The next hand-over, as our newest document names it.
     named: Option<Handover>,
     /// By epoch. Nothing replaces these.
-    confirmed: BTreeMap<u32, Handover>,
+    confirmed: BTreeMap<Epoch, Handover>,
     /// The period from which we don't act in any epoch below the key.
-    pledges: BTreeMap<u32, Period>,
+    pledges: BTreeMap<Epoch, Period>,
     /// Each member's, of whichever hand-over to the next epoch.
     confirmations: BTreeMap<Seat, Checked<Signed>>,
     /// Of the hand-over to the next epoch that we have confirmed.
@@ -139,7 +139,7 @@ impl Seating {
             return Ok(());
         }
         let trust = self.extended_by(|epoch| self.expected(epoch));
-        let before = trust.committee_at(epoch.saturating_sub(1));
+        let before = trust.committee_at(epoch.previous());
         ranked.check(before.unwrap_or(trust.committee()), cx.network().id())?;
         // If we forgot it, a liar could offer us the one that it replaced.
         cx.store(APPROVED.0, format!("{}{epoch}", APPROVED.1), &ranked);
@@ -312,7 +312,7 @@ impl Seating {
 
     /// The hand-over that our vote in this round asks the document to name.
     pub fn to_name(&self, cx: &Context, period: Period) -> Option<Handover> {
-        let handover = self.expected(cx.committee.epoch() + 1)?;
+        let handover = self.expected(cx.committee.epoch().next())?;
         let is_checked = handover.epoch == self.next_epoch();
         (is_checked && self.named.is_none() && handover.may_be_named_in(period))
             .then(|| handover.clone())
@@ -332,14 +332,14 @@ impl Seating {
     }
 
     /// Whether our pledges let us act in this epoch in this period.
-    pub fn allows(&self, epoch: u32, period: Period) -> bool {
+    pub fn allows(&self, epoch: Epoch, period: Period) -> bool {
         self.pledges
-            .range(epoch + 1..)
+            .range(epoch.next()..)
             .all(|(_, from)| period < *from)
     }
 
-    fn next_epoch(&self) -> u32 {
-        self.learned.committee().epoch() + 1
+    fn next_epoch(&self) -> Epoch {
+        self.learned.committee().epoch().next()
     }
 
     /// The hand-over to the next epoch, once we have confirmed it.
@@ -348,7 +348,7 @@ impl Seating {
     }
 
     /// The hand-over to an epoch that has come furthest.
-    fn expected(&self, epoch: u32) -> Option<&Handover> {
+    fn expected(&self, epoch: Epoch) -> Option<&Handover> {
         (self.confirmed.get(&epoch))
             .or(self.named.as_ref().filter(|named| named.epoch == epoch))
             .or(self.approved.get(&epoch).map(|ranked| &ranked.handover))
@@ -379,9 +379,9 @@ impl Seating {
     }
 
     /// What the documents have shown, and as many further hand-overs as follow from it.
-    fn extended_by<'a>(&self, to: impl Fn(u32) -> Option<&'a Handover>) -> Trust {
+    fn extended_by<'a>(&self, to: impl Fn(Epoch) -> Option<&'a Handover>) -> Trust {
         let mut trust = self.learned.clone();
-        while let Some(handover) = to(trust.committee().epoch() + 1)
+        while let Some(handover) = to(trust.committee().epoch().next())
             && let Ok(extended) = trust.extended(slice::from_ref(handover))
         {
             trust = extended;

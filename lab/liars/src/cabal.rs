@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lanternway_format::{
-    Digest, DocumentId, Network, Period, PublicKey, RankedHandover, Schedule, Seat, SecretKey,
-    Signer, Trust, UnverifiedDocument,
+    Digest, DocumentId, Epoch, Network, Period, PublicKey, RankedHandover, Schedule, Seat,
+    SecretKey, Signer, Trust, UnverifiedDocument,
 };
 use lanternway_protocol::{
     Action, Certified, Message, Now, Signed, Timing, View,
@@ -79,7 +79,7 @@ pub(crate) struct Cabal {
     /// Each that a quorum approved, replaced or not.
     pub handovers: Vec<RankedHandover>,
     /// The latest in which anyone has voted.
-    epoch: u32,
+    epoch: Epoch,
     seed: u64,
     started: bool,
 }
@@ -107,7 +107,7 @@ impl Cabal {
             certificates: BTreeMap::new(),
             documents: BTreeMap::new(),
             handovers: Vec::new(),
-            epoch: 0,
+            epoch: Epoch(0),
             seed,
             started: false,
         }
@@ -157,9 +157,7 @@ impl Cabal {
                 self.note_certificate(certificate)
             }
             Message::Approved(ranked) => {
-                let before = self
-                    .trust
-                    .committee_at(ranked.handover.epoch.saturating_sub(1));
+                let before = self.trust.committee_at(ranked.handover.epoch.previous());
                 if !self
                     .handovers
                     .iter()
@@ -271,7 +269,7 @@ impl Cabal {
     }
 
     /// The seats and keys of the liars in an epoch, this one's first.
-    pub fn seated(&self, epoch: u32) -> Vec<(Seat, &Signer)> {
+    pub fn seated(&self, epoch: Epoch) -> Vec<(Seat, &Signer)> {
         let committee = self.trust.committee_at(epoch);
         let signers = std::iter::once(&self.signer).chain(&self.accomplices);
         signers
@@ -279,7 +277,7 @@ impl Cabal {
             .collect()
     }
 
-    pub fn seat(&self, epoch: u32) -> Option<Seat> {
+    pub fn seat(&self, epoch: Epoch) -> Option<Seat> {
         self.trust
             .committee_at(epoch)?
             .seat_of(&self.signer.identity)
@@ -295,7 +293,7 @@ impl Cabal {
             .any(|(seat, _)| *seat == signed.seat())
     }
 
-    pub fn epoch(&self) -> u32 {
+    pub fn epoch(&self) -> Epoch {
         self.epoch
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternway_format::{
-    BatchHeader, Digest, Endorsement, Handover, Purpose, Seat, SignedDescriptor, Statement,
+    BatchHeader, Digest, Endorsement, Handover, Height, Purpose, Seat, SignedDescriptor, Statement,
     UnverifiedDocument,
 };
 use lanternway_merge::Vote;
@@ -327,7 +327,7 @@ impl Cabal {
         let sign = |topic| {
             self.sign_by_all(Claim {
                 topic,
-                epoch: handover.epoch.saturating_sub(1),
+                epoch: handover.epoch.previous(),
                 period: handover.from,
                 subject: handover.digest(),
             })
@@ -345,7 +345,7 @@ impl Cabal {
             epoch: self.epoch(),
             origin: self.seat(self.epoch())?,
             period: self.period.next(),
-            height: self.height(),
+            height: Height(self.height()),
             descriptors: descriptors.iter().map(SignedDescriptor::digest).collect(),
         };
         Some(Batch {

@@ -4,7 +4,7 @@ use std::{hash::Hash as _, time::Duration};
 
 use bytes::Bytes;
 use lanternway_format::PublicKey;
-use lanternway_protocol::{Action, Input, Message, Place};
+use lanternway_protocol::{Action, Input, Message, StoragePlace};
 use rand::Rng as _;
 
 use crate::{
@@ -159,7 +159,7 @@ impl World<'_> {
         if matches!(
             action,
             Action::Store {
-                place: Place::Disk,
+                place: StoragePlace::Disk,
                 ..
             } | Action::Publish(_)
         ) && now < self.facts.hosts[host].full_until
@@ -265,7 +265,7 @@ impl World<'_> {
             self.checks
                 .operators
                 .committed_to(host, handover.epoch, digest)?;
-            if self.facts.trust.handovers()[handover.epoch as usize - 1].digest() != digest {
+            if self.facts.trust.handovers()[handover.epoch.index() - 1].digest() != digest {
                 self.facts.expect(handover);
                 self.checks
                     .counts

@@ -7,7 +7,7 @@ use lanternway_format::{
     Period, RankedHandover, SecretKey, Signer, Timestamp, UnverifiedDocument, testing,
 };
 use lanternway_liars::Liar;
-use lanternway_protocol::{Authority, Input, Node, Now, Place, Stored};
+use lanternway_protocol::{Authority, Input, Node, Now, StoragePlace, Stored};
 use rand::{Rng, seq::IndexedRandom as _};
 
 use crate::{Disk, Hosts, Restart, plan::ORIGIN};
@@ -119,12 +119,12 @@ pub(crate) struct Image {
 #[derive(Default)]
 pub(crate) struct Storage {
     pub synced: Image,
-    unsynced: Vec<((Place, String), Option<Bytes>)>,
+    unsynced: Vec<((StoragePlace, String), Option<Bytes>)>,
     backups: Vec<Image>,
 }
 
 impl Storage {
-    pub fn write(&mut self, place: Place, key: String, value: Option<Bytes>) {
+    pub fn write(&mut self, place: StoragePlace, key: String, value: Option<Bytes>) {
         self.unsynced.push(((place, key), value));
     }
 
@@ -140,7 +140,11 @@ impl Storage {
 
     /// Each place keeps some first part of its unsynced writes, whatever the others keep.
     pub fn crash(&mut self, rng: &mut impl Rng) {
-        for place in [Place::Disk, Place::Journal, Place::Keys] {
+        for place in [
+            StoragePlace::Disk,
+            StoragePlace::Journal,
+            StoragePlace::Keys,
+        ] {
             let (kept, mut seen) = (rng.random_range(0..=self.unsynced.len()), 0);
             self.unsynced.retain(|((other, _), _)| {
                 seen += 1;
@@ -154,7 +158,7 @@ impl Storage {
         if restart.reboots {
             self.synced
                 .records
-                .retain(|(place, _), _| *place != Place::Journal);
+                .retain(|(place, _), _| *place != StoragePlace::Journal);
         }
         let image = match restart.disk {
             Disk::Kept => return,
@@ -164,12 +168,12 @@ impl Storage {
         };
         self.synced
             .records
-            .retain(|(place, _), _| *place != Place::Disk);
+            .retain(|(place, _), _| *place != StoragePlace::Disk);
         self.synced.records.extend(
             image
                 .records
                 .into_iter()
-                .filter(|((place, _), _)| *place == Place::Disk),
+                .filter(|((place, _), _)| *place == StoragePlace::Disk),
         );
         self.synced.document = image.document;
     }

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use lanternway_format::{Handover, Member, Period, Rank, RankedHandover, Seat, testing};
+use lanternway_format::{Epoch, Handover, Member, Period, Rank, RankedHandover, Seat, testing};
 use lanternway_liars::{Liar, Plot};
-use lanternway_protocol::{Authority, Input, Place, Start};
+use lanternway_protocol::{Authority, Input, Start, StoragePlace};
 use rand::Rng as _;
 
 use crate::{
@@ -32,7 +32,7 @@ impl World<'_> {
             .synced
             .records
             .keys()
-            .any(|(place, _)| *place == Place::Journal)
+            .any(|(place, _)| *place == StoragePlace::Journal)
         {
             machine.booted = now;
         }
@@ -258,7 +258,7 @@ impl World<'_> {
         let member = testing::member(successor as u64, &facts.hosts[successor].identity);
         let draft = RankedHandover {
             handover: Handover {
-                epoch: epoch as u32,
+                epoch: Epoch(epoch as u32),
                 from,
                 seat: Seat(seat as u8),
                 member: Member {
@@ -293,7 +293,7 @@ impl World<'_> {
                 .withdrawn
                 .insert(facts.trust.handovers()[epoch - 1].digest());
         }
-        let is_too_late = operators.confirmed.contains_key(&(epoch as u32));
+        let is_too_late = operators.confirmed.contains_key(&draft.handover.epoch);
         if is_too_late {
             self.checks.counts.add(Counter::ReplacementsTooLate, 1);
         } else {
@@ -333,7 +333,7 @@ impl World<'_> {
             let pending: Vec<_> = machine
                 .handovers
                 .iter()
-                .filter(|ranked| ranked.handover.epoch as usize > epoch)
+                .filter(|ranked| ranked.handover.epoch.index() > epoch)
                 .cloned()
                 .collect();
             pending

@@ -143,7 +143,7 @@ impl KeyFolder {
         // The protocol takes a hand-over only when it knows the one before.
         let epoch = (state.list.borrow().as_ref()).map_or(0, |body| body.handovers.len());
         for ranked in Keyring::new(&self.path).handovers(&state.network)? {
-            if ranked.handover.epoch as usize == epoch + 1
+            if ranked.handover.epoch.index() == epoch + 1
                 && (self.handovers_given).insert((ranked.handover.to_string(), ranked.rank.number))
             {
                 give(state, Input::Handover(ranked));
@@ -168,9 +168,7 @@ fn misses(revocation: &KeyCertificate, key: &KeyCertificate) -> bool {
 
 fn listed_key(state: &State, trust: &Trust, identity: &PublicKey) -> Option<KeyCertificate> {
     let list = state.list.borrow().clone()?;
-    let seat = trust
-        .committee_at(list.handovers.len() as u32)?
-        .seat_of(identity)?;
+    let seat = trust.committee_at(list.epoch())?.seat_of(identity)?;
     let record = list.keys.iter().find(|record| record.seat == seat)?;
     Some(record.certificate)
 }

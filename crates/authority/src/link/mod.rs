@@ -24,7 +24,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use lanternway_format::{Network, PublicKey, Signer, Trust, Word};
+use lanternway_format::{Epoch, Network, PublicKey, Signer, Trust, Word};
 use lanternway_net::Endpoint;
 use lanternway_protocol::Lane;
 use tokio::{
@@ -135,7 +135,7 @@ impl Links {
 
     /// Keeps links to the members of `trust`'s newest committee and of `epoch`'s, and closes
     /// those of all others and of revoked keys.
-    pub fn set_members(&self, trust: Trust, epoch: u32) {
+    pub fn set_members(&self, trust: Trust, epoch: Epoch) {
         self.change_roster(|roster| (roster.trust, roster.epoch) = (trust, epoch));
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lanternway_format::{Member, PublicKey, Revoked, Trust, Word};
+use lanternway_format::{Epoch, Member, PublicKey, Revoked, Trust, Word};
 use lanternway_net::Endpoint;
 
 use super::tls::{Credential, Refusal};
@@ -11,7 +11,7 @@ use super::tls::{Credential, Refusal};
 pub struct Roster {
     pub trust: Trust,
     /// The epoch that signs now. It is behind `trust`'s newest while a hand-over is pending.
-    pub epoch: u32,
+    pub epoch: Epoch,
     /// The operator's choice of address, by name.
     pub addresses: BTreeMap<Word, Endpoint>,
     own_identity: PublicKey,
@@ -27,7 +27,7 @@ impl Roster {
     pub fn new(trust: Trust, own_identity: PublicKey) -> Self {
         Self {
             trust,
-            epoch: 0,
+            epoch: Epoch(0),
             addresses: BTreeMap::new(),
             own_identity,
         }

@@ -1,7 +1,7 @@
 use std::{net::SocketAddr, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use lanternway_format::{
-    KeyCertificate, Period, Timestamp,
+    Epoch, KeyCertificate, Period, Timestamp,
     testing::{self, TestNetwork},
 };
 use lanternway_protocol::{Input, MAX_MESSAGE_BYTES};
@@ -39,7 +39,7 @@ impl End {
             Arc::default(),
         )
         .unwrap();
-        links.set_members(net.trust(), 0);
+        links.set_members(net.trust(), Epoch(0));
         Self {
             links,
             identity: signer.identity,
@@ -213,13 +213,13 @@ async fn a_revocation_closes_the_keys_links_and_lets_its_successor_in() {
     let successor = testing::signer(&net.identities[0], 2, 2);
     let mut body = net.body(Period(1), None, Vec::new());
     (
-        body.keys[0].floor,
-        body.keys[0].floor_since,
+        body.keys[0].revoked_below,
+        body.keys[0].revoked_since,
         body.keys[0].certificate,
     ) = (2, 1, successor.certificate);
     let mut trust = net.trust();
     trust.learn(&trust.verify(net.sign_by(body, 1..9)).unwrap());
-    b.links.set_members(trust, 0);
+    b.links.set_members(trust, Epoch(0));
 
     assert!(timeout(PATIENCE, open.read_u64()).await.unwrap().is_err());
     assert!(!a.is_heard_by(&b).await);

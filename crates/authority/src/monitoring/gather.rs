@@ -3,7 +3,7 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use lanternway_format::{
-    Digest, KeyCertificate, Period, PublicKey, Schedule, Timestamp, Trust, Word,
+    Digest, Epoch, KeyCertificate, Period, PublicKey, Schedule, Timestamp, Trust, Word,
 };
 use lanternway_protocol::{Equivocation, Lane, Step, Timing, Waiting};
 
@@ -37,7 +37,8 @@ pub fn status(state: &State, links: &Links, now: Timestamp) -> Status {
         .collect();
 
     let epoch = list.as_ref().map_or(0, |list| list.handovers.len());
-    let committee = (record.trust.committee_at(epoch as u32)).unwrap_or(record.trust.committee());
+    let committee =
+        (record.trust.committee_at(Epoch(epoch as u32))).unwrap_or(record.trust.committee());
     let traffic = links.traffic();
     let peers = committee.seats().zip(committee.members());
     let authorities = peers.map(|(seat, member)| {

@@ -20,7 +20,12 @@ impl Folders {
     fn fill(&self) -> (Store, Stored) {
         let (mut store, mut stored) = self.open().unwrap();
         for turn in 0..12u8 {
-            let changes = [Place::Disk, Place::Journal, Place::Keys].map(|place| Change {
+            let changes = [
+                StoragePlace::Disk,
+                StoragePlace::Journal,
+                StoragePlace::Keys,
+            ]
+            .map(|place| Change {
                 place,
                 key: format!("key-{}", turn % 5),
                 value: Some(vec![turn + 1; 90 * usize::from(turn + 1)].into()),
@@ -70,7 +75,7 @@ fn flip(path: &Path, bit: usize) {
         .unwrap();
 }
 
-fn of(stored: &Stored, wanted: Place) -> Stored {
+fn of(stored: &Stored, wanted: StoragePlace) -> Stored {
     let mut stored = stored.clone();
     stored.retain(|(place, _), _| *place == wanted);
     stored
@@ -78,15 +83,19 @@ fn of(stored: &Stored, wanted: Place) -> Stored {
 
 /// A journal that is old or altered would let the authority sign a second time, so it must be
 /// whole or gone.
-fn assert_nothing_is_misread(found: &Stored, written: &Stored, damaged: Place, what: &str) {
-    for place in [Place::Disk, Place::Journal, Place::Keys] {
+fn assert_nothing_is_misread(found: &Stored, written: &Stored, damaged: StoragePlace, what: &str) {
+    for place in [
+        StoragePlace::Disk,
+        StoragePlace::Journal,
+        StoragePlace::Keys,
+    ] {
         let (found, written) = (of(found, place), of(written, place));
-        let is_lost = place == damaged && place != Place::Keys && found.is_empty();
+        let is_lost = place == damaged && place != StoragePlace::Keys && found.is_empty();
         assert!(found == written || is_lost, "{what}: {place:?} is misread");
     }
 }
 
-fn flip_and_open(name: &str, damaged: Place, is_killed: bool) {
+fn flip_and_open(name: &str, damaged: StoragePlace, is_killed: bool) {
     let folders = Folders::in_memory();
     let (store, written) = folders.fill();
     let while_running = folders.files();
@@ -113,8 +122,8 @@ fn flip_and_open(name: &str, damaged: Place, is_killed: bool) {
         // After a kill, damage to the last write can't be told from a write cut short. For the
         // disk that will do, since the authority catches up from its peers at every start.
         let mut one_write_old = written.clone();
-        one_write_old.insert((Place::Disk, "key-1".into()), vec![7; 630].into());
-        if is_killed && damaged == Place::Disk && found == one_write_old {
+        one_write_old.insert((StoragePlace::Disk, "key-1".into()), vec![7; 630].into());
+        if is_killed && damaged == StoragePlace::Disk && found == one_write_old {
             continue;
         }
         assert_nothing_is_misread(&found, &written, damaged, &what);
@@ -131,25 +140,25 @@ fn flip_and_open(name: &str, damaged: Place, is_killed: bool) {
         "{name}, killed: {is_killed}: {losses} of {} flips cost the file",
         flips() + 8
     );
-    assert_eq!(losses > 0, damaged != Place::Keys);
+    assert_eq!(losses > 0, damaged != StoragePlace::Keys);
 }
 
 #[test]
 fn a_flipped_bit_in_the_records_costs_at_most_the_records() {
-    flip_and_open(DISK_FILE, Place::Disk, false);
-    flip_and_open(DISK_FILE, Place::Disk, true);
+    flip_and_open(DISK_FILE, StoragePlace::Disk, false);
+    flip_and_open(DISK_FILE, StoragePlace::Disk, true);
 }
 
 #[test]
 fn a_journal_with_a_flipped_bit_is_whole_or_gone() {
-    flip_and_open(JOURNAL_FILE, Place::Journal, false);
-    flip_and_open(JOURNAL_FILE, Place::Journal, true);
-    flip_and_open(COUNT_FILE, Place::Journal, true);
+    flip_and_open(JOURNAL_FILE, StoragePlace::Journal, false);
+    flip_and_open(JOURNAL_FILE, StoragePlace::Journal, true);
+    flip_and_open(COUNT_FILE, StoragePlace::Journal, true);
 }
 
 #[test]
 fn a_pledge_survives_a_flipped_bit() {
-    flip_and_open("key-0.pledge", Place::Keys, false);
+    flip_and_open("key-0.pledge", StoragePlace::Keys, false);
 }
 
 #[test]
@@ -169,8 +178,8 @@ fn a_bit_that_flips_under_a_running_authority_stops_no_write_and_is_not_believed
         let folders = Folders::in_memory();
         let (mut store, mut written) = folders.fill();
         let (place, path) = match turn % 2 {
-            0 => (Place::Disk, folders.config.data_dir.join(DISK_FILE)),
-            _ => (Place::Journal, folders.journal()),
+            0 => (StoragePlace::Disk, folders.config.data_dir.join(DISK_FILE)),
+            _ => (StoragePlace::Journal, folders.journal()),
         };
         let bit = draw_bit(&fs::read(&path).unwrap(), &mut rng);
         flip(&path, bit);

@@ -18,7 +18,7 @@ use std::{
 use bytes::Bytes;
 use lanternway_files::{checked, config::FileError};
 use lanternway_format::{Digest, PublicKey, Timestamp, binary};
-use lanternway_protocol::{Place, Stored};
+use lanternway_protocol::{StoragePlace, Stored};
 use tracing::{info, warn};
 
 use crate::Config;
@@ -35,7 +35,7 @@ const MAX_COUNT_BYTES: u64 = 16;
 
 /// A record's new value, or `None` to forget it.
 pub struct Change {
-    pub place: Place,
+    pub place: StoragePlace,
     pub key: String,
     pub value: Option<Bytes>,
 }
@@ -91,8 +91,11 @@ impl Store {
 
         let mut stored = Stored::new();
         let pledges = pledges::read_all(&config.keys)?.into_iter();
-        stored.extend(pledges.map(|(key, value)| ((Place::Keys, key), value)));
-        for (place, table) in [(Place::Disk, &disk), (Place::Journal, &journal)] {
+        stored.extend(pledges.map(|(key, value)| ((StoragePlace::Keys, key), value)));
+        for (place, table) in [
+            (StoragePlace::Disk, &disk),
+            (StoragePlace::Journal, &journal),
+        ] {
             let records = table.records().clone().into_iter();
             stored.extend(records.map(|(key, value)| ((place, key), value)));
         }
@@ -119,10 +122,13 @@ impl Store {
             values.extend(at(place).map(|change| (&change.key[..], change.value.as_ref())));
             values
         };
-        for change in at(Place::Keys) {
+        for change in at(StoragePlace::Keys) {
             pledges::write(&self.keys, &change.key, change.value.as_deref())?;
         }
-        let (disk, journal) = (last_values(Place::Disk), last_values(Place::Journal));
+        let (disk, journal) = (
+            last_values(StoragePlace::Disk),
+            last_values(StoragePlace::Journal),
+        );
         if !disk.is_empty() {
             self.disk.apply(&disk)?;
         }

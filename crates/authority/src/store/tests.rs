@@ -6,7 +6,11 @@ use super::*;
 
 const NETWORK: Digest = Digest([1; 32]);
 const IDENTITY: PublicKey = PublicKey([2; 32]);
-const PLACES: [Place; 3] = [Place::Disk, Place::Journal, Place::Keys];
+const PLACES: [StoragePlace; 3] = [
+    StoragePlace::Disk,
+    StoragePlace::Journal,
+    StoragePlace::Keys,
+];
 
 pub struct Folders {
     pub config: Config,
@@ -44,7 +48,7 @@ impl Folders {
         self.open().unwrap().0.apply(&changes).unwrap();
     }
 
-    fn surviving_places(&self) -> Vec<Place> {
+    fn surviving_places(&self) -> Vec<StoragePlace> {
         self.open()
             .unwrap()
             .1
@@ -58,7 +62,7 @@ impl Folders {
     }
 }
 
-pub fn change(place: Place, key: &str, value: Option<&'static str>) -> Change {
+pub fn change(place: StoragePlace, key: &str, value: Option<&'static str>) -> Change {
     Change {
         place,
         key: key.into(),
@@ -92,7 +96,10 @@ fn a_journal_outlives_a_lost_disk() {
     let folders = Folders::new();
     folders.run();
     fs::remove_dir_all(&folders.config.data_dir).unwrap();
-    assert_eq!(folders.surviving_places(), [Place::Journal, Place::Keys]);
+    assert_eq!(
+        folders.surviving_places(),
+        [StoragePlace::Journal, StoragePlace::Keys]
+    );
 }
 
 #[test]
@@ -106,7 +113,10 @@ fn a_journal_from_another_boot_is_discarded() {
     };
     journal.set_label(&label).unwrap();
     drop(journal);
-    assert_eq!(folders.surviving_places(), [Place::Disk, Place::Keys]);
+    assert_eq!(
+        folders.surviving_places(),
+        [StoragePlace::Disk, StoragePlace::Keys]
+    );
 }
 
 #[test]
@@ -116,7 +126,10 @@ fn a_journal_that_missed_a_run_is_discarded() {
     let copy = fs::read(folders.journal()).unwrap();
     folders.run();
     fs::write(folders.journal(), copy).unwrap();
-    assert_eq!(folders.surviving_places(), [Place::Disk, Place::Keys]);
+    assert_eq!(
+        folders.surviving_places(),
+        [StoragePlace::Disk, StoragePlace::Keys]
+    );
 }
 
 #[test]
@@ -128,7 +141,10 @@ fn a_journal_dated_in_the_future_is_discarded_unless_the_disk_agrees() {
     label.run = label.run + Duration::from_secs(86_400);
     journal.set_label(&label).unwrap();
     drop(journal);
-    assert_eq!(folders.surviving_places(), [Place::Disk, Place::Keys]);
+    assert_eq!(
+        folders.surviving_places(),
+        [StoragePlace::Disk, StoragePlace::Keys]
+    );
 }
 
 #[test]
@@ -137,9 +153,12 @@ fn a_damaged_journal_and_a_damaged_disk_are_set_aside() {
     folders.run();
     let disk = folders.config.data_dir.join(DISK_FILE);
     fs::write(folders.journal(), [0x55; 10_000]).unwrap();
-    assert_eq!(folders.surviving_places(), [Place::Disk, Place::Keys]);
+    assert_eq!(
+        folders.surviving_places(),
+        [StoragePlace::Disk, StoragePlace::Keys]
+    );
     fs::write(&disk, [0x55; 10_000]).unwrap();
-    assert_eq!(folders.surviving_places(), [Place::Keys]);
+    assert_eq!(folders.surviving_places(), [StoragePlace::Keys]);
     for path in [folders.journal(), disk] {
         assert_eq!(
             fs::read(checked::aside_path(&path)).unwrap(),
@@ -157,7 +176,7 @@ fn a_journal_is_believed_only_in_memory() {
     folders.run();
     let in_memory = folders::is_in_memory(&File::open(beside_the_tests.path()).unwrap());
     assert_eq!(
-        folders.surviving_places().contains(&Place::Journal),
+        folders.surviving_places().contains(&StoragePlace::Journal),
         in_memory
     );
     assert!(!folders::is_in_memory(&File::open("/proc").unwrap()));
@@ -220,14 +239,18 @@ fn the_file_stops_growing_when_old_records_are_forgotten() {
     for period in 3..1003 {
         let value = Some(vec![0; 20_000 + period % 7 * 1000].into());
         let new = Change {
-            place: Place::Journal,
+            place: StoragePlace::Journal,
             key: format!("round-{period}"),
             value,
         };
         store
             .apply(&[
                 new,
-                change(Place::Journal, &format!("round-{}", period - 3), None),
+                change(
+                    StoragePlace::Journal,
+                    &format!("round-{}", period - 3),
+                    None,
+                ),
             ])
             .unwrap();
         if period < 100 {
@@ -244,7 +267,7 @@ fn the_first_format_of_the_disk_opens() {
         zstd::decode_all(&include_bytes!("../../tests/fixtures/records-v1.redb.zst")[..]).unwrap();
     fs::create_dir(&folders.config.data_dir).unwrap();
     fs::write(folders.config.data_dir.join(DISK_FILE), file).unwrap();
-    let expected = Stored::from([((Place::Disk, "key".into()), "value".into())]);
+    let expected = Stored::from([((StoragePlace::Disk, "key".into()), "value".into())]);
     assert_eq!(folders.open().unwrap().1, expected);
 }
 
@@ -254,7 +277,10 @@ fn a_pledge_without_a_checksum_is_read_and_given_one() {
     let path = folders.config.keys.join("pledge-1.pledge");
     fs::create_dir(&folders.config.keys).unwrap();
     fs::write(&path, [1, 7, 9]).unwrap();
-    let expected = Stored::from([((Place::Keys, "pledge-1".into()), vec![1, 7, 9].into())]);
+    let expected = Stored::from([(
+        (StoragePlace::Keys, "pledge-1".into()),
+        vec![1, 7, 9].into(),
+    )]);
     assert_eq!(folders.open().unwrap().1, expected);
     assert_eq!(
         fs::read(&path).unwrap(),

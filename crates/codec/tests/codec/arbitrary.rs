@@ -7,7 +7,7 @@ use std::{
 };
 
 use lanternway_format::{
-    Allowance, Body, Digest, DocumentId, Endorsement, Entry, ExitPolicy, Flags, Handover,
+    Allowance, Body, Digest, DocumentId, Endorsement, Entry, Epoch, ExitPolicy, Flags, Handover,
     KeyCertificate, KeyRecord, Member, Period, PositionWeights, Profile, PublicKey, Role, Seat,
     Signature, Standing, Timestamp, UnknownLine, UnverifiedDocument, Word,
 };
@@ -125,10 +125,10 @@ fn plain_body() -> impl Strategy<Value = Body> {
         any::<[u16; 4]>(),
     );
     let record = (any::<u8>(), any::<u32>(), number(), certificate()).prop_map(
-        |(seat, floor, floor_since, certificate)| KeyRecord {
+        |(seat, revoked_below, revoked_since, certificate)| KeyRecord {
             seat: Seat(seat),
-            floor,
-            floor_since,
+            revoked_below,
+            revoked_since,
             certificate,
         },
     );
@@ -360,7 +360,7 @@ fn handover() -> impl Strategy<Value = Handover> {
                 peer: "127.0.0.1:2".into(),
             };
             Handover {
-                epoch,
+                epoch: Epoch(epoch),
                 from: Period(from),
                 seat: Seat(seat),
                 member,

@@ -5,8 +5,8 @@ use lanternway_codec::{
     encode_lean, lean_part,
 };
 use lanternway_format::{
-    Body, Flags, Handover, MAX_ENTRIES, ParseError, Period, PublicKey, Seat, UnverifiedDocument,
-    testing,
+    Body, Epoch, Flags, Handover, MAX_ENTRIES, ParseError, Period, PublicKey, Seat,
+    UnverifiedDocument, testing,
 };
 use proptest::{collection::vec, prelude::*, sample::Index};
 
@@ -150,7 +150,7 @@ fn two_entries_with_one_identity_are_refused() {
 fn a_field_cannot_swallow_the_signed_lines_after_it() {
     let member = testing::member(0, &testing::key("authority", 0));
     let handover = Handover {
-        epoch: 1,
+        epoch: Epoch(1),
         from: Period(1),
         seat: Seat(0),
         member,

@@ -64,12 +64,15 @@ pub(crate) fn render_header<E>(body: &Body<E>, annex: Option<Digest>) -> Vec<u8>
     }
     for KeyRecord {
         seat,
-        floor,
-        floor_since,
+        revoked_below,
+        revoked_since,
         certificate,
     } in &body.keys
     {
-        line!(out, "key {seat} {floor} {floor_since} {certificate}");
+        line!(
+            out,
+            "key {seat} {revoked_below} {revoked_since} {certificate}"
+        );
     }
     for Revocation { seat, below, since } in &body.earlier_revocations {
         line!(out, "revoked {seat} {below} {since}");
@@ -147,8 +150,8 @@ pub(super) fn read_header_line<E>(
         "handover" => body.handovers.push(Handover::read(fields)?),
         "key" => body.keys.push(KeyRecord {
             seat: Seat(fields.next("a seat")?),
-            floor: fields.next("a serial number")?,
-            floor_since: fields.next("a height")?,
+            revoked_below: fields.next("a serial number")?,
+            revoked_since: fields.next("a height")?,
             certificate: KeyCertificate::read(fields)?,
         }),
         "revoked" => body.earlier_revocations.push(Revocation {

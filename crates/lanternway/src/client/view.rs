@@ -135,7 +135,7 @@ impl<'a> Header<'a> {
 
 fn signing_key(key: &KeyRecord) -> String {
     let text = format!("seat {} serial {}", key.seat, key.certificate.serial);
-    match key.floor {
+    match key.revoked_below {
         0 => text,
         floor => format!("{text} (revoked below {floor})"),
     }

@@ -6,7 +6,8 @@ use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand};
 use lanternway_files::config;
 use lanternway_format::{
-    Digest, Document, MAX_DESCRIPTOR_BYTES, Period, Receipt, SignedDescriptor, Trust, Word, binary,
+    Digest, Document, Epoch, MAX_DESCRIPTOR_BYTES, Period, Receipt, SignedDescriptor, Trust, Word,
+    binary,
 };
 use lanternway_net::wire::PROOF_PREFIX;
 use lanternway_protocol::Equivocation;
@@ -195,7 +196,7 @@ async fn proofs(options: &ProofOptions, output: &Output) -> anyhow::Result<()> {
         let refusal = || format!("{} proves nothing", file.display());
         let proof =
             read_proof(&config::read_bytes(file, MAX_PROOF_BYTES)?).with_context(refusal)?;
-        if proof.first.claim.epoch > 0 {
+        if proof.first.claim.epoch > Epoch(0) {
             // Only to learn the hand-overs.
             options.servers.statuses(&mut trust).await?;
         }

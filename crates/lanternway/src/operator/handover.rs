@@ -207,7 +207,7 @@ fn draft(trust: &Trust, replace: &Word, with: &Path, from: Start) -> anyhow::Res
     let committee = trust.committee();
     let outgoing = crate::values::authority(committee, replace)?;
     let handover = Handover {
-        epoch: committee.epoch() + 1,
+        epoch: committee.epoch().next(),
         from: match from {
             Start::Period(period) => period,
             Start::Time(time) => trust.network().schedule().period_at(time),
@@ -266,7 +266,7 @@ fn check_not_too_late(document: &LeanDocument, handover: Option<&Handover>) -> a
 
 fn check_finished(trust: &Trust, ranked: &RankedHandover) -> Result<(), HandoverError> {
     trust.extended(std::slice::from_ref(&ranked.handover))?;
-    let before = trust.committee_at(ranked.handover.epoch.saturating_sub(1));
+    let before = trust.committee_at(ranked.handover.epoch.previous());
     ranked.check(before.unwrap_or(trust.committee()), trust.network().id())
 }
 
@@ -355,7 +355,7 @@ fn describe(
         ..
     } = handover;
     let before = trust
-        .committee_at(epoch - 1)
+        .committee_at(epoch.previous())
         .expect("the hand-over was checked against it");
     let start = trust.network().schedule().valid_after(*from);
     let approvers = handover

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lanternway_format::admission::params::PER_IPV4;
 use lanternway_format::testing::{self, TestNetwork};
-use lanternway_format::{Body, Document, Entry, Flags, Period, Timestamp, binary};
+use lanternway_format::{Body, Document, Entry, Epoch, Flags, Period, Timestamp, binary};
 use lanternway_merge::{Opinion, Settings, Vote};
 use lanternway_protocol::message::SignedVote;
 use lanternway_protocol::{Claim, Evidence};
@@ -69,7 +69,7 @@ fn unanimous(net: &TestNetwork, parent: &Document, flags: Flags) -> Evidence {
             topic: lanternway_protocol::Topic::Vote {
                 parent: parent.period(),
             },
-            epoch: 0,
+            epoch: Epoch(0),
             period,
 
             subject: SignedVote::subject(seat, period, Some(parent.id()), &content),

@@ -131,7 +131,7 @@ fn a_revoked_key_no_longer_counts() {
             .body()
             .keys
             .iter()
-            .any(|key| key.floor == revoking.serial)
+            .any(|key| key.revoked_below == revoking.serial)
     };
     net.await_document(&all[1], "the revocation", has_floor);
 
@@ -312,7 +312,7 @@ fn certify_afresh(net: &Net, words: &str, file: &str, server: &Node) -> u32 {
 }
 
 fn revokes(document: &Document, key: &KeyCertificate) -> bool {
-    document.body().keys[0].floor > key.serial
+    document.body().keys[0].revoked_below > key.serial
 }
 
 fn forget_serials(node: &Node) {

@@ -162,7 +162,7 @@ impl Authority {
             return Ok(());
         }
         let certified = self.keep(from, certificate)?;
-        let is_young = self.cx.height() <= certified.height.saturating_add(MAX_AGE_FOR_STAMP);
+        let is_young = self.cx.height() <= certified.height.after(MAX_AGE_FOR_STAMP);
         if is_too_far_ahead(&self.cx, &certified) {
             return Ok(());
         }
@@ -314,7 +314,7 @@ impl Authority {
 /// Whether a revocation that we have yet to hear of could void it. We neither stamp nor hold such a
 /// certificate: it would push out older ones that we have stamped, and might then be lost itself.
 fn is_too_far_ahead(cx: &Context, certified: &Certified) -> bool {
-    certified.height > cx.height().saturating_add(MAX_BATCH_LEAD)
+    certified.height > cx.height().after(MAX_BATCH_LEAD)
 }
 
 /// Allows a peer one costly answer of a kind for each grace.

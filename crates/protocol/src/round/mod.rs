@@ -16,7 +16,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lanternway_format::{
-    Committee, Digest, Document, DocumentId, Period, PublicKey, Seat, UnverifiedDocument,
+    Committee, Digest, Document, DocumentId, Epoch, Period, PublicKey, Seat, UnverifiedDocument,
 };
 use serde::{Deserialize, Serialize};
 
@@ -57,7 +57,7 @@ pub(crate) struct Round {
 #[derive(Default, Serialize, Deserialize)]
 struct Progress {
     period: Period,
-    epoch: u32,
+    epoch: Epoch,
     /// The view entered, and the certificate for it.
     view: View,
     new_view: Option<NewView>,
@@ -71,7 +71,7 @@ struct Progress {
 }
 
 impl Round {
-    pub fn new(period: Period, epoch: u32) -> Self {
+    pub fn new(period: Period, epoch: Epoch) -> Self {
         Self {
             progress: Progress {
                 period,
@@ -123,7 +123,7 @@ impl Round {
         self.progress.period
     }
 
-    pub fn epoch(&self) -> u32 {
+    pub fn epoch(&self) -> Epoch {
         self.progress.epoch
     }
 

@@ -58,7 +58,11 @@ impl Acceptor {
         } = batch.header;
         check_shape(batch)?;
         if epoch != cx.committee.epoch()
-            || height.abs_diff(cx.height()).max(period.0.abs_diff(next.0)) > MAX_DRIFT
+            || height
+                .0
+                .abs_diff(cx.height().0)
+                .max(period.0.abs_diff(next.0))
+                > MAX_DRIFT
         {
             return Ok(());
         }

@@ -181,8 +181,8 @@ impl Holdings {
     /// What a peer must hold to have caught up with us.
     pub fn for_catch_up(&self, cx: &Context) -> Vec<Digest> {
         let all = self.certificates.values().map(|(certified, _)| certified);
-        let recent = all
-            .filter(|certified| certified.height.saturating_add(RECENT_DOCUMENTS) >= cx.height());
+        let recent =
+            all.filter(|certified| certified.height.after(RECENT_DOCUMENTS) >= cx.height());
         let unlisted = self
             .unlisted(cx.newest_body())
             .map(|(certified, _)| certified);
@@ -199,7 +199,7 @@ impl Holdings {
 /// Our vote must name nothing that another authority on the same parent would refuse. A later
 /// revocation spares what we hold, but we may move to a rival chain that had an earlier one.
 fn is_alive(cx: &Context, certified: &Certified) -> bool {
-    !is_expired(certified.height, cx.height())
+    !is_expired(certified.height.0, cx.height().0)
         && certified.is_honoured_in(cx.committee.epoch())
         && !certified.has_revoked_key(&cx.trust)
 }

@@ -97,7 +97,7 @@ impl Ledger {
         }
         let listed = listed(cx, profile);
         let earlier: Vec<_> = self.waiting_of(id).collect();
-        if is_repeat(descriptor, listed, &earlier, cx.height())? {
+        if is_repeat(descriptor, listed, &earlier, cx.height().0)? {
             return Ok(Admitted::Now);
         }
         if earlier.len() >= MAX_WAITING_REVISIONS {
@@ -125,7 +125,7 @@ impl Ledger {
             self.crowding.count(profile.address());
         }
         self.budgets.spend(change);
-        self.wait_for(descriptor, cx.height(), change.charge);
+        self.wait_for(descriptor, cx.height().0, change.charge);
         Ok(Admitted::Now)
     }
 
@@ -146,7 +146,7 @@ impl Ledger {
             }
             self.unlisted_retirements += 1;
         }
-        self.wait_for(descriptor, cx.height(), Charge::default());
+        self.wait_for(descriptor, cx.height().0, Charge::default());
         Ok(Admitted::Now)
     }
 
@@ -241,7 +241,7 @@ impl Ledger {
         });
         // These take room too: what others certified, and what we accepted before a restart.
         for (certified, descriptor) in held.unlisted(Some(body)) {
-            self.wait_for(descriptor, certified.height, Charge::default());
+            self.wait_for(descriptor, certified.height.0, Charge::default());
         }
         let changes = self.waiting.values().map(|waiting| Change {
             listed: body.entry(&waiting.profile.identity),

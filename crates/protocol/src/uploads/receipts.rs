@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use lanternway_format::{BatchHeader, Digest, Period, PublicKey, Receipt, Revoked, Seat, Stamp};
+use lanternway_format::{
+    BatchHeader, Digest, Epoch, Period, PublicKey, Receipt, Revoked, Seat, Stamp,
+};
 
 use super::tickets::Tickets;
 use crate::{
@@ -155,7 +157,7 @@ impl Receipts {
     }
 
     /// Takes back the unanswered uploads of a committee that has handed over.
-    pub fn withdraw(&mut self, epoch: u32) -> Vec<(Digest, Bytes)> {
+    pub fn withdraw(&mut self, epoch: Epoch) -> Vec<(Digest, Bytes)> {
         let mut uploads = Vec::new();
         for Open {
             batch, unanswered, ..

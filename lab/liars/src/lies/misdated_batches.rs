@@ -92,7 +92,7 @@ impl MisdatedBatches {
         };
         let header = &mut withheld.batch.header;
         if let Self::RevokedAcceptance = self {
-            header.height += MAX_BATCH_LEAD;
+            header.height = header.height.after(MAX_BATCH_LEAD);
             withheld
                 .victims
                 .truncate(cabal.quorum() - cabal.trust.committee().liars());
@@ -101,7 +101,7 @@ impl MisdatedBatches {
             let mut pick = |edges: &[i64]| *edges.choose(&mut agreed).expect("there are some");
             let drifts = [-lead - 1, -lead, -1, 0, 1, lead, lead, lead + 1];
             let drift = pick(&drifts);
-            header.height = header.height.saturating_add_signed(drift);
+            header.height.0 = header.height.0.saturating_add_signed(drift);
             header.period.0 = header.period.0.saturating_add_signed(pick(&drifts));
             // Up to the last round in which it is stamped or merged, and just past that.
             let age =

@@ -19,7 +19,7 @@ impl Behaviour for RivalHandover {
             return Vec::new();
         }
         let own = Handover {
-            epoch: cabal.epoch() + 1,
+            epoch: cabal.epoch().next(),
             from: cabal.period.next(),
             seat: Seat(0),
             member: Member {
@@ -44,7 +44,7 @@ impl Behaviour for RivalHandover {
             cabal.rewrite_vote(letter, (Lie::RivalHandover, 0), |cabal, vote| {
                 let mut known = cabal.handovers.iter().map(|ranked| &ranked.handover);
                 let is_due = |each: &&Handover| {
-                    each.epoch == cabal.epoch() + 1 && each.may_be_named_in(cabal.period)
+                    each.epoch == cabal.epoch().next() && each.may_be_named_in(cabal.period)
                 };
                 vote.next_handover = known.find(is_due).cloned();
             }),
@@ -61,7 +61,7 @@ fn promote(cabal: &Cabal, ranked: &RankedHandover) -> RankedHandover {
             ..ranked.rank.clone()
         },
     };
-    for (seat, signer) in cabal.seated(ranked.handover.epoch.saturating_sub(1)) {
+    for (seat, signer) in cabal.seated(ranked.handover.epoch.previous()) {
         if let Some(identity) = cabal.identity_key(&signer.identity) {
             promoted.approve(cabal.network().id(), seat, identity);
         }

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use lanternway_format::{DocumentId, PublicKey, Purpose};
+use lanternway_format::{DocumentId, Epoch, PublicKey, Purpose};
 use lanternway_protocol::{Claim, Message, Signed};
 
 use super::Behaviour;
@@ -13,7 +13,7 @@ use crate::cabal::{Cabal, Letter};
 
 #[derive(Default)]
 pub(super) struct SignsEverything {
-    seconded: BTreeSet<(u32, Option<DocumentId>)>,
+    seconded: BTreeSet<(Epoch, Option<DocumentId>)>,
 }
 
 impl Behaviour for SignsEverything {
@@ -35,7 +35,7 @@ impl Behaviour for SignsEverything {
             // The node inside votes on its own parent in its own epoch. Others may need a vote too.
             Message::Vote(vote)
                 if vote.parent != cabal.newest().map(|newest| newest.id())
-                    || vote.signed.claim.epoch > 0 =>
+                    || vote.signed.claim.epoch > Epoch(0) =>
             {
                 let is_new = self.seconded.insert((vote.signed.claim.epoch, vote.parent));
                 let copy = is_new

@@ -1,5 +1,6 @@
 //! Progress: owed exactly when six honest members have been well and connected for long enough.
 
+use lanternway_format::Epoch;
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use lanternway_format::Period;
@@ -26,12 +27,12 @@ const RECOVERY: Duration = Duration::from_secs(21);
 #[derive(Default)]
 pub(crate) struct Deadline {
     /// By host and new epoch: when it pledged to leave the epoch before, and from which period.
-    pledges: BTreeMap<(usize, u32), (Duration, Period)>,
+    pledges: BTreeMap<(usize, Epoch), (Duration, Period)>,
     published: BTreeMap<(usize, Period), Duration>,
 }
 
 impl Deadline {
-    pub fn pledged(&mut self, facts: &Facts, host: usize, epoch: u32, from: Period) {
+    pub fn pledged(&mut self, facts: &Facts, host: usize, epoch: Epoch, from: Period) {
         self.pledges.insert((host, epoch), (facts.now, from));
     }
 
@@ -162,7 +163,7 @@ impl Deadline {
         let releasers = well.filter(|host| before.contains(host));
         let is_known = releasers
             .iter()
-            .any(|host| self.pledges.contains_key(&(host, old as u32 + 1)));
+            .any(|host| self.pledges.contains_key(&(host, Epoch(old as u32 + 1))));
         let is_clique = well.iter().all(|a| {
             well.iter()
                 .all(|b| facts.plan.is_sound((a, b), during, |_| true))
@@ -188,8 +189,7 @@ impl Deadline {
             .filter(|handover| handover.from <= period)
             .count();
         let is_spreading = self.pledges.iter().any(|((_, epoch), (at, from))| {
-            (first + 1..=due).contains(&(*epoch as usize))
-                && (*at >= during.start || *from > period)
+            (first + 1..=due).contains(&epoch.index()) && (*at >= during.start || *from > period)
         });
         let all: Hosts = facts.committees[first].into_iter().collect();
         let is_excused = is_spreading && facts.connected(all, during) != all;

@@ -92,7 +92,7 @@ pub(crate) struct Facts<'a> {
 impl Facts<'_> {
     /// Takes this as the last hand-over, in place of any other for its epoch.
     pub fn expect(&mut self, handover: &Handover) {
-        let epoch = handover.epoch as usize;
+        let epoch = handover.epoch.index();
         let chain = [
             &self.trust.handovers()[..epoch - 1],
             std::slice::from_ref(handover),
@@ -197,8 +197,7 @@ impl Checks {
         let voted = self.signatures.voted(host);
         self.signatures.sent(facts, host, message)?;
         if let Message::Vote(vote) = message
-            && facts.committees[vote.signed.claim.epoch as usize][vote.signed.seat().index()]
-                == host
+            && facts.committees[vote.signed.claim.epoch.index()][vote.signed.seat().index()] == host
         {
             self.operators.voted(facts, &self.documents, host, vote)?;
         }
@@ -274,7 +273,7 @@ impl Checks {
             Event::Equivocation(proof) => {
                 let accused = proof
                     .verify(&facts.trust)
-                    .map(|seat| facts.committees[proof.first.claim.epoch as usize][seat.index()]);
+                    .map(|seat| facts.committees[proof.first.claim.epoch.index()][seat.index()]);
                 ensure!(
                     accused
                         .as_ref()

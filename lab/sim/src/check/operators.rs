@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternway_format::{Digest, Period, binary};
+use lanternway_format::{Digest, Epoch, Period, binary};
 use lanternway_merge::Vote;
 use lanternway_protocol::{
-    Certified, Place,
+    Certified, StoragePlace,
     message::{Certificate, SignedVote},
 };
 
@@ -16,7 +16,7 @@ pub(crate) struct Operators {
     /// The parents and stored certificates that have been checked together.
     accepted: BTreeSet<(Period, Digest)>,
     /// By the epoch that it starts, the hand-over that honest authorities confirm.
-    pub confirmed: BTreeMap<u32, Digest>,
+    pub confirmed: BTreeMap<Epoch, Digest>,
     /// Those that were replaced well before a document could name them.
     pub withdrawn: BTreeSet<Digest>,
 }
@@ -48,7 +48,8 @@ impl Operators {
         for id in vote.into_iter().flat_map(|vote: Vote| vote.uploads) {
             let records = &facts.hosts[host].storage.synced.records;
             // Its journal may have outlived its disk.
-            let Some(stored) = records.get(&(Place::Disk, format!("certificate-{id}"))) else {
+            let Some(stored) = records.get(&(StoragePlace::Disk, format!("certificate-{id}")))
+            else {
                 continue;
             };
             if self.accepted.insert((parent.period(), Digest::of(stored))) {
@@ -66,7 +67,7 @@ impl Operators {
     }
 
     /// Takes an honest authority's confirmation or release.
-    pub fn committed_to(&mut self, host: usize, epoch: u32, handover: Digest) -> Verdict {
+    pub fn committed_to(&mut self, host: usize, epoch: Epoch, handover: Digest) -> Verdict {
         let first = *self.confirmed.entry(epoch).or_insert(handover);
         ensure!(
             first == handover,

@@ -151,7 +151,7 @@ impl Receipts {
                 descriptor,
                 selection,
                 from,
-                height: certified.height,
+                height: certified.height.0,
             }
             .enter(&mut self.promises);
         }
@@ -196,7 +196,7 @@ impl Receipts {
             descriptor: request.descriptor,
             selection,
             from,
-            height: receipt.batch.height,
+            height: receipt.batch.height.0,
         }
         .enter(&mut self.promises);
         Ok(None)

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lanternway_format::{Digest, Document, Period, Purpose};
+use lanternway_format::{Digest, Document, Epoch, Period, Purpose};
 use lanternway_protocol::{Claim, Message, Signed, Topic};
 
 use super::{Facts, Verdict, ensure};
@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// A claim without its subject: period, topic and epoch.
-type Question = (Period, Topic, u32);
+type Question = (Period, Topic, Epoch);
 
 const FIRST_TOPIC: Topic = Topic::Vote { parent: Period(0) };
 
@@ -23,8 +23,8 @@ pub(crate) struct Signatures {
     decided: BTreeMap<Period, Digest>,
     complete: BTreeMap<Period, Digest>,
     /// By host and epoch, the last period acted in, and the first released.
-    acted: BTreeMap<(usize, u32), Period>,
-    released: BTreeMap<(usize, u32), Period>,
+    acted: BTreeMap<(usize, Epoch), Period>,
+    released: BTreeMap<(usize, Epoch), Period>,
     voted: [Period; HOSTS],
 }
 
@@ -62,7 +62,7 @@ impl Signatures {
             _ => return Ok(()),
         };
         let is_own = |signed: &&Signed| {
-            facts.committees[signed.claim.epoch as usize][signed.seat().index()] == host
+            facts.committees[signed.claim.epoch.index()][signed.seat().index()] == host
         };
         claims
             .iter()
@@ -82,7 +82,7 @@ impl Signatures {
         let epoch = document.body().handovers.len();
         let claim = Claim {
             topic: Topic::Document,
-            epoch: epoch as u32,
+            epoch: Epoch(epoch as u32),
             period,
 
             subject: digest,
@@ -118,7 +118,10 @@ impl Signatures {
             Purpose::Document => {
                 let is_decided = self
                     .answers
-                    .range((period, FIRST_TOPIC, 0)..(period.next(), FIRST_TOPIC, 0))
+                    .range(
+                        (period, FIRST_TOPIC, Epoch::FOUNDING)
+                            ..(period.next(), FIRST_TOPIC, Epoch::FOUNDING),
+                    )
                     .any(|(question, answers)| {
                         // Its own commit may have died with it, unsent.
                         let with_own = |hosts: &Hosts| hosts.iter().chain([host]).collect();

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use lanternway_format::{Committee, Period, Schedule, Seat, Timestamp, Trust};
+use lanternway_format::{Committee, Epoch, Period, Schedule, Seat, Timestamp, Trust};
 use lanternway_protocol::{Event, Step, Timing, Waiting};
 
 use super::{Lapse, Outcome, Part, Round, Span};
@@ -68,7 +68,7 @@ pub fn round(record: &Record, period: Period, now: Timestamp) -> Round {
 fn committee_of<'a>(trust: &'a Trust, seen: &PeriodRecord, period: Period) -> &'a Committee {
     let begun = trust.handovers().iter().filter(|each| each.from <= period);
     let signing = seen.published.as_ref().map(|published| published.epoch);
-    let epoch = signing.unwrap_or_else(|| begun.count() as u32);
+    let epoch = signing.unwrap_or_else(|| Epoch(begun.count() as u32));
     trust.committee_at(epoch).unwrap_or(trust.committee())
 }
 

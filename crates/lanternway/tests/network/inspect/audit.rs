@@ -3,7 +3,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use lanternway_format::{
-    Body, Digest, Document, Period, Purpose, Receipt, Seat, UnverifiedDocument, binary,
+    Body, Digest, Document, Epoch, Period, Purpose, Receipt, Seat, UnverifiedDocument, binary,
 };
 use lanternway_protocol::{Action, Claim, Equivocation, Evidence, Input, Message, Node, Now};
 use tokio_util::sync::CancellationToken;
@@ -302,7 +302,7 @@ pub fn two_votes_of_authority7(net: &Net) -> Equivocation {
     let vote = |subject: &[u8]| {
         let claim = Claim {
             topic: lanternway_protocol::Topic::Vote { parent: Period(0) },
-            epoch: 0,
+            epoch: Epoch(0),
             period: Period(1),
             subject: Digest::of(subject),
         };

@@ -6,7 +6,7 @@ mod explain;
 mod status;
 
 use lanternway_files::config;
-use lanternway_format::{Handover, Period, Seat};
+use lanternway_format::{Epoch, Handover, Period, Seat};
 use lanternway_net::http;
 use lanternway_testnet::Node;
 use serde_json::Value;
@@ -60,7 +60,7 @@ fn move_authority5(net: &Net, url: &str, from: Period) {
     let mut member = network.founders().members()[4].clone();
     member.url = url.into();
     let mut handover = Handover {
-        epoch: 1,
+        epoch: Epoch(1),
         from,
         seat: Seat(4),
         member,

@@ -1,0 +1,69 @@
+//! The two things that the chain of documents counts, beside periods.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Body;
+
+/// Names a committee by the number of hand-overs that led to it.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Epoch(pub u32);
+
+impl Epoch {
+    /// The founders'.
+    pub const FOUNDING: Self = Self(0);
+
+    /// The one after it.
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+
+    /// The one before it, or the founders' again.
+    #[must_use]
+    pub fn previous(self) -> Self {
+        Self(self.0.saturating_sub(1))
+    }
+
+    /// Its place in a list that starts with the founders'.
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+impl fmt::Display for Epoch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// How many documents a chain has. Unlike the period, it stands still in an outage, so whatever
+/// expires by it outlasts one.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Height(pub u64);
+
+impl Height {
+    /// The height after this many more documents.
+    #[must_use]
+    pub fn after(self, documents: u64) -> Self {
+        Self(self.0.saturating_add(documents))
+    }
+}
+
+impl fmt::Display for Height {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl<E> Body<E> {
+    /// The committee that signs it.
+    pub fn epoch(&self) -> Epoch {
+        Epoch(self.handovers.len() as u32)
+    }
+}
