@@ -19,9 +19,9 @@ macro_rules! line {
     };
 }
 
-/// Writes a body's lines before its entries, with room for the rest of the document.
+/// Writes a body's lines before its entries.
 pub(crate) fn render_header<E>(body: &Body<E>, annex: Option<Digest>) -> Vec<u8> {
-    let mut out = Vec::with_capacity(8192 + body.entries.len() * 160);
+    let mut out = Vec::with_capacity(4096);
     line!(out, "{FIRST_WORD} {}", body.format as u8);
     line!(out, "network {}", body.network);
     line!(out, "period {}", body.period);
