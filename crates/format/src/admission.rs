@@ -60,7 +60,7 @@ pub(crate) fn is_public(ip: IpAddr) -> bool {
         IpAddr::V4(ip) => {
             let special = matches!(
                 ip.octets(),
-                [0 | 224.., ..] | [100, 64..128, ..] | [192, 0, 0, _] | [198, 18 | 19, ..]
+                [0 | 224..=255, ..] | [100, 64..=127, ..] | [192, 0, 0, _] | [198, 18 | 19, ..]
             );
             !(special
                 || ip.is_private()
@@ -70,7 +70,7 @@ pub(crate) fn is_public(ip: IpAddr) -> bool {
         }
         // Global unicast, less protocol assignments, documentation and 6to4.
         IpAddr::V6(ip) => match ip.segments() {
-            [0x2001, ..0x200 | 0xdb8, ..] | [0x2002, ..] | [0x3fff, ..0x1000, ..] => false,
+            [0x2001, 0..=0x1ff | 0xdb8, ..] | [0x2002, ..] | [0x3fff, 0..=0xfff, ..] => false,
             [first, ..] => (0x2000..0x4000).contains(&first),
         },
     }
