@@ -31,8 +31,10 @@ const FIRST_STEP: f64 = 0.015;
 const WELL_PAST: f64 = 1.1;
 const GROWTH: f64 = 1.5;
 const MAX_STEP: f64 = 0.5;
+/// A rate is proven by this many rounds in a row without a sign, since signs come late.
+const CLEAN_ROUNDS: usize = 5;
 /// How long the signs are ignored once they have proved false.
-const DISTRUST: Duration = Duration::from_secs(300);
+const DISTRUST: Duration = Duration::from_secs(30);
 
 /// What the kernel knows of one download.
 #[derive(Clone, Copy, Debug)]
@@ -90,10 +92,15 @@ pub(super) struct Estimate {
     last_trip: Duration,
     /// The cuts since the last round without a sign, and the share before them.
     cuts: u32,
-    share_before_cuts: f64,
+    share_before_cuts: Option<f64>,
     distrusted_until: Option<Instant>,
     reported_share: f64,
     finding: Option<f64>,
+    /// What was sent in each of the last rounds, or zero if it showed any sign.
+    clean_shares: [f64; CLEAN_ROUNDS],
+    proven_share: f64,
+    /// The most that a round has sent since the last quiet spell or cut.
+    peak_share: f64,
 }
 
 impl Default for Estimate {
@@ -105,10 +112,13 @@ impl Default for Estimate {
             empty_trip: Duration::MAX,
             last_trip: Duration::ZERO,
             cuts: 0,
-            share_before_cuts: 1.0,
+            share_before_cuts: None,
             distrusted_until: None,
             reported_share: 1.0,
             finding: None,
+            clean_shares: [0.0; CLEAN_ROUNDS],
+            proven_share: 0.0,
+            peak_share: 0.0,
         }
     }
 }
@@ -130,47 +140,93 @@ impl Estimate {
         // One round may happen to hold only distant clients, so it takes two.
         let margin = QUEUE + (round.median_trip - trip).mul_f64(CHANCE);
         let rise = trip.min(last_trip).saturating_sub(self.empty_trip);
+        let is_clean = rise <= QUEUE && round.loss <= HEAVY_LOSS;
+        self.clean_shares.rotate_left(1);
+        self.clean_shares[0] = if is_clean { round.sent_share } else { 0.0 };
+        let carried_cleanly = self.clean_shares.into_iter().fold(1.0, f64::min);
+        self.proven_share = self.proven_share.max(carried_cleanly);
+        self.peak_share = self.peak_share.max(round.sent_share);
         let is_trusted = self.distrusted_until.is_none_or(|until| until <= now);
-        let is_busy = self.cuts > 0 || round.sent_share > MIN_SHARE;
+        let was_cut = self.share_before_cuts.is_some();
+        // As a herd ends, only distant clients are left, which looks like a queue. But there can be
+        // none at a rate that is below both the pace and what the link has carried.
+        let is_busy = was_cut
+            || self.is_tested_by(round)
+            || round.sent_share > self.proven_share.max(MIN_SHARE) && !self.is_ebbing(round);
         if !(is_trusted && is_busy && (rise > margin || round.loss > HEAVY_LOSS)) {
             return self.adjust(round, rise > QUEUE);
         }
-        let is_draining = self.cuts > 0 && trip + QUEUE / 2 < last_trip;
-        if self.cuts == MAX_CUTS_IN_A_ROW || self.cuts > 0 && self.share == MIN_SHARE {
-            (self.share, self.cuts, self.empty_trip) = (self.share_before_cuts, 0, trip);
+        let is_draining = was_cut && trip + QUEUE / 2 < last_trip;
+        if self.cuts == MAX_CUTS_IN_A_ROW || was_cut && self.share == MIN_SHARE {
+            self.share = self.share_before_cuts.take().unwrap_or(self.share);
+            (self.cuts, self.empty_trip) = (0, trip);
+            // Unless the link has changed, and the cuts stopped short at what it once carried.
+            self.proven_share /= 2.0;
             self.distrusted_until = Some(now + DISTRUST);
         } else if !is_draining {
             self.cut(round);
         }
     }
 
+    /// Signs have other causes too, such as a flood of requests, so a rate once carried cleanly stands.
+    fn least_share(&self) -> f64 {
+        (self.proven_share * (1.0 - CUT))
+            .min(self.share)
+            .max(MIN_SHARE)
+    }
+
+    /// After a quiet spell, the pace starts higher, so that no mistake lasts.
+    pub(super) fn rest(&mut self) {
+        let kept = self.share_before_cuts.take().unwrap_or(self.share);
+        self.share = (kept * (1.0 + 2.0 * CUT)).min(1.0);
+        (self.cuts, self.peak_share, self.last_trip) = (0, 0.0, Duration::ZERO);
+        self.clean_shares = [0.0; CLEAN_ROUNDS];
+    }
+
+    /// Whether the pace is what held replies up.
+    fn is_tested_by(&self, round: &Round) -> bool {
+        round.sent_share > 0.85 * self.share
+    }
+
+    fn is_ebbing(&self, round: &Round) -> bool {
+        round.sent_share < 0.7 * self.peak_share
+    }
+
     fn cut(&mut self, round: &Round) {
-        if self.cuts == 0 {
-            self.share_before_cuts = self.share;
-        }
-        let kept = (1.0 - CUT - round.loss).max(0.5);
+        self.share_before_cuts.get_or_insert(self.share);
         // One quiet round mustn't set the pace.
-        let carried = round.sent_share.clamp(self.share * 0.7, self.share);
-        self.share = (carried * kept).max(MIN_SHARE);
-        (self.step, self.ceiling) = (FIRST_STEP, self.share / (1.0 - CUT));
-        self.cuts += 1;
+        let carried = round.sent_share.clamp(self.share / 2.0, self.share);
+        // What the kernel has taken already must drain too, so later cuts go deeper.
+        let cut = CUT * f64::from(1 + self.cuts.min(2));
+        self.share = (carried * (1.0 - cut - round.loss).max(0.5)).max(self.least_share());
+        (self.step, self.peak_share) = (FIRST_STEP, 0.0);
+        self.ceiling = self.share / (1.0 - CUT);
+        // A pace above what was sent changes nothing, so it is no test yet.
+        self.cuts += u32::from(self.share < round.sent_share || self.share == self.least_share());
     }
 
     fn adjust(&mut self, round: &Round, may_be_queued: bool) {
-        let was_cut = std::mem::take(&mut self.cuts) > 0;
+        let was_cut = match self.share_before_cuts.take() {
+            // The signs have gone because the load has, so the cuts have proved nothing.
+            Some(before) if round.sent_share < 0.6 * self.share => {
+                self.share = before;
+                false
+            }
+            before => before.is_some(),
+        };
+        self.cuts = 0;
         if was_cut && self.share < 0.7 * self.reported_share {
             (self.reported_share, self.finding) = (self.share, Some(self.share));
         }
-        if may_be_queued && self.share < 1.0 {
+        if may_be_queued && self.share < 1.0 && self.is_tested_by(round) {
             // Too little for a cut, but this link has been full before.
-            let least = (self.ceiling * 0.8).clamp(MIN_SHARE.min(self.share), self.share);
+            let least = (self.ceiling * 0.8).clamp(self.least_share(), self.share);
             self.share = (self.share * (1.0 - 2.0 * FIRST_STEP)).max(least);
             if self.share == least {
                 // It hasn't helped, so it is the nearest clients that have gone.
                 self.empty_trip += QUEUE / 4;
             }
-        } else if round.sent_share > 0.85 * self.share {
-            // Only a pace that has held replies up has been tested.
+        } else if self.is_tested_by(round) {
             self.share = (self.share * (1.0 + self.step)).min(1.0);
             if self.share > self.ceiling * WELL_PAST {
                 self.step = (self.step * GROWTH).min(MAX_STEP);
@@ -254,7 +310,7 @@ mod tests {
     fn cuts_that_do_not_help_are_undone() {
         for (loss, used) in [(0.2, 1.0), (0.6, 0.1)] {
             let mut estimate = Estimate::default();
-            for _ in 0..=MAX_CUTS_IN_A_ROW {
+            for _ in 0..=2 * MAX_CUTS_IN_A_ROW {
                 let round = round(&samples(MS, MS, loss), estimate.share() * used);
                 estimate.judge(&round, Instant::now());
             }
@@ -276,6 +332,33 @@ mod tests {
                 total += estimate.share();
             }
             assert!(total > 9980.0, "{kinds} kinds of client: {total}");
+        }
+    }
+
+    #[test]
+    fn passing_trouble_does_not_wear_a_sound_link_down() {
+        let mut estimate = Estimate::default();
+        for _wave in 0..20 {
+            for number in 0..20 {
+                let loss = if (8..11).contains(&number) { 0.3 } else { 0.0 };
+                let round = round(&samples(MS, MS, loss), estimate.share());
+                estimate.judge(&round, Instant::now());
+                assert!(estimate.share() >= 0.9);
+            }
+            estimate.rest();
+            assert_eq!(estimate.share(), 1.0);
+        }
+    }
+
+    #[test]
+    fn the_distant_clients_at_the_end_of_a_herd_are_no_queue() {
+        let mut estimate = Estimate::default();
+        for _wave in 0..3 {
+            for (sent, nearest_ms) in [(0.9, 30), (0.9, 30), (0.6, 177), (0.4, 250), (0.2, 250)] {
+                estimate.judge(&Round::of(vec![MS * nearest_ms], &[], sent), Instant::now());
+                assert_eq!(estimate.share(), 1.0);
+            }
+            estimate.rest();
         }
     }
 

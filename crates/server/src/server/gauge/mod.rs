@@ -13,7 +13,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::uplink::Uplink;
 use estimate::{Estimate, Round, Sample};
@@ -100,11 +100,18 @@ impl Gauge {
 
     /// Keeps `uplink` paced to what the link really carries, for ever.
     pub(super) async fn run(&self, uplink: &Uplink) -> Infallible {
-        let mut estimate = Estimate::default();
+        let (mut estimate, mut is_resting) = (Estimate::default(), true);
         loop {
-            let Some(round) = self.round(uplink).await else {
+            let Ok(round) = timeout(MAX_ROUND, self.round(uplink)).await else {
+                *self.seen() = Seen::default();
+                if !std::mem::replace(&mut is_resting, true) {
+                    estimate.rest();
+                    uplink.set_share(estimate.share());
+                }
                 continue;
             };
+            is_resting = false;
+            let Some(round) = round else { continue };
             let before = estimate.share();
             estimate.judge(&round, Instant::now());
             uplink.set_share(estimate.share());
@@ -133,10 +140,6 @@ impl Gauge {
             sleep(LOOK_INTERVAL).await;
             let mut seen = self.seen();
             seen.look(self.kernel.as_ref()?);
-            if start.elapsed() > MAX_ROUND {
-                *seen = Seen::default();
-                return None;
-            }
             if seen.trips.len() >= ENOUGH_SAMPLES && start.elapsed() >= MIN_ROUND {
                 let trips = std::mem::take(&mut seen.trips);
                 let downloads = match seen.downloads.len() >= ENOUGH_SAMPLES {
