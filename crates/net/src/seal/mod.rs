@@ -11,12 +11,11 @@
 mod message;
 mod outline;
 mod reply;
+mod suite;
 
 use std::fmt;
 
 use lanternway_format::PublicKey;
-use orion::hazardous::hpke::{DHKEM_X25519_SHA256_CHACHA20, ModeBase};
-use orion::hazardous::kem::x25519_hkdf_sha256 as kem;
 
 use message::ASK_BYTES;
 pub use message::{Answer, AnswerKind, Ask};
@@ -29,10 +28,6 @@ pub const QUESTION_BYTES: usize = KEY_BYTES + ASK_BYTES + TAG_BYTES;
 
 const KEY_BYTES: usize = 32;
 const TAG_BYTES: usize = 16;
-const QUESTION_LABEL: &[u8] = b"lanternway question v1";
-const REPLY_LABEL: &[u8] = b"lanternway reply v1";
-
-type Hpke = ModeBase<DHKEM_X25519_SHA256_CHACHA20>;
 
 /// Why a question can't be made or opened, or a reply can't be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -53,19 +48,15 @@ pub enum SealError {
 
 /// A server's secret X25519 key. Its `Debug` form shows only the public half.
 pub struct SealingKey {
-    secret: kem::PrivateKey,
+    secret: [u8; KEY_BYTES],
     public: PublicKey,
 }
 
 impl SealingKey {
     /// The key with this RFC 7748 secret.
     pub fn from_secret(secret: [u8; KEY_BYTES]) -> Self {
-        let secret = kem::PrivateKey::from(secret);
-        let public = kem::PublicKey::try_from(&secret).expect("every secret has a public half");
-        Self {
-            secret,
-            public: PublicKey(key_bytes(&public)),
-        }
+        let public = PublicKey(suite::public_key(&secret));
+        Self { secret, public }
     }
 
     /// A new key from the operating system's randomness.
@@ -80,18 +71,12 @@ impl SealingKey {
 
     /// Reads a question. This is the key agreement, and most of what a sealed reply costs.
     pub fn open(&self, question: &[u8]) -> Result<Opened, SealError> {
-        let (ephemeral, sealed) = question
-            .split_first_chunk::<KEY_BYTES>()
-            .filter(|_| question.len() == QUESTION_BYTES)
-            .ok_or(SealError::Unreadable)?;
-        let mut hpke = Hpke::new_recipient(&(*ephemeral).into(), &self.secret, QUESTION_LABEL)
-            .map_err(|_| SealError::Unreadable)?;
-        let mut ask = [0; ASK_BYTES];
-        hpke.open(sealed, &[], &mut ask)
-            .map_err(|_| SealError::Unreadable)?;
+        let question = question.try_into().map_err(|_| SealError::Unreadable)?;
+        let opened = suite::open_question(&self.secret, question);
+        let (ask, exported) = opened.ok_or(SealError::Unreadable)?;
         Ok(Opened {
             ask: Ask::from_bytes(&ask),
-            secret: reply_secret(&hpke, *ephemeral),
+            secret: reply_secret(question, exported),
         })
     }
 }
@@ -112,7 +97,7 @@ pub struct Question {
 impl Question {
     /// Seals `ask` to the server with this key.
     pub fn new(server: &PublicKey, ask: &Ask) -> Result<Self, SealError> {
-        Self::with_ephemeral_secret(server, ask, random_bytes())
+        Self::of(suite::seal_question(&server.0, &ask.to_bytes()))
     }
 
     /// For test vectors and simulations. Whoever can guess `secret` reads and forges everything.
@@ -121,18 +106,17 @@ impl Question {
         ask: &Ask,
         secret: [u8; KEY_BYTES],
     ) -> Result<Self, SealError> {
-        let (mut hpke, ephemeral) =
-            Hpke::new_sender_deterministic(&server.0.into(), QUESTION_LABEL, secret.into())
-                .map_err(|_| SealError::WeakKey)?;
-        let ephemeral = key_bytes(&ephemeral);
-        let mut bytes = [0; QUESTION_BYTES];
-        bytes[..KEY_BYTES].copy_from_slice(&ephemeral);
-        hpke.seal(&ask.to_bytes(), &[], &mut bytes[KEY_BYTES..])
-            .expect("the lengths are fixed");
-        Ok(Self {
-            bytes,
-            secret: reply_secret(&hpke, ephemeral),
-        })
+        Self::of(suite::seal_question_with(
+            &server.0,
+            &ask.to_bytes(),
+            secret,
+        ))
+    }
+
+    fn of(sealed: Option<([u8; QUESTION_BYTES], [u8; KEY_BYTES])>) -> Result<Self, SealError> {
+        let (bytes, exported) = sealed.ok_or(SealError::WeakKey)?;
+        let secret = reply_secret(&bytes, exported);
+        Ok(Self { bytes, secret })
     }
 
     /// What is sent: the body of a `POST` to [`SEALED_PATH`](crate::wire::SEALED_PATH).
@@ -174,19 +158,11 @@ impl Opened {
     }
 }
 
-fn reply_secret(hpke: &Hpke, ephemeral: [u8; KEY_BYTES]) -> ReplySecret {
-    let mut exported = [0; KEY_BYTES];
-    hpke.export_secret(REPLY_LABEL, &mut exported)
-        .expect("the lengths are fixed");
+fn reply_secret(question: &[u8; QUESTION_BYTES], exported: [u8; KEY_BYTES]) -> ReplySecret {
     ReplySecret {
-        ephemeral,
+        ephemeral: question.as_chunks().0[0],
         exported,
     }
-}
-
-fn key_bytes(key: &kem::PublicKey) -> [u8; KEY_BYTES] {
-    let bytes: &[u8] = key.as_ref();
-    bytes.try_into().expect("an X25519 key has 32 bytes")
 }
 
 fn random_bytes() -> [u8; KEY_BYTES] {

@@ -5,10 +5,8 @@
 
 use bytes::{Buf as _, Bytes, BytesMut};
 use lanternway_format::binary;
-use orion::hazardous::aead::chacha20poly1305::{ChaCha20Poly1305, Nonce, SecretKey, Tag};
-use orion::hazardous::kdf::hkdf::{Hkdf, SHA256};
 
-use super::{Answer, KEY_BYTES, SealError, TAG_BYTES};
+use super::{Answer, KEY_BYTES, SealError, TAG_BYTES, suite};
 
 /// How much of a body each record but the last holds.
 pub const RECORD_BYTES: usize = 16 * 1024;
@@ -27,56 +25,44 @@ pub(super) struct ReplySecret {
 
 /// The key of one reply, and the number of its next record.
 struct Records {
-    key: SecretKey,
+    key: [u8; KEY_BYTES],
     first_nonce: [u8; 12],
     count: u32,
 }
 
 impl Records {
-    /// As in section 4.4 of RFC 9458.
     fn new(secret: &ReplySecret, server_nonce: &[u8]) -> Self {
         let salt = [&secret.ephemeral, server_nonce].concat();
-        let (mut key, mut first_nonce) = ([0; KEY_BYTES], [0; 12]);
-        Hkdf::<SHA256>::extract(&salt, &secret.exported)
-            .and_then(|extracted| {
-                Hkdf::<SHA256>::expand(&extracted, Some(b"key"), &mut key)?;
-                Hkdf::<SHA256>::expand(&extracted, Some(b"nonce"), &mut first_nonce)
-            })
-            .expect("the lengths are fixed");
+        let (key, first_nonce) = suite::derive(&salt, &secret.exported);
         Self {
-            key: key.into(),
+            key,
             first_nonce,
             count: 0,
         }
     }
 
     /// Each record has a nonce of its own, so none can be moved, repeated or left out.
-    fn next_nonce(&mut self) -> Nonce {
+    fn next_nonce(&mut self) -> [u8; 12] {
         let mut nonce = self.first_nonce;
         for (byte, count) in nonce[8..].iter_mut().zip(self.count.to_be_bytes()) {
             *byte ^= count;
         }
         self.count += 1;
-        nonce.into()
+        nonce
     }
 
     fn seal(&mut self, plain: &[u8], out: &mut Vec<u8>) {
         let (start, nonce) = (out.len(), self.next_nonce());
         out.extend_from_slice(plain);
-        let tag = ChaCha20Poly1305::seal_inplace(&self.key, &nonce, None, &mut out[start..])
-            .expect("a record is short");
-        out.extend_from_slice(tag.unprotected_as_ref());
+        let tag = suite::seal_record(&self.key, nonce, &mut out[start..]);
+        out.extend_from_slice(&tag);
     }
 
     fn open(&mut self, mut record: BytesMut) -> Result<BytesMut, SealError> {
         let tag = record.split_off(record.len() - TAG_BYTES);
         let nonce = self.next_nonce();
-        Tag::try_from(&tag[..])
-            .and_then(|tag| {
-                ChaCha20Poly1305::open_inplace(&self.key, &nonce, &tag, None, &mut record)
-            })
-            .map_err(|_| SealError::Forged)?;
-        Ok(record)
+        let is_true = suite::open_record(&self.key, nonce, tag.as_chunks().0[0], &mut record);
+        is_true.then_some(record).ok_or(SealError::Forged)
     }
 }
 

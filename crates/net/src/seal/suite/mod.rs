@@ -1,0 +1,67 @@
+//! The cryptography, from either of two sets of libraries that give the same bytes.
+//!
+//! `small` adds three crates to an app that embeds the client, which seals once a period. `fast`
+//! adds a dozen, and saves a third of the time of a server that opens thousands a second.
+
+#[cfg(feature = "fast-sealing")]
+mod fast;
+#[cfg_attr(
+    feature = "fast-sealing",
+    allow(dead_code, reason = "tests compare the two")
+)]
+mod small;
+
+#[cfg(feature = "fast-sealing")]
+pub(super) use fast::*;
+#[cfg(not(feature = "fast-sealing"))]
+pub(super) use small::*;
+pub(super) use small::{public_key, seal_question_with};
+
+use super::{ASK_BYTES, KEY_BYTES, QUESTION_BYTES, TAG_BYTES};
+
+const QUESTION_LABEL: &[u8] = b"lanternway question v1";
+const REPLY_LABEL: &[u8] = b"lanternway reply v1";
+const FIXED_LENGTHS: &str = "the lengths are fixed";
+
+type Key = [u8; KEY_BYTES];
+type Nonce = [u8; 12];
+type Tag = [u8; TAG_BYTES];
+type AskBytes = [u8; ASK_BYTES];
+type QuestionBytes = [u8; QUESTION_BYTES];
+
+#[cfg(all(test, feature = "fast-sealing"))]
+#[test]
+fn each_set_of_libraries_reads_what_the_other_writes() {
+    let (secret, ask) = ([1; KEY_BYTES], [7; ASK_BYTES]);
+    let (question, exported) = small::seal_question(&public_key(&secret), &ask).unwrap();
+    assert_eq!(
+        fast::open_question(&secret, &question),
+        Some((ask, exported))
+    );
+    let (question, exported) = fast::seal_question(&public_key(&secret), &ask).unwrap();
+    assert_eq!(
+        small::open_question(&secret, &question),
+        Some((ask, exported))
+    );
+    assert_eq!(
+        (
+            small::seal_question(&[0; 32], &ask),
+            fast::seal_question(&[0; 32], &ask)
+        ),
+        (None, None)
+    );
+
+    let (key, nonce) = small::derive(b"salt", &exported);
+    assert_eq!(fast::derive(b"salt", &exported), (key, nonce));
+    let mut record = ask;
+    let tag = small::seal_record(&key, nonce, &mut record);
+    assert!(!small::open_record(
+        &key,
+        nonce,
+        [0; TAG_BYTES],
+        &mut record.clone()
+    ));
+    assert!(fast::open_record(&key, nonce, tag, &mut record) && record == ask);
+    assert_eq!(fast::seal_record(&key, nonce, &mut record), tag);
+    assert!(small::open_record(&key, nonce, tag, &mut record) && record == ask);
+}

@@ -1,0 +1,72 @@
+//! With `orion`.
+
+use orion::hazardous::aead::chacha20poly1305::ChaCha20Poly1305;
+use orion::hazardous::hpke::{DHKEM_X25519_SHA256_CHACHA20, ModeBase};
+use orion::hazardous::kdf::hkdf::{Hkdf, SHA256};
+use orion::hazardous::kem::x25519_hkdf_sha256 as kem;
+
+use super::{
+    AskBytes, FIXED_LENGTHS, KEY_BYTES, Key, Nonce, QUESTION_BYTES, QUESTION_LABEL, QuestionBytes,
+    REPLY_LABEL, Tag,
+};
+
+type Hpke = ModeBase<DHKEM_X25519_SHA256_CHACHA20>;
+
+pub fn public_key(secret: &Key) -> Key {
+    let public = kem::PublicKey::try_from(&kem::PrivateKey::from(*secret)).expect(FIXED_LENGTHS);
+    <&[u8]>::try_into(public.as_ref()).expect(FIXED_LENGTHS)
+}
+
+/// The question and the secret for its reply. `None` if the server's key hides nothing.
+pub fn seal_question(server: &Key, ask: &AskBytes) -> Option<(QuestionBytes, Key)> {
+    seal_question_with(server, ask, crate::seal::random_bytes())
+}
+
+pub fn seal_question_with(
+    server: &Key,
+    ask: &AskBytes,
+    secret: Key,
+) -> Option<(QuestionBytes, Key)> {
+    let (mut hpke, ephemeral) =
+        Hpke::new_sender_deterministic(&(*server).into(), QUESTION_LABEL, secret.into()).ok()?;
+    let mut question = [0; QUESTION_BYTES];
+    question[..KEY_BYTES].copy_from_slice(ephemeral.as_ref());
+    hpke.seal(ask, &[], &mut question[KEY_BYTES..]).ok()?;
+    Some((question, export(&hpke)))
+}
+
+/// The ask and the secret for its reply.
+pub fn open_question(secret: &Key, question: &QuestionBytes) -> Option<(AskBytes, Key)> {
+    let (ephemeral, sealed) = question.split_first_chunk::<KEY_BYTES>()?;
+    let mut hpke =
+        Hpke::new_recipient(&(*ephemeral).into(), &(*secret).into(), QUESTION_LABEL).ok()?;
+    let mut ask = AskBytes::default();
+    hpke.open(sealed, &[], &mut ask).ok()?;
+    Some((ask, export(&hpke)))
+}
+
+fn export(hpke: &Hpke) -> Key {
+    let mut exported = Key::default();
+    hpke.export_secret(REPLY_LABEL, &mut exported)
+        .expect(FIXED_LENGTHS);
+    exported
+}
+
+/// A reply's key and first nonce, as in section 4.4 of RFC 9458.
+pub fn derive(salt: &[u8], exported: &Key) -> (Key, Nonce) {
+    let (mut key, mut nonce) = (Key::default(), Nonce::default());
+    let extracted = Hkdf::<SHA256>::extract(salt, exported).expect(FIXED_LENGTHS);
+    Hkdf::<SHA256>::expand(&extracted, Some(b"key"), &mut key).expect(FIXED_LENGTHS);
+    Hkdf::<SHA256>::expand(&extracted, Some(b"nonce"), &mut nonce).expect(FIXED_LENGTHS);
+    (key, nonce)
+}
+
+pub fn seal_record(key: &Key, nonce: Nonce, record: &mut [u8]) -> Tag {
+    let tag = ChaCha20Poly1305::seal_inplace(&(*key).into(), &nonce.into(), None, record);
+    <&[u8]>::try_into(tag.expect(FIXED_LENGTHS).unprotected_as_ref()).expect(FIXED_LENGTHS)
+}
+
+#[must_use]
+pub fn open_record(key: &Key, nonce: Nonce, tag: Tag, record: &mut [u8]) -> bool {
+    ChaCha20Poly1305::open_inplace(&(*key).into(), &nonce.into(), &tag.into(), None, record).is_ok()
+}
