@@ -27,6 +27,8 @@ use crate::{Archive, Metrics};
 /// Each is megabytes, and stays in memory for as long as its reader takes.
 const MAX_OLD_TEXTS: usize = 4;
 const OLD_TEXT_WAIT: Duration = Duration::from_secs(5);
+/// How many times the usual backlog of small replies may wait before a follower is refused.
+const FOLLOWERS_ROOM: f64 = 16.0;
 const LOST: &str = "a stored document was lost; ask again";
 const FOR_EVER: HeaderValue = HeaderValue::from_static("max-age=31536000, immutable");
 /// A longer range of a snapshot queues as a large reply, so that cold clients can't crowd out deltas.
@@ -322,7 +324,15 @@ impl Downloads {
             true => Size::Large,
             false => Size::of(sent_bytes),
         };
-        let Some(mut transfer) = self.uplink.admit(size) else {
+        // Thousands of clients wait behind each follower, and all followers ask at the same moment.
+        let is_for_follower = request.uri.path().starts_with(wire::NEXT_PREFIX);
+        let admitted = match size {
+            Size::Small if is_for_follower && self.uplink.has_small_room(FOLLOWERS_ROOM) => {
+                Some(self.uplink.join_small())
+            }
+            _ => self.uplink.admit(size),
+        };
+        let Some(mut transfer) = admitted else {
             return self.shed("busy", is_cold);
         };
         if transfer.is_small() {

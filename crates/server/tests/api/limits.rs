@@ -250,3 +250,26 @@ async fn uploads_get_through_a_port_that_is_saturated() {
     assert!(host.metric("downloads_total{result=\"shed\"}") > 0);
     assert!(host.metric("connections") <= 128);
 }
+
+#[tokio::test]
+async fn followers_are_served_when_clients_are_refused() {
+    let (host, _) = host(Limits {
+        capacity_kb_s: 20,
+        ..Limits::default()
+    });
+    let (address, mut crowd) = (host.address, JoinSet::new());
+    for _ in 0..100 {
+        crowd.spawn(async move {
+            while try_ask(address, get("/v1/update/1")).await.is_some() {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        });
+    }
+    eventually("clients are refused", async || {
+        host.metric("downloads_total{result=\"shed\"}") > 100
+    })
+    .await;
+    for _ in 0..5 {
+        assert_eq!(fetch(address, "/v1/next/1").await.status(), StatusCode::OK);
+    }
+}
