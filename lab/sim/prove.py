@@ -13,18 +13,18 @@ from pathlib import Path
 
 from scratch import ROOT, Scratch, read_patches
 
-STEPS = ("model", "placements", "soak", "mutants")
+STEPS = ("edits", "model", "placements", "soak", "mutants")
 
 # A family, and the seeds that cover each of its placements or lies once.
 PLACEMENTS = {
-    "one-lie": 50,
+    "one-lie": 62,
     "three-down": 84,
     "two-liars-one-down": 252,
     "two-liars-three-down": 1260,
 }
 
-# One seed of every family is 180 periods.
-SOAK_SEEDS = 5600
+# About a million periods.
+SOAK_SEEDS = 4200
 MUTANT_SEEDS = 1500
 
 
@@ -40,6 +40,14 @@ def cargo_run(package: str, *arguments: str) -> bool:
         *arguments,
     ]
     return subprocess.run(command, cwd=ROOT, check=False).returncode == 0
+
+
+def edits() -> bool:
+    """Whether every edit still fits the sources. It builds nothing."""
+    for patch in read_patches("mutants.toml") + read_patches("fast-signatures.toml"):
+        for edit in patch.edits:
+            edit.apply((ROOT / edit.file).read_text())
+    return True
 
 
 def model() -> bool:
@@ -117,6 +125,7 @@ def main() -> int:
         parser.error(f"no such step: {', '.join(sorted(unknown))}")
     folder = arguments.scratch.resolve() / "lanternway"
     steps: dict[str, Callable[[], bool]] = {
+        "edits": edits,
         "model": model,
         "placements": placements,
         "soak": lambda: soak(folder, arguments.seeds),

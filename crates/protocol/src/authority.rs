@@ -1,6 +1,8 @@
 //! The whole authority: what it restores, when it may vote and stamp, and the order of a tick.
 
+pub(crate) mod context;
 mod messages;
+mod seating;
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -13,16 +15,17 @@ use crate::{
     Action, Event, Input, Message, Node, Now, Start, Waiting,
     catch_up::CatchUp,
     clock::Clocks,
-    context::Context,
     fetch::Fetcher,
     message::Item,
     proofs::Proofs,
     records::{self, ENTERED, FIRST_ROUND, SIGNED, StartError},
     revocations::Revocations,
     round::{Carried, Round},
-    seating::Seating,
     uploads::{Acceptor, Holdings, Ledger, Origin},
 };
+
+use context::Context;
+use seating::Seating;
 
 /// An honest authority.
 pub struct Authority {
@@ -82,12 +85,12 @@ impl Authority {
         match document.map(|document| seating.learned().verify(document)) {
             Some(Ok(document)) => {
                 seating.learn(&mut cx, &document);
-                cx.push_document(document);
+                cx.known_mut().push_document(document);
             }
             Some(Err(error)) => cx.refuse(None, error),
             None => {}
         }
-        cx.committee = seating.learned().committee().clone();
+        cx.known_mut().committee = seating.learned().committee().clone();
         let (mut revocations, identity) = (Revocations::default(), cx.identity);
         if let Err(error) = revocations.handle(&mut cx, identity, first_key) {
             cx.refuse(None, error);
@@ -202,7 +205,7 @@ impl Authority {
         } else {
             committee.epoch()
         };
-        self.cx.committee = self
+        self.cx.known_mut().committee = self
             .cx
             .trust
             .committee_at(epoch)
@@ -281,7 +284,7 @@ impl Authority {
     /// Whether it may act in the open round at all, if only to sign.
     fn is_in_round(&self) -> bool {
         let (epoch, period) = (self.round.epoch(), self.round.period());
-        // Without a journal it may have voted in any round below its first_round.
+        // Without a journal it may have voted in any round before its first.
         self.first_round
             .is_some_and(|first_round| first_round <= period.next())
             && self.entered <= period
@@ -307,6 +310,8 @@ impl Authority {
     }
 
     fn is_current(&self) -> Result<(), Waiting> {
+        // A disk may have come back old, without uploads that we stamped, and a vote without them
+        // would break their receipts.
         if self.catch_up.is_some() {
             Err(Waiting::CatchingUp)
         } else if self.cx.newest().is_none() && !self.fallbacks_checked {
@@ -318,6 +323,8 @@ impl Authority {
 
     /// One past the highest period that it has voted in, sat out or seen published.
     fn first_unentered(&self) -> Option<Period> {
+        // A stamp promises that all our votes from this period on have the upload. So it must be past
+        // every round in which we have voted, or may have before a reboot.
         let after = self.entered.max(self.cx.newest_period()).next();
         Some(self.first_round?.max(after).max(self.round.period()))
     }
@@ -341,7 +348,7 @@ impl Authority {
         let document: Document = self.seating.learned().verify(document)?;
         let cx = &mut self.cx;
         cx.actions.push_back(Action::Publish(document.clone()));
-        cx.push_document(document.clone());
+        cx.known_mut().push_document(document.clone());
         if document.period() == self.round.period() {
             self.round.handle_published(cx, &document);
         }
@@ -414,7 +421,7 @@ impl Node for Authority {
             }
             Input::NewKey(signer) if signer.identity == cx.identity => {
                 let (identity, certificate) = (signer.identity, signer.certificate);
-                cx.add_signer(signer);
+                cx.known_mut().add_signer(signer);
                 self.handle_revocation(identity, certificate);
             }
             Input::Revocation {

@@ -126,6 +126,8 @@ impl CatchUp {
                 }
             }
         }
+        // Waiting for more than a quorum would stop publication with three down. But a peer that is
+        // about to answer may be the last holder of an upload that we stamped, so each gets a moment.
         if complete < cx.enough_peers() {
             return false;
         }

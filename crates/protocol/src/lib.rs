@@ -15,7 +15,7 @@ mod catch_up;
 mod certified;
 mod claim;
 mod clock;
-mod context;
+
 mod evidence;
 mod fetch;
 mod merge_versions;
@@ -25,7 +25,7 @@ mod proofs;
 mod records;
 mod revocations;
 mod round;
-mod seating;
+
 mod steady_clock;
 mod timing;
 mod uploads;
@@ -35,6 +35,7 @@ pub use api::{
     UploadError, Waiting,
 };
 pub use authority::Authority;
+use authority::context;
 pub use certified::{CertificateError, Certified};
 pub use claim::{Checked, Claim, Equivocation, EquivocationError, Quorum, Signed, Topic, View};
 pub use evidence::{Evidence, EvidenceError, Recomputed};

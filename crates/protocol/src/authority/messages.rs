@@ -156,7 +156,8 @@ impl Authority {
         Ok(())
     }
 
-    /// Stores a certificate and stamps it. No vote can come between the two.
+    /// Stores a certificate and stamps it. No vote can come between the two, so every vote from the
+    /// stamp's period on has the uploads.
     fn handle_hold(&mut self, from: PublicKey, certificate: &Certificate) -> Result<(), Offence> {
         if certificate.batch.header.epoch != self.cx.committee.epoch() {
             return Ok(());

@@ -371,7 +371,7 @@ impl Seating {
     /// A newcomer needs its links early. But signatures count only in committees that can't be
     /// replaced, or a newcomer that never gets its seat would be a third liar.
     fn refresh(&mut self, cx: &mut Context) {
-        cx.trust = self.extended_by(|epoch| self.confirmed.get(&epoch));
+        cx.known_mut().trust = self.extended_by(|epoch| self.confirmed.get(&epoch));
         cx.actions.push_back(Action::Peers {
             trust: self.extended_by(|epoch| self.expected(epoch)),
             epoch: self.learned.committee().epoch(),

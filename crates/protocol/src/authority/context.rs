@@ -1,6 +1,9 @@
-//! What every part of an authority shares: its keys, its documents, the time, and the way out.
+//! What every part of an authority shares: what it knows, the time, and the way out.
+//!
+//! A part that is given `&mut Context` can send, store, report and set timers. It can read the
+//! [`Knowledge`] but not change it: only the authority itself does, between the parts' turns.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, ops::Deref, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lanternway_format::{
@@ -17,12 +20,21 @@ use crate::{
 /// Documents kept in memory: the newest, and those that a peer is likely still on.
 const RECENT_DOCUMENTS: usize = 2;
 
-pub(crate) struct Context {
+/// Who this authority is, whose signatures count, and its newest documents.
+pub(crate) struct Knowledge {
     pub identity: PublicKey,
     /// Includes hand-overs that are confirmed and not yet in a document.
     pub trust: Trust,
     /// The committee in force.
     pub committee: Arc<Committee>,
+    /// In order of serial. An older key signs until a newer one's certificate begins.
+    signers: Vec<Signer>,
+    /// Newest first.
+    documents: VecDeque<Document>,
+}
+
+pub(crate) struct Context {
+    known: Knowledge,
     pub judge: Box<dyn Judge>,
     pub merge_versions: MergeVersions,
     pub timing: Timing,
@@ -31,40 +43,11 @@ pub(crate) struct Context {
     pub actions: VecDeque<Action>,
     /// This authority's messages to itself, so that it needs no special case among its peers.
     pub loopback: VecDeque<Message>,
-    /// In order of serial. An older key signs until a newer one's certificate begins.
-    signers: Vec<Signer>,
-    /// Newest first.
-    documents: VecDeque<Document>,
     seed: [u8; 32],
     nonces: u64,
 }
 
-impl Context {
-    pub fn new(
-        trust: Trust,
-        signer: Signer,
-        judge: Box<dyn Judge>,
-        seed: [u8; 32],
-        now: Now,
-    ) -> Self {
-        Self {
-            identity: signer.identity,
-            committee: trust.committee().clone(),
-            timing: Timing::new(trust.network().schedule()),
-            trust,
-            judge,
-            merge_versions: MergeVersions::default(),
-            now,
-            wakeup: now.monotonic,
-            actions: VecDeque::new(),
-            loopback: VecDeque::new(),
-            signers: vec![signer],
-            documents: VecDeque::new(),
-            seed,
-            nonces: 0,
-        }
-    }
-
+impl Knowledge {
     pub fn network(&self) -> &Network {
         self.trust.network()
     }
@@ -146,6 +129,47 @@ impl Context {
         self.documents.push_front(document);
         self.documents.truncate(RECENT_DOCUMENTS);
     }
+}
+
+impl Deref for Context {
+    type Target = Knowledge;
+
+    fn deref(&self) -> &Knowledge {
+        &self.known
+    }
+}
+
+impl Context {
+    pub fn new(
+        trust: Trust,
+        signer: Signer,
+        judge: Box<dyn Judge>,
+        seed: [u8; 32],
+        now: Now,
+    ) -> Self {
+        Self {
+            timing: Timing::new(trust.network().schedule()),
+            known: Knowledge {
+                identity: signer.identity,
+                committee: trust.committee().clone(),
+                trust,
+                signers: vec![signer],
+                documents: VecDeque::new(),
+            },
+            judge,
+            merge_versions: MergeVersions::default(),
+            now,
+            wakeup: now.monotonic,
+            actions: VecDeque::new(),
+            loopback: VecDeque::new(),
+            seed,
+            nonces: 0,
+        }
+    }
+
+    pub(super) fn known_mut(&mut self) -> &mut Knowledge {
+        &mut self.known
+    }
 
     /// A number that no peer can predict and no earlier run has used.
     pub fn nonce(&mut self) -> u64 {
@@ -200,7 +224,7 @@ impl Context {
 
     pub fn send_to(&mut self, receivers: &[PublicKey], message: Message) {
         let (lane, mut bytes) = (message.lane(), None);
-        for to in receivers.iter().filter(|to| **to != self.identity) {
+        for to in receivers.iter().filter(|to| **to != self.known.identity) {
             let bytes = bytes.get_or_insert_with(|| message.encode()).clone();
             self.actions.push_back(Action::Send {
                 to: *to,
