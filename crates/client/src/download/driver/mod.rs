@@ -7,8 +7,9 @@ mod stream;
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
-use std::sync::{Mutex, PoisonError};
-use std::task::Poll;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use lanternway_format::Period;
@@ -55,7 +56,7 @@ pub async fn run_observed(
         }
         timer.as_mut().reset(start + timeout);
         let news = poll_fn(|context| {
-            links.retain_mut(|link: &mut Link<'_>| link.work.as_mut().poll(context).is_pending());
+            links.retain_mut(|link: &mut Link<'_>| link.poll(context).is_pending());
             let news = mailbox.take();
             match news.is_empty() {
                 true => timer.as_mut().poll(context).map(|()| news),
@@ -82,6 +83,44 @@ struct Link<'a> {
     id: LinkId,
     work: Pin<Box<dyn Future<Output = ()> + Send + 'a>>,
     request: Option<oneshot::Sender<Request>>,
+    bell: Arc<Bell>,
+}
+
+impl Link<'_> {
+    fn poll(&mut self, context: &Context<'_>) -> Poll<()> {
+        self.bell.listen(context.waker());
+        if !self.bell.has_rung.swap(false, Ordering::AcqRel) {
+            return Poll::Pending;
+        }
+        self.work
+            .as_mut()
+            .poll(&mut Context::from_waker(&self.bell.clone().into()))
+    }
+}
+
+/// Wakes the download's task and notes which link did, so that a packet doesn't poll all the others.
+struct Bell {
+    has_rung: AtomicBool,
+    task: Mutex<Waker>,
+}
+
+impl Bell {
+    fn listen(&self, task: &Waker) {
+        self.task
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .clone_from(task);
+    }
+}
+
+impl Wake for Bell {
+    fn wake(self: Arc<Self>) {
+        self.has_rung.store(true, Ordering::Release);
+        self.task
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .wake_by_ref();
+    }
 }
 
 fn perform<'a>(
@@ -159,10 +198,15 @@ impl<'a> Outbox<'a> {
                 self.tell(Event::Failed(offence));
             }
         });
+        let bell = Arc::new(Bell {
+            has_rung: true.into(),
+            task: Mutex::new(Waker::noop().clone()),
+        });
         Link {
             id: self.id,
             work,
             request,
+            bell,
         }
     }
 

@@ -219,7 +219,7 @@ impl Plan {
             .missing()
             .filter(|&other| self.lanes_of(other).count() > 1);
         let may_double = doubled.count() < MAX_DOUBLED_PIECES && inflow.has_begun()
-            || !is_begun(piece)
+            || !is_begun(piece) && !inflow.has_begun()
             || inflow.is_fast()
             || session.now < self.pace.roomy_until;
         if may_double && self.has_room(inflow, session) {
