@@ -6,13 +6,17 @@ use std::time::Duration;
 
 use lanternway_format::{Period, Schedule, Timestamp};
 
-use crate::download::Report;
+use crate::download::{Report, Witnesses};
 
 const MIN_PAUSE: Duration = Duration::from_millis(50);
 const MAX_FIRST_BACKOFF: Duration = Duration::from_secs(2);
 const MAX_BACKOFF_WITHOUT_A_LIST: Duration = Duration::from_secs(60);
 /// Until a late list has reached every client there are two lists in use, so polls stay this close.
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(90);
+/// Before the top there is time for only two tries, and all the witnesses must be heard by then.
+const WITNESSES_BEFORE_THE_TOP: usize = 4;
+const WITNESSES_AT_A_TIME: usize = 2;
+const MAX_WITNESS_INTERVAL: Duration = Duration::from_secs(4);
 
 /// When to ask for `period` ahead of its start: from 20 s to 4 s before, with 60 s periods.
 ///
@@ -27,8 +31,8 @@ pub fn fetch_ahead_at(schedule: &Schedule, period: Period, fraction: f64) -> Tim
 pub struct Retries {
     /// Downloads in a row in which no server said anything of the list.
     unanswered: u32,
-    /// When the last thorough download ended, and how long it holds off the next.
-    last_check: Option<(Timestamp, Duration)>,
+    /// When the witnesses were first asked, and how many have been since.
+    check: Option<(Timestamp, usize)>,
 }
 
 /// One download to make.
@@ -36,8 +40,8 @@ pub struct Retries {
 pub struct Try {
     /// The period to ask for.
     pub wanted: Period,
-    /// See [`Job::thorough`](crate::download::Job::thorough).
-    pub thorough: bool,
+    /// Whom to ask besides the guards.
+    pub witnesses: Witnesses,
 }
 
 /// What a download that ended without the wanted list found out.
@@ -47,8 +51,6 @@ pub enum Miss {
     Unanswered,
     /// A cache said that there is none.
     Denied,
-    /// A server of the network file said so.
-    Witnessed,
     /// It brought an older list that may now be named. A cache whose clock is just short of the
     /// top gives the wanted one only to a client that holds that.
     Advanced,
@@ -60,7 +62,7 @@ impl Miss {
         match report.stale_answers() {
             0 => Self::Unanswered,
             _ if report.corroborated && report.source.is_some() => Self::Advanced,
-            _ if report.witnessed => Self::Witnessed,
+
             _ => Self::Denied,
         }
     }
@@ -69,20 +71,27 @@ impl Miss {
 impl Retries {
     /// What to ask for now.
     ///
-    /// A list that isn't due yet is likely to be missing everywhere. One that is due is looked for
-    /// thoroughly, but only once a period: an outage would otherwise swamp the fallbacks.
+    /// A list that isn't due yet is likely to be missing everywhere. About one that is due, the
+    /// witnesses are asked a few at a time, and each once a period, or an outage would swamp them.
     pub fn next_try(&self, schedule: &Schedule, newest: Option<Period>, now: Timestamp) -> Try {
         let wanted = schedule
             .period_at(now)
             .max(newest.map_or(Period(0), Period::next));
         let is_due = now >= schedule.deadline(wanted) || wanted <= schedule.period_at(now);
-        // A check that is dated in the future was made under a wrong clock.
-        let was_checked = self
-            .last_check
-            .is_some_and(|(time, lasts)| (time..time + lasts).contains(&now));
+        let skip = self.witnesses_asked(schedule, now);
+        let step = if now < schedule.valid_after(wanted) {
+            WITNESSES_BEFORE_THE_TOP
+        } else {
+            WITNESSES_AT_A_TIME
+        };
+        let count = step.min(Witnesses::ALL.count.saturating_sub(skip));
         Try {
             wanted,
-            thorough: is_due && !was_checked,
+            witnesses: if is_due && count > 0 {
+                Witnesses { skip, count }
+            } else {
+                Witnesses::NONE
+            },
         }
     }
 
@@ -96,16 +105,13 @@ impl Retries {
         has_usable: bool,
         fraction: f64,
     ) -> Timestamp {
-        if last.thorough {
-            self.last_check = Some((
-                now,
-                schedule.length
-                    / if matches!(miss, Miss::Witnessed | Miss::Advanced) {
-                        1
-                    } else {
-                        8
-                    },
-            ));
+        let asked = last.witnesses.skip + last.witnesses.count;
+        if asked > 0 && miss != Miss::Unanswered {
+            let began = self
+                .check
+                .filter(|_| last.witnesses.skip > 0)
+                .map_or(now, |(began, _)| began);
+            self.check = Some((began, asked));
         }
         if miss == Miss::Advanced {
             return now;
@@ -122,6 +128,9 @@ impl Retries {
         };
         let poll_interval = (schedule.length / 15).clamp(MIN_PAUSE, MAX_POLL_INTERVAL);
         let wait = match self.unanswered.checked_sub(1) {
+            None if (1..Witnesses::ALL.count).contains(&asked) => {
+                (poll_interval / 2).min(MAX_WITNESS_INTERVAL)
+            }
             // A poll costs one guard one short reply.
             None if has_usable => poll_interval,
             None => poll_interval.min(MAX_BACKOFF_WITHOUT_A_LIST),
@@ -137,6 +146,14 @@ impl Retries {
             }
         };
         between(now + wait / 2, now + wait, fraction)
+    }
+
+    /// A check that is dated in the future was made under a wrong clock, and doesn't count.
+    fn witnesses_asked(&self, schedule: &Schedule, now: Timestamp) -> usize {
+        let recent = self
+            .check
+            .filter(|(began, _)| (*began..*began + schedule.length).contains(&now));
+        recent.map_or(0, |(_, asked)| asked)
     }
 }
 

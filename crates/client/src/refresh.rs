@@ -10,7 +10,7 @@ use serde::Serialize;
 use crate::assembler::Assembler;
 use crate::client::Saved;
 use crate::download::machine::Download;
-use crate::download::{self, Fault, Job, Offence, Outcome, Report};
+use crate::download::{self, Fault, Job, Offence, Outcome, Report, Witnesses};
 use crate::pace::{Miss, Try};
 use crate::{Client, Directory, NoList, RefreshError, Unusable, WrongClock};
 
@@ -63,7 +63,7 @@ impl Client {
         let wanted = self.schedule().period_at(self.now());
         self.download(Try {
             wanted,
-            thorough: true,
+            witnesses: Witnesses::ALL,
         })
         .await
         .0
@@ -102,7 +102,7 @@ impl Client {
         let _ = self.save(saved).await;
         let job = Job {
             newest,
-            thorough: attempt.thorough,
+            witnesses: attempt.witnesses,
             policy: &settings.policy,
             ..Job::new(
                 &caches,

@@ -43,7 +43,7 @@ pub(crate) async fn run(assignment: &Assignment, library: &Library, effort: &mut
             base: comparer.base.as_deref().map(Held::period),
             newest: newest.as_deref().map(Held::period),
             wanted: attempt.wanted,
-            thorough: attempt.thorough,
+            witnesses: attempt.witnesses,
             policy: &policy,
             seed: rng.random(),
         };

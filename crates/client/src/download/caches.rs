@@ -144,6 +144,10 @@ impl Table {
         }))
     }
 
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+
     pub fn get(&self, endpoint: &Endpoint) -> Option<&Server> {
         Some(&self.rows[*self.by_endpoint.get(endpoint)?].0)
     }

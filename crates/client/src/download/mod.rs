@@ -38,24 +38,41 @@ pub struct Job<'a> {
     pub newest: Option<Period>,
     /// The period to reach. If it is held already, one cache is asked to confirm that.
     pub wanted: Period,
-    /// Whether to ask every guard and then the network file's servers before doing without
-    /// `wanted`. Otherwise the first "nothing newer" ends the download.
-    pub thorough: bool,
+    /// Which of the client's witnesses to ask before doing without `wanted`, by their places in its
+    /// stored order. With none, the first "nothing newer" ends the download.
+    pub witnesses: Witnesses,
     /// Patience and limits.
     pub policy: &'a Policy,
     /// Seeds the choice of caches, and the pauses.
     pub seed: u64,
 }
 
+/// A stretch of a client's order of *witnesses*: the network file's servers, which no cache chose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Witnesses {
+    /// How many to pass over.
+    pub skip: usize,
+    /// How many to ask.
+    pub count: usize,
+}
+
+impl Witnesses {
+    /// As many as a client ever asks about one list. Every guard is asked first, and a witness
+    /// that fails is replaced.
+    pub const ALL: Self = Self { skip: 0, count: 8 };
+    /// A poll of one guard.
+    pub const NONE: Self = Self { skip: 0, count: 0 };
+}
+
 impl<'a> Job<'a> {
-    /// A thorough job with the default policy and a random seed.
+    /// A job with all witnesses, the default policy and a random seed.
     pub fn new(caches: &'a Caches, held: Option<Period>, wanted: Period) -> Self {
         Self {
             caches,
             base: held,
             newest: held,
             wanted,
-            thorough: true,
+            witnesses: Witnesses::ALL,
             policy: &Policy::DIRECT,
             seed: crate::random::random(),
         }

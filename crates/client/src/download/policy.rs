@@ -33,9 +33,10 @@ impl Policy {
         patience: Duration::from_millis(330),
         silence_limit: Duration::from_secs(10),
         time_limit: Duration::from_secs(600),
-        // TCP's slow start delivers this much in two round trips.
-        range_bytes: 42 * 1024,
-        parallel_ranges: 16,
+        // Slow start delivers this much in four round trips. Shorter ranges save one, but more than
+        // three first windows at once overflow the queue of a slow link.
+        range_bytes: 168 * 1024,
+        parallel_ranges: 6,
     };
 
     /// For a proxy or an anonymity network, where opening a stream is costly and can take seconds.
@@ -44,8 +45,7 @@ impl Policy {
         spare_connections: false,
         patience: Duration::from_secs(3),
         silence_limit: Duration::from_secs(30),
-        range_bytes: 140 * 1024,
-        parallel_ranges: 4,
+
         ..Self::DIRECT
     };
 }

@@ -22,8 +22,6 @@ pub struct Report {
     /// Whether that period is no one cache's choice, and so may be named in later requests: it is
     /// the one wanted, or independent sources agree that there is none newer.
     pub corroborated: bool,
-    /// Whether a server of the network file said that it lacks the wanted period.
-    pub witnessed: bool,
     /// The cache that gave the last accepted update, or its outline.
     pub source: Option<Endpoint>,
     /// How that cache was asked; with no update, how the last that had none was.

@@ -21,13 +21,13 @@ fn net(hinted: Conduct, fallbacks: &[Conduct]) -> Net {
 }
 
 #[test]
-fn a_cold_start_takes_four_round_trips_and_no_byte_twice() {
+fn a_cold_start_takes_six_round_trips_and_no_byte_twice() {
     let run = net(Honest, &[Honest]).cold(0);
     assert_eq!(
         (run.report.outcome, run.report.wire_bytes, run.report.hedges),
         (Outcome::Current, BYTES, 0)
     );
-    assert!(run.took < ROUND_TRIP * 9 / 2, "{:?}", run.took);
+    assert!(run.took < ROUND_TRIP * 13 / 2, "{:?}", run.took);
     assert_eq!(
         run.requests
             .iter()
@@ -68,18 +68,18 @@ fn a_failed_or_false_range_alone_is_fetched_again_and_no_honest_cache_is_blamed(
         Frozen(99),
     ] {
         let mut net = net(Honest, &[Honest]);
-        net.conducts[3] = conduct;
+        net.conducts[7] = conduct;
         let run = net.cold(0);
         assert_eq!(run.report.outcome, Outcome::Current, "{conduct:?}");
         assert!(
-            run.report.wire_bytes < BYTES + 100_000,
+            run.report.wire_bytes < BYTES + 175_000,
             "{conduct:?}: {}",
             run.report.wire_bytes
         );
-        assert!(run.took < 2 * SECOND, "{conduct:?} took {:?}", run.took);
+        assert!(run.took < 3 * SECOND, "{conduct:?} took {:?}", run.took);
         let faults = &run.report.faults;
         assert!(
-            faults.iter().all(|fault| fault.cache == address(3).into()),
+            faults.iter().all(|fault| fault.cache == address(7).into()),
             "{faults:?}"
         );
         assert_eq!(
@@ -106,7 +106,7 @@ fn the_shortest_queues_are_joined_and_no_byte_is_wasted() {
             (Outcome::Current, BYTES)
         );
         assert!(
-            run.took < SECOND + ROUND_TRIP * if datagrams { 5 } else { 9 },
+            run.took < SECOND + ROUND_TRIP * if datagrams { 7 } else { 11 },
             "{:?}",
             run.took
         );
@@ -159,7 +159,7 @@ fn a_frozen_fallback_does_not_hold_a_cold_client_back() {
         (run.report.held, run.report.wire_bytes),
         (Some(Period(100)), BYTES)
     );
-    assert!(run.took <= 8 * ROUND_TRIP, "{:?}", run.took);
+    assert!(run.took <= 10 * ROUND_TRIP, "{:?}", run.took);
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lanternway_client::download::machine::Request;
-use lanternway_client::download::{Outcome, Policy, Way};
+use lanternway_client::download::{Outcome, Policy, Way, Witnesses};
 use lanternway_net::Endpoint;
 
 use crate::mock::{ROUND_TRIP, address};
@@ -164,7 +164,7 @@ fn whatever_all_listed_caches_do_an_honest_fallback_is_reached_within_seconds() 
 #[test]
 fn a_cache_that_offers_a_list_before_there_is_one_does_not_hide_the_true_one() {
     let mut net = Net::of(&[Dripping, Frozen(99)]);
-    (net.thorough, net.change) = (false, Some((10 * SECOND, 1, Honest)));
+    (net.witnesses, net.change) = (Witnesses::NONE, Some((10 * SECOND, 1, Honest)));
     let run = net.warm(0);
     assert!(
         run.report.outcome == Outcome::Current && run.took < 15 * SECOND,

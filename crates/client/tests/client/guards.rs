@@ -2,11 +2,12 @@
 
 use std::collections::HashSet;
 
-use lanternway_client::download::machine::WITNESSES;
-use lanternway_client::download::{Guards, Outcome};
+use lanternway_client::download::{Guards, Outcome, Witnesses};
 
 use crate::sim::Conduct::{self, *};
 use crate::sim::{Net, WANTED};
+
+const WITNESSES: usize = Witnesses::ALL.count;
 
 /// 400 caches, of which the last 40 are fallbacks.
 fn network(listed: Conduct, fallbacks: Conduct) -> Net {
@@ -45,9 +46,26 @@ fn an_outage_shows_it_to_its_guards_and_eight_fallbacks_however_long_it_lasts() 
 }
 
 #[test]
+fn a_running_client_asks_its_witnesses_two_at_a_time_and_no_authority() {
+    let mut net = network(Frozen(99), Frozen(99));
+    net.listed.truncate(360);
+    let mut asked = Vec::new();
+    for (skip, requests) in [(0, 4), (2, 3), (4, 3), (6, 3)] {
+        net.witnesses = Witnesses { skip, count: 2 };
+        let run = net.warm(skip as u64);
+        assert_eq!(
+            (run.report.requests, run.seen_by.len()),
+            (requests, requests as usize)
+        );
+        asked.extend(run.seen_by.into_iter().filter(|cache| *cache >= 360));
+    }
+    assert_eq!(HashSet::<_>::from_iter(asked).len(), WITNESSES);
+}
+
+#[test]
 fn a_poll_asks_one_guard_and_the_next_poll_another() {
     let mut net = network(Frozen(99), Frozen(99));
-    net.thorough = false;
+    net.witnesses = Witnesses::NONE;
     let polled: Vec<_> = (0..6)
         .map(|seed| Vec::from_iter(net.warm(seed).seen_by))
         .collect();

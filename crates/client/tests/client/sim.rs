@@ -10,7 +10,7 @@ use lanternway_client::download::machine::{
     Action, Answer, Download, Event, Head, LinkId, Request,
 };
 use lanternway_client::download::{
-    Caches, Guards, Job, Offence, Policy, Receiver, Rejection, Report, Server,
+    Caches, Guards, Job, Offence, Policy, Receiver, Rejection, Report, Server, Witnesses,
 };
 use lanternway_format::testing::TestNetwork;
 use lanternway_format::{Period, PublicKey, Timestamp};
@@ -68,7 +68,7 @@ pub struct Net {
     pub hints: HashMap<usize, Vec<usize>>,
     pub keyed: bool,
     pub policy: Policy,
-    pub thorough: bool,
+    pub witnesses: Witnesses,
     /// The client's own link, in bytes a second.
     pub downlink: u32,
     pub guards: Guards,
@@ -108,7 +108,7 @@ impl Net {
             hints: HashMap::new(),
             keyed: true,
             policy: Policy::DIRECT,
-            thorough: true,
+            witnesses: Witnesses::ALL,
             downlink: u32::MAX,
             guards: Guards::default(),
             change: None,
@@ -147,7 +147,7 @@ impl Net {
         let job = Job {
             seed,
             policy: &self.policy,
-            thorough: self.thorough,
+            witnesses: self.witnesses,
             ..job
         };
         let mut download = Download::new(job, &mut guards);

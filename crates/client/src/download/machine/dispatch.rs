@@ -16,10 +16,8 @@ use crate::download::Offence;
 use crate::download::guards::Datagrams;
 
 const MAX_LANES_PER_PIECE: usize = 3;
-/// How many pieces may be asked for twice at one time, on a link that may be slow.
-const MAX_DOUBLED_PIECES: usize = 3;
-/// How many connections are opened to each holder before its queue is known.
-const SPARES_PER_HOLDER: usize = 3;
+/// A second request that takes the link no longer than this is made as soon as there is room.
+const CHEAP: Duration = Duration::from_millis(700);
 /// After the first holder answers, the others have this long before the ranges are shared out.
 const SURVEY_GRACE: Duration = Duration::from_millis(25);
 /// What one more range is taken to add to a holder's queue. It spreads ranges over equal holders.
@@ -30,15 +28,19 @@ const GUIDE_HANDICAP: Duration = Duration::from_millis(500);
 const MOVE_MARGIN: Duration = Duration::from_millis(200);
 const MAX_MOVES: u32 = 2;
 /// An update that will take longer than this at its present rate is slow.
-const SLOW: Duration = Duration::from_secs(3);
+const SLOW: Duration = Duration::from_secs(6);
 /// The first and the longest time between two trials of whether a steady flow is all the link takes.
 const TRIAL_INTERVALS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(2)];
+
+/// A rate is never reckoned over less than this.
+const MIN_MEASURED_TIME: Duration = Duration::from_millis(100);
 
 /// The timing of one run of a plan.
 #[derive(Default)]
 pub(super) struct Pace {
     pub started: Duration,
     bytes_at_start: u64,
+    pub flowing_since: Option<Duration>,
     /// Until then no piece is asked for, while holders tell their queues and connections open.
     survey_until: Duration,
     /// Until then the link is known to have room.
@@ -70,13 +72,13 @@ impl Plan {
             next_trial: now + TRIAL_INTERVALS[0],
             ..Pace::default()
         };
-        let hinted = self.holders.iter().filter(|holder| !holder.vouches);
-        let hinted = hinted.count();
-        if !surveys || hinted == 0 || !session.job.policy.spare_connections {
+        if !surveys
+            || self.holders.iter().all(|holder| holder.vouches)
+            || !session.job.policy.spare_connections
+        {
             return;
         }
         self.pace.survey_until = now + session.patience();
-        let spares = SPARES_PER_HOLDER.min((2 * self.missing().count()).div_ceil(hinted));
         for holder in &self.holders {
             let source = holder.source;
             if session.datagrams != Datagrams::Dropped {
@@ -85,7 +87,9 @@ impl Plan {
                     .links
                     .send(source, now, |id| Action::Probe { id, server });
             }
-            (0..if holder.vouches { 0 } else { spares }).for_each(|_| session.prepare(source));
+            if !holder.vouches {
+                session.prepare(source);
+            }
         }
     }
 
@@ -152,7 +156,9 @@ impl Plan {
         let gained = self
             .progress_bytes()
             .saturating_sub(self.pace.bytes_at_start);
-        (now - self.pace.started).mul_f64(self.remaining_bytes() as f64 / gained.max(1) as f64)
+        (now - self.pace.flowing_since.unwrap_or(self.pace.started))
+            .max(MIN_MEASURED_TIME)
+            .mul_f64(self.remaining_bytes() as f64 / gained.max(1) as f64)
     }
 
     pub fn is_slow(&self, now: Duration) -> bool {
@@ -214,15 +220,7 @@ impl Plan {
 
     /// A holder for a piece whose requests are all late.
     fn hedge(&mut self, piece: usize, inflow: &Inflow, session: &mut Session) -> Option<usize> {
-        let is_begun = |piece| self.lanes_of(piece).any(|lane| lane.promised.is_some());
-        let doubled = self
-            .missing()
-            .filter(|&other| self.lanes_of(other).count() > 1);
-        let may_double = doubled.count() < MAX_DOUBLED_PIECES && inflow.has_begun()
-            || !is_begun(piece) && !inflow.has_begun()
-            || inflow.is_fast()
-            || session.now < self.pace.roomy_until;
-        if may_double && self.has_room(inflow, session) {
+        if session.now < self.pace.roomy_until || self.is_worth_doubling(piece, inflow, session) {
             return self.needed_holder(piece, session);
         }
         // A steady flow is the client's own link, or caches that trickle in step. Only a source
@@ -235,6 +233,32 @@ impl Plan {
         self.pace.trials += 1;
         self.pace.next_trial = session.now + session.pause(TRIAL_INTERVALS, self.pace.trials - 1);
         Some(holder)
+    }
+
+    /// A second request starts from the first byte, and competes with all the others for the link.
+    fn is_worth_doubling(&self, piece: usize, inflow: &Inflow, session: &mut Session) -> bool {
+        let range = self.pieces[piece].range.as_ref();
+        let piece_bytes = range
+            .map(|range| range.end - range.start)
+            .or(self.length)
+            .unwrap_or(0);
+        let Some(cost) = inflow.time_for(piece_bytes) else {
+            // Nothing is known of the link yet, but a head is too short to be held up by it.
+            return self.lanes_of(piece).all(|lane| lane.promised.is_none());
+        };
+        if cost <= CHEAP {
+            return self.has_room(inflow, session);
+        }
+        // On a slow link, connections stall after a loss and then recover by themselves.
+        let doubled = self
+            .missing()
+            .filter(|&other| self.lanes_of(other).count() > 1)
+            .count() as u32;
+        let mut hopeless_from = self
+            .lanes_of(piece)
+            .map(|lane| lane.hopeless_from(cost * (2 + doubled)));
+        hopeless_from.all(|time| session.is_past(time))
+            && session.is_past(inflow.roomy_from() + cost / 2)
     }
 
     /// A holder that would start on a queued piece much sooner.

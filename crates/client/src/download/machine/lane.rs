@@ -89,6 +89,14 @@ impl Lane {
         self.promised.filter(|_| !self.late && !self.is_flowing())
     }
 
+    /// From when, if no more comes, the rest would take longer than `limit` at the rate so far.
+    pub fn hopeless_from(&self, limit: Duration) -> Duration {
+        let received = self.body.received_bytes as f64;
+        let left = (self.body.length.unwrap_or(u64::MAX) as f64 - received).max(1.0);
+        let start = self.promised.unwrap_or(self.started);
+        start + limit.mul_f64((received / left).clamp(0.5, 100.0))
+    }
+
     pub fn is_flowing(&self) -> bool {
         self.body.received_bytes > 0
     }

@@ -23,7 +23,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 pub use self::message::{Action, Answer, Event, Head, LinkId, Request};
 use self::race::Race;
-pub use self::roster::{MAX_SEEN_BY, WITNESSES};
+pub use self::roster::MAX_SEEN_BY;
 use self::roster::{SourceId, Standing};
 use self::search::{Finding, Search};
 use self::session::{Delivery, Session};
@@ -196,7 +196,7 @@ impl<'a> Download<'a> {
             ..
         } = self.session;
         report.outcome = self.outcome.unwrap_or(Outcome::TimedOut);
-        report.witnessed = roster
+        let is_witnessed = roster
             .independent()
             .any(|source| source.is_witness() && source.is_absent());
         let agreeing = roster
@@ -204,7 +204,7 @@ impl<'a> Download<'a> {
             .filter(|source| source.standing == Standing::Absent(report.held));
         report.corroborated = report.held >= Some(job.wanted)
             || job.caches.is_one_server()
-            || job.thorough && report.witnessed && agreeing.count() >= 2;
+            || is_witnessed && agreeing.count() >= 2;
         report
     }
 

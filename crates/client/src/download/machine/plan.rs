@@ -358,6 +358,7 @@ impl Plan {
     ) -> Result<(), Offence> {
         let lane = &mut self.lanes[index];
         let starts = !lane.is_flowing();
+        self.pace.flowing_since.get_or_insert(session.now);
         lane.handle_bytes(bytes, wire_bytes, session)?;
         let Lane {
             id, piece, late, ..

@@ -238,10 +238,12 @@ impl Race {
         if session.is_stale(plan.period) || !session.is_past(due) {
             return false;
         }
-        let is_worth_showing =
-            session.roster.seen_by() < MAX_SEEN_BY || plan.time_left(session.now) > VERY_SLOW;
+        let is_worth_showing = match session.roster.seen_by() < MAX_SEEN_BY {
+            true => plan.outline.is_none() || plan.is_slow(session.now),
+            false => plan.time_left(session.now) > VERY_SLOW,
+        };
         self.last_opinion = session.now;
-        self.opinions += u32::from(!has_guard);
+        self.opinions += u32::from(!has_guard && (is_worth_showing || plan.pace.is_starved));
         session.is_past(session.now + first.min(session.patience()));
         is_worth_showing || plan.pace.is_starved
     }

@@ -14,12 +14,14 @@ use lanternway_net::seal::Hint;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use crate::download::{Caches, Guards, Job, Server};
+use crate::download::{Caches, Guards, Job, Server, Witnesses};
 
 /// No hint is followed once this many servers have seen the client.
 pub const MAX_SEEN_BY: usize = 12;
-/// How many witnesses must lack a period before the client does without it.
-pub const WITNESSES: usize = 8;
+/// A network with this many fallbacks has witnesses enough, and an outage spares its authorities.
+const FALLBACKS_ENOUGH: usize = 3;
+/// With only some witnesses to ask, this many guards are heard first, in case one merely lags.
+const GUARDS_BEFORE_WITNESSES: usize = 2;
 /// Of this many authorities one is honest, so no more need say it.
 const AUTHORITY_WITNESSES: usize = 3;
 /// How many hinted caches are asked for an outline, in place of a server that is busy or stale.
@@ -28,6 +30,7 @@ const MAX_HINTS_ASKED: usize = 3;
 const WITNESSES_BEFORE_RETRIES: usize = 3;
 /// How often a download asks busy servers again.
 const MAX_RETRIES: u32 = 12;
+const RETRIES_IN_AN_OUTAGE: u32 = 2;
 /// Caches keep deltas from this far back. A client that is further behind starts as a cold one does.
 const MAX_WARM_PERIODS: u64 = 168;
 
@@ -72,7 +75,7 @@ pub(super) struct Roster<'a> {
     unseen_guards: Vec<Endpoint>,
     hints: Vec<(Hint, SourceId)>,
     follows_hints: bool,
-    thorough: bool,
+    witnesses: Witnesses,
     last_was_hint_or_retry: bool,
     retries: u32,
 }
@@ -93,7 +96,7 @@ impl<'a> Roster<'a> {
             follows_hints: job
                 .base
                 .is_none_or(|base| job.wanted.0.saturating_sub(base.0) > MAX_WARM_PERIODS),
-            thorough: job.thorough,
+            witnesses: job.witnesses,
             last_was_hint_or_retry: false,
             retries: 0,
         }
@@ -101,7 +104,22 @@ impl<'a> Roster<'a> {
 
     /// The next source to ask for the update, unless enough have said that there is none.
     pub fn next(&mut self, now: Duration) -> Option<SourceId> {
-        if !self.thorough && self.independent().any(Source::is_absent) {
+        let guards_needed = match self.witnesses {
+            Witnesses::ALL => Guards::ACTIVE,
+            Witnesses {
+                skip: 0,
+                count: 1..,
+            } => GUARDS_BEFORE_WITNESSES,
+            _ => 1,
+        };
+        let absent = self
+            .independent()
+            .filter(|source| source.is_absent())
+            .count();
+        if absent >= guards_needed {
+            self.unseen_guards.clear();
+        }
+        if absent > 0 && self.witnesses.count == 0 {
             return None;
         }
         let id = self.next_guard().or_else(|| self.next_other())?;
@@ -113,8 +131,10 @@ impl<'a> Roster<'a> {
     /// Those that had nothing are asked again, or a cache that offered a list before there was one
     /// could keep the client reading while the true one came out.
     pub fn next_opinion(&mut self, now: Duration) -> Option<SourceId> {
-        let id = (self.next_guard().or_else(|| self.next_witness()))
-            .or_else(|| self.least_recent(|source| source.is_absent() || source.is_busy()))?;
+        let id = (self
+            .next_guard()
+            .or_else(|| self.next_witness(Witnesses::ALL)))
+        .or_else(|| self.least_recent(|source| source.is_absent() || source.is_busy()))?;
         Some(self.mark_asked(id, now))
     }
 
@@ -189,43 +209,58 @@ impl<'a> Roster<'a> {
                 return id;
             }
         }
-        (self.next_witness().or_else(|| self.next_hinted())).or_else(|| self.next_retry())
+        (self
+            .next_witness(self.witnesses)
+            .or_else(|| self.next_hinted()))
+        .or_else(|| self.next_retry())
     }
 
-    fn next_witness(&mut self) -> Option<SourceId> {
+    fn next_witness(&mut self, witnesses: Witnesses) -> Option<SourceId> {
         // An outage mustn't send every client to every fallback. Only once someone has said that
         // there is no list can this be one, and then refusals and open questions count too.
         let in_outage = self.independent().any(Source::is_absent);
-        let counts = |source: &&Source| {
-            source.is_witness()
-                && in_outage
-                && !matches!(source.standing, Standing::Failed | Standing::Unasked)
+        let counts = |source: &&Source| match source.standing {
+            Standing::Unasked => false,
+            Standing::Failed => witnesses != Witnesses::ALL,
+            _ => true,
         };
-        let counted = || self.sources.iter().filter(counts);
-        if counted().count() >= WITNESSES {
+        let counted = || {
+            self.sources
+                .iter()
+                .filter(|source| {
+                    source.is_witness() && (!source.is_guard || witnesses == Witnesses::ALL)
+                })
+                .filter(counts)
+        };
+        if in_outage && counted().count() >= witnesses.count {
             return None;
         }
-        let spares_authorities = counted()
-            .filter(|source| source.role == Role::Authority)
-            .count()
-            >= AUTHORITY_WITNESSES
-            || self
-                .sources
-                .iter()
-                .any(|source| source.role == Role::Fallback && source.is_busy());
+        let spares_authorities = self
+            .sources
+            .iter()
+            .any(|source| source.role == Role::Fallback && source.is_busy())
+            || in_outage && self.caches.fallbacks.len() >= FALLBACKS_ENOUGH
+            || in_outage
+                && counted()
+                    .filter(|source| source.role == Role::Authority)
+                    .count()
+                    >= AUTHORITY_WITNESSES;
         let tables = [&self.caches.fallbacks, &self.caches.authorities];
-        let is_unasked = |server: &Endpoint| {
-            let mut sources = self.sources.iter();
-            sources.all(|source| {
-                source.server.endpoint != *server || source.standing == Standing::Unasked
-            })
-        };
-        let mut tables = tables
-            .into_iter()
-            .take(if spares_authorities { 1 } else { 2 });
-        let witness =
-            tables.find_map(|table| self.guards.witness(table, &mut self.rng, is_unasked))?;
-        Some(self.add_known(&witness, false))
+        let tables = &tables[..if spares_authorities { 1 } else { 2 }];
+        let mut passed = Vec::new();
+        loop {
+            let is_new = |server: &Endpoint| !passed.contains(server);
+            let witness = tables
+                .iter()
+                .find_map(|table| self.guards.witness(table, &mut self.rng, is_new))?;
+            let was_asked = self.find(|source| {
+                source.server.endpoint == witness && source.standing != Standing::Unasked
+            });
+            if was_asked.is_none() && (!in_outage || passed.len() >= witnesses.skip) {
+                return Some(self.add_known(&witness, false));
+            }
+            passed.push(witness);
+        }
     }
 
     fn next_hinted(&mut self) -> Option<SourceId> {
@@ -234,6 +269,10 @@ impl<'a> Roster<'a> {
         };
         while self.sources.iter().filter(asked).count() < MAX_HINTS_ASKED {
             let (hint, from) = self.hints.pop()?;
+            // A fallback is asked in its own turn, when its word counts.
+            if self.caches.fallbacks.get(&hint.address.into()).is_some() {
+                continue;
+            }
             let hinted = self.follow_hint(from, &hint);
             if hinted.is_some_and(|id| self[id].standing == Standing::Unasked) {
                 return hinted;
@@ -248,7 +287,11 @@ impl<'a> Roster<'a> {
             .sources
             .iter()
             .any(|source| source.is_witness() && source.is_absent());
-        let most = if is_witnessed { 2 } else { MAX_RETRIES };
+        let most = match is_witnessed {
+            true if self.witnesses == Witnesses::ALL => RETRIES_IN_AN_OUTAGE,
+            true => 0,
+            false => MAX_RETRIES,
+        };
         let id = self
             .least_recent(Source::is_busy)
             .filter(|_| self.retries < most)?;

@@ -16,7 +16,7 @@ use super::race::{Offer, Shape};
 use super::roster::{SourceId, Standing};
 use super::session::{Delivery, Session};
 use crate::download::guards::Datagrams;
-use crate::download::{Offence, Way};
+use crate::download::{Offence, Way, Witnesses};
 
 /// A body up to this long comes with its head, so nothing is saved by leaving it unread.
 const SHORT_BYTES: u64 = 16 * 1024;
@@ -92,7 +92,14 @@ impl Search {
             } else if stage == Stage::OnTime && session.is_past(due) {
                 self.visits[index].stage = Stage::Late;
                 self.silences += 1;
-                if way == Way::Datagram {
+                // In an outage the witnesses are swamped, and a stream would cost them far more.
+                let is_swamped = session.links.datagram_answered
+                    && session.job.witnesses != Witnesses::ALL
+                    && session
+                        .roster
+                        .independent()
+                        .any(|source| source.is_absent());
+                if way == Way::Datagram && !is_swamped {
                     self.fall_back_on_stream(source, Stage::Late, session);
                 }
             }
