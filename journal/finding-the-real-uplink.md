@@ -1,0 +1,33 @@
+# Finding the real uplink
+
+## The problem
+
+A cache that states more than its link carries builds its queue in the network. On a link with a quarter of the stated rate and a
+buffer of 100 ms (`bench/one_cache.py uplink`), a delta beside 64 downloads waited about 200 ms, against 1 ms when paced rightly.
+
+## Where the signal comes from
+
+| Option | Verdict |
+|---|---|
+| Timing probes to other caches | Precise, and blind to slow clients. But it sees only a bottleneck that traffic to servers shares, which the lab's links don't model. Not built |
+| Counting questions that are sent again | Nearly free, but anyone can fake it, and it misses streams. Not built |
+| Loss or delay on downloads, by vote | A crowd of slow clients looks the same, and each cut leaves them as troubled. Not built |
+| The shortest handshake of a round, and loss on downloads that have added no delay themselves | Built (7be4e72). Both come before a client's own link is full |
+
+The kernel is asked by netlink about single connections. That needs no unsafe code, and works after the close.
+
+## What was wrong
+
+| Version | Fault, and how it showed |
+|---|---|
+| Sampling a download once it flowed | Its handshake was as old as its wait in the queue, 2 s. The pace overshot to 136% of the link. Handshakes are now sampled when the head goes |
+| A fixed margin of 25 ms (7be4e72) | With clients 30 to 250 ms away, the nearest of 16 is that much further than usual in one round in seven. On 40 separate machines, sound caches fell to 8% of their capacity in four periods |
+| A margin that grows with the clients' spread, and gentler cuts (70abcd2) | On the slow link it used up its five cuts before any had bound, undid them, and gave up, in three runs of three. On separate machines it still cut 35 of 40 sound caches, and cold p99 went from 2.5 to 7.6 s in three periods |
+
+I had tested only on a link that really was slow, and on a model whose clients never changed. The cause on sound links was the end of
+each herd: only distant clients are still connecting, which looks like a queue, and the next herd's near ones seemed to prove the cut right.
+A herd of one period can't show that.
+
+A wrong cut costs far more than a missed one, so the rules now lean that way (009c6b5). An ebbing load isn't judged. A rate carried
+cleanly for five rounds is a floor. A cut is kept only if the signs go while the pace still binds. Each quiet spell raises the pace by a fifth.
+The price is that a cache that really is slow starts each herd too fast, and finds its rate again.
