@@ -28,7 +28,13 @@ Sending each range to one authority would have ordered them, but makes that auth
 has under way only a ninth of what a range has left, or one upload, and stops a quarter short of the burst, which its peers
 don't. `scenarios/admission/honest-operators.toml`, one run each:
 
-With no delay between authorities, all 300 were listed in 19 periods with those two rules and also without them.
+| Round trips between authorities | With those two rules | With both taken out (a local edit) |
+|---|---|---|
+| None | All 300 listed by period 19 | The same |
+| 40 to 280 ms | All 300 by period 19 | None until period 14, and 192 by period 24 |
+
+The first row nearly had me remove them: on loopback a batch reaches the peers before their own uploads do. The scenario now has
+the round trips.
 
 ## The allowance
 
