@@ -174,6 +174,40 @@ fn a_revoked_key_stops_counting_once_a_document_says_so() {
 }
 
 #[test]
+fn a_document_that_passes_over_a_revocation_counts_the_key_until_that_is_final() {
+    let test = network();
+    let child = |period: u64, parent: &Body| Body {
+        height: parent.height + 1,
+        parent: Some(test.sign_by(parent.clone(), 0..0).id()),
+        keys: parent.keys.clone(),
+        ..body(&test, period)
+    };
+    let root = body(&test, 1);
+    let mut revoking = child(2, &root);
+    (
+        revoking.keys[0].revoked_below,
+        revoking.keys[0].revoked_since,
+    ) = (2, revoking.height);
+    let rival = test.sign_by(child(4, &root), 0..6);
+    let mut trust = test.trust();
+    trust.learn(&trust.verify(test.sign_by(revoking.clone(), 1..7)).unwrap());
+    assert!(trust.verify(rival.clone()).is_ok());
+    trust.learn(
+        &trust
+            .verify(test.sign_by(child(3, &revoking), 1..7))
+            .unwrap(),
+    );
+    assert_eq!(
+        trust.verify(rival),
+        Err(VerifyError::TooFewSignatures {
+            got: 5,
+            quorum: 6,
+            revoked: 1
+        })
+    );
+}
+
+#[test]
 fn a_hand_over_needs_a_quorum_and_retires_the_old_committee() {
     let old = network();
     let mut new = old.clone();

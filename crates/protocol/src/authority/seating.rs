@@ -313,8 +313,9 @@ impl Seating {
     /// The hand-over that our vote in this round asks the document to name.
     pub fn to_name(&self, cx: &Context, period: Period) -> Option<Handover> {
         let handover = self.expected(cx.committee.epoch().next())?;
-        let is_checked = handover.epoch == self.next_epoch();
-        (is_checked && self.named.is_none() && handover.may_be_named_in(period))
+        let is_due = self.named.is_none() && handover.may_be_named_in(period);
+        // Peers would refuse our whole vote for one that doesn't follow from this committee.
+        (is_due && cx.committee.after(handover, cx.network().id()).is_ok())
             .then(|| handover.clone())
     }
 

@@ -1,0 +1,98 @@
+//! Revocations and the next hand-over.
+
+mod world;
+
+use lanternway_format::{
+    Body, Epoch, Handover, Height, KeyCertificate, Period, Revocation, Revoked, Seat,
+    UnverifiedDocument, testing,
+};
+use lanternway_merge::Vote;
+use world::World;
+
+impl World {
+    /// Merges six empty votes, of which the first `count` are edited, and builds on the result.
+    fn step(&mut self, count: usize, edit: impl Fn(&mut Vote)) -> Body {
+        let vote = |seat: usize| Vote::new(self.test.signers[seat].certificate);
+        let mut votes: Vec<_> = (0..6).map(vote).collect();
+        votes.iter_mut().take(count).for_each(edit);
+        let body = self.merge(&votes, &[]);
+        self.parent = UnverifiedDocument::new(body.clone(), Vec::new());
+        body
+    }
+
+    /// The last authority, which never votes here, revokes its keys below a serial.
+    fn revoke(&mut self, serial: u32) -> Body {
+        let key = self.key(serial);
+        self.step(1, |vote| vote.revocations = vec![(Seat(8), key)])
+    }
+
+    fn key(&self, serial: u32) -> KeyCertificate {
+        testing::signer(&self.test.identities[8], serial, serial).certificate
+    }
+
+    fn counts_for_batch(&self, serial: u32, height: u64) -> bool {
+        let mut trust = self.test.trust();
+        let body = Body::clone(self.parent.unverified_body());
+        trust.learn(&trust.verify(self.test.sign_by(body, 0..6)).unwrap());
+        let identity = self.test.identities[8].public();
+        !trust.is_revoked(
+            &identity,
+            &self.key(serial),
+            Revoked::BeforeBatch(Height(height)),
+        )
+    }
+}
+
+#[test]
+fn a_revoked_key_counts_for_batches_up_to_three_documents_past_its_revocation() {
+    let mut world = World::new([]);
+    let height = world.revoke(2).height;
+    assert!(world.counts_for_batch(1, height + 3));
+    assert!(!world.counts_for_batch(1, height + 4));
+    assert!(world.counts_for_batch(2, height + 4));
+}
+
+#[test]
+fn a_later_revocation_revives_no_key_while_its_batches_can_be_merged() {
+    let mut world = World::new([]);
+    let first = world.revoke(2).height;
+    world.step(0, |_| {});
+    let second = world.revoke(3).height;
+    let earlier = Revocation {
+        seat: Seat(8),
+        below: 2,
+        since: first,
+    };
+    for _ in 0..15 {
+        assert_eq!(world.step(0, |_| {}).earlier_revocations, [earlier]);
+        assert!(!world.counts_for_batch(1, first + 4));
+        assert!(world.counts_for_batch(2, second + 3));
+    }
+    let body = world.step(0, |_| {});
+    assert!(lanternway_merge::is_expired(second + 3, body.height));
+    assert_eq!(body.earlier_revocations, []);
+}
+
+#[test]
+fn a_majority_names_the_next_hand_over_and_nothing_renames_it() {
+    let mut world = World::new([]);
+    let [first, second] = [0, 1].map(|seat| Handover {
+        epoch: Epoch(1),
+        from: Period(5),
+        seat: Seat(seat),
+        member: testing::member(9, &testing::key("newcomer", 0)),
+        approvals: Vec::new(),
+    });
+    let mut name = |count, handover: &Handover| {
+        let body = world.step(count, |vote| vote.next_handover = Some(handover.clone()));
+        body.next_handover.map(|next| next.handover)
+    };
+    assert_eq!(name(3, &first), None);
+    assert_eq!(name(4, &first), Some(first.clone()));
+    assert_eq!(name(6, &second), Some(first.clone()));
+    let started = world.step(6, |vote| vote.handover = Some(first.clone()));
+    assert_eq!(
+        (started.next_handover, started.handovers),
+        (None, vec![first])
+    );
+}

@@ -1,0 +1,56 @@
+# A revocation must not divide the honest authorities
+
+## The problem
+
+In 0.1 a key counted for a batch unless a document *below the batch's height* had revoked it. A liar dated a batch three
+documents ahead, put its own acceptance in the certificate, gave that to four authorities just after they voted, and revoked
+its key in that round. The four had stamped it and had to name it; the others refused it; and it expired only by documents,
+of which there were no more.
+
+The simulator had missed it because its liars had no identity keys. Given them (`revoked-acceptance`), it failed `OnTime` in
+4 of 4 seeds, by period 4. On real processes `scenarios/revoked-acceptance.toml` missed 7 of 9 periods; with the fix (`4c7acb7`,
+`3f2d479`) it missed none.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Drop a certificate from one's holdings when a revocation voids it | Publication goes on, but four honest stamps and two liars' are a receipt, which is then broken. Kept only as a net under the rule, for rival chains |
+| Refuse batches dated ahead | Honest authorities are a document apart at every publication, so some lead is needed, and any lead is enough for the attack |
+| Judge by when the certificate was first seen | Two authorities see it at different times. That is the bug |
+| **A revoked key counts for batches up to its revocation's height plus 3, and nobody holds or stamps one more than 3 ahead** | Chosen |
+
+The `key` line has room for one revocation, and a second overwrote the first's height, which revived the first key. Delaying
+the second until the first's batches had expired would have left a thief 15 documents. So earlier ones get `revoked` lines,
+which go once every batch that they matter to has expired.
+
+## The same kind, elsewhere
+
+| Where | What went wrong | How it was found |
+|---|---|---|
+| Catching up | A restarted authority refused the certificate too, and so never finished catching up | The simulator, `keys` family, before the fix |
+| Holding | A certificate far ahead pushes out older ones for the same relay, and may then be voided itself | Reading |
+| Prepare, commit and view certificates | They were checked against the receiver's newest document. An honest authority that was one document behind could lock on a quorum that all others refused | Reading |
+| A document that passes over the one with the revocation | Its signers counted the key; whoever had seen the other refused it for good | Reading |
+| Releases | One signature by a revoked key made the receiver drop the rest of the message | Reading |
+
+For the middle two the cure is to be strict in what one gathers and lenient in what one is shown: a gathered quorum is held only
+against revocations that no later document can pass over. The price is that a thief counts as a liar for one more document.
+
+My first guess was that a fork is at most one document deep, as a child needs four honest votes on its parent. That is wrong:
+two chains can take turns for as long as liars hide each from half of the authorities. A document is safe only once the *very
+next* period has a child of it. The model shows the difference (`ConfirmAfterGap`).
+
+## A thief's vote
+
+A revocation travelled only in its owner's vote, and each authority keeps one vote a seat. Refusing a vote on an impossible
+parent closes the hole that was reported, but a thief can as well announce a vote on the true parent first. So revocations are
+passed on by themselves, and every vote carries them. With `stolen-key`, each of 10 documents now records both thefts. A thief
+could also keep redialling and so displace the owner's link; a link now refuses a key that an earlier credential revoked.
+
+## Serials
+
+A serial from a clock that was a year ahead outranks a later revocation made into an empty folder. No rule that needs no
+memory can order the two. So the commands use all the memory there is (the folder, a record beside the identity key, and a
+document if given), and the authority, which sees both keys, raises an alert when a revocation has missed. Refusing to revoke
+without a document was rejected: it would fail the operator who has just lost the server and has no clock problem at all.
