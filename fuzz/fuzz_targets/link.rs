@@ -60,7 +60,7 @@ static RIG: LazyLock<Rig> = LazyLock::new(|| {
             .map(|member| (member.name.clone(), silent.into()))
             .collect(),
     );
-    links.set_members(OPEN.trust(), 0);
+    links.set_members(OPEN.trust(), lanternway_format::Epoch(0));
     let roster = watch::channel(Roster::new(OPEN.trust(), OPEN.signers[1].identity)).1;
     let (connector, _) = tls::endpoints(OPEN.network.clone(), key(1), roster);
     Rig {

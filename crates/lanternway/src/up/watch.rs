@@ -152,9 +152,11 @@ async fn ask(
         held.map(|held| &**held.body()),
         reply.body(),
     )?)?;
+    // What a client downloads, which is all but the annex.
+    let bytes = lanternway_codec::lean_part(reply.body())?.len();
     Ok((document.period() > period).then(|| Update {
         document,
-        bytes: reply.body().len(),
+        bytes,
         seen,
     }))
 }
