@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use lanternway_format::{Period, Schedule, Timestamp};
+use lanternway_net::Backoff;
 
 use crate::download::{Report, Witnesses};
 
@@ -142,7 +143,9 @@ impl Retries {
                 } else {
                     (schedule.length / 2).min(MAX_BACKOFF_WITHOUT_A_LIST)
                 };
-                (first * (1 << doublings.min(16))).min(most)
+                Backoff::new(first.min(most), most)
+                    .after(doublings)
+                    .current()
             }
         };
         between(now + wait / 2, now + wait, fraction)

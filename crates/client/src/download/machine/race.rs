@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use lanternway_net::Backoff;
 use lanternway_net::seal::Outline;
 
 use super::inflow::Inflow;
@@ -231,7 +232,10 @@ impl Race {
         }
         let [first, most] = OPINION_INTERVALS;
         let due = match plan.pace.is_starved {
-            true => self.last_opinion + session.patience() * (1 << (self.opinions / 4).min(4)),
+            true => {
+                let interval = Backoff::new(session.patience(), session.patience() * 16);
+                self.last_opinion + interval.after(self.opinions / 4).current()
+            }
             false => (plan.pace.started + HEAD_START)
                 .max(self.last_opinion + (first * (1 + self.opinions)).min(most)),
         };
@@ -298,7 +302,8 @@ impl Race {
         let loser = &mut self.entries[if has_won { leader } else { challenger }];
         loser.plan.abandon_lanes(session, |_| true);
         loser.defeats += 1;
-        loser.resting_until = now + HEAD_START * (1 << loser.defeats.min(8));
+        let rest = Backoff::new(HEAD_START, HEAD_START * 256).after(loser.defeats);
+        loser.resting_until = now + rest.current();
         (self.leader, self.challenger) = (Some(if has_won { challenger } else { leader }), None);
     }
 

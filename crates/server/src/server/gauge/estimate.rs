@@ -99,8 +99,7 @@ pub(super) struct Estimate {
     /// What was sent in each of the last rounds, or zero if it showed any sign.
     clean_shares: [f64; CLEAN_ROUNDS],
     proven_share: f64,
-    /// The most that a round has sent since the last quiet spell or cut.
-    peak_share: f64,
+    last_sent_share: f64,
 }
 
 impl Default for Estimate {
@@ -118,7 +117,7 @@ impl Default for Estimate {
             finding: None,
             clean_shares: [0.0; CLEAN_ROUNDS],
             proven_share: 0.0,
-            peak_share: 0.0,
+            last_sent_share: 0.0,
         }
     }
 }
@@ -145,14 +144,15 @@ impl Estimate {
         self.clean_shares[0] = if is_clean { round.sent_share } else { 0.0 };
         let carried_cleanly = self.clean_shares.into_iter().fold(1.0, f64::min);
         self.proven_share = self.proven_share.max(carried_cleanly);
-        self.peak_share = self.peak_share.max(round.sent_share);
+        let last_sent_share = std::mem::replace(&mut self.last_sent_share, round.sent_share);
+        let is_ebbing = round.sent_share < 0.85 * last_sent_share;
         let is_trusted = self.distrusted_until.is_none_or(|until| until <= now);
         let was_cut = self.share_before_cuts.is_some();
         // As a herd ends, only distant clients are left, which looks like a queue. But there can be
         // none at a rate that is below both the pace and what the link has carried.
         let is_busy = was_cut
             || self.is_tested_by(round)
-            || round.sent_share > self.proven_share.max(MIN_SHARE) && !self.is_ebbing(round);
+            || round.sent_share > self.proven_share.max(MIN_SHARE) && !is_ebbing;
         if !(is_trusted && is_busy && (rise > margin || round.loss > HEAVY_LOSS)) {
             return self.adjust(round, rise > QUEUE);
         }
@@ -179,17 +179,13 @@ impl Estimate {
     pub(super) fn rest(&mut self) {
         let kept = self.share_before_cuts.take().unwrap_or(self.share);
         self.share = (kept * (1.0 + 2.0 * CUT)).min(1.0);
-        (self.cuts, self.peak_share, self.last_trip) = (0, 0.0, Duration::ZERO);
+        (self.cuts, self.last_trip) = (0, Duration::ZERO);
         self.clean_shares = [0.0; CLEAN_ROUNDS];
     }
 
     /// Whether the pace is what held replies up.
     fn is_tested_by(&self, round: &Round) -> bool {
         round.sent_share > 0.85 * self.share
-    }
-
-    fn is_ebbing(&self, round: &Round) -> bool {
-        round.sent_share < 0.7 * self.peak_share
     }
 
     fn cut(&mut self, round: &Round) {
@@ -199,7 +195,7 @@ impl Estimate {
         // What the kernel has taken already must drain too, so later cuts go deeper.
         let cut = CUT * f64::from(1 + self.cuts.min(2));
         self.share = (carried * (1.0 - cut - round.loss).max(0.5)).max(self.least_share());
-        (self.step, self.peak_share) = (FIRST_STEP, 0.0);
+        self.step = FIRST_STEP;
         self.ceiling = self.share / (1.0 - CUT);
         // A pace above what was sent changes nothing, so it is no test yet.
         self.cuts += u32::from(self.share < round.sent_share || self.share == self.least_share());
@@ -360,6 +356,16 @@ mod tests {
             }
             estimate.rest();
         }
+    }
+
+    #[test]
+    fn a_link_that_holds_streams_back_is_found_although_the_pace_never_binds() {
+        let mut estimate = Estimate::default();
+        // The kernel's buffers take the first burst.
+        for (sent, nearest_ms) in [(0.9, 1), (0.25, 200), (0.25, 200), (0.25, 200)] {
+            estimate.judge(&Round::of(vec![MS * nearest_ms], &[], sent), Instant::now());
+        }
+        assert!(estimate.share() < 0.25);
     }
 
     #[test]
