@@ -14,7 +14,7 @@ start. The model shows it in 9 steps (`ReleaseOnApproval`).
 | When that document has a child | The same, a little later: two chains can take turns (`ConfirmAfterGap`, 15 steps) |
 | On six votes for a child in the very next period | Small enough to pass on as a proof, but an authority votes again when it learns of a newer parent, so a rival may have six too. On paper |
 | On a child in the very next period | The naming is then final. But the child itself may be passed over, so a few would pledge, and the rest never learn why. On paper |
-| **Confirm on that child, follow three confirmations, release on six** | Chosen (`3f2d479`). Whoever pledges knows that four honest authorities will bring the others along |
+| **Confirm on that child, follow three confirmations, release on six** | Chosen (`46ca26a`). Whoever pledges knows that four honest authorities will bring the others along |
 
 The last step is Bracha's reliable broadcast. A confirmation takes nobody out of the old committee, so if lost disks ever defeat
 finality, the hand-over stalls and publication doesn't. The cost is notice: a hand-over starts with the third document after it

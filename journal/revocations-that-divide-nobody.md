@@ -9,7 +9,7 @@ of which there were no more.
 
 The simulator had missed it because its liars had no identity keys. Given them (`revoked-acceptance`), it failed `OnTime` in
 4 of 4 seeds, by period 4. On real processes `scenarios/revoked-acceptance.toml` missed 7 of 9 periods; with the fix (`4c7acb7`,
-`3f2d479`) it missed none.
+`46ca26a`) it missed none.
 
 ## Options
 

@@ -62,6 +62,9 @@ impl Draw {
             if newcomer == SEATS && self.plan.seed % 3 == 2 {
                 self.leave_uploads_with_slow_clocks(seat, Period(from));
             }
+            if newcomer == SEATS && self.plan.seed.is_multiple_of(6) {
+                self.keep_half_in_the_dark(seat, Period(from));
+            }
             if self.rng.random_ratio(1, 3) {
                 self.forget_handover(Period(from));
             }
@@ -119,6 +122,20 @@ impl Draw {
             cut(from) - Duration::from_secs(10)..cut(from),
             [left_out; HOSTS],
             &[Class::Hold],
+        );
+    }
+
+    /// The member that leaves and three others help to make the document that settles a hand-over, but
+    /// never see it, nor any confirmation. With the liars they are a quorum of the old committee, and
+    /// the rest are one of the new.
+    fn keep_half_in_the_dark(&mut self, leaver: usize, from: Period) {
+        let others = (0..SEATS).filter(|host| *host != leaver && !self.plan.liars.contains(*host));
+        let mut unaware = self.some(others.collect(), 3);
+        unaware.set(leaver, true);
+        self.lose(
+            cut(from.previous()) - schedule().skew()..cut(from) + schedule().length / 4,
+            [unaware; HOSTS],
+            &[Class::Sign, Class::Published, Class::Handover, Class::Fetch],
         );
     }
 
