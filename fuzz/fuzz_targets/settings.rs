@@ -34,7 +34,7 @@ fn run(input: &[u8]) {
     }
     let _ = founding::read_public(path);
     let _ = config::read_key(path);
-let _ = keyring::CertificateFile::read(path);
+    let _ = keyring::CertificateFile::read(path);
     let _ = Keyring::new(path.parent().unwrap()).find_signer();
     let _ = lanternway_authority::Config::load(path);
     let _ = lanternway_cache::Config::load(path);

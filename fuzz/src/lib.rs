@@ -9,9 +9,10 @@ use std::{
     time::Duration,
 };
 
-use lanternway_format::{Epoch, 
-    Body, Document, Entry, Flags, Format, Handover, KeyCertificate, Period, Role, Seat, SecretKey,
-    SignedDescriptor, Signer, Timestamp, UnknownLine, UnverifiedDocument, UnverifiedLean,
+use lanternway_format::{
+    Body, Document, Entry, Epoch, Flags, Format, Handover, KeyCertificate, Period, Role, Seat,
+    SecretKey, SignedDescriptor, Signer, Timestamp, UnknownLine, UnverifiedDocument,
+    UnverifiedLean,
     testing::{self, TestNetwork},
 };
 use tokio::{

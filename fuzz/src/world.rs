@@ -134,7 +134,8 @@ impl<'a> World<'a> {
             41 => self.start(liar),
             _ => {
                 let handover = handover(&self.network);
-                self.inputs.push_back((honest, Input::Handover(handover.into())));
+                self.inputs
+                    .push_back((honest, Input::Handover(handover.into())));
             }
         }
     }

@@ -227,6 +227,16 @@ async fn a_revocation_closes_the_keys_links_and_lets_its_successor_in() {
 }
 
 #[tokio::test]
+async fn a_thief_cannot_displace_the_link_of_the_key_that_revokes_his() {
+    let net = network();
+    let (thief, b) = pair(&net);
+    let owner = End::start(&net, &testing::signer(&net.identities[0], 2, 2));
+    assert!(thief.is_heard_by(&b).await);
+    assert!(owner.is_heard_by(&b).await);
+    assert!(!thief.is_heard_by(&b).await);
+}
+
+#[tokio::test]
 async fn a_message_past_the_limit_closes_the_link_before_it_is_read() {
     let (a, b) = pair(&network());
     for (length, accepted) in [(MAX_MESSAGE_BYTES, true), (MAX_MESSAGE_BYTES + 1, false)] {
