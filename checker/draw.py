@@ -12,8 +12,9 @@ STEPS = ["vote", "propose", "prepare", "commit", "sign", "publish"]
 LIES = """withheld-data split-proposal silent selective last-moment two-faced-vote false-opinions
     invented-relays oversized-vote censoring-proposal forged-proposal signs-everything view-rush replay framing
     forged-receipts hoarded-uploads false-stamps hidden-document split-signatures false-clock flood
-    false-catch-up""".split()
-BAD_CACHES = "stale corrupt truncated trickling five-signatures expanding false-hints silent".split()
+    false-catch-up revoked-acceptance stolen-key""".split()
+BAD_CACHES = """stale corrupt truncated trickling five-signatures expanding false-hints silent dawdling
+    accomplices always-busy false-range""".split()
 MISHAPS = """kill kill restart reboot pause pause old-disk empty-disk full-disk silence partition partition
     delay throttle clock renew-key""".split()
 CUT = 7 / 12
@@ -61,6 +62,9 @@ def period_faults(lot: random.Random, period: int, liars: list[int]) -> list[Tab
     # Mostly exactly six are left, so that the period is due. Sometimes only safety is promised.
     victims = 3 - len(liars) if lot.random() < 0.7 else lot.randint(3, 5 - len(liars))
     faults += [mishap(lot, period, victim) for victim in lot.sample(honest, victims)]
+    # A running authority ignores a step of its clock, so half of them start on the wrong time.
+    for clock in [fault for fault in faults if fault["kind"] == "clock" and lot.random() < 0.5]:
+        faults.append({"kind": "restart", "authorities": clock["authorities"], "at": clock["at"]})
     bad, killed = lot.sample(CACHES[2:4], 1), lot.sample(CACHES[4:], 1)
     faults.append({"kind": "bad-cache", "how": lot.choice(BAD_CACHES), "caches": bad})
     kind = lot.choice(["kill", "pause", "empty-disk"])

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from . import clients, conduct, on_time, one_list, uploads
+from . import clients, conduct, current, evidence, keys, on_time, one_list, uploads
 from .availability import Availability
 from .catalogue import Catalogue
 from .findings import Report
@@ -13,7 +13,7 @@ def judge_history(folder: Path) -> Report:
     history = read_history(folder)
     catalogue = Catalogue(history)
     availability = Availability(history, catalogue.most_entries)
-    return Report(
+    report = Report(
         promises=[
             one_list.check(history, catalogue),
             on_time.check(history, catalogue, availability),
@@ -28,5 +28,10 @@ def judge_history(folder: Path) -> Report:
             one_list.check_chain(catalogue),
             on_time.check_recovery(history, catalogue, availability),
             on_time.check_caches(history, catalogue, availability),
+            current.check(history, catalogue),
+            keys.check_handovers(history, catalogue, availability),
+            keys.check_revocations(history, catalogue, availability),
         ],
     )
+    evidence.fail_where_missing(history, catalogue, report)
+    return report

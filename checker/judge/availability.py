@@ -1,12 +1,13 @@
 """Which honest authorities could reach each other, going by the faults that were caused."""
 
+import math
 from itertools import combinations
 
 from .events import Fault, Started, Vote
 from .history import DEAD, History, HistoryError
 
 DOWN = DEAD | {"pause", "full-disk", "silence", "expired-key"}
-HARMLESS = frozenset({"flood", "renew-key", "merge-order", "lie", "bad-cache"})
+HARMLESS = frozenset({"flood", "renew-key", "merge-order", "hand-over", "lie", "bad-cache"})
 # These count according to their size, or only for some links.
 GRADED = frozenset({"throttle", "clock", "delay", "partition"})
 # A link still counts with this share of a period added to it: 250 ms of 60 s.
@@ -26,6 +27,7 @@ class Availability:
         self._forgetful_starts = [
             start for start in history.all(Started) if start.journal == "lost" or start.disk in ("old", "empty")
         ]
+        self._handovers = history.standing_handovers
         if unknown := {f.kind for f in history.all(Fault)} - DOWN - HARMLESS - GRADED:
             raise HistoryError(f"can't tell what these faults excuse: {sorted(unknown)}")
 
@@ -34,12 +36,20 @@ class Availability:
         faults = {
             name: self._history.faults(name, start_ms, end_ms) for name in self._history.honest_authorities
         }
+        clocks = {name: [0, *self._history.clock_errors(name, start_ms, end_ms)] for name in faults}
         up = [
             name
             for name, own in faults.items()
-            if not any(map(self._is_down, own)) and not self._sits_out(name, period, end_ms)
+            if not any(map(self._is_down, own))
+            and not self._sits_out(name, period, end_ms)
+            and self._is_seated(name, period, start_ms, end_ms)
         ]
-        links = {(a, b) for a, b in combinations(up, 2) if self._is_linked(a, faults[a], b, faults[b])}
+        links = {
+            (a, b)
+            for a, b in combinations(up, 2)
+            if self._is_linked(a, faults[a], b, faults[b])
+            and max(clocks[a] + clocks[b]) - min(clocks[a] + clocks[b]) <= self._network.skew_ms
+        }
         return {
             name
             for group in combinations(up, self._network.quorum)
@@ -50,8 +60,6 @@ class Availability:
     def _is_down(self, fault: Fault) -> bool:
         if fault.kind == "throttle":
             return fault.bits_per_second < self._needed_bits_per_second
-        if fault.kind == "clock":
-            return abs(fault.by_ms) > self._network.skew_ms
         return fault.kind in DOWN
 
     def _sits_out(self, name: str, period: int, end_ms: int) -> bool:
@@ -62,12 +70,17 @@ class Availability:
             for start in self._forgetful_starts
         )
 
+    def _is_seated(self, name: str, period: int, start_ms: int, end_ms: int) -> bool:
+        """The outgoing authority counts before its hand-over starts, and the newcomer after that period."""
+        own = (fault for fault in self._history.all(Fault) if fault.node == name)
+        taken_ms = next((fault.time_ms for fault in own if fault.kind == "take-over"), math.inf)
+        starts = min((h.starts for h in self._handovers if h.seat == name), default=math.inf)
+        return period < starts if end_ms < taken_ms else period > starts and taken_ms < start_ms
+
     def _is_linked(self, a: str, of_a: list[Fault], b: str, of_b: list[Fault]) -> bool:
         on_link = [fault for fault in of_a if b in fault.peers] + [fault for fault in of_b if a in fault.peers]
         delay_ms = sum(fault.by_ms for fault in on_link if fault.kind == "delay")
-        offsets = [0] + [fault.by_ms for fault in of_a + of_b if fault.kind == "clock"]
         return (
             all(fault.kind != "partition" for fault in on_link)
             and delay_ms <= TOLERATED_DELAY * self._network.period_ms
-            and max(offsets) - min(offsets) <= self._network.skew_ms
         )

@@ -22,6 +22,7 @@ class Catalogue:
         self.documents = sorted(
             {header.digest: header for header in self.good.values()}.values(), key=lambda h: h.period
         )
+        self.committees = {tuple(history.network.identity_keys)} | {h.identities for h in self.documents}
         self.most_entries = max((header.entry_count for header in self.documents), default=0)
         # By node and period: its answers that were a good document of that period, in order of time.
         self._answers: dict[tuple[str, int], list[Served]] = defaultdict(list)

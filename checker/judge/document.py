@@ -5,7 +5,7 @@ import re
 from base64 import b64decode, b64encode
 from dataclasses import dataclass
 
-from .network import Network, milliseconds
+from .network import Network, is_signed, milliseconds, statement
 
 ENTRY_STARTS = ("relay ", "cache ")
 FIRST_ENTRY = re.compile(rb"^(?:relay|cache) ", re.MULTILINE)
@@ -13,6 +13,14 @@ FIRST_ENTRY = re.compile(rb"^(?:relay|cache) ", re.MULTILINE)
 
 class NotADocument(Exception):
     """A client must refuse the file."""
+
+
+@dataclass(frozen=True)
+class Handover:
+    epoch: int
+    starts: int
+    seat: int
+    identity: str
 
 
 @dataclass(frozen=True)
@@ -24,6 +32,11 @@ class Header:
     floors: dict[int, int]
     entry_count: int
     annex: str
+    voters: list[int]
+    handovers: list[Handover]
+    next_handover: Handover | None
+    # By seat, the identity keys of the committee that signs it.
+    identities: tuple[str, ...]
 
 
 def read_header(network: Network, body: bytes) -> Header:
@@ -38,8 +51,7 @@ def read_header(network: Network, body: bytes) -> Header:
         validity = [milliseconds(values[name][0]) for name in ("valid-after", "valid-until")]
         if validity != [network.valid_after_ms(period), network.valid_after_ms(period + 1)]:
             raise NotADocument("its validity is not that of its period")
-        if "handover" in values:
-            raise NotADocument("it has a hand-over, which the checker doesn't follow")
+        handovers = [words[1:] for words in lines if words[0] == "handover"]
         return Header(
             digest=hashlib.sha256(body).hexdigest(),
             period=period,
@@ -48,14 +60,44 @@ def read_header(network: Network, body: bytes) -> Header:
             floors={int(words[1]): int(words[2]) for words in lines if words[0] == "key"},
             entry_count=body.count(b"\nrelay ") + body.count(b"\ncache "),
             annex=values["annex"][0],
+            voters=[int(seat) for seat in values["votes"][1:]],
+            handovers=[read_handover(words) for words in handovers],
+            next_handover=read_handover(values["next-handover"][1:]) if "next-handover" in values else None,
+            identities=follow_handovers(network, period, handovers),
         )
-    except (ValueError, KeyError, IndexError) as error:
+    except (ValueError, KeyError, IndexError, OverflowError) as error:
         raise NotADocument(f"its header is malformed: {error!r}") from error
+
+
+def read_handover(words: list[str]) -> Handover:
+    return Handover(epoch=int(words[0]), starts=int(words[1]), seat=int(words[2]), identity=words[4])
+
+
+def follow_handovers(network: Network, period: int, handovers: list[list[str]]) -> tuple[str, ...]:
+    names, identities, last_start = list(network.names), list(network.identity_keys), 0
+    for epoch, words in enumerate(handovers, 1):
+        handover = read_handover(words)
+        if handover.epoch != epoch or not last_start < handover.starts <= period:
+            raise NotADocument("it has a hand-over out of turn")
+        seats = [int(seat) for seat in words[7::2]]
+        if seats != sorted(set(seats)) or len(seats) < network.quorum or min(*seats, handover.seat) < 0:
+            raise NotADocument("it has a hand-over with too few approvals")
+        subject = hashlib.sha256(" ".join(words[:7]).encode()).hexdigest()
+        message = statement("handover", subject, network.identity, handover.starts)
+        approvals = zip(seats, words[8::2], strict=True)
+        if not all(is_signed(identities[seat], signature, message) for seat, signature in approvals):
+            raise NotADocument("it has a hand-over with a bad approval")
+        names[handover.seat], identities[handover.seat] = words[3], handover.identity
+        last_start = handover.starts
+        if len(set(names)) < len(names) or len(set(identities)) < len(identities):
+            raise NotADocument("it gives one authority two seats")
+    return tuple(identities)
 
 
 def check_signatures(network: Network, header: Header, block: str) -> None:
     *lines, rest = block.split("\n")
-    signers = [signer for line in lines if (signer := network.signer(line, header.period, header.digest))]
+    found = (network.signer(line, header.period, header.digest, header.identities) for line in lines)
+    signers = [signer for signer in found if signer]
     if rest or len(signers) < len(lines):
         raise NotADocument("it has a bad signature line")
     seats = [signer.seat for signer in signers]

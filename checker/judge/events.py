@@ -1,6 +1,7 @@
 """The events of docs/history.md that the checks read. Each class has its event's field names."""
 
 from dataclasses import dataclass, field
+from typing import Any
 
 
 @dataclass(slots=True)
@@ -65,6 +66,17 @@ class Refreshes(Event):
 
 
 @dataclass(slots=True)
+class Running(Event):
+    clock_offset_ms: int
+
+
+@dataclass(slots=True)
+class Wave(Event):
+    period: int
+    record: dict[str, Any]
+
+
+@dataclass(slots=True)
 class Use(Event):
     period: int
     clock_ms: int
@@ -81,6 +93,10 @@ class Fault(Event):
     by_ms: int = 0
     bits_per_second: int = 0
     status: object = None
+    revoke: bool = False
+    seat: str = ""
+    starts: int = 0
+    epoch: int = 0
 
 
 @dataclass(slots=True)
@@ -94,6 +110,11 @@ class Started(Event):
     disk: str
 
 
+@dataclass(slots=True)
+class Finished(Event):
+    pass
+
+
 KINDS: dict[str, type[Event]] = {
     "signature": Signature,
     "vote": Vote,
@@ -103,8 +124,11 @@ KINDS: dict[str, type[Event]] = {
     "receipt": Receipt,
     "bad-upload": BadUpload,
     "refreshes": Refreshes,
+    "running": Running,
+    "wave": Wave,
     "use": Use,
     "fault": Fault,
     "recovered": Recovered,
     "started": Started,
+    "finished": Finished,
 }

@@ -14,7 +14,7 @@ from .network import Network, read_network
 E = TypeVar("E", bound=Event)
 
 # Faults during which the node has no process.
-DEAD = frozenset({"kill", "reboot", "old-disk", "empty-disk", "power", "crash"})
+DEAD = frozenset({"kill", "reboot", "old-disk", "empty-disk", "take-over", "power", "crash"})
 
 
 class HistoryError(Exception):
@@ -38,6 +38,11 @@ class History:
     network: Network
     periods: list[int]
     caches: list[str]
+    fallbacks: list[str]
+    loopback: bool
+    end_ms: int
+    # How many events of each kind the lab says that it wrote.
+    written: dict[str, int]
     liars: frozenset[str]
     bad_caches: frozenset[str]
     events: dict[type[Event], list[Event]]
@@ -52,6 +57,18 @@ class History:
     @cached_property
     def honest_authorities(self) -> list[str]:
         return [name for name in self.network.names if self.is_honest(name)]
+
+    @cached_property
+    def standing_handovers(self) -> list[Fault]:
+        """For each epoch, the first installation of the hand-over that was installed last."""
+        standing: dict[int, Fault] = {}
+        for fault in self.all(Fault):
+            before = standing.get(fault.epoch)
+            if fault.kind == "hand-over" and not (
+                before and (before.seat, before.starts) == (fault.seat, fault.starts)
+            ):
+                standing[fault.epoch] = fault
+        return list(standing.values())
 
     @cached_property
     def _outages(self) -> dict[str, list[Outage]]:
@@ -72,6 +89,23 @@ class History:
     def faults(self, node: str, start_ms: float, end_ms: float) -> list[Fault]:
         """The faults that a node had at any moment of this time."""
         return [outage.fault for outage in self._outages[node] if outage.overlaps(start_ms, end_ms)]
+
+    def clock_errors(self, node: str, start_ms: float, end_ms: float) -> list[int]:
+        """The offsets that a node may have gone by. It ignores a jump that no authority started with."""
+        return [
+            fault.by_ms
+            for fault in self.faults(node, start_ms, end_ms)
+            if fault.kind == "clock" and self._is_believed(fault)
+        ]
+
+    def _is_believed(self, jump: Fault) -> bool:
+        skew_ms = self.network.skew_ms
+        return any(
+            fault.kind == "clock" and abs(fault.by_ms - jump.by_ms) <= 2 * skew_ms
+            for start in self.all(Started)
+            if start.node in self.network.names
+            for fault in self.faults(start.node, start.time_ms, start.time_ms + skew_ms)
+        )
 
     def fault_ends(self, start_ms: int, end_ms: int) -> list[int]:
         ends = {outage.end_ms for outages in self._outages.values() for outage in outages}
@@ -104,6 +138,10 @@ def read_history(folder: Path) -> History:
             network=network,
             periods=[due["period"] for due in run["periods"]],
             caches=run["caches"],
+            fallbacks=run["fallbacks"],
+            loopback=run["loopback"],
+            end_ms=run["end_ms"],
+            written=run["events"],
             liars=frozenset(run["liars"]),
             bad_caches=frozenset(run["bad_caches"]),
             events=read_events(folder / "events.jsonl"),

@@ -4,6 +4,7 @@ import base64
 import hashlib
 import re
 import tomllib
+from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import datetime
 from functools import cache
@@ -14,6 +15,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 UNIT_SECONDS = {"d": 86400, "h": 3600, "m": 60, "s": 1}
 STALE_PERIODS = 3
+MAX_SKEW_MS = 10_000
 PRIME = 2**255 - 19
 ORDER_8_Y = 0x05FC536D880238B13933C6D305ACDFD5F098EFF289F4C345B027B2C28F95E826
 SMALL_ORDER_YS = {0, 1, PRIME - 1, ORDER_8_Y, PRIME - ORDER_8_Y}
@@ -36,7 +38,7 @@ class Network:
 
     @property
     def skew_ms(self) -> int:
-        return self.period_ms // 30
+        return min(self.period_ms // 30, MAX_SKEW_MS)
 
     @property
     def round_ms(self) -> int:
@@ -59,7 +61,7 @@ class Network:
     def period_at(self, time_ms: int) -> int:
         return (time_ms - self.genesis_ms) // self.period_ms + 1
 
-    def signer(self, line: str, period: int, digest: str) -> Signer | None:
+    def signer(self, line: str, period: int, digest: str, identities: Sequence[str]) -> Signer | None:
         """Who signed this body with this `signature` line, or None if the line proves nothing."""
         try:
             keyword, seat, key, serial, revokes, start, until, certified, signature = line.split(" ")
@@ -69,7 +71,7 @@ class Network:
                 and seat.isdigit()
                 and int(start) * 1000 < self.valid_after_ms(period + 1)
                 and self.valid_after_ms(period) < int(until) * 1000
-                and is_signed(self.identity_keys[int(seat)], certified, statement("key-certificate", subject))
+                and is_signed(identities[int(seat)], certified, statement("key-certificate", subject))
                 and is_signed(key, signature, statement("document", digest, self.identity, period))
             )
         except (ValueError, IndexError, OverflowError):

@@ -43,7 +43,7 @@ def check_in_use(finding: Finding, history: History, catalogue: Catalogue, answe
     network = history.network
     # The request was made a little before its answer was recorded.
     asked_ms = answer.time_ms - network.skew_ms
-    offsets = [f.by_ms for f in history.faults(answer.node, asked_ms, answer.time_ms) if f.kind == "clock"]
+    offsets = history.clock_errors(answer.node, asked_ms, answer.time_ms)
     said = f"{answer.node} had period {answer.period} in use during period {network.period_at(answer.time_ms)}"
     if answer.period is not None and answer.file is not None:
         finding.count("old lists kept in use", answer.period < network.period_at(asked_ms))

@@ -11,7 +11,7 @@ from .history import History
 
 def check(history: History, catalogue: Catalogue) -> Finding:
     finding = Finding("one-list", needs="periods signed")
-    for period, candidates in sorted(pool(history).items()):
+    for period, candidates in sorted(pool(history, catalogue).items()):
         finding.count("periods signed", period in history.periods)
         finding.count("candidates", len(candidates))
         finding.count("signatures verified", sum(map(len, candidates.values())))
@@ -34,15 +34,16 @@ def check(history: History, catalogue: Catalogue) -> Finding:
     return finding
 
 
-def pool(history: History) -> dict[int, dict[str, set[str]]]:
-    """By period and body, the authorities whose good signature anyone ever sent or served."""
+def pool(history: History, catalogue: Catalogue) -> dict[int, dict[str, set[str]]]:
+    """By period and body, the seats whose good signature, of any epoch, anyone ever sent or served."""
     sent = ((event.period, event.digest, event.line) for event in history.all(Signature))
     blocks = {(event.period, event.digest, event.signatures) for event in history.all(Served)}
     served = ((period, digest, line) for period, digest, block in blocks for line in block.splitlines())
     signers: dict[int, dict[str, set[str]]] = defaultdict(lambda: defaultdict(set))
     for period, digest, line in sorted(set(chain(sent, served))):
-        if signer := history.network.signer(line, period, digest):
-            signers[period][digest].add(history.network.names[signer.seat])
+        for identities in catalogue.committees:
+            if signer := history.network.signer(line, period, digest, identities):
+                signers[period][digest].add(history.network.names[signer.seat])
     return signers
 
 

@@ -3,6 +3,7 @@
 import base64
 import hashlib
 import json
+from collections import Counter
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
@@ -53,13 +54,17 @@ class Sample:
         self.network = read_network(folder / "network.toml")
         self.liars: list[str] = []
         self.events: list[Fields] = []
+        self.written: dict[str, int] = {}
+        self.identities = list(NAMES)
         self.digests: dict[int, str] = {}
         self.files: dict[int, str] = {}
         for period in PERIODS:
             for name in NAMES:
                 self.add(self.cut(period), name, "vote", period=period)
             self.publish(period, self.body(period, revision=min(period - 1, 2)))
-        self.add(self.cut(2) - 20_000, NAMES[0], "started", journal="lost", disk="new")
+        for node in [*NAMES, "cache1"]:
+            self.add(self.cut(2) - 20_000, node, "started", journal="lost", disk="new")
+            self.add(self.cut(5), node, "finished")
         self.receipt(self.cut(3) - 100, revision=2, listed_from=3)
         self.refresh(3, self.files[3])
         self.use(self.network.limit_ms(2), used=True)
@@ -89,12 +94,13 @@ class Sample:
             f"lanternway-directory 2\nnetwork {self.network.identity}\nperiod {period}\n"
             f"valid-after {rfc3339(self.network.valid_after_ms(period))}\n"
             f"valid-until {rfc3339(self.network.valid_after_ms(period + 1))}\n"
-            f"height {height or period + 100}\n{parent}annex {sha256(annex)}\n{entry if revision else ''}"
+            f"height {height or period + 100}\n{parent}votes {sha256('')} 0 1 2 3 4 5 6 7 8\n"
+            f"annex {sha256(annex)}\n{entry if revision else ''}"
         )
 
     def line(self, seat: int, period: int, digest: str) -> str:
         subject = f"{public(f'signing{seat}')} 1 0 0 4294967295"
-        certified = secret(NAMES[seat]).sign(statement("key-certificate", sha256(subject)))
+        certified = secret(self.identities[seat]).sign(statement("key-certificate", sha256(subject)))
         signed = secret(f"signing{seat}").sign(statement("document", digest, self.network.identity, period))
         return f"signature {seat} {subject} {spell(certified)} {spell(signed)}"
 
@@ -119,15 +125,18 @@ class Sample:
         self.sign(period, sha256(body), seats)
         for node in [*NAMES, "cache1"]:
             self.files[period] = self.serve(node, period, body, seats)
-        self.in_use(period, period)
+        self.remove(event="in-use", during=period)
+        self.in_use(period, period, NAMES)
 
     def unpublish(self, period: int) -> None:
         for event in ("signature", "served", "in-use", "refreshes"):
             self.remove(event=event, period=period)
+        self.in_use(period, period - 1 if period - 1 in self.files else None, NAMES)
 
-    def in_use(self, during: int, period: int | None) -> None:
-        file = self.files[period] if period else None
-        self.add(self.network.valid_after_ms(during) + 5000, NAMES[0], "in-use", period=period, file=file)
+    def in_use(self, during: int, period: int | None, nodes: list[str] = NAMES[:1]) -> None:
+        file, time_ms = self.files[period] if period else None, self.network.valid_after_ms(during) + 15_000
+        for node in nodes:
+            self.add(time_ms, node, "in-use", period=period, file=file, during=during)
 
     def receipt(self, time_ms: int, revision: int, listed_from: int) -> None:
         fields = {"relay": RELAY, "revision": revision, "origin": NAMES[0], "listed_from": listed_from}
@@ -146,6 +155,11 @@ class Sample:
             self.add(start_ms, name, "fault", id=number, kind=kind, **fields)
             self.add(end_ms, name, "recovered", id=number)
 
+    def restart(self, names: list[str], time_ms: int, journal: str, disk: str, kind: str = "kill") -> None:
+        self.fault(names, kind, time_ms - 1, time_ms)
+        for name in names:
+            self.add(time_ms, name, "started", journal=journal, disk=disk)
+
     def write(self) -> None:
         periods = [
             {
@@ -156,7 +170,17 @@ class Sample:
             }
             for period in PERIODS
         ]
-        run = {"version": 1, "periods": periods, "caches": ["cache1"], "liars": self.liars, "bad_caches": []}
+        run = {
+            "version": 1,
+            "periods": periods,
+            "caches": ["cache1"],
+            "fallbacks": ["cache1"],
+            "loopback": True,
+            "liars": self.liars,
+            "bad_caches": [],
+            "end_ms": self.cut(5),
+            "events": self.written or Counter(event["event"] for event in self.events),
+        }
         (self.folder / "run.json").write_text(json.dumps(run))
         (self.folder / "events.jsonl").write_text("".join(json.dumps(event) + "\n" for event in self.events))
 

@@ -1,5 +1,7 @@
 """Each check catches a doctored history, and lets the nearest honest one pass."""
 
+from dataclasses import replace
+
 import pytest
 from sample import NAMES, Sample, sha256
 
@@ -66,7 +68,7 @@ def test_every_connected_authority_serves_by_the_deadline(
         (4, "delay", {"peers": NAMES[4:], "by_ms": 250}, True),
         (4, "delay", {"peers": NAMES[4:], "by_ms": 251}, False),
         (4, "clock", {"by_ms": -2000}, True),
-        (4, "clock", {"by_ms": -2001}, False),
+        (4, "clock", {"by_ms": 86_400_000}, True),
         (4, "throttle", {"bits_per_second": 1_000_000}, True),
         (4, "throttle", {"bits_per_second": 0}, False),
     ],
@@ -86,9 +88,21 @@ def test_only_the_lack_of_six_connected_authorities_excuses_a_period(
 def test_an_authority_that_must_sit_out_is_down(run: Sample, before_ms: int, journal: str, due: bool) -> None:
     run.unpublish(4)
     run.remove(event="vote", period=4)
-    for name in NAMES[:4]:
-        run.add(run.cut(4) - before_ms, name, "started", journal=journal, disk="kept")
+    run.restart(NAMES[:4], run.cut(4) - before_ms, journal, "kept")
     assert ("on-time" in run.failures()) == due
+
+
+@pytest.mark.parametrize(("by_ms", "due"), [(-2000, True), (-2001, False)])
+def test_a_wrong_clock_excuses_only_those_that_started_with_it(run: Sample, by_ms: int, due: bool) -> None:
+    run.unpublish(4)
+    run.fault(NAMES[:4], "clock", run.cut(4) - 30_000, run.cut(5), by_ms=by_ms)
+    assert "on-time" in run.failures()
+    run.restart(NAMES[:4], run.cut(4) - 20_000, "kept", "kept")
+    assert ("on-time" in run.failures()) == due
+
+
+def test_the_skew_is_at_most_ten_seconds(run: Sample) -> None:
+    assert [replace(run.network, period_ms=ms).skew_ms for ms in (60_000, 3_600_000)] == [2000, 10_000]
 
 
 def test_a_round_that_heals_in_time_must_finish(run: Sample) -> None:
@@ -137,7 +151,7 @@ def test_a_relay_leaves_only_after_24_idle_documents(run: Sample, idle_since: st
 def test_only_six_disks_lost_at_once_excuse_an_upload(run: Sample, disks: int, gap_ms: int, owed: bool) -> None:
     run.receipt(run.cut(4) - 40_000, revision=3, listed_from=4)
     for index, name in enumerate(NAMES[:disks]):
-        run.add(run.cut(4) - 30_000 + index * gap_ms, name, "started", journal="lost", disk="empty")
+        run.restart([name], run.cut(4) - 30_000 + index * gap_ms, "lost", "empty")
     assert ("uploads" in run.failures()) == owed
 
 

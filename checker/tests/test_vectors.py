@@ -16,7 +16,9 @@ def check(name: str) -> None:
     check_signatures(network, read_header(network, body), (separator + block).decode())
 
 
-@pytest.mark.parametrize("name", ["nine-signatures.txt", "odd-mixed-key.txt", "unknown-parts.txt"])
+@pytest.mark.parametrize(
+    "name", ["nine-signatures.txt", "odd-mixed-key.txt", "unknown-parts.txt", "handover.txt"]
+)
 def test_a_good_document_is_accepted(name: str) -> None:
     check(name)
 
@@ -25,6 +27,15 @@ def test_a_good_document_is_accepted(name: str) -> None:
 def test_an_odd_signature_is_refused(oddity: str) -> None:
     with pytest.raises(NotADocument, match="bad signature line"):
         check(f"odd-{oddity}.txt")
+
+
+@pytest.mark.parametrize(
+    ("flaw", "words"),
+    [("too-early", "out of turn"), ("five-approvals", "too few"), ("retired-signers", "bad signature line")],
+)
+def test_a_bad_hand_over_is_refused(flaw: str, words: str) -> None:
+    with pytest.raises(NotADocument, match=words):
+        check(f"handover-{flaw}.txt")
 
 
 def test_revisions_come_only_from_the_annex_that_is_named() -> None:

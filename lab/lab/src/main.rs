@@ -14,6 +14,7 @@ mod bodies;
 mod commands;
 mod crowd;
 mod files;
+mod handovers;
 mod host;
 mod layout;
 mod relay_model;

@@ -186,6 +186,11 @@ impl History {
                 .map(|node| node.name.clone())
                 .collect::<Vec<_>>()
         };
+        let mut counts = BTreeMap::<String, u64>::new();
+        for line in &self.lines {
+            let kind = serde_json::to_value(&line.event)?["event"].take();
+            *counts.entry(serde_json::from_value(kind)?).or_default() += 1;
+        }
         let run = json!({
             "version": VERSION,
             "scenario": stage.layout.scenario,
@@ -196,6 +201,8 @@ impl History {
             "authorities": names(stage.prepared.authorities()),
             "caches": names(stage.prepared.caches()),
             "fallbacks": names(stage.prepared.caches()).iter().take(stage.scenario.run.fallbacks).collect::<Vec<_>>(),
+            "loopback": stage.layout.local && !stage.is_shaped(),
+            "events": counts,
             "liars": self.liars,
             "bad_caches": self.bad_caches,
             "periods": stage.scenario.rounds().skip(stage.scenario.run.last_prebuilt() as usize).map(|round| times(stage.period(round))).collect::<Vec<_>>(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanternway_format::{
-    MAX_DESCRIPTOR_BYTES, Network, PublicKey, Receipt, SignedDescriptor, Timestamp, Trust,
+    MAX_DESCRIPTOR_BYTES, Network, PublicKey, Receipt, SignedDescriptor, Timestamp,
 };
 use lanternway_net::http::{self, StatusCode};
 use lanternway_net::{Tcp, wire};
@@ -57,7 +57,7 @@ pub async fn run(stage: &Stage, shard: usize, recorder: Recorder) -> anyhow::Res
     let relays = Arc::new(Relays {
         network: stage.network.clone(),
         uploader: Uploader::new(
-            Trust::new(stage.network.clone()),
+            crate::handovers::trust(stage)?,
             MAX_OPEN_UPLOADS,
             lanternway_announce::PATIENCE,
         ),

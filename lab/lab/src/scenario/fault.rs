@@ -87,6 +87,19 @@ pub enum Kind {
     MergeOrder {
         version: u32,
     },
+    /// The operator installs a hand-over of `seat` to a new identity key, from the period `starts`.
+    HandOver {
+        seat: usize,
+        starts: u32,
+        #[serde(default = "first_epoch")]
+        epoch: u32,
+    },
+    /// The authority stops for good, and the newcomer to its seat starts on its host.
+    TakeOver {},
+}
+
+fn first_epoch() -> u32 {
+    1
 }
 
 impl Kind {
@@ -100,20 +113,27 @@ impl Kind {
                 | Self::Reboot {}
                 | Self::OldDisk { .. }
                 | Self::EmptyDisk { .. }
+                | Self::TakeOver {}
         )
     }
 
     pub fn loses_journal(&self) -> bool {
         matches!(
             self,
-            Self::Reboot {} | Self::OldDisk { reboot: true, .. } | Self::EmptyDisk { reboot: true }
+            Self::Reboot {}
+                | Self::OldDisk { reboot: true, .. }
+                | Self::EmptyDisk { reboot: true }
+                | Self::TakeOver {}
         )
     }
 
     /// Whether it is over at once, unless the scenario gives it a length.
     pub fn is_instant(&self) -> bool {
         (self.kills() && *self != Self::Kill {})
-            || matches!(self, Self::RenewKey { .. } | Self::MergeOrder { .. })
+            || matches!(
+                self,
+                Self::RenewKey { .. } | Self::MergeOrder { .. } | Self::HandOver { .. }
+            )
     }
 
     pub fn peers(&self) -> Option<&Pick> {
@@ -124,7 +144,7 @@ impl Kind {
     }
 
     fn suits_caches(&self) -> bool {
-        (self.kills() && !matches!(self, Self::Upgrade { .. }))
+        (self.kills() && !matches!(self, Self::Upgrade { .. } | Self::TakeOver {}))
             || matches!(
                 self,
                 Self::FullDisk {}
@@ -225,6 +245,9 @@ impl Fault {
                 age < self.period.first(),
                 "a backup of age {age} would be from before the run"
             );
+        }
+        if let Kind::HandOver { seat, .. } = self.kind {
+            Pick::Numbers(vec![seat]).check("seats", run.authorities)?;
         }
         match (&self.authorities, &self.caches) {
             (Some(pick), None) => {

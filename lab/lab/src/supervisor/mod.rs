@@ -316,6 +316,11 @@ impl Supervisor {
             Kind::MergeOrder { version } => {
                 surroundings.install_merge_order(version, episode.round)?
             }
+            Kind::HandOver { .. } => surroundings.install_handover(episode)?,
+            Kind::TakeOver {} => {
+                surroundings.seat_newcomer()?;
+                self.finds.1 = Disk::Empty;
+            }
             _ => {}
         }
         Ok(())
@@ -438,6 +443,15 @@ fn describe(stage: &Stage, episode: &Episode) -> Event {
         Kind::Flood { .. } => ("flood", json!({})),
         Kind::RenewKey { revoke } => ("renew-key", json!({ "revoke": revoke })),
         Kind::MergeOrder { version } => ("merge-order", json!({ "version": version })),
+        Kind::HandOver {
+            seat,
+            starts,
+            epoch,
+        } => (
+            "hand-over",
+            json!({ "seat": Role::Authority(seat - 1).name(), "starts": stage.period(*starts), "epoch": epoch }),
+        ),
+        Kind::TakeOver {} => ("take-over", json!({})),
         Kind::ExpiredKey {} => ("expired-key", json!({})),
     };
     Event::fault(episode.id, kind, details)

@@ -29,6 +29,7 @@ use crate::plan::{self, Episode};
 use crate::record::{Event, Recorder, Traffic};
 use crate::scenario::{Direction, Kind};
 use crate::stage::Stage;
+use crate::{files, handovers};
 
 const BACKLOG: u32 = 4096;
 /// How many caches are asked for the sizes of their replies, in case some are down.
@@ -274,6 +275,47 @@ impl Surroundings {
             network,
             &order,
         )?)
+    }
+
+    pub fn install_handover(&self, episode: &Episode) -> anyhow::Result<()> {
+        if let Some(ranked) = handovers::approved(&self.stage, &episode.kind, episode.round)? {
+            self.node
+                .keyring()
+                .add_handover(&self.stage.network, &ranked)?;
+        }
+        Ok(())
+    }
+
+    /// Leaves the folders as a newcomer's are: no data, new keys, and the hand-overs up to its own.
+    /// The sealing key stays, since it belongs to the address.
+    pub fn seat_newcomer(&self) -> anyhow::Result<()> {
+        let Front::Authority { seat, .. } = self.front else {
+            return Ok(());
+        };
+        files::remove(&self.node.data_dir())?;
+        for file in files::list(&self.node.keys_dir())? {
+            if !file.ends_with("sealing.key") {
+                std::fs::remove_file(file)?;
+            }
+        }
+        let (identity, key) = (
+            handovers::newcomer(&self.stage, seat),
+            SecretKey::generate(),
+        );
+        let span = Timestamp(0)..Timestamp::from_secs(u32::MAX.into());
+        let keyring = self.node.keyring();
+        keyring.add_signer(&Signer {
+            identity: identity.public(),
+            certificate: KeyCertificate::issue(&identity, key.public(), 1, 0, span),
+            key,
+        })?;
+        for ranked in handovers::chain(&self.stage)? {
+            keyring.add_handover(&self.stage.network, &ranked)?;
+            if ranked.handover.seat.index() == seat {
+                return Ok(());
+            }
+        }
+        anyhow::bail!("no hand-over gives {}'s seat to a newcomer", self.node.name)
     }
 
     /// Gives an authority a new signing key, as its operator would.
