@@ -30,6 +30,8 @@ A herd of one period can't show that.
 
 A wrong cut costs far more than a missed one, so the rules now lean that way (009c6b5). An ebbing load isn't judged. A rate carried
 cleanly for five rounds is a floor. A cut is kept only if the signs go while the pace still binds. Each quiet spell raises the pace by a fifth.
+On the separate machines, no cache was then cut (d748ea7).
+
 At first "ebbing" meant well below the herd's peak, which hid the slow link too, as the kernel's buffers take a first burst at full
 pace. It now means below the last round. The slow link is then found in 4 s and kept 72 to 94% full, with the delta's wait back at 1 to 2 ms (one run,
 on a busy machine).
