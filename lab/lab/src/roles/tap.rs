@@ -81,7 +81,8 @@ pub fn wrap(
         }
     }
     let nodes = stage.prepared.authorities();
-    let (keyring, liars) = (nodes[seat].keyring(), accomplices.keys().chain([&seat]));
+    let keyring = stage.placed(Role::Authority(seat))?.keyring();
+    let liars = accomplices.keys().chain([&seat]);
     let identities = liars
         .filter(|_| !lies.is_empty())
         .map(|liar| lanternway_files::config::read_key(&nodes[*liar].identity_file()))
