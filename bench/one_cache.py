@@ -75,9 +75,7 @@ def fetch(address: str, path: str, data: bytes | None = None, span: str = "") ->
 
 @contextmanager
 def running(cpus: str, *command: str | Path) -> Iterator[int]:
-    process = subprocess.Popen(
-        ["taskset", "-c", cpus, *command], stdout=subprocess.DEVNULL
-    )
+    process = subprocess.Popen(["taskset", "-c", cpus, *command], stdout=subprocess.DEVNULL)
     try:
         yield process.pid
     finally:
@@ -88,9 +86,7 @@ def running(cpus: str, *command: str | Path) -> Iterator[int]:
 class Rig:
     """An origin, and a cache that follows it on a core of its own."""
 
-    def __init__(
-        self, stack: ExitStack, first_cpu: int, periods: int, capacity: int
-    ) -> None:
+    def __init__(self, stack: ExitStack, first_cpu: int, periods: int, capacity: int) -> None:
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         self.server_cpu, self.load_cpus = (
             str(first_cpu),
@@ -128,15 +124,11 @@ def load(rig: Rig, pid: int, url: str, mode: str, seconds: int) -> tuple[float, 
     """Replies a second, and microseconds of the server's CPU for each."""
     before = cpu_seconds(pid)
     command = ["wrk", "-t4", "-c32", f"-d{seconds}s", f"-HConnection: {mode}", url]
-    output = subprocess.check_output(
-        ["taskset", "-c", rig.load_cpus, *command], text=True
-    )
+    output = subprocess.check_output(["taskset", "-c", rig.load_cpus, *command], text=True)
     replies = re.search(r"(\d+) requests in", output)
     if replies is None or "Non-2xx" in output:
         raise SystemExit(f"not every request was served:\n{output}")
-    return int(replies[1]) / seconds, (cpu_seconds(pid) - before) / int(
-        replies[1]
-    ) * 1e6
+    return int(replies[1]) / seconds, (cpu_seconds(pid) - before) / int(replies[1]) * 1e6
 
 
 def rate(stack: ExitStack, options: argparse.Namespace) -> None:
@@ -162,16 +154,12 @@ def rate(stack: ExitStack, options: argparse.Namespace) -> None:
                     runs[name].append(load(rig, pid, url, mode, options.seconds))
             line = f"{size:>7} bytes, {mode:<10}"
             for name, results in runs.items():
-                per_second, cpu = (
-                    statistics.median(part) for part in zip(*results, strict=True)
-                )
+                per_second, cpu = (statistics.median(part) for part in zip(*results, strict=True))
                 line += f"   {name} {per_second:>7.0f}/s {cpu:>5.1f} us"
             print(line, flush=True)
 
 
-def ask(
-    rig: Rig, held: int, transport: str, rate: int, junk: int, seconds: int
-) -> dict[str, int]:
+def ask(rig: Rig, held: int, transport: str, rate: int, junk: int, seconds: int) -> dict[str, int]:
     """What the example `askers` counts."""
     fetch(rig.cache, "/health")
     key = fetch(rig.cache, "/").split()[-1].decode()
@@ -184,9 +172,7 @@ def ask(
         transport,
         *numbers,
     )
-    output = subprocess.check_output(
-        ["taskset", "-c", rig.load_cpus, *command], text=True
-    )
+    output = subprocess.check_output(["taskset", "-c", rig.load_cpus, *command], text=True)
     return {name: int(value) for name, value in re.findall(r"(\w+)=(\d+)", output)}
 
 
@@ -201,11 +187,7 @@ def sealed(stack: ExitStack, options: argparse.Namespace) -> None:
         "datagram": LINK_KB_S * 970 // (size + 170),
         "stream": LINK_KB_S * 970 // (size + 700),
     }
-    runs = [
-        (transport, rate * times, 0)
-        for transport, rate in full.items()
-        for times in (1, 4)
-    ]
+    runs = [(transport, rate * times, 0) for transport, rate in full.items() for times in (1, 4)]
     runs += [("datagram", 1000, junk) for junk in (10_000, 100_000)]
     for transport, rate, junk in runs:
         before = cpu_seconds(rig.pid)
@@ -244,9 +226,7 @@ def uplink(stack: ExitStack, options: argparse.Namespace) -> None:
     stack.enter_context(running(rig.load_cpus, *wrk, f"http://{rig.cache}/v1/update/0"))
     for _ in range(options.repeats):
         counts = ask(rig, 2, "datagram", 100, 0, options.seconds)
-        pace = re.findall(
-            rb"\nlanternway_pace_kb_s (\d+)", fetch(rig.cache, "/metrics")
-        )
+        pace = re.findall(rb"\nlanternway_pace_kb_s (\d+)", fetch(rig.cache, "/metrics"))
         print(
             f"deltas wait {counts['p50_ms']} ms, p99 {counts['p99_ms']} ms; "
             f"paced to {int(pace[0])} of {LINK_KB_S // 4} kB/s",
@@ -266,20 +246,11 @@ def memory(stack: ExitStack, options: argparse.Namespace) -> None:
     for period in range(2, options.periods + 1):
         rig.publish()
         if period % 100 == 0 or period == options.periods:
-            for base in (
-                range(max(1, period - HISTORY + 1), period)
-                if options.every_delta
-                else ()
-            ):
+            for base in range(max(1, period - HISTORY + 1), period) if options.every_delta else ():
                 fetch(rig.cache, f"/v1/update/{base}", span="0-0")
             status = Path(f"/proc/{rig.pid}/status").read_text()
-            peak, now = (
-                int(kb) / 1024 for kb in re.findall(r"Vm(?:HWM|RSS):\s+(\d+)", status)
-            )
-            disk = (
-                sum(file.stat().st_size for file in (rig.folder / "data").iterdir())
-                / 2**20
-            )
+            peak, now = (int(kb) / 1024 for kb in re.findall(r"Vm(?:HWM|RSS):\s+(\d+)", status))
+            disk = sum(file.stat().st_size for file in (rig.folder / "data").iterdir()) / 2**20
             print(
                 f"period {period}: {now:.1f} MiB, peak {peak:.1f}, disk {disk:.0f}",
                 flush=True,
@@ -287,29 +258,19 @@ def memory(stack: ExitStack, options: argparse.Namespace) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("what", choices=["rate", "sealed", "uplink", "memory"])
-    parser.add_argument(
-        "--first-cpu", type=int, default=0, help="first of the six CPUs to use"
-    )
+    parser.add_argument("--first-cpu", type=int, default=0, help="first of the six CPUs to use")
     parser.add_argument("--seconds", type=int, default=3, help="length of a run")
-    parser.add_argument(
-        "--repeats", type=int, default=3, help="runs of `rate` and `uplink`"
-    )
+    parser.add_argument("--repeats", type=int, default=3, help="runs of `rate` and `uplink`")
     parser.add_argument("--periods", type=int, default=1000, help="length of `memory`")
-    parser.add_argument(
-        "--every-delta", action="store_true", help="ask from every base in `memory`"
-    )
+    parser.add_argument("--every-delta", action="store_true", help="ask from every base in `memory`")
     options = parser.parse_args()
     for target in (
         ["-p", "lanternway"],
         ["-p", "lanternway-server", "--examples"],
     ):
-        subprocess.run(
-            ["cargo", "build", "--quiet", "--release", *target], cwd=ROOT, check=True
-        )
+        subprocess.run(["cargo", "build", "--quiet", "--release", *target], cwd=ROOT, check=True)
     with ExitStack() as stack:
         measures = {"rate": rate, "sealed": sealed, "uplink": uplink, "memory": memory}
         measures[options.what](stack, options)

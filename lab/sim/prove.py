@@ -56,10 +56,7 @@ def model() -> bool:
 
 def placements() -> bool:
     """Every placement, on the unedited sources and so with real signatures."""
-    runs = [
-        cargo_run("lanternway-sim", family, f"--seeds={seeds}")
-        for family, seeds in PLACEMENTS.items()
-    ]
+    runs = [cargo_run("lanternway-sim", family, f"--seeds={seeds}") for family, seeds in PLACEMENTS.items()]
     return all(runs)
 
 
@@ -83,16 +80,10 @@ def mutants(folder: Path, only: list[str]) -> bool:
             f"--seeds={MUTANT_SEEDS}",
             "--max-failures=1",
         ]
-        output = subprocess.run(
-            command, check=False, capture_output=True, text=True
-        ).stdout
-        failures = re.findall(
-            r"^FAILED (\S+) --first (\d+): (\w+)", output, re.MULTILINE
-        )
+        output = subprocess.run(command, check=False, capture_output=True, text=True).stdout
+        failures = re.findall(r"^FAILED (\S+) --first (\d+): (\w+)", output, re.MULTILINE)
         if failures:
-            family, seed, check = min(
-                failures, key=lambda failure: (int(failure[1]), failure[0])
-            )
+            family, seed, check = min(failures, key=lambda failure: (int(failure[1]), failure[0]))
             print(
                 f"| {patch.rule} | `{patch.name}` | {check} | {family} {seed} |",
                 flush=True,
@@ -105,15 +96,9 @@ def mutants(folder: Path, only: list[str]) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument(
-        "steps", nargs="*", metavar="STEP", help=f"any of: {', '.join(STEPS)}"
-    )
-    parser.add_argument(
-        "--only", nargs="+", default=[], metavar="MUTANT", help="mutants to try"
-    )
-    parser.add_argument(
-        "--seeds", type=int, default=SOAK_SEEDS, help="seeds for the soak"
-    )
+    parser.add_argument("steps", nargs="*", metavar="STEP", help=f"any of: {', '.join(STEPS)}")
+    parser.add_argument("--only", nargs="+", default=[], metavar="MUTANT", help="mutants to try")
+    parser.add_argument("--seeds", type=int, default=SOAK_SEEDS, help="seeds for the soak")
     parser.add_argument(
         "--scratch",
         type=Path,
