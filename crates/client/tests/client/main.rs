@@ -7,6 +7,7 @@ mod downloads;
 mod embedding;
 mod following;
 mod guards;
+mod holding_back;
 mod mock;
 mod refreshing;
 mod sim;

@@ -25,17 +25,14 @@ pub enum Conduct {
     Busy,
     /// Accepts connections and says nothing.
     Silent,
-    /// Never completes a handshake. Only on in-memory links.
-    Unreachable,
-    /// Honest, but its connections take two and a half round trips to open.
-    SlowToConnect,
     Corrupt,
     Truncated,
     /// Sends 100 bytes every 100 ms.
     Trickling,
+    /// Announces 2 MiB, and sends 26 KiB a second.
+    Dawdling,
     /// Sends a head and no body.
     Stalling,
-    IgnoringRanges,
     /// Sends a body with no length and no end.
     Endless,
 }
@@ -75,13 +72,28 @@ impl Cache {
 
     pub async fn listen(&self, address: &str) -> SocketAddr {
         let listener = TcpListener::bind(address).await.unwrap();
-        let (address, cache) = (listener.local_addr().unwrap(), self.clone());
+        let address = listener.local_addr().unwrap();
+        self.clone().serve_on(listener);
+        address
+    }
+
+    pub fn serve_on(self, listener: TcpListener) -> Self {
+        let cache = self.clone();
         tokio::spawn(async move {
             while let Ok((stream, _)) = listener.accept().await {
                 tokio::spawn(cache.clone().serve(stream, Duration::ZERO));
             }
         });
-        address
+        self
+    }
+
+    /// The period in each request for an update.
+    pub fn periods_named(&self) -> Vec<u64> {
+        let requests = self.requests.lock().unwrap();
+        let named = requests
+            .iter()
+            .filter_map(|(head, _)| between(head, wire::UPDATE_PREFIX, " "));
+        named.map(|period| period.parse().unwrap()).collect()
     }
 
     async fn serve(self, stream: impl Stream, round_trip: Duration) -> io::Result<()> {
@@ -99,6 +111,10 @@ impl Cache {
             .push((request.clone(), Instant::now()));
         sleep(round_trip).await;
         let (period, update) = (self.content)(held.parse().unwrap());
+        let update = update.map(|update| match self.conduct {
+            Conduct::Dawdling => vec![0; 2 << 20].into(),
+            _ => update,
+        });
         let outline = |snapshot: Bytes| {
             let hints = self.hints.iter().map(|&address| Hint {
                 address,
@@ -141,8 +157,13 @@ impl Cache {
             }
             Conduct::Truncated => body.truncate(body.len() / 2),
 
-            Conduct::Trickling => {
-                for chunk in body.chunks(100) {
+            Conduct::Trickling | Conduct::Dawdling => {
+                let chunk_bytes = if self.conduct == Conduct::Trickling {
+                    100
+                } else {
+                    2662
+                };
+                for chunk in body.chunks(chunk_bytes) {
                     sleep(Duration::from_millis(100)).await;
                     stream.write_all(chunk).await?;
                 }
@@ -164,8 +185,7 @@ impl Cache {
             (_, Some(update)) => update,
         };
         let mut headers = format!("etag: \"{}\"\r\n", Digest::of(&update));
-        let range = between(request, "range: bytes=", "\r")
-            .filter(|_| self.conduct != Conduct::IgnoringRanges);
+        let range = between(request, "range: bytes=", "\r");
         let (status, body) = match range.and_then(|range| range.split_once('-')) {
             None => (200, &update[..]),
             Some((first, last)) => {
@@ -221,12 +241,6 @@ impl Transport for Links {
             sleep(ROUND_TRIP).await;
             let cache = self.caches.lock().unwrap().get(server).cloned();
             let cache = cache.ok_or(io::ErrorKind::ConnectionRefused)?;
-            if cache.conduct == Conduct::Unreachable {
-                std::future::pending::<()>().await;
-            }
-            if cache.conduct == Conduct::SlowToConnect {
-                sleep(ROUND_TRIP * 3 / 2).await;
-            }
             let (near, far) = tokio::io::duplex(16 * 1024);
             tokio::spawn(cache.serve(far, ROUND_TRIP));
             let Some((rate, free)) = self.downlink.clone() else {
