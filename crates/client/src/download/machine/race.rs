@@ -13,13 +13,13 @@ use super::message::{Event, Head, LinkId};
 use super::plan::Plan;
 use super::roster::{MAX_SEEN_BY, SourceId, Standing};
 use super::session::{Delivery, Session};
-use crate::download::{Offence, Way};
+use crate::download::{Guards, Offence, Way, Witnesses};
 
 /// How many of one outline's hints are followed. The rest of [`MAX_SEEN_BY`] is for opinions.
 const HINTS_FOLLOWED: usize = 8;
 /// Far more than a whole update usually takes. One that is longer waits for other sources' offers.
 const USUAL_BYTES: u64 = 1024 * 1024;
-const SOURCES_BEFORE_OUTSIZED: usize = 4;
+const SOURCES_BEFORE_OUTSIZED: usize = Guards::ACTIVE + Witnesses::ALL.count;
 /// How long a plan leads before anyone else is asked, and the first and longest time between opinions.
 const HEAD_START: Duration = Duration::from_millis(1500);
 const OPINION_INTERVALS: [Duration; 2] = [Duration::from_millis(700), Duration::from_secs(4)];
@@ -29,6 +29,7 @@ const LONG_QUEUE: Duration = Duration::from_millis(300);
 const VERY_SLOW: Duration = Duration::from_secs(10);
 /// An update that one source offers, and all others deny, is given this long.
 const MAX_LONE_TIME: Duration = Duration::from_secs(30);
+const MIN_DENIALS: usize = 3;
 /// How many pieces a challenger may ask for at once, until it has shown that the link has room.
 const CHALLENGER_PIECES: usize = 2;
 
@@ -315,7 +316,7 @@ impl Race {
             .independent()
             .filter(|source| source.is_witness() && source.is_absent());
         if session.now > plan.pace.started + MAX_LONE_TIME
-            && denials.count() >= SOURCES_BEFORE_OUTSIZED
+            && denials.count() >= MIN_DENIALS
             && !session.is_stale(plan.period)
             && plan.holders.iter().filter(|holder| holder.vouches).count() <= 1
             && plan.time_left(session.now) > MAX_LONE_TIME
