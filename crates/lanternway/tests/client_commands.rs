@@ -181,7 +181,8 @@ fn an_expired_list_is_taken_out_of_the_file_by_fetch_and_by_follow() {
     assert!(!list.exists());
 
     let schedule = site.test.network.schedule();
-    let last = site.publish(schedule.period_at(Timestamp::now()).0 as u32 + 1, 5);
+    // A list signed before its cut would prove the client's clock slow, and so expire sooner.
+    let last = site.publish(schedule.round_at(Timestamp::now()).0 as u32, 5);
     let mut follow = command(dir, &FETCH.replace("fetch", "follow"));
     let mut child = follow.stdout(Stdio::null()).spawn().unwrap();
     let turns_to = |exists| {
@@ -194,7 +195,8 @@ fn an_expired_list_is_taken_out_of_the_file_by_fetch_and_by_follow() {
     let (went_at, was_running) = (Timestamp::now(), child.try_wait().unwrap().is_none());
     child.kill().unwrap();
     child.wait().unwrap();
-    assert!(came && went && was_running && went_at >= schedule.usable_until(last.period()));
+    assert_eq!((came, went, was_running), (true, true, true));
+    assert!(went_at >= schedule.usable_until(last.period()));
 }
 
 #[test]
