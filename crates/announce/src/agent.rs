@@ -13,7 +13,7 @@ use lanternway_net::{Tcp, Transport};
 use rand::seq::SliceRandom;
 use tokio::sync::watch;
 
-use crate::listing::{Listing, Truce};
+use crate::listing::{self, Listing, Truce};
 use crate::{
     Acknowledgement, Description, Event, Identity, NoReceipt, ProbeLog, Unusable, upload_to_any,
 };
@@ -34,6 +34,8 @@ pub struct Agent {
     description: Description,
     changes: watch::Receiver<Descriptor>,
     signed: SignedDescriptor,
+    /// The last revision for which this agent got a receipt.
+    acknowledged: Option<u32>,
     first_choice: Option<Word>,
     transport: Arc<dyn Transport>,
     probes: Arc<ProbeLog>,
@@ -56,6 +58,7 @@ impl Agent {
             trust: Trust::new(network),
             key: Box::new(key),
             description,
+            acknowledged: None,
             first_choice: None,
             transport: Arc::new(Tcp),
             probes: Arc::default(),
@@ -124,9 +127,13 @@ impl Agent {
         loop {
             if let Some(document) = newest() {
                 self.trust.learn(&document);
+                if self.is_withdrawn(&document) {
+                    match self.stand_down(newest, report).await? {}
+                }
             }
             let error = match self.upload().await {
                 Ok(acknowledgement) => {
+                    self.acknowledged = Some(self.revision());
                     report(Event::Acknowledged(&self.signed, &acknowledgement))?;
                     return ControlFlow::Continue(acknowledgement.listed_from);
                 }
@@ -153,15 +160,17 @@ impl Agent {
         newest: &impl Fn() -> Option<Document>,
         report: &mut impl FnMut(Event<'_>) -> ControlFlow<T>,
     ) -> ControlFlow<T> {
-        let interval = (self.trust.network().schedule().length / 20).min(MAX_LOOK_INTERVAL);
         let (mut told_flags, mut told_advice) = (None::<Flags>, Advice::Recommended);
         loop {
             let Some(document) = newest().filter(|document| document.period() >= unseen) else {
-                if self.changes_within(interval).await {
+                if self.changes_within(self.look_interval()).await {
                     return ControlFlow::Continue(());
                 }
                 continue;
             };
+            if self.is_withdrawn(&document) {
+                match self.stand_down(newest, report).await? {}
+            }
             let (period, own) = (document.period(), self.signed.profile());
             unseen = period.next();
             let advice = document.body().advice(&own.version);
@@ -200,6 +209,37 @@ impl Agent {
                 Listing::Own { .. } => {}
             }
         }
+    }
+
+    /// Before its first receipt nothing is, since starting the agent is how a relay returns.
+    fn is_withdrawn(&self, document: &Document) -> bool {
+        let identity = &self.signed.profile().identity;
+        self.acknowledged
+            .is_some_and(|revision| listing::is_withdrawn(document, identity, revision))
+    }
+
+    /// Uploads nothing more, and says why in each period. It doesn't end, because a supervisor
+    /// would start it again, and that would undo what the operator asked for.
+    async fn stand_down<T>(
+        &self,
+        newest: &impl Fn() -> Option<Document>,
+        report: &mut impl FnMut(Event<'_>) -> ControlFlow<T>,
+    ) -> ControlFlow<T, Infallible> {
+        let mut told = None;
+        loop {
+            if let Some(document) = newest().filter(|document| told < Some(document.period())) {
+                told = Some(document.period());
+                report(match Listing::find(&document, self.signed.profile()) {
+                    Listing::Retired => Event::Retired(document.period()),
+                    _ => Event::Withdrawn(document.period()),
+                })?;
+            }
+            tokio::time::sleep(self.look_interval()).await;
+        }
+    }
+
+    fn look_interval(&self) -> Duration {
+        (self.trust.network().schedule().length / 20).min(MAX_LOOK_INTERVAL)
     }
 
     async fn changes_within(&mut self, time: Duration) -> bool {

@@ -36,6 +36,8 @@ pub enum Event<'a> {
         /// Whether it will be uploaded again, which it is unless the other is running.
         takes_back: bool,
     },
+    /// Another holder of its key has taken it out of use, so this agent uploads nothing more.
+    Withdrawn(Period),
     /// Its key has been retired, so it can never be listed again.
     Retired(Period),
     /// Its version isn't recommended, or this agent is too old or soon will be.
@@ -79,6 +81,10 @@ impl Event<'_> {
                     "another copy of this key is listed{place} instead; {outcome}"
                 );
             }
+            Self::Withdrawn(period) => warn!(
+                period = period.0,
+                "it was taken out of use with --leave; start this agent again to bring it back"
+            ),
             Self::Retired(period) => {
                 error!(
                     period = period.0,

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use lanternway_format::{Document, Flags, Period, Profile, Standing};
+use lanternway_format::{Document, Flags, Period, Profile, PublicKey, Standing};
 
 /// After this many documents of peace, an entry is taken back at once again.
 const MAX_TRUCE_PERIODS: u64 = 64;
@@ -46,6 +46,14 @@ impl Listing {
             }
         }
     }
+}
+
+/// Whether `document` shows that another holder of the key took it out of use, after the upload
+/// of revision `acknowledged`.
+pub(crate) fn is_withdrawn(document: &Document, identity: &PublicKey, acknowledged: u32) -> bool {
+    document.body().entry(identity).is_some_and(|entry| {
+        entry.profile.standing == Standing::Leaving && entry.profile.revision >= acknowledged
+    })
 }
 
 /// Spaces out a fight between two copies of one relay, each round of which every client downloads.

@@ -15,7 +15,7 @@ use lanternway_announce::{Agent, Description, Event};
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{
     BatchHeader, Digest, Document, Entry, Epoch, Flags, Height, Period, Receipt, Seat,
-    SignedDescriptor, Stamp, Timestamp,
+    SignedDescriptor, Stamp, Standing, Timestamp,
 };
 use lanternway_net::{Connecting, Endpoint, Stream, Transport, wire};
 
@@ -339,4 +339,64 @@ async fn fights(flags: Flags) -> Vec<u64> {
 async fn two_copies_of_one_key_do_not_fight_every_period() {
     assert_eq!(fights(Flags::VALID | Flags::RUNNING).await, [0; 0]);
     assert_eq!(fights(Flags::VALID).await, [5, 7, 11, 19]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaving_from_another_machine_is_not_undone() {
+    let authorities = Authorities::new(|_, _| GOOD);
+    let description = Description::from(testing::descriptor(0, Timestamp::now()));
+    let mut left = Entry {
+        flags: Flags::VALID,
+        ..testing::entry(0)
+    };
+    (left.profile.standing, left.profile.revision) = (Standing::Leaving, 2);
+    let (network, period) = (&authorities.network, Mutex::new(LISTED_FROM));
+    let newest = || {
+        let period = *period.lock().unwrap();
+        let entries = (period < Period(8)).then(|| left.clone());
+        Some(network.sign(network.body(period, None, entries.into_iter().collect())))
+    };
+    let report = |event: Event<'_>| match event {
+        Event::Acknowledged(signed, _) if signed.profile().revision == 1 => {
+            ControlFlow::Continue(())
+        }
+        Event::Withdrawn(Period(10)) => ControlFlow::Break(()),
+        // Neither a new description nor the entry's end, in period 8, may bring it back.
+        Event::Withdrawn(seen) => {
+            description.edit(|descriptor| descriptor.bandwidth += 1);
+            *period.lock().unwrap() = seen.next();
+            ControlFlow::Continue(())
+        }
+        other => panic!("{other:?}"),
+    };
+    let agent = authorities.agent_for(description.clone());
+    agent.run(newest, report).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_was_postponed_does_not_undo_leaving() {
+    let authorities = Authorities::new(|_, revision| match revision {
+        1 => GOOD,
+        _ => Answer::Wait { seconds: 600 },
+    });
+    let description = Description::from(testing::descriptor(0, Timestamp::now()));
+    let mut left = testing::entry(0);
+    (left.profile.standing, left.profile.revision) = (Standing::Leaving, 2);
+    let (network, newest) = (&authorities.network, Mutex::new(None::<Document>));
+    let report = |event: Event<'_>| {
+        match event {
+            Event::Acknowledged(..) => drop(description.edit(|edited| edited.bandwidth += 1)),
+            Event::Failed { .. } => {
+                let document = network.sign(network.body(LISTED_FROM, None, vec![left.clone()]));
+                let earlier = newest.lock().unwrap().replace(document);
+                assert!(earlier.is_none(), "it uploaded again");
+            }
+            Event::Withdrawn(period) => return ControlFlow::Break(period),
+            other => panic!("{other:?}"),
+        }
+        ControlFlow::Continue(())
+    };
+    let agent = authorities.agent_for(description.clone());
+    let seen = agent.run(|| newest.lock().unwrap().clone(), report).await;
+    assert_eq!(seen, LISTED_FROM);
 }

@@ -33,7 +33,7 @@ pub enum RelayError {
     #[error("the key of relay {0} has been retired for good; make a new one")]
     Retired(Fingerprint),
     #[error(
-        "relay {0} has no descriptor in this folder and no entry in the list, so there is nothing to withdraw; give --address to do it anyway"
+        "the address of relay {0} is not in this folder, nor in a current list that could be fetched; give it with --address"
     )]
     Unknown(Fingerprint),
     #[error("cannot follow the list: {0}")]

@@ -131,6 +131,14 @@ fn a_relay_leaves_returns_and_is_retired() {
         let first = await_some("that document", || net.document(&net.authorities[0], from));
         assert!(!first.body().relays().any(Entry::is_usable));
     };
+    // One who has only the key finds the address in the list, once that is in use.
+    agent.await_log("listed period=");
+    withdraw("--dir elsewhere --identity-key mine/identity.key --leave");
+    agent.await_log("it was taken out of use with --leave");
+    assert_eq!(agent.log().matches("gave a receipt").count(), 1);
+    drop(agent);
+    let agent = Agent::start(&net, "mine", "");
+    await_entry(&net, "its return", Entry::is_usable);
     drop(agent);
     withdraw("--dir mine --leave");
     let thief = Agent::start(&net, "mine", "");
