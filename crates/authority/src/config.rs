@@ -12,7 +12,7 @@ use std::{
 
 use ipnet::IpNet;
 use lanternway_files::config::{self, FileError};
-use lanternway_format::{FieldError, Profile, PublicKey, Word};
+use lanternway_format::{FieldError, Fingerprint, Profile, PublicKey, Word};
 use lanternway_merge::Settings;
 use lanternway_net::Endpoint;
 use serde::{Deserialize, Serialize};
@@ -103,12 +103,14 @@ impl Config {
             config::parse_toml(&text)
         };
         let mut config: Self = parse().map_err(|cause| FileError::new(path, cause))?;
-        let folder = path.parent().unwrap_or(Path::new(""));
-        let required = [&mut config.network, &mut config.keys, &mut config.data_dir];
-        let optional = [&mut config.runtime_dir, &mut config.bandwidth_file];
-        for relative in required.into_iter().chain(optional.into_iter().flatten()) {
-            *relative = folder.join(&*relative);
-        }
+        let paths = [
+            ("network", Some(&mut config.network)),
+            ("keys", Some(&mut config.keys)),
+            ("data_dir", Some(&mut config.data_dir)),
+            ("runtime_dir", config.runtime_dir.as_mut()),
+            ("bandwidth_file", config.bandwidth_file.as_mut()),
+        ];
+        config::resolve_paths(path, paths)?;
         config
             .check()
             .map_err(|cause| FileError::new(path, cause))?;
@@ -176,10 +178,12 @@ impl Config {
     }
 }
 
-/// Picks out relays: an identity key as the document spells it, an address, or a CIDR range.
+/// Picks out relays: by id, by key, or by an address or CIDR range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub enum Pattern {
+    /// The relay with this id, which is all that the document shows of its key.
+    Id(Fingerprint),
     /// The relay with this identity key, or the relays of this family key.
     Key(PublicKey),
     /// Every relay with an address in this range.
@@ -190,6 +194,7 @@ impl Pattern {
     /// Whether it picks out this relay.
     pub fn matches(&self, profile: &Profile) -> bool {
         match self {
+            Self::Id(id) => profile.identity.id() == *id,
             Self::Key(key) => profile.identity == *key || profile.family == Some(*key),
             Self::Range(range) => profile
                 .addresses()
@@ -207,10 +212,11 @@ impl FromStr for Pattern {
             .or_else(|_| text.parse::<IpAddr>().map(IpNet::from));
         (range
             .map(Self::Range)
+            .or_else(|_| text.parse().map(Self::Id))
             .or_else(|_| text.parse().map(Self::Key)))
         .map_err(|_| {
             FieldError::new(
-                "an identity key, an address or a range such as 192.0.2.0/24",
+                "a relay's id, an identity or family key, an address or a range such as 192.0.2.0/24",
                 text,
             )
         })
@@ -220,6 +226,7 @@ impl FromStr for Pattern {
 impl fmt::Display for Pattern {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::Id(id) => id.fmt(f),
             Self::Key(key) => key.fmt(f),
             Self::Range(range) => range.fmt(f),
         }

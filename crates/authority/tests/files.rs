@@ -7,7 +7,7 @@ use lanternway_authority::{
     judge::{BandwidthError, BandwidthFile},
 };
 use lanternway_files::config::FileError;
-use lanternway_format::PublicKey;
+use lanternway_format::{PublicKey, testing};
 
 const A: PublicKey = PublicKey([1; 32]);
 const B: PublicKey = PublicKey([2; 32]);
@@ -130,6 +130,8 @@ fn a_bad_configuration_is_refused_with_its_key() {
             format!("{REQUIRED}[peer_addresses]\nreject = []"),
             "`reject` is below `[peer_addresses]`",
         ),
+        (REQUIRED.replace("'data'", "''"), "`data_dir` is empty"),
+        (REQUIRED.replace("'keys'", "''"), "`keys` is empty"),
         (format!("{REQUIRED}{}", params(65)), "at most 64 names"),
         (
             REQUIRED.replace("'keys'", "'data/keys'"),
@@ -139,5 +141,16 @@ fn a_bad_configuration_is_refused_with_its_key() {
     for (text, expected) in cases {
         let cause = load(&text, Config::load).unwrap_err();
         assert!(cause.contains(expected), "{cause}");
+    }
+}
+
+#[test]
+fn a_relay_is_rejected_by_the_id_that_the_document_shows_or_by_its_key() {
+    let [named, other] = [0, 1].map(|number| testing::entry(number).profile);
+    for name in [named.identity.id().to_string(), named.identity.to_string()] {
+        let config = load(&format!("{REQUIRED}reject = ['{name}']"), Config::load).unwrap();
+        let pattern = config.reject[0];
+        assert!(pattern.matches(&named) && !pattern.matches(&other));
+        assert_eq!(pattern.to_string(), name);
     }
 }

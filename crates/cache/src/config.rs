@@ -34,10 +34,12 @@ impl Config {
     /// Reads a configuration file, whose paths are relative to its own folder.
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let mut config: Self = config::read_toml(path)?;
-        let folder = path.parent().unwrap_or(Path::new(""));
-        for relative in [&mut config.network, &mut config.keys, &mut config.data_dir] {
-            *relative = folder.join(&*relative);
-        }
+        let paths = [
+            ("network", Some(&mut config.network)),
+            ("keys", Some(&mut config.keys)),
+            ("data_dir", Some(&mut config.data_dir)),
+        ];
+        config::resolve_paths(path, paths)?;
         Ok(config)
     }
 }

@@ -65,6 +65,25 @@ pub fn parse_toml<T: DeserializeOwned>(text: &str) -> Result<T, String> {
     })
 }
 
+/// Makes each path, which the configuration `file` gives under a key, relative to that file.
+/// An empty one is refused, since it would quietly mean the file's own folder.
+pub fn resolve_paths<'a>(
+    file: &Path,
+    paths: impl IntoIterator<Item = (&'a str, Option<&'a mut PathBuf>)>,
+) -> Result<(), FileError> {
+    let folder = file.parent().unwrap_or(Path::new(""));
+    for (key, path) in paths {
+        match path {
+            Some(path) if path.as_os_str().is_empty() => {
+                return Err(FileError::new(file, format!("`{key}` is empty")));
+            }
+            Some(path) => *path = folder.join(&*path),
+            None => {}
+        }
+    }
+    Ok(())
+}
+
 /// What a web page or a word processor left in a line that looks right.
 fn pasting_fault(line: &str) -> Option<String> {
     if line.starts_with("```") {
