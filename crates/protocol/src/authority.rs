@@ -1,6 +1,5 @@
 //! The whole authority: what it restores, when it may vote and stamp, and the order of a tick.
 
-pub(crate) mod context;
 mod messages;
 mod seating;
 
@@ -15,8 +14,11 @@ use crate::{
     Action, Event, Input, Message, Node, Now, Start, Waiting,
     catch_up::CatchUp,
     clock::Clocks,
+    context::Context,
+    effects::Effects,
     fetch::Fetcher,
     message::Item,
+    nonces::Nonces,
     proofs::Proofs,
     records::{self, ENTERED, FIRST_ROUND, SIGNED, StartError},
     revocations::Revocations,
@@ -24,12 +26,13 @@ use crate::{
     uploads::{Acceptor, Holdings, Ledger, Origin},
 };
 
-use context::Context;
 use seating::Seating;
 
 /// An honest authority.
 pub struct Authority {
     cx: Context,
+    effects: Effects,
+    nonces: Nonces,
     clocks: Clocks,
     seating: Seating,
     revocations: Revocations,
@@ -79,32 +82,36 @@ impl Authority {
             now,
         } = start;
         let first_key = signer.certificate;
-        let mut cx = Context::new(Trust::new(network), signer, judge, seed, now);
-        let stored = records::forget_void_rounds(&mut cx, stored)?;
-        let mut seating = Seating::restore(&mut cx, &stored)?;
+        let mut cx = Context::new(Trust::new(network), signer, now);
+        let mut effects = Effects::new(cx.identity, judge, now.monotonic);
+        let stored = records::forget_void_rounds(&cx, &mut effects, stored)?;
+        let mut seating = Seating::restore(&cx, &mut effects, &stored)?;
+        cx.trust = seating.trust();
         match document.map(|document| seating.learned().verify(document)) {
             Some(Ok(document)) => {
-                seating.learn(&mut cx, &document);
-                cx.known_mut().push_document(document);
+                seating.learn(&mut effects, &document);
+                cx.trust = seating.trust();
+                cx.push_document(document);
             }
-            Some(Err(error)) => cx.refuse(None, error),
+            Some(Err(error)) => effects.refuse(None, error),
             None => {}
         }
-        cx.known_mut().committee = seating.learned().committee().clone();
+        cx.committee = seating.learned().committee().clone();
         let (mut revocations, identity) = (Revocations::default(), cx.identity);
-        if let Err(error) = revocations.handle(&mut cx, identity, first_key) {
-            cx.refuse(None, error);
+        if let Err(error) = revocations.handle(&cx, identity, first_key) {
+            effects.refuse(None, error);
         }
-        let round = Round::restore(&mut cx, &stored)?;
+        let round = Round::restore(&cx, &mut effects, &stored)?;
         let entered = records::read(&stored, ENTERED)?.unwrap_or(Period(0));
         let mut ledger = Ledger::new(&cx);
-        let held = Holdings::restore(&mut cx, &stored)?;
+        let held = Holdings::restore(&cx, &mut effects, &stored)?;
         ledger.handle_document(&cx, &held);
+        let mut nonces = Nonces::new(seed);
         Ok(Self {
-            clocks: Clocks::new(&mut cx),
+            clocks: Clocks::new(now, nonces.next()),
             seating,
             revocations,
-            catch_up: Some(CatchUp::new(&mut cx)),
+            catch_up: Some(CatchUp::new(nonces.next())),
             fallbacks_checked: false,
             has_told_first_round: false,
             first_round: records::read(&stored, FIRST_ROUND)?,
@@ -121,9 +128,11 @@ impl Authority {
             ledger,
             held,
             fetcher: Fetcher::default(),
-            proofs: Proofs::restore(&mut cx, &stored)?,
+            proofs: Proofs::restore(&mut effects, &stored)?,
             peers: BTreeMap::new(),
+            nonces,
             cx,
+            effects,
         })
     }
 
@@ -135,15 +144,15 @@ impl Authority {
     }
 
     fn tick(&mut self) {
-        self.cx.wakeup = self.cx.after(self.cx.timing.ping);
+        self.effects.begin_tick(self.cx.after(self.cx.timing.ping));
         loop {
             self.follow_clocks();
             self.advance();
-            self.fetcher.flush(&mut self.cx);
-            if self.cx.loopback.is_empty() {
+            self.fetcher.flush(&self.cx, &mut self.effects);
+            if !self.effects.has_loopback() {
                 return;
             }
-            while let Some(message) = self.cx.loopback.pop_front() {
+            while let Some(message) = self.effects.poll_loopback() {
                 self.receive(self.cx.identity, Ok(message));
             }
         }
@@ -156,8 +165,8 @@ impl Authority {
         {
             let first_round = unused.max(self.entered.next());
             // Receipts will count on these rounds being sat out, also after another reboot.
-            self.cx.store(ENTERED.0, ENTERED.1, &first_round.previous());
-            self.cx.store(FIRST_ROUND.0, FIRST_ROUND.1, &first_round);
+            self.effects.store(ENTERED, &first_round.previous());
+            self.effects.store(FIRST_ROUND, &first_round);
             self.first_round = Some(first_round);
         }
         if let Some(first_round) = self.first_round
@@ -167,10 +176,10 @@ impl Authority {
                 first_round.max(self.entered),
                 self.entered.max(first_round.previous()),
             );
-            self.cx.emit(Event::SitsOut { first, entered });
+            self.effects.emit(Event::SitsOut { first, entered });
         }
         if let Some(unused) = self.first_unentered() {
-            self.seating.tick(&mut self.cx, unused);
+            self.seating.tick(&self.cx, &mut self.effects, unused);
         }
         let (schedule, agreed) = (*self.cx.network().schedule(), self.clocks.agreed(&self.cx));
         let period = agreed
@@ -178,7 +187,7 @@ impl Authority {
             .max(self.round.period());
         self.open_round(period);
         if let Some(time) = agreed {
-            self.cx.wake_at(
+            self.effects.wake_at(
                 self.cx
                     .after(schedule.cut(period.next()).since(time).min(schedule.length)),
             );
@@ -186,10 +195,13 @@ impl Authority {
         let urgent = self.first_round.is_none()
             || agreed.is_none()
             || schedule.round_at(self.cx.now.wall) > period;
-        if self.clocks.tick(&mut self.cx, urgent) {
-            self.seating.spread(&mut self.cx, None);
+        if self
+            .clocks
+            .tick(&self.cx, &mut self.effects, &mut self.nonces, urgent)
+        {
+            self.seating.spread(&self.cx, &mut self.effects, None);
             let peers = self.cx.peers();
-            self.revocations.spread(&mut self.cx, &peers);
+            self.revocations.spread(&self.cx, &mut self.effects, &peers);
         }
         if agreed.is_none() {
             self.report(schedule.round_at(self.cx.now.wall), Waiting::Clock);
@@ -205,7 +217,7 @@ impl Authority {
         } else {
             committee.epoch()
         };
-        self.cx.known_mut().committee = self
+        self.cx.committee = self
             .cx
             .trust
             .committee_at(epoch)
@@ -214,7 +226,7 @@ impl Authority {
         if (period, epoch) == (self.round.period(), self.round.epoch()) {
             return;
         }
-        mem::replace(&mut self.round, Round::new(period, epoch)).close(&mut self.cx);
+        mem::replace(&mut self.round, Round::new(period, epoch)).close(&mut self.effects);
         let early: Vec<_> = self
             .peers
             .iter_mut()
@@ -228,10 +240,11 @@ impl Authority {
     }
 
     fn advance(&mut self) {
-        let cx = &mut self.cx;
+        let (cx, effects) = (&self.cx, &mut self.effects);
         for (identity, peer) in &self.peers {
             if let Some(newer) = peer.newest.filter(|id| id.period > cx.newest_period()) {
-                self.fetcher.want(cx, Item::Body(newer.digest), *identity);
+                self.fetcher
+                    .want(cx, effects, Item::Body(newer.digest), *identity);
             }
         }
         // A new member catches up when it is seated, as the old committee then stamps no more.
@@ -244,10 +257,10 @@ impl Authority {
         if cx.seat().is_some()
             && self
                 .catch_up
-                .take_if(|catch_up| catch_up.tick(cx, &mut self.fetcher, is_joining))
+                .take_if(|catch_up| catch_up.tick(cx, effects, &mut self.fetcher, is_joining))
                 .is_some()
         {
-            cx.emit(Event::CaughtUp);
+            effects.emit(Event::CaughtUp);
         }
         if self.round.needs_vote(&self.cx) {
             match self.may_vote() {
@@ -257,7 +270,8 @@ impl Authority {
                         revocations: self.revocations.unrecorded(&self.cx),
                         next_handover: self.seating.to_name(&self.cx, self.entered),
                     };
-                    self.round.cast_vote(&mut self.cx, &self.held, carried);
+                    self.round
+                        .cast_vote(&self.cx, &mut self.effects, &self.held, carried);
                 }
                 // That it lacks its peers' clocks has been reported already.
                 Err(_) if self.clocks.agreed(&self.cx).is_none() => {}
@@ -266,7 +280,8 @@ impl Authority {
         }
         if self.is_in_round()
             && let Some(document) = self.round.tick(
-                &mut self.cx,
+                &self.cx,
+                &mut self.effects,
                 &self.held,
                 &mut self.fetcher,
                 &mut self.signed,
@@ -277,8 +292,9 @@ impl Authority {
             self.tell_published(&peers);
         }
         let next = self.next_vote();
-        self.origin.tick(&mut self.cx, &mut self.ledger, next);
-        self.acceptor.tick(&mut self.cx);
+        self.origin
+            .tick(&self.cx, &mut self.effects, &mut self.ledger, next);
+        self.acceptor.tick(&self.cx, &mut self.effects);
     }
 
     /// Whether it may act in the open round at all, if only to sign.
@@ -336,7 +352,7 @@ impl Authority {
 
     fn report(&mut self, period: Period, reason: Waiting) {
         if period > Period(0) && self.reported.replace((period, reason)) != Some((period, reason)) {
-            self.cx.emit(Event::Waiting { period, reason });
+            self.effects.emit(Event::Waiting { period, reason });
         }
     }
 
@@ -346,55 +362,56 @@ impl Authority {
             return Ok(());
         }
         let document: Document = self.seating.learned().verify(document)?;
-        let cx = &mut self.cx;
-        cx.actions.push_back(Action::Publish(document.clone()));
-        cx.known_mut().push_document(document.clone());
+        let (cx, effects) = (&mut self.cx, &mut self.effects);
+        effects.act(Action::Publish(document.clone()));
+        cx.push_document(document.clone());
         if document.period() == self.round.period() {
-            self.round.handle_published(cx, &document);
+            self.round.handle_published(cx, effects, &document);
         }
-        self.seating.learn(cx, &document);
-        self.held.prune(cx);
+        self.seating.learn(effects, &document);
+        cx.trust = self.seating.trust();
+        self.held.prune(cx, effects);
         self.ledger.handle_document(cx, &self.held);
         self.origin.handle_document();
         // The vote, the committee and what is worth fetching may all have changed.
-        cx.wakeup = cx.now.monotonic;
+        effects.wake_at_once();
         Ok(())
     }
 
     /// Takes a certificate from our operator. Peers hear at once of any keys that it revokes.
     fn handle_revocation(&mut self, identity: PublicKey, certificate: KeyCertificate) {
-        let (peers, cx) = (self.cx.peers(), &mut self.cx);
+        let (cx, effects) = (&self.cx, &mut self.effects);
         match self.revocations.handle(cx, identity, certificate) {
-            Ok(()) => self.revocations.spread(cx, &peers),
-            Err(error) => cx.refuse(None, error),
+            Ok(()) => self.revocations.spread(cx, effects, &cx.peers()),
+            Err(error) => effects.refuse(None, error),
         }
     }
 
     fn handle_connected(&mut self, peer: PublicKey) {
-        let cx = &mut self.cx;
-        self.clocks.ping(cx, &[peer]);
-        self.revocations.spread(cx, &[peer]);
-        self.seating.spread(cx, Some(peer));
-        self.round.repeat(cx, &[peer], true);
+        let (cx, effects) = (&self.cx, &mut self.effects);
+        self.clocks.ping(cx, effects, &mut self.nonces, &[peer]);
+        self.revocations.spread(cx, effects, &[peer]);
+        self.seating.spread(cx, effects, Some(peer));
+        self.round.repeat(cx, effects, &[peer], true);
         self.fetcher.retry(peer);
         if let Some(catch_up) = self.catch_up.as_ref().filter(|_| cx.seat().is_some()) {
-            catch_up.ask(cx, peer);
+            catch_up.ask(effects, peer);
         }
     }
 }
 
 impl Node for Authority {
     fn handle(&mut self, input: Input, now: Now) {
-        let cx = &mut self.cx;
-        self.clocks.read(cx, now);
-        cx.wakeup = now.monotonic;
+        let (cx, effects) = (&mut self.cx, &mut self.effects);
+        effects.begin_input(now.monotonic);
+        cx.now = self.clocks.read(cx, effects, now);
         match input {
             Input::Tick => self.tick(),
             // Only what this authority told itself is taken unchecked.
             Input::Message { from, .. } | Input::Connected(from) if from == cx.identity => {}
             Input::Message { from, bytes } => self.receive(from, Message::decode(&bytes)),
             Input::Connected(peer) => self.handle_connected(peer),
-            Input::Upload { ticket, bytes } => self.origin.handle_upload(cx, ticket, bytes),
+            Input::Upload { ticket, bytes } => self.origin.handle_upload(effects, ticket, bytes),
             Input::Probed {
                 identity,
                 address,
@@ -403,40 +420,40 @@ impl Node for Authority {
                 let target = (identity, address);
                 self.ledger.handle_probed(&target);
                 self.origin
-                    .handle_probed(cx, &mut self.ledger, &target, reachable);
+                    .handle_probed(cx, effects, &mut self.ledger, &target, reachable);
                 self.acceptor
-                    .handle_probed(cx, &mut self.ledger, &target, reachable);
+                    .handle_probed(cx, effects, &mut self.ledger, &target, reachable);
             }
             Input::Document(document) => {
                 if let Err(error) = self.adopt(document) {
-                    self.cx.refuse(None, error);
+                    self.effects.refuse(None, error);
                 }
             }
             Input::MergeOrder(order) => cx.merge_versions.order = Some(order),
             Input::FallbacksChecked => self.fallbacks_checked = true,
             Input::Handover(handover) => {
-                if let Err(error) = self.seating.install(cx, handover) {
-                    cx.refuse(None, error);
+                if let Err(error) = self.seating.install(cx, effects, handover) {
+                    effects.refuse(None, error);
                 }
             }
             Input::NewKey(signer) if signer.identity == cx.identity => {
                 let (identity, certificate) = (signer.identity, signer.certificate);
-                cx.known_mut().add_signer(signer);
+                cx.add_signer(signer);
                 self.handle_revocation(identity, certificate);
             }
             Input::Revocation {
                 identity,
                 certificate,
             } => self.handle_revocation(identity, certificate),
-            Input::NewKey(_) => cx.refuse(None, crate::Offence::ForeignKey),
+            Input::NewKey(_) => effects.refuse(None, crate::Offence::ForeignKey),
         }
     }
 
     fn poll_action(&mut self) -> Option<Action> {
-        self.cx.actions.pop_front()
+        self.effects.poll_action()
     }
 
     fn wakeup(&self) -> Duration {
-        self.cx.wakeup
+        self.effects.wakeup()
     }
 }

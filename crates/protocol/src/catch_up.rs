@@ -13,6 +13,7 @@ use lanternway_format::{Digest, DocumentId, MAX_ENTRIES, Period, PublicKey};
 use crate::{
     Message,
     context::Context,
+    effects::Effects,
     fetch::Fetcher,
     message::Item,
     offence::{Offence, require},
@@ -35,9 +36,9 @@ struct Answer {
 }
 
 impl CatchUp {
-    pub fn new(cx: &mut Context) -> Self {
+    pub fn new(nonce: u64) -> Self {
         Self {
-            nonce: cx.nonce(),
+            nonce,
             answers: BTreeMap::new(),
             ask_again: Duration::ZERO,
             began: None,
@@ -45,8 +46,8 @@ impl CatchUp {
         }
     }
 
-    pub fn ask(&self, cx: &mut Context, peer: PublicKey) {
-        cx.send(peer, Message::CatchUp { nonce: self.nonce });
+    pub fn ask(&self, effects: &mut Effects, peer: PublicKey) {
+        effects.send(peer, Message::CatchUp { nonce: self.nonce });
     }
 
     pub fn handle_holdings(
@@ -90,9 +91,15 @@ impl CatchUp {
     ///
     /// A member that `is_joining` takes over its predecessor's stamps. Its peers answer only once
     /// their own clocks have seated it, so it gives the slowest clock time to get there.
-    pub fn tick(&mut self, cx: &mut Context, fetcher: &mut Fetcher, is_joining: bool) -> bool {
+    pub fn tick(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        fetcher: &mut Fetcher,
+        is_joining: bool,
+    ) -> bool {
         let began = *self.began.get_or_insert(cx.now.monotonic);
-        let asking = cx.repeats(&mut self.ask_again, cx.timing.resend);
+        let asking = effects.every(&mut self.ask_again, cx.timing.resend);
         let (mut complete, mut partial, mut silent) = (0, 0, 0);
         for peer in cx.peers() {
             match self.answers.get(&peer) {
@@ -112,16 +119,16 @@ impl CatchUp {
                         .take(4 * crate::fetch::MAX_FETCH_ITEMS)
                         .collect::<Vec<_>>()
                     {
-                        fetcher.want(cx, Item::Certificate(*id), peer);
+                        fetcher.want(cx, effects, Item::Certificate(*id), peer);
                     }
                     if asking && answer.stale <= cx.now.monotonic {
-                        self.ask(cx, peer);
+                        self.ask(effects, peer);
                     }
                 }
                 None => {
                     silent += 1;
                     if asking {
-                        self.ask(cx, peer);
+                        self.ask(effects, peer);
                     }
                 }
             }
@@ -134,8 +141,8 @@ impl CatchUp {
         let since = *self.enough_since.get_or_insert(cx.now.monotonic);
         let slowest = began + cx.network().schedule().skew() + cx.timing.resend + cx.timing.grace;
         let has_heard_all = partial + silent == 0;
-        (partial == 0 || cx.wait_until(since + cx.timing.view))
-            && (silent == 0 || cx.wait_until(since + cx.timing.grace))
-            && (!is_joining || has_heard_all || cx.wait_until(slowest))
+        (partial == 0 || effects.wait_until(since + cx.timing.view))
+            && (silent == 0 || effects.wait_until(since + cx.timing.grace))
+            && (!is_joining || has_heard_all || effects.wait_until(slowest))
     }
 }

@@ -14,7 +14,13 @@ use std::{
 
 use lanternway_format::{Period, PublicKey, Timestamp};
 
-use crate::{Event, Message, Now, context::Context, steady_clock::SteadyClock};
+use crate::{
+    Event, Message, Now,
+    context::Context,
+    effects::Effects,
+    nonces::Nonces,
+    steady_clock::{SteadyClock, offset},
+};
 
 /// Pings that may still be answered.
 const OPEN_PINGS: usize = 32;
@@ -56,11 +62,11 @@ impl Offset {
 }
 
 impl Clocks {
-    pub fn new(cx: &mut Context) -> Self {
+    pub fn new(now: Now, setting: u64) -> Self {
         Self {
-            steady: SteadyClock::new(cx.now, cx.nonce()),
+            steady: SteadyClock::new(now, setting),
             reported_jump: None,
-            started: cx.now.monotonic,
+            started: now.monotonic,
             pings: VecDeque::new(),
             last_ping: None,
             peers: BTreeMap::new(),
@@ -68,14 +74,14 @@ impl Clocks {
         }
     }
 
-    /// Sets the time that the whole protocol goes by, from the machine's clocks.
-    pub fn read(&mut self, cx: &mut Context, machine: Now) {
+    /// Returns the time that the whole protocol goes by, from the machine's clocks.
+    pub fn read(&mut self, cx: &Context, effects: &mut Effects, machine: Now) -> Now {
         let skew = millis(cx.network().schedule().skew());
-        cx.now = self.steady.read(machine);
+        let mut now = self.steady.read(machine);
         let is_confirmed =
-            self.steady.jump().abs() > skew / LEAST_JUMPS_IN_A_SKEW && self.is_confirmed(cx);
+            self.steady.jump().abs() > skew / LEAST_JUMPS_IN_A_SKEW && self.is_confirmed(cx, now);
         if is_confirmed {
-            cx.now = self.steady.confirm(machine.monotonic);
+            now = self.steady.confirm(machine.monotonic);
         }
         let jump = Some(self.steady.jump()).filter(|jump| jump.abs() > skew);
         let is_news = match (jump, self.reported_jump) {
@@ -84,13 +90,14 @@ impl Clocks {
         };
         if is_news {
             self.reported_jump = jump;
-            cx.emit(
+            effects.emit(
                 jump.map_or(Event::JumpEnded { is_confirmed }, |by| Event::ClockJumped {
                     by_ms: saturate(by),
-                    time: cx.now.wall,
+                    time: now.wall,
                 }),
             );
         }
+        now
     }
 
     /// See [`Message::Pong`].
@@ -102,9 +109,9 @@ impl Clocks {
     ///
     /// Each must also disagree with the time that we go by. Otherwise clocks that creep ahead
     /// together would confirm each other, one skew at a time.
-    fn is_confirmed(&self, cx: &Context) -> bool {
+    fn is_confirmed(&self, cx: &Context, now: Now) -> bool {
         let (skew, members) = (millis(cx.network().schedule().skew()), cx.peers());
-        let (old, new) = (own(cx), own(cx) + self.steady.jump());
+        let (old, new) = (offset(now), offset(now) + self.steady.jump());
         let clocks = members.iter().filter_map(|peer| self.peers.get(peer));
         let witnesses = clocks.filter(|clock| {
             !clock.has_jumped && clock.offset.is_near(new, skew) && !clock.offset.is_near(old, skew)
@@ -113,7 +120,13 @@ impl Clocks {
     }
 
     /// Pings all peers when it is time, sooner when `urgent`. Returns whether it did.
-    pub fn tick(&mut self, cx: &mut Context, urgent: bool) -> bool {
+    pub fn tick(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        nonces: &mut Nonces,
+        urgent: bool,
+    ) -> bool {
         let interval = if urgent || self.wrong || self.reported_jump.is_some() {
             cx.timing.resend
         } else {
@@ -121,26 +134,33 @@ impl Clocks {
         };
         let due = self
             .last_ping
-            .is_none_or(|last| cx.wait_until(last + interval));
+            .is_none_or(|last| effects.wait_until(last + interval));
         if due {
             self.last_ping = Some(cx.now.monotonic);
-            cx.wake_at(cx.after(interval));
-            self.ping(cx, &cx.peers());
-            self.report(cx);
+            effects.wake_at(cx.after(interval));
+            self.ping(cx, effects, nonces, &cx.peers());
+            self.report(cx, effects);
         }
         due
     }
 
-    pub fn ping(&mut self, cx: &mut Context, peers: &[PublicKey]) {
-        let nonce = cx.nonce();
+    pub fn ping(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        nonces: &mut Nonces,
+        peers: &[PublicKey],
+    ) {
+        let nonce = nonces.next();
         self.pings.push_front((nonce, cx.now.monotonic));
         self.pings.truncate(OPEN_PINGS);
-        cx.send_to(peers, Message::Ping { nonce });
+        effects.send_to(peers, Message::Ping { nonce });
     }
 
     pub fn handle_pong(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        effects: &mut Effects,
         peer: PublicKey,
         nonce: u64,
         clock: Timestamp,
@@ -180,7 +200,7 @@ impl Clocks {
             },
         );
         let offset_ms = saturate((offset.least + offset.most) / 2 - own(cx));
-        cx.emit(Event::Clock {
+        effects.emit(Event::Clock {
             peer,
             offset_ms,
             round_trip: cx.now.monotonic - *sent,
@@ -237,16 +257,16 @@ impl Clocks {
         })
     }
 
-    fn report(&mut self, cx: &mut Context) {
+    fn report(&mut self, cx: &Context, effects: &mut Effects) {
         let Some(median) = self.median(cx) else {
             return;
         };
         let skew = millis(cx.network().schedule().skew());
         let wrong = !median.is_near(own(cx), skew);
         if !wrong && self.wrong {
-            cx.emit(Event::RightClock);
+            effects.emit(Event::RightClock);
         } else if wrong && !self.wrong {
-            cx.emit(Event::WrongClock {
+            effects.emit(Event::WrongClock {
                 offset_ms: saturate(own(cx) - (median.least + median.most) / 2),
             });
         }
@@ -266,8 +286,9 @@ impl Clocks {
     }
 }
 
+/// Our own clock, on the scale of an [`Offset`].
 fn own(cx: &Context) -> i128 {
-    i128::from(cx.now.wall.0) - millis(cx.now.monotonic)
+    offset(cx.now)
 }
 
 fn millis(duration: Duration) -> i128 {

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use lanternway_format::PublicKey;
 
-use crate::{Message, context::Context, message::Item};
+use crate::{Message, context::Context, effects::Effects, message::Item};
 
 /// The most items in one request.
 pub(crate) const MAX_FETCH_ITEMS: usize = 512;
@@ -38,14 +38,14 @@ struct Asked {
 }
 
 impl Fetcher {
-    pub fn want(&mut self, cx: &mut Context, item: Item, source: PublicKey) {
+    pub fn want(&mut self, cx: &Context, effects: &mut Effects, item: Item, source: PublicKey) {
         let want = self.wants.entry(item).or_default();
         want.live = true;
         let again = want
             .asked
             .get(&source)
             .map_or(Duration::ZERO, |asked| asked.again);
-        if source == cx.identity || !cx.wait_until(again.max(want.others_wait)) {
+        if source == cx.identity || !effects.wait_until(again.max(want.others_wait)) {
             return;
         }
         let request = self.requests.entry(source).or_default();
@@ -59,16 +59,16 @@ impl Fetcher {
             };
             want.others_wait = cx.after(cx.timing.grace / 2);
         }
-        cx.wake_at(cx.after(cx.timing.grace / 2));
+        effects.wake_at(cx.after(cx.timing.grace / 2));
     }
 
     /// Sends this tick's requests, and forgets what is no longer wanted.
-    pub fn flush(&mut self, cx: &mut Context) {
+    pub fn flush(&mut self, cx: &Context, effects: &mut Effects) {
         self.wants.retain(|_, want| mem::take(&mut want.live));
         let base = cx.newest().map(|document| document.digest());
         for (peer, items) in mem::take(&mut self.requests) {
             for items in items.chunks(MAX_FETCH_ITEMS) {
-                cx.send(
+                effects.send(
                     peer,
                     Message::Fetch {
                         items: items.to_vec(),

@@ -15,17 +15,18 @@ mod catch_up;
 mod certified;
 mod claim;
 mod clock;
-
+mod context;
+mod effects;
 mod evidence;
 mod fetch;
 mod merge_versions;
 pub mod message;
+mod nonces;
 mod offence;
 mod proofs;
 mod records;
 mod revocations;
 mod round;
-
 mod steady_clock;
 mod timing;
 mod uploads;
@@ -35,7 +36,6 @@ pub use api::{
     UploadError, Waiting,
 };
 pub use authority::Authority;
-use authority::context;
 pub use certified::{CertificateError, Certified};
 pub use claim::{Checked, Claim, Equivocation, EquivocationError, Quorum, Signed, Topic, View};
 pub use evidence::{Evidence, EvidenceError, Recomputed};

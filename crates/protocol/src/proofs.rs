@@ -7,6 +7,7 @@ use lanternway_format::{Digest, Period, PublicKey};
 use crate::{
     Equivocation, Event, Message, Stored,
     context::Context,
+    effects::Effects,
     offence::Offence,
     records::{self, PROOF, StartError},
 };
@@ -20,7 +21,7 @@ pub(crate) struct Proofs {
 }
 
 impl Proofs {
-    pub fn restore(cx: &mut Context, stored: &Stored) -> Result<Self, StartError> {
+    pub fn restore(effects: &mut Effects, stored: &Stored) -> Result<Self, StartError> {
         let mut proofs = Self::default();
         for (_, (accused, proof)) in records::read_all::<(PublicKey, Equivocation)>(stored, PROOF)?
         {
@@ -29,12 +30,17 @@ impl Proofs {
                 .entry(accused)
                 .or_default()
                 .push(proof.first.claim.period);
-            cx.emit(Event::Equivocation(Arc::new(proof)));
+            effects.emit(Event::Equivocation(Arc::new(proof)));
         }
         Ok(proofs)
     }
 
-    pub fn handle(&mut self, cx: &mut Context, proof: Equivocation) -> Result<(), Offence> {
+    pub fn handle(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        proof: Equivocation,
+    ) -> Result<(), Offence> {
         let claim = proof.first.claim;
         let member = cx
             .trust
@@ -49,13 +55,9 @@ impl Proofs {
         }
         proof.verify(&cx.trust)?;
         periods.push(claim.period);
-        cx.store(
-            PROOF.0,
-            format!("{}{}", PROOF.1, Digest::of_value(&proof)),
-            &(accused, &proof),
-        );
-        cx.send_to(&cx.peers(), Message::Equivocation(Box::new(proof.clone())));
-        cx.emit(Event::Equivocation(Arc::new(proof)));
+        effects.store(PROOF.of(Digest::of_value(&proof)), &(accused, &proof));
+        effects.send_to(&cx.peers(), Message::Equivocation(Box::new(proof.clone())));
+        effects.emit(Event::Equivocation(Arc::new(proof)));
         Ok(())
     }
 }

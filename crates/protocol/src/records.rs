@@ -1,31 +1,81 @@
 //! The names of stored records, and reading them back.
 
+use std::{borrow::Cow, fmt::Display};
+
+use bytes::Bytes;
 use lanternway_format::{
     DocumentId, Period,
     binary::{self, BinaryError},
 };
 use serde::de::DeserializeOwned;
 
-use crate::{StoragePlace, Stored, context::Context};
-
-/// A record's place, and its key or the start of its keys.
-pub(crate) type Name = (StoragePlace, &'static str);
+use crate::{
+    Action,
+    StoragePlace::{self, Disk, Journal, Keys},
+    Stored,
+    context::Context,
+    effects::Effects,
+};
 
 /// The highest period voted in or sat out.
-pub(crate) const ENTERED: Name = (StoragePlace::Disk, "entered");
+pub(crate) const ENTERED: Record = Record::new(Disk, "entered");
 /// The newest document signed.
-pub(crate) const SIGNED: Name = (StoragePlace::Disk, "signed");
-pub(crate) const CERTIFICATE: Name = (StoragePlace::Disk, "certificate-");
-pub(crate) const PROOF: Name = (StoragePlace::Disk, "proof-");
-/// The first period of which the journal knows all that was said.
-pub(crate) const FIRST_ROUND: Name = (StoragePlace::Journal, "floor");
-pub(crate) const ROUND: Name = (StoragePlace::Journal, "round");
-pub(crate) const VOTE: Name = (StoragePlace::Journal, "vote");
-pub(crate) const BODY: Name = (StoragePlace::Journal, "body-");
-/// By epoch: the hand-over of the highest rank, the one confirmed, and the pledge for it.
-pub(crate) const APPROVED: Name = (StoragePlace::Keys, "approved-");
-pub(crate) const CONFIRMED: Name = (StoragePlace::Keys, "confirmed-");
-pub(crate) const PLEDGE: Name = (StoragePlace::Keys, "pledge-");
+pub(crate) const SIGNED: Record = Record::new(Disk, "signed");
+/// Upload certificates, by their digest.
+pub(crate) const CERTIFICATE: Record = Record::new(Disk, "certificate-");
+/// Proofs of equivocation, by their digest.
+pub(crate) const PROOF: Record = Record::new(Disk, "proof-");
+
+/// The first period of which the journal knows all that was said. Release 0.1 chose the key.
+pub(crate) const FIRST_ROUND: Record = Record::new(Journal, "floor");
+/// How far the authority has come in the open round.
+pub(crate) const ROUND: Record = Record::new(Journal, "round");
+/// Its latest vote.
+pub(crate) const VOTE: Record = Record::new(Journal, "vote");
+/// The documents that it has prepared in the open round, by their digest.
+pub(crate) const BODY: Record = Record::new(Journal, "body-");
+
+/// By epoch, the hand-over of the highest rank.
+pub(crate) const APPROVED: Record = Record::new(Keys, "approved-");
+/// By epoch, the hand-over that it has confirmed.
+pub(crate) const CONFIRMED: Record = Record::new(Keys, "confirmed-");
+/// By epoch, the period from which it has left the committee before.
+pub(crate) const PLEDGE: Record = Record::new(Keys, "pledge-");
+
+/// A record's place and key, or the start of the keys of a kind of record.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct Record {
+    place: StoragePlace,
+    key: Cow<'static, str>,
+}
+
+impl Record {
+    const fn new(place: StoragePlace, key: &'static str) -> Self {
+        let key = Cow::Borrowed(key);
+        Self { place, key }
+    }
+
+    fn stored_as((place, key): &(StoragePlace, String)) -> Self {
+        let (place, key) = (*place, key.clone().into());
+        Self { place, key }
+    }
+
+    /// One record of this kind.
+    pub fn of(self, which: impl Display) -> Self {
+        let key = format!("{}{which}", self.key).into();
+        Self { key, ..self }
+    }
+
+    pub fn into_action(self, value: Option<Bytes>) -> Action {
+        let (place, key) = (self.place, self.key.into_owned());
+        Action::Store { place, key, value }
+    }
+
+    pub fn unreadable(self, cause: BinaryError) -> StartError {
+        let (place, key) = (self.place, self.key.into_owned());
+        StartError { place, key, cause }
+    }
+}
 
 /// A stored record can't be read. Starting without it could break a promise that it holds.
 #[derive(Debug, thiserror::Error)]
@@ -45,7 +95,8 @@ pub struct StartError {
 /// safe as losing the disk and the journal: the clocks then say which rounds to sit out, and
 /// nothing is ever signed for a void period again.
 pub(crate) fn forget_void_rounds(
-    cx: &mut Context,
+    cx: &Context,
+    effects: &mut Effects,
     mut stored: Stored,
 ) -> Result<Stored, StartError> {
     let signed = read::<DocumentId>(&stored, SIGNED)?.map(|id| id.period);
@@ -54,21 +105,23 @@ pub(crate) fn forget_void_rounds(
         .into_iter()
         .flatten();
     if used.any(|period| cx.network().is_void(period)) {
-        let is_of_rounds = |(place, key): &(StoragePlace, String), _: &mut _| {
-            *place == FIRST_ROUND.0 || [ENTERED, SIGNED].contains(&(*place, key))
-        };
-        for ((place, key), _) in stored.extract_if(.., is_of_rounds) {
-            cx.store_bytes(place, key, None);
-        }
+        stored.retain(|name, _| {
+            let record = Record::stored_as(name);
+            let is_of_rounds = record.place == Journal || [ENTERED, SIGNED].contains(&record);
+            if is_of_rounds {
+                effects.forget(record);
+            }
+            !is_of_rounds
+        });
     }
     Ok(stored)
 }
 
 pub(crate) fn read<T: DeserializeOwned>(
     stored: &Stored,
-    name: Name,
+    record: Record,
 ) -> Result<Option<T>, StartError> {
-    Ok(read_all(stored, name)?
+    Ok(read_all(stored, record)?
         .into_iter()
         .next()
         .map(|(_, value)| value))
@@ -76,18 +129,14 @@ pub(crate) fn read<T: DeserializeOwned>(
 
 pub(crate) fn read_all<T: DeserializeOwned>(
     stored: &Stored,
-    (place, prefix): Name,
-) -> Result<Vec<(String, T)>, StartError> {
-    let records = stored.range((place, prefix.to_owned())..);
+    kind: Record,
+) -> Result<Vec<(Record, T)>, StartError> {
+    let records = stored.range((kind.place, kind.key.to_string())..);
     records
-        .take_while(|((other, key), _)| *other == place && key.starts_with(prefix))
-        .map(|((_, key), bytes)| match binary::open(bytes) {
-            Ok(value) => Ok((key.clone(), value)),
-            Err(cause) => Err(StartError {
-                place,
-                key: key.clone(),
-                cause,
-            }),
+        .take_while(|((place, key), _)| *place == kind.place && key.starts_with(&*kind.key))
+        .map(|(name, bytes)| match binary::open(bytes) {
+            Ok(value) => Ok((Record::stored_as(name), value)),
+            Err(cause) => Err(Record::stored_as(name).unreadable(cause)),
         })
         .collect()
 }

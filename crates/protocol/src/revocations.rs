@@ -10,6 +10,7 @@ use lanternway_format::{KeyCertificate, PublicKey, Seat};
 use crate::{
     Message,
     context::Context,
+    effects::Effects,
     offence::{Offence, require},
 };
 
@@ -21,7 +22,7 @@ pub(crate) struct Revocations(BTreeMap<PublicKey, KeyCertificate>);
 impl Revocations {
     pub fn handle(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
         identity: PublicKey,
         certificate: KeyCertificate,
     ) -> Result<(), Offence> {
@@ -40,10 +41,10 @@ impl Revocations {
     }
 
     /// Tells peers of those that our newest document lacks.
-    pub fn spread(&self, cx: &mut Context, peers: &[PublicKey]) {
+    pub fn spread(&self, cx: &Context, effects: &mut Effects, peers: &[PublicKey]) {
         for (seat, certificate) in self.unrecorded(cx) {
             let identity = cx.identity_of(seat);
-            cx.send_to(
+            effects.send_to(
                 peers,
                 Message::Revocation {
                     identity,

@@ -62,6 +62,7 @@ impl SteadyClock {
     }
 }
 
-fn offset(now: Now) -> i128 {
+/// The time of day less the monotonic clock, in milliseconds.
+pub(crate) fn offset(now: Now) -> i128 {
     i128::from(now.wall.0) - now.monotonic.as_millis() as i128
 }

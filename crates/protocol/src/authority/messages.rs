@@ -26,18 +26,18 @@ impl Authority {
             .map_err(Offence::from)
             .and_then(|message| self.route(from, message))
         {
-            self.cx.refuse(Some(from), offence);
+            self.effects.refuse(Some(from), offence);
         }
     }
 
     fn route(&mut self, from: PublicKey, message: Message) -> Result<(), Offence> {
         let next = self.next_vote();
-        let cx = &mut self.cx;
+        let (cx, effects) = (&self.cx, &mut self.effects);
         let is_member = cx.committee.seat_of(&from).is_some();
         match message {
             Message::Ping { nonce } => {
                 let newest = cx.newest().map(|document| document.id());
-                cx.send(
+                effects.send(
                     from,
                     Message::Pong {
                         nonce,
@@ -54,7 +54,7 @@ impl Authority {
                 newest,
             } => {
                 self.clocks
-                    .handle_pong(cx, from, nonce, clock, clock_setting);
+                    .handle_pong(cx, effects, from, nonce, clock, clock_setting);
                 self.peers.entry(from).or_default().newest = newest;
             }
             Message::CatchUp { nonce } => {
@@ -65,7 +65,7 @@ impl Authority {
                         cx.newest().map(|document| document.id()),
                         self.held.for_catch_up(cx),
                     );
-                    cx.send(
+                    effects.send(
                         from,
                         Message::Holdings {
                             nonce,
@@ -85,22 +85,36 @@ impl Authority {
                     catch_up.handle_holdings(cx, &self.held, from, nonce, newest, certificates)?;
                 }
             }
-            Message::Approved(ranked) => self.seating.handle_approved(cx, ranked)?,
+            Message::Approved(ranked) => self.seating.handle_approved(cx, effects, ranked)?,
             Message::Handover {
                 handover,
                 confirmations,
                 releases,
-            } => self
-                .seating
-                .handle_handover(cx, &handover, &confirmations, &releases)?,
+            } => {
+                let had_confirmed = self.seating.pending().is_some();
+                let outcome =
+                    self.seating
+                        .handle_handover(cx, effects, &handover, &confirmations, &releases);
+                // It may have led us to confirm the hand-over, even if part of it was refused.
+                if !had_confirmed && self.seating.pending().is_some() {
+                    self.cx.trust = self.seating.trust();
+                }
+                outcome?;
+            }
             Message::Revocation {
                 identity,
                 certificate,
             } => self.revocations.handle(cx, identity, certificate)?,
             Message::Admit(batch) => {
                 if let Some(next) = next {
-                    self.acceptor
-                        .handle_batch(cx, &mut self.ledger, next, from, &batch)?;
+                    self.acceptor.handle_batch(
+                        cx,
+                        effects,
+                        &mut self.ledger,
+                        next,
+                        from,
+                        &batch,
+                    )?;
                 }
             }
             Message::Accept { batch, acceptance } => self
@@ -121,7 +135,7 @@ impl Authority {
             Message::Fetch { items, base } => self.handle_fetch(from, &items, base)?,
             Message::Body { digest, encoded } => self.handle_body(from, digest, &encoded)?,
             Message::Published { id, signatures } => self.handle_published(from, id, signatures)?,
-            Message::Equivocation(proof) => self.proofs.handle(cx, *proof)?,
+            Message::Equivocation(proof) => self.proofs.handle(cx, effects, *proof)?,
             Message::Vote(_)
             | Message::Claim(_)
             | Message::Propose(_)
@@ -142,7 +156,8 @@ impl Authority {
             self.tell_published(&[from]);
         }
         if self.round.is_for(&claim) && claim.epoch == self.cx.committee.epoch() {
-            self.round.handle(&mut self.cx, from, message)?;
+            self.round
+                .handle(&self.cx, &mut self.effects, from, message)?;
         } else if (claim.period, claim.epoch) > (self.round.period(), self.round.epoch()) {
             let early = &mut self.peers.entry(from).or_default().early;
             // One message of each kind bounds what a liar can make us keep.
@@ -174,7 +189,7 @@ impl Authority {
                 seat,
                 &Stamp::statement(self.cx.network(), certified.id, next),
             );
-            self.cx.send(
+            self.effects.send(
                 from,
                 Message::Stamp {
                     selection: certified.id,
@@ -194,7 +209,7 @@ impl Authority {
         from: PublicKey,
         certificate: &Certificate,
     ) -> Result<Arc<Certified>, Offence> {
-        let cx = &mut self.cx;
+        let (cx, effects) = (&self.cx, &mut self.effects);
         let unchecked = Certified::unchecked(certificate, cx.committee.quorum())?;
         let certified = match self.held.get(&unchecked.id) {
             Some(held) => held.clone(),
@@ -205,7 +220,7 @@ impl Authority {
         if is_too_far_ahead(cx, &certified) {
             return Ok(certified);
         }
-        self.held.hold(cx, &certified);
+        self.held.hold(cx, effects, &certified);
         if let Some(catch_up) = &mut self.catch_up {
             catch_up.handle_certificate(&certified.id);
         }
@@ -229,7 +244,8 @@ impl Authority {
                 votes,
             },
         )?;
-        let (cx, peer) = (&mut self.cx, self.peers.entry(from).or_default());
+        let (cx, effects) = (&self.cx, &mut self.effects);
+        let peer = self.peers.entry(from).or_default();
         for item in items {
             let answer = match item {
                 Item::Vote(digest) => self.round.vote(digest).cloned().map(Message::Vote),
@@ -250,7 +266,7 @@ impl Authority {
                 }
             };
             if let Some(answer) = answer {
-                cx.send(from, answer);
+                effects.send(from, answer);
             }
         }
         Ok(())
@@ -307,7 +323,7 @@ impl Authority {
                 id: document.id(),
                 signatures: document.signatures().to_vec(),
             };
-            self.cx.send_to(peers, message);
+            self.effects.send_to(peers, message);
         }
     }
 }

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Action, Checked, Claim, Event, Message, Signed, Stored, Topic,
     context::Context,
+    effects::Effects,
     offence::{Offence, require},
     records::{self, APPROVED, CONFIRMED, PLEDGE, StartError},
 };
@@ -52,7 +53,11 @@ struct Pledge {
 }
 
 impl Seating {
-    pub fn restore(cx: &mut Context, stored: &Stored) -> Result<Self, StartError> {
+    pub fn restore(
+        cx: &Context,
+        effects: &mut Effects,
+        stored: &Stored,
+    ) -> Result<Self, StartError> {
         let mut seating = Self {
             learned: cx.trust.clone(),
             approved: BTreeMap::new(),
@@ -73,7 +78,7 @@ impl Seating {
             seating.pledges.insert(handover.epoch, from);
             seating.confirmed.insert(handover.epoch, handover);
         }
-        seating.refresh(cx);
+        seating.announce_peers(effects);
         Ok(seating)
     }
 
@@ -82,7 +87,14 @@ impl Seating {
         &self.learned
     }
 
-    pub fn learn(&mut self, cx: &mut Context, document: &Document) {
+    /// Whose signatures count: the committees that documents show, and those that we have confirmed.
+    /// One that can still be replaced is left out, or a newcomer that never gets its seat could be a
+    /// third liar.
+    pub fn trust(&self) -> Trust {
+        self.extended_by(|epoch| self.confirmed.get(&epoch))
+    }
+
+    pub fn learn(&mut self, effects: &mut Effects, document: &Document) {
         let (before, body) = (self.next_epoch(), document.body());
         self.learned.learn(document);
         if self.next_epoch() != before {
@@ -99,22 +111,28 @@ impl Seating {
             && next.named_in < body.period
             && body.follows_at_once()
         {
-            self.confirm(cx, &next.handover);
+            self.confirm(effects, &next.handover);
         }
-        self.refresh(cx);
+        self.announce_peers(effects);
         // Peers refuse a signature whose key is now revoked. Its signer makes another.
+        let trust = self.trust();
         for claims in [&mut self.confirmations, &mut self.releases] {
-            claims.retain(|_, signed| signed.check(&cx.trust, Revoked::ByNow).is_ok());
+            claims.retain(|_, signed| signed.check(&trust, Revoked::ByNow).is_ok());
         }
     }
 
     /// Takes a hand-over from our operator, who should hear if it comes to nothing.
-    pub fn install(&mut self, cx: &mut Context, ranked: RankedHandover) -> Result<(), Offence> {
+    pub fn install(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        ranked: RankedHandover,
+    ) -> Result<(), Offence> {
         let (epoch, digest) = (ranked.handover.epoch, ranked.handover.digest());
         if epoch < self.next_epoch() {
             return Ok(());
         }
-        self.approve(cx, ranked)?;
+        self.approve(cx, effects, ranked)?;
         require(
             self.expected(epoch)
                 .is_some_and(|expected| expected.digest() == digest),
@@ -124,16 +142,22 @@ impl Seating {
 
     pub fn handle_approved(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        effects: &mut Effects,
         ranked: RankedHandover,
     ) -> Result<(), Offence> {
         if ranked.handover.epoch != self.next_epoch() {
             return Ok(());
         }
-        self.approve(cx, ranked)
+        self.approve(cx, effects, ranked)
     }
 
-    fn approve(&mut self, cx: &mut Context, ranked: RankedHandover) -> Result<(), Offence> {
+    fn approve(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        ranked: RankedHandover,
+    ) -> Result<(), Offence> {
         let epoch = ranked.handover.epoch;
         if (self.approved.get(&epoch)).is_some_and(|known| !ranked.replaces(known)) {
             return Ok(());
@@ -142,18 +166,19 @@ impl Seating {
         let before = trust.committee_at(epoch.previous());
         ranked.check(before.unwrap_or(trust.committee()), cx.network().id())?;
         // If we forgot it, a liar could offer us the one that it replaced.
-        cx.store(APPROVED.0, format!("{}{epoch}", APPROVED.1), &ranked);
-        cx.emit(Event::HandoverApproved(ranked.handover.clone()));
+        effects.store(APPROVED.of(epoch), &ranked);
+        effects.emit(Event::HandoverApproved(ranked.handover.clone()));
         self.approved.insert(epoch, ranked);
-        self.refresh(cx);
-        self.spread(cx, None);
+        self.announce_peers(effects);
+        self.spread(cx, effects, None);
         Ok(())
     }
 
     /// Takes the confirmations and releases that a peer knows of.
     pub fn handle_handover(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        effects: &mut Effects,
         handover: &Handover,
         confirmations: &[Signed],
         releases: &[Signed],
@@ -196,8 +221,8 @@ impl Seating {
             && self.confirmations_of(handover).count() > cx.committee.liars()
         {
             self.learned.extended(slice::from_ref(handover))?;
-            self.confirm(cx, handover);
-            self.refresh(cx);
+            self.confirm(effects, handover);
+            self.announce_peers(effects);
         }
         for signed in releases {
             let known = self.releases.get(&signed.seat());
@@ -213,20 +238,16 @@ impl Seating {
 
     /// Two quorums of confirmations share an honest authority. So if each confirms one hand-over an
     /// epoch, and remembers that beside its keys, only one is ever released.
-    fn confirm(&mut self, cx: &mut Context, handover: &Handover) {
+    fn confirm(&mut self, effects: &mut Effects, handover: &Handover) {
         self.confirmed.entry(handover.epoch).or_insert_with(|| {
-            cx.store(
-                CONFIRMED.0,
-                format!("{}{}", CONFIRMED.1, handover.epoch),
-                handover,
-            );
+            effects.store(CONFIRMED.of(handover.epoch), handover);
             handover.clone()
         });
     }
 
     /// Tells of our confirmation, then pledges and releases. `unused` is the first round that this
     /// authority can't have taken part in.
-    pub fn tick(&mut self, cx: &mut Context, unused: Period) {
+    pub fn tick(&mut self, cx: &Context, effects: &mut Effects, unused: Period) {
         let Some(handover) = self.pending().cloned() else {
             return;
         };
@@ -238,7 +259,7 @@ impl Seating {
             self.confirmations.insert(seat, signed);
             has_news = true;
         }
-        if let Some(from) = self.pledge(cx, &handover, unused)
+        if let Some(from) = self.pledge(cx, effects, &handover, unused)
             && let Some(seat) = seat
             && (self.releases.get(&seat)).is_none_or(|known| known.claim.period > from)
             && let Some(signed) = sign(cx, seat, self.claim(Topic::Release, &handover, from))
@@ -247,12 +268,18 @@ impl Seating {
             has_news = true;
         }
         if has_news {
-            self.spread(cx, None);
+            self.spread(cx, effects, None);
         }
     }
 
     /// The period from which we have left the old committee, if we have.
-    fn pledge(&mut self, cx: &mut Context, handover: &Handover, unused: Period) -> Option<Period> {
+    fn pledge(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        handover: &Handover,
+        unused: Period,
+    ) -> Option<Period> {
         let pledged = self.pledges.get(&handover.epoch).copied();
         // A pledge takes us out of the old committee, so the others must be sure to follow.
         if pledged.is_none() && self.confirmations_of(handover).count() < cx.committee.quorum() {
@@ -266,8 +293,8 @@ impl Seating {
                 from,
                 handover: handover.clone(),
             };
-            cx.store(PLEDGE.0, format!("{}{}", PLEDGE.1, handover.epoch), &pledge);
-            cx.emit(Event::Handover {
+            effects.store(PLEDGE.of(handover.epoch), &pledge);
+            effects.emit(Event::Handover {
                 handover: pledge.handover,
                 from,
             });
@@ -290,7 +317,7 @@ impl Seating {
     }
 
     /// Tells one peer, or all, how far the next hand-over has come.
-    pub fn spread(&self, cx: &mut Context, peer: Option<PublicKey>) {
+    pub fn spread(&self, cx: &Context, effects: &mut Effects, peer: Option<PublicKey>) {
         let Some(handover) = self.expected(self.next_epoch()) else {
             return;
         };
@@ -307,7 +334,7 @@ impl Seating {
             (None, Some(ranked)) => Message::Approved(ranked.clone()),
             (None, None) => return,
         };
-        cx.send_to(&peers, message);
+        effects.send_to(&peers, message);
     }
 
     /// The hand-over that our vote in this round asks the document to name.
@@ -344,7 +371,7 @@ impl Seating {
     }
 
     /// The hand-over to the next epoch, once we have confirmed it.
-    fn pending(&self) -> Option<&Handover> {
+    pub fn pending(&self) -> Option<&Handover> {
         self.confirmed.get(&self.next_epoch())
     }
 
@@ -369,11 +396,10 @@ impl Seating {
         }
     }
 
-    /// A newcomer needs its links early. But signatures count only in committees that can't be
-    /// replaced, or a newcomer that never gets its seat would be a third liar.
-    fn refresh(&mut self, cx: &mut Context) {
-        cx.known_mut().trust = self.extended_by(|epoch| self.confirmed.get(&epoch));
-        cx.actions.push_back(Action::Peers {
+    /// Tells the driver whom to keep links to. That includes the newcomer of a hand-over that can still
+    /// be replaced, since it needs time to connect before it is seated.
+    fn announce_peers(&self, effects: &mut Effects) {
+        effects.act(Action::Peers {
             trust: self.extended_by(|epoch| self.expected(epoch)),
             epoch: self.learned.committee().epoch(),
         });

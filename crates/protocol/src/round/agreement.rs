@@ -7,6 +7,7 @@ use super::Round;
 use crate::{
     Checked, Claim, Event, Message, Quorum, Signed, Step, Topic, View, bodies,
     context::Context,
+    effects::Effects,
     fetch::Fetcher,
     message::{Item, NewView, Proposal},
     offence::{Offence, require},
@@ -14,7 +15,7 @@ use crate::{
 };
 
 impl Round {
-    pub(super) fn propose(&mut self, cx: &mut Context) {
+    pub(super) fn propose(&mut self, cx: &Context, effects: &mut Effects) {
         let view = self.progress.view;
         let proposed = self
             .progress
@@ -29,7 +30,7 @@ impl Round {
         // proposed again.
         let choice = match justification.as_ref().and_then(NewView::locked) {
             Some(digest) => Some((digest, Vec::new())),
-            None => self.choose_votes(cx),
+            None => self.choose_votes(cx, effects),
         };
         if let Some((digest, votes)) = choice
             && let Some(signed) = self.claim(cx, Topic::Proposal(view), digest)
@@ -40,17 +41,21 @@ impl Round {
                 justification,
             };
             self.progress.proposal = Some(proposal.clone());
-            self.say(cx, Message::Propose(proposal));
+            self.say(cx, effects, Message::Propose(proposal));
         }
     }
 
-    fn choose_votes(&mut self, cx: &mut Context) -> Option<(Digest, Vec<Signed>)> {
+    fn choose_votes(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+    ) -> Option<(Digest, Vec<Signed>)> {
         let mut votes = self.usable_votes(cx);
         // One vote with an order that too few can follow must not stop every view.
         votes.retain(|vote| !self.votes.orders_unknown_merge(cx, vote));
         // Nothing waits longer than a grace for a seventh vote, as three authorities may be down.
         let is_time = votes.len() == cx.committee.members().len()
-            || cx.wait_until(self.votes_held_since? + cx.timing.grace);
+            || effects.wait_until(self.votes_held_since? + cx.timing.grace);
         if votes.len() < cx.committee.quorum() || !is_time {
             return None;
         }
@@ -77,7 +82,8 @@ impl Round {
 
     pub(super) fn handle_proposal(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        effects: &mut Effects,
         from: PublicKey,
         proposal: Proposal,
     ) -> Result<(), Offence> {
@@ -93,7 +99,7 @@ impl Round {
             from == cx.identity_of(leader),
             Offence::ProposalPassedOn { leader },
         )?;
-        self.claims.record(cx, from, &proposal.signed)?;
+        self.claims.record(cx, effects, from, &proposal.signed)?;
         // One proposal a view, and so one prepare. Two quorums share an honest authority, so at
         // most one document gets a quorum of prepares in a view.
         if view < self.progress.view
@@ -117,10 +123,10 @@ impl Round {
                 subject == locked && proposal.votes.is_empty(),
                 Offence::ProposalIgnoresLock(locked),
             )?,
-            None => self.check_vote_claims(cx, from, &proposal.votes)?,
+            None => self.check_vote_claims(cx, effects, from, &proposal.votes)?,
         }
         if let Some(new_view) = checked.filter(|_| view > self.progress.view) {
-            self.enter_view(cx, new_view);
+            self.enter_view(cx, effects, new_view);
         }
         self.proposal = Some(proposal);
         Ok(())
@@ -128,7 +134,8 @@ impl Round {
 
     fn check_vote_claims(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        effects: &mut Effects,
         from: PublicKey,
         votes: &[Signed],
     ) -> Result<(), Offence> {
@@ -145,12 +152,12 @@ impl Round {
                 matches!(vote.claim.topic, Topic::Vote { .. }) && self.is_for(&vote.claim),
                 Offence::ProposalNamesOtherVote(vote.seat()),
             )?;
-            self.claims.record(cx, from, vote)?;
+            self.claims.record(cx, effects, from, vote)?;
         }
         Ok(())
     }
 
-    pub(super) fn prepare(&mut self, cx: &mut Context, fetcher: &mut Fetcher) {
+    pub(super) fn prepare(&mut self, cx: &Context, effects: &mut Effects, fetcher: &mut Fetcher) {
         let Some(proposal) = self
             .proposal
             .as_ref()
@@ -168,7 +175,7 @@ impl Round {
             .and_then(|new_view| new_view.prepared.as_ref())
             .filter(|_| proposal.votes.is_empty())
         {
-            if !self.has_body(cx, fetcher, prepared) {
+            if !self.has_body(cx, effects, fetcher, prepared) {
                 return;
             }
         } else if !matches!(self.bodies.get(&digest), Some((_, Some(_)))) {
@@ -191,50 +198,56 @@ impl Round {
                             merged: body.digest(),
                         }
                     });
-                    cx.refuse(Some(leader), cause);
+                    effects.refuse(Some(leader), cause);
                     self.proposal = None;
-                    return self.request_view(cx, self.progress.view.next());
+                    return self.request_view(cx, effects, self.progress.view.next());
                 }
             };
         }
         if let Some(prepare) = self.claim(cx, Topic::Prepare(self.progress.view), digest) {
-            self.journal_body(cx, digest);
+            self.journal_body(cx, effects, digest);
             self.progress.prepare = Some(prepare);
-            self.say(cx, Message::Claim(prepare));
+            self.say(cx, effects, Message::Claim(prepare));
         }
     }
 
     /// A later view may need this body from those who prepared it, even after they all restart.
-    fn journal_body(&mut self, cx: &mut Context, digest: Digest) {
-        let key = format!("{}{digest}", BODY.1);
-        if !self.journaled_bodies.contains(&key) {
+    fn journal_body(&mut self, cx: &Context, effects: &mut Effects, digest: Digest) {
+        let record = BODY.of(digest);
+        if !self.journaled_bodies.contains(&record) {
             let encoded: Bytes = bodies::encode(cx.newest(), &self.bodies[&digest].0);
-            cx.store(BODY.0, key.clone(), &encoded);
-            self.journaled_bodies.push(key);
+            effects.store(record.clone(), &encoded);
+            self.journaled_bodies.push(record);
         }
     }
 
     /// Whether we hold the body that a certificate names. If not, asks its signers.
     pub(super) fn has_body(
         &self,
-        cx: &mut Context,
+        cx: &Context,
+        effects: &mut Effects,
         fetcher: &mut Fetcher,
         certificate: &Quorum,
     ) -> bool {
         let digest = certificate.claim.subject;
         if !self.bodies.contains_key(&digest) {
             for endorsement in &certificate.endorsements {
-                fetcher.want(cx, Item::Body(digest), cx.identity_of(endorsement.seat));
+                fetcher.want(
+                    cx,
+                    effects,
+                    Item::Body(digest),
+                    cx.identity_of(endorsement.seat),
+                );
             }
             // A commit doesn't prove that its signer holds the body.
             for peer in cx.peers() {
-                fetcher.want(cx, Item::Body(digest), peer);
+                fetcher.want(cx, effects, Item::Body(digest), peer);
             }
         }
         self.bodies.contains_key(&digest)
     }
 
-    pub(super) fn commit(&mut self, cx: &mut Context) {
+    pub(super) fn commit(&mut self, cx: &Context, effects: &mut Effects) {
         let view = self.progress.view;
         // Our request for a later view reported what we had prepared. A commit after it could help
         // decide a document that the next leader is never told of.
@@ -253,32 +266,38 @@ impl Round {
         {
             (self.progress.prepared, self.progress.commit) =
                 (Some(prepared.into_inner()), Some(commit));
-            self.say(cx, Message::Claim(commit));
+            self.say(cx, effects, Message::Claim(commit));
         }
     }
 
-    pub(super) fn decide(&mut self, cx: &mut Context, commits: Checked<Quorum>) {
+    pub(super) fn decide(&mut self, cx: &Context, effects: &mut Effects, commits: Checked<Quorum>) {
         let commits = commits.into_inner();
-        cx.emit(Event::Decided {
+        effects.emit(Event::Decided {
             period: commits.claim.period,
             view: commits.claim.view().0 as u32,
             digest: commits.claim.subject,
         });
         self.progress.decided = Some(commits.clone());
-        cx.store(ROUND.0, ROUND.1, &self.progress);
-        cx.send_to(&cx.peers(), Message::Decided(commits));
+        effects.store(ROUND, &self.progress);
+        effects.send_to(&cx.peers(), Message::Decided(commits));
         self.resend = cx.after(cx.timing.resend);
     }
 
     /// A peer that prepares another value was shown another proposal. Ours completes the proof.
-    pub(super) fn compare_proposals(&self, cx: &mut Context, peer: PublicKey, prepare: &Claim) {
+    pub(super) fn compare_proposals(
+        &self,
+        cx: &Context,
+        effects: &mut Effects,
+        peer: PublicKey,
+        prepare: &Claim,
+    ) {
         let proposal = self
             .claims
             .get(Step::Propose, self.leader(cx, prepare.view()));
         if let Some(ours) = proposal.filter(|ours| {
             ours.claim.view() == prepare.view() && ours.claim.subject != prepare.subject
         }) {
-            cx.send(peer, Message::Claim(*ours));
+            effects.send(peer, Message::Claim(*ours));
         }
     }
 

@@ -8,6 +8,7 @@ use lanternway_format::{PublicKey, Revoked, Seat};
 use crate::{
     Checked, Claim, Equivocation, Event, Message, Quorum, Signed, Step, Topic,
     context::Context,
+    effects::Effects,
     offence::{Offence, require},
 };
 
@@ -18,7 +19,8 @@ impl Claims {
     /// Checks a claim's signature and keeps it if it is the latest. Returns whether it was.
     pub fn record(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        effects: &mut Effects,
         from: PublicKey,
         signed: &Signed,
     ) -> Result<bool, Offence> {
@@ -55,7 +57,7 @@ impl Claims {
             signed.check(&cx.trust, revoked)?
         };
         match known {
-            None => cx.emit(Event::Step {
+            None => effects.emit(Event::Step {
                 period,
                 seat: signed.seat(),
                 step,
@@ -65,7 +67,7 @@ impl Claims {
                     first,
                     second: *signed,
                 };
-                cx.send(cx.identity, Message::Equivocation(Box::new(proof)));
+                effects.send(cx.identity, Message::Equivocation(Box::new(proof)));
                 return Ok(false);
             }
             Some(later) if later.claim.topic >= topic => return Ok(false),

@@ -23,10 +23,11 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Certified, Checked, Claim, Message, Quorum, Signed, Step, Stored, Topic, View, bodies,
     context::Context,
+    effects::Effects,
     fetch::Fetcher,
     message::{NewView, Proposal, SignedVote, ViewChange},
     offence::{Offence, require},
-    records::{self, BODY, ROUND, StartError, VOTE},
+    records::{self, BODY, ROUND, Record, StartError, VOTE},
     uploads::Holdings,
 };
 use claims::Claims;
@@ -44,7 +45,7 @@ pub(crate) struct Round {
     requests: BTreeMap<Seat, Checked<ViewChange>>,
     /// Bodies that we merged or fetched, with the votes behind those we merged.
     bodies: BTreeMap<Digest, (UnverifiedDocument, Option<votes::Set>)>,
-    journaled_bodies: Vec<String>,
+    journaled_bodies: Vec<Record>,
     votes_held_since: Option<Duration>,
     view_since: Option<Duration>,
     signatures_since: Option<Duration>,
@@ -94,28 +95,32 @@ impl Round {
     }
 
     /// The round in the journal, or an empty one for period zero.
-    pub fn restore(cx: &mut Context, stored: &Stored) -> Result<Self, StartError> {
+    pub fn restore(
+        cx: &Context,
+        effects: &mut Effects,
+        stored: &Stored,
+    ) -> Result<Self, StartError> {
         let mut round = Self::new(Period(0), cx.committee.epoch());
         if let Some(progress) = records::read(stored, ROUND)? {
             round.progress = progress;
         }
         round.vote = records::read::<SignedVote>(stored, VOTE)?
             .filter(|vote| round.is_for(&vote.signed.claim));
-        for (key, encoded) in records::read_all::<Bytes>(stored, BODY)? {
+        for (record, encoded) in records::read_all::<Bytes>(stored, BODY)? {
             // A body coded against a document that the disk has lost is fetched again.
             if let Ok(body) = bodies::decode(cx, &encoded) {
                 round.bodies.insert(body.digest(), (body, None));
             }
-            round.journaled_bodies.push(key);
+            round.journaled_bodies.push(record);
         }
-        round.repeat(cx, &[cx.identity], true);
+        round.repeat(cx, effects, &[cx.identity], true);
         Ok(round)
     }
 
     /// Clears what the next round's records won't overwrite.
-    pub fn close(self, cx: &mut Context) {
-        for key in self.journaled_bodies {
-            cx.store_bytes(BODY.0, key, None);
+    pub fn close(self, effects: &mut Effects) {
+        for record in self.journaled_bodies {
+            effects.forget(record);
         }
     }
 
@@ -142,35 +147,36 @@ impl Round {
     /// Takes a message for which [`Self::is_for`] holds.
     pub fn handle(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        effects: &mut Effects,
         from: PublicKey,
         message: Message,
     ) -> Result<(), Offence> {
         match message {
             Message::Claim(signed) => {
-                let is_new = self.claims.record(cx, from, &signed)?;
+                let is_new = self.claims.record(cx, effects, from, &signed)?;
                 if is_new && matches!(signed.claim.topic, Topic::Prepare(_)) {
-                    self.compare_proposals(cx, from, &signed.claim);
+                    self.compare_proposals(cx, effects, from, &signed.claim);
                 }
             }
             Message::Vote(vote) => {
                 crate::evidence::check_envelope(&vote, self.epoch(), self.period())?;
-                self.claims.record(cx, from, &vote.signed)?;
+                self.claims.record(cx, effects, from, &vote.signed)?;
                 self.votes.insert(from, vote, &self.wanted_votes());
             }
             _ if self.is_published(cx) => {}
-            Message::Propose(proposal) => self.handle_proposal(cx, from, proposal)?,
-            Message::ViewChange(change) => self.handle_view_change(cx, from, change)?,
+            Message::Propose(proposal) => self.handle_proposal(cx, effects, from, proposal)?,
+            Message::ViewChange(change) => self.handle_view_change(cx, effects, from, change)?,
             Message::NewView(new_view) if new_view.view() > self.progress.view => {
                 let new_view = self.check_new_view(cx, new_view)?;
-                self.enter_view(cx, new_view);
+                self.enter_view(cx, effects, new_view);
             }
             Message::Decided(quorum) if self.progress.decided.is_none() => {
                 require(
                     matches!(quorum.claim.topic, Topic::Commit(_)),
                     Offence::NotACommitCertificate(quorum.claim.purpose()),
                 )?;
-                self.decide(cx, quorum.check(&cx.trust)?);
+                self.decide(cx, effects, quorum.check(&cx.trust)?);
             }
             _ => {}
         }
@@ -180,7 +186,8 @@ impl Round {
     /// Takes every step that is possible now. Returns the document once it is to be published.
     pub fn tick(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        effects: &mut Effects,
         held: &Holdings,
         fetcher: &mut Fetcher,
         signed: &mut Option<DocumentId>,
@@ -190,31 +197,38 @@ impl Round {
         }
         if self.progress.decided.is_none() {
             let (wanted, bodies) = (self.wanted_votes(), &self.bodies);
-            self.votes.tick(cx, held, fetcher, &wanted, |digest| {
-                bodies.get(&digest).map(|(body, _)| body)
-            });
-            self.follow_views(cx);
+            self.votes
+                .tick(cx, effects, held, fetcher, &wanted, |digest| {
+                    bodies.get(&digest).map(|(body, _)| body)
+                });
+            self.follow_views(cx, effects);
             if self.has_voted() {
                 // Voting is what records on disk that we entered the round, so nothing else
                 // that binds us comes before it.
-                self.time_view(cx);
-                self.propose(cx);
-                self.prepare(cx, fetcher);
-                self.commit(cx);
+                self.time_view(cx, effects);
+                self.propose(cx, effects);
+                self.prepare(cx, effects, fetcher);
+                self.commit(cx, effects);
             }
             if let Some(quorum) = self.claims.quorum(cx, Step::Commit, |_| true) {
-                self.decide(cx, quorum);
+                self.decide(cx, effects, quorum);
             }
         }
-        self.sign(cx, signed);
-        if cx.repeats(&mut self.resend, cx.timing.resend) {
-            self.repeat(cx, &cx.peers(), false);
+        self.sign(cx, effects, signed);
+        if effects.every(&mut self.resend, cx.timing.resend) {
+            self.repeat(cx, effects, &cx.peers(), false);
         }
-        self.assemble(cx, fetcher)
+        self.assemble(cx, effects, fetcher)
     }
 
     /// Sends our latest messages again. The vote itself is large, so it is usually only named.
-    pub fn repeat(&self, cx: &mut Context, receivers: &[PublicKey], whole_vote: bool) {
+    pub fn repeat(
+        &self,
+        cx: &Context,
+        effects: &mut Effects,
+        receivers: &[PublicKey],
+        whole_vote: bool,
+    ) {
         let progress = &self.progress;
         let messages = match (&progress.decided, &self.vote) {
             _ if self.is_published(cx) => return,
@@ -247,7 +261,7 @@ impl Round {
         messages
             .into_iter()
             .flatten()
-            .for_each(|message| cx.send_to(receivers, message));
+            .for_each(|message| effects.send_to(receivers, message));
     }
 
     pub fn handle_certificate(&mut self, certified: &Arc<Certified>) {
@@ -277,9 +291,9 @@ impl Round {
     }
 
     /// Reports what is known of the round's document, and lets go of what is large.
-    pub fn handle_published(&mut self, cx: &mut Context, document: &Document) {
+    pub fn handle_published(&mut self, cx: &Context, effects: &mut Effects, document: &Document) {
         if let Some((_, Some(set))) = self.bodies.get(&document.digest()) {
-            cx.emit(crate::Event::Evidence(Arc::new(
+            effects.emit(crate::Event::Evidence(Arc::new(
                 set.evidence(self.period()),
             )));
         }
@@ -293,7 +307,7 @@ impl Round {
             .collect();
         left_out
             .into_iter()
-            .for_each(|vote| cx.send_to(&cx.peers(), Message::Claim(vote)));
+            .for_each(|vote| effects.send_to(&cx.peers(), Message::Claim(vote)));
         (self.votes, self.bodies) = Default::default();
     }
 
@@ -325,9 +339,9 @@ impl Round {
 
     /// Journals our progress, and only then sends the message. The other way round, a crash between
     /// the two would let us give a second answer to a question that peers have heard us answer.
-    fn say(&mut self, cx: &mut Context, message: Message) {
-        cx.store(ROUND.0, ROUND.1, &self.progress);
-        cx.broadcast(message);
+    fn say(&mut self, cx: &Context, effects: &mut Effects, message: Message) {
+        effects.store(ROUND, &self.progress);
+        effects.broadcast(&cx.committee, message);
     }
 
     fn leader(&self, cx: &Context, view: View) -> Seat {

@@ -3,7 +3,10 @@
 use lanternway_format::{DocumentId, UnverifiedDocument};
 
 use super::Round;
-use crate::{Event, Message, Step, Topic, context::Context, fetch::Fetcher, records::SIGNED};
+use crate::{
+    Event, Message, Step, Topic, context::Context, effects::Effects, fetch::Fetcher,
+    records::SIGNED,
+};
 
 /// How many graces the others wait for the deciding leader to name the signature block.
 const GRACES_FOR_THE_LEADER: u32 = 3;
@@ -13,7 +16,12 @@ impl Round {
     /// a prepared document may yet be dropped, and a signature can't be taken back.
     ///
     /// `signed` is the newest that the disk knows of.
-    pub(super) fn sign(&mut self, cx: &mut Context, signed: &mut Option<DocumentId>) {
+    pub(super) fn sign(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        signed: &mut Option<DocumentId>,
+    ) {
         let Some(decided) = self
             .progress
             .decided
@@ -33,9 +41,9 @@ impl Round {
         self.signature = self.claim(cx, Topic::Document, id.digest);
         if let Some(signature) = self.signature {
             *signed = Some(id);
-            cx.store(SIGNED.0, SIGNED.1, &id);
-            cx.broadcast(Message::Claim(signature));
-            cx.emit(Event::Signed {
+            effects.store(SIGNED, &id);
+            effects.broadcast(&cx.committee, Message::Claim(signature));
+            effects.emit(Event::Signed {
                 period: id.period,
                 digest: id.digest,
                 endorsement: signature.endorsement,
@@ -46,14 +54,15 @@ impl Round {
     /// The signed document, once it is our turn to choose its signature block.
     pub(super) fn assemble(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        effects: &mut Effects,
         fetcher: &mut Fetcher,
     ) -> Option<UnverifiedDocument> {
         let decided = self
             .progress
             .decided
             .as_ref()
-            .filter(|decided| self.has_body(cx, fetcher, decided))?;
+            .filter(|decided| self.has_body(cx, effects, fetcher, decided))?;
         let digest = decided.claim.subject;
         let signatures = self
             .claims
@@ -64,9 +73,9 @@ impl Round {
         // If the leader names the block and the others adopt it, all serve the same bytes.
         let is_time = if cx.seat() == Some(self.leader(cx, decided.claim.view())) {
             signatures.len() == cx.committee.members().len()
-                || cx.wait_until(since + cx.timing.grace)
+                || effects.wait_until(since + cx.timing.grace)
         } else {
-            cx.wait_until(since + cx.timing.grace * GRACES_FOR_THE_LEADER)
+            effects.wait_until(since + cx.timing.grace * GRACES_FOR_THE_LEADER)
         };
         is_time.then(|| self.bodies[&digest].0.with_signatures(signatures))
     }

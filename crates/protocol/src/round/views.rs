@@ -9,6 +9,7 @@ use super::Round;
 use crate::{
     Checked, Event, Message, Quorum, Topic, View,
     context::Context,
+    effects::Effects,
     message::{NewView, Request, ViewChange},
     offence::{Offence, require},
 };
@@ -34,7 +35,7 @@ impl Round {
             .map_or(View::FIRST, |change| change.request.signed.claim.view())
     }
 
-    pub(super) fn time_view(&mut self, cx: &mut Context) {
+    pub(super) fn time_view(&mut self, cx: &Context, effects: &mut Effects) {
         if self.votes_held_since.is_none() && self.usable_votes(cx).len() >= cx.committee.quorum() {
             self.votes_held_since = Some(cx.now.monotonic);
         }
@@ -42,7 +43,7 @@ impl Round {
         // The first leader can't propose without a quorum of votes, so its time starts with them.
         if self.view_since.is_none() && (view > View::FIRST || self.votes_held_since.is_some()) {
             self.view_since = Some(cx.now.monotonic);
-            cx.emit(Event::View {
+            effects.emit(Event::View {
                 period: self.period(),
                 view: view.0 as u32,
                 leader: self.leader(cx, view),
@@ -51,13 +52,13 @@ impl Round {
         let timeout = timeout(cx.timing.view, view);
         if self
             .view_since
-            .is_some_and(|since| cx.wait_until(since + timeout))
+            .is_some_and(|since| effects.wait_until(since + timeout))
         {
-            self.request_view(cx, view.next());
+            self.request_view(cx, effects, view.next());
         }
     }
 
-    pub(super) fn request_view(&mut self, cx: &mut Context, view: View) {
+    pub(super) fn request_view(&mut self, cx: &Context, effects: &mut Effects, view: View) {
         if view <= self.requested_view().max(self.progress.view) || !self.has_voted() {
             return;
         }
@@ -68,19 +69,20 @@ impl Round {
                 prepared: self.progress.prepared.clone(),
             };
             self.progress.request = Some(change.clone());
-            self.say(cx, Message::ViewChange(change));
+            self.say(cx, effects, Message::ViewChange(change));
         }
     }
 
     pub(super) fn handle_view_change(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        effects: &mut Effects,
         from: PublicKey,
         change: ViewChange,
     ) -> Result<(), Offence> {
         let Request { signed, prepared } = change.request;
         self.check_request(&change.request)?;
-        self.claims.record(cx, from, &signed)?;
+        self.claims.record(cx, effects, from, &signed)?;
         let known = self
             .requests
             .get(&signed.seat())
@@ -93,7 +95,7 @@ impl Round {
         Ok(())
     }
 
-    pub(super) fn follow_views(&mut self, cx: &mut Context) {
+    pub(super) fn follow_views(&mut self, cx: &Context, effects: &mut Effects) {
         let view_of = |change: &Checked<ViewChange>| change.request.signed.claim.view();
         let mut views: Vec<View> = self
             .requests
@@ -104,7 +106,7 @@ impl Round {
         views.sort_unstable_by(|a, b| b.cmp(a));
         // More requests than there are liars include an honest one, so liars alone move nobody.
         if let Some(view) = views.get(cx.committee.liars()) {
-            self.request_view(cx, *view);
+            self.request_view(cx, effects, *view);
         }
         if let Some(same) = views
             .chunk_by(|a, b| a == b)
@@ -122,17 +124,23 @@ impl Round {
             let requests = changes().map(|change| change.request).collect();
             self.enter_view(
                 cx,
+                effects,
                 Checked::without_checking(NewView { requests, prepared }),
             );
         }
     }
 
-    pub(super) fn enter_view(&mut self, cx: &mut Context, new_view: Checked<NewView>) {
+    pub(super) fn enter_view(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        new_view: Checked<NewView>,
+    ) {
         let new_view = new_view.into_inner();
         self.progress.view = new_view.view();
         self.progress.new_view = Some(new_view.clone());
         (self.proposal, self.view_since) = (None, None);
-        self.say(cx, Message::NewView(new_view));
+        self.say(cx, effects, Message::NewView(new_view));
     }
 
     pub(super) fn check_new_view(

@@ -15,6 +15,7 @@ use super::Round;
 use crate::{
     Certified, Evidence, EvidenceError, Message, Signed, Step, Subject, Topic,
     context::Context,
+    effects::Effects,
     evidence,
     fetch::{Fetcher, MAX_FETCH_ITEMS},
     message::{Item, SignedVote},
@@ -40,23 +41,30 @@ impl Round {
                 .is_none_or(|vote| is_on_older_parent(cx, &vote.signed))
     }
 
-    pub fn cast_vote(&mut self, cx: &mut Context, held: &Holdings, carried: Carried) {
-        let Some(vote) = self.make_vote(cx, held, carried) else {
+    pub fn cast_vote(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        held: &Holdings,
+        carried: Carried,
+    ) {
+        let Some(vote) = self.make_vote(cx, effects, held, carried) else {
             return;
         };
         // All three are durable before the vote leaves. The first keeps us out of this round after a
         // reboot, and the others make a restart repeat this very vote.
-        cx.store(ENTERED.0, ENTERED.1, &self.period());
-        cx.store(ROUND.0, ROUND.1, &self.progress);
-        cx.store(VOTE.0, VOTE.1, &vote);
+        effects.store(ENTERED, &self.period());
+        effects.store(ROUND, &self.progress);
+        effects.store(VOTE, &vote);
         self.vote = Some(vote.clone());
         self.resend = cx.after(cx.timing.resend);
-        cx.broadcast(Message::Vote(vote));
+        effects.broadcast(&cx.committee, Message::Vote(vote));
     }
 
     fn make_vote(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        effects: &mut Effects,
         held: &Holdings,
         carried: Carried,
     ) -> Option<SignedVote> {
@@ -91,7 +99,7 @@ impl Round {
                 }),
             }
         }
-        let mut listed = cx.judge.opinions(&subjects, cx.now);
+        let mut listed = effects.judge.opinions(&subjects, cx.now);
         listed.resize(subjects.len(), Opinion::default());
         let newcomers = subjects[entries.len()..]
             .iter()
@@ -122,7 +130,7 @@ impl Round {
                     self.period(),
                     body,
                 ),
-                ..Some(cx.judge.settings())
+                ..Some(effects.judge.settings())
                     .filter(Settings::fit)
                     .unwrap_or_default()
             },
@@ -243,7 +251,8 @@ impl Votes {
     /// Opens the votes whose parent is at hand, and asks for all that is missing.
     pub fn tick<'a>(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        effects: &mut Effects,
         holdings: &Holdings,
         fetcher: &mut Fetcher,
         wanted: &[Wanted],
@@ -256,20 +265,20 @@ impl Votes {
             }
             let source = cx.identity_of(leader.unwrap_or(signed.seat()));
             let Some(held) = self.held.get_mut(&signed.claim.subject) else {
-                fetcher.want(cx, Item::Vote(signed.claim.subject), source);
+                fetcher.want(cx, effects, Item::Vote(signed.claim.subject), source);
                 continue;
             };
             if let State::Sealed = held.state {
                 let opened = match find_parent(cx, held.signed.parent, &body) {
                     Ok(parent) => evidence::open(&held.signed, &cx.trust, parent.as_ref()),
                     Err(digest) => {
-                        fetcher.want(cx, Item::Body(digest), source);
+                        fetcher.want(cx, effects, Item::Body(digest), source);
                         continue;
                     }
                 };
                 held.state = match opened {
                     Ok(vote) => {
-                        cx.emit(crate::Event::MergeVersions {
+                        effects.emit(crate::Event::MergeVersions {
                             seat: signed.seat(),
                             versions: vote.settings.merge.versions.clone(),
                         });
@@ -285,7 +294,7 @@ impl Votes {
                         State::Open { vote, missing }
                     }
                     Err(error) => {
-                        cx.refuse(Some(held.from), error);
+                        effects.refuse(Some(held.from), error);
                         State::Bad
                     }
                 };
@@ -299,7 +308,7 @@ impl Votes {
                 };
                 for id in missing.iter().take(2 * MAX_FETCH_ITEMS) {
                     for source in &sources {
-                        fetcher.want(cx, Item::Certificate(*id), *source);
+                        fetcher.want(cx, effects, Item::Certificate(*id), *source);
                     }
                 }
             }

@@ -10,6 +10,7 @@ use crate::{
     Message,
     certified::check_shape,
     context::Context,
+    effects::Effects,
     message::{Acceptance, Batch},
     offence::{Offence, require},
 };
@@ -43,7 +44,8 @@ struct Open {
 impl Acceptor {
     pub fn handle_batch(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        effects: &mut Effects,
         ledger: &mut Ledger,
         next: Period,
         from: PublicKey,
@@ -91,7 +93,7 @@ impl Acceptor {
             for (bit, descriptor) in well_signed(cx, batch) {
                 let probes = self.probes_by_origin.entry(origin).or_default();
                 match (*probes < MAX_PROBES_PER_ORIGIN)
-                    .then(|| ledger.admit(cx, &descriptor, false, Part::Peer))
+                    .then(|| ledger.admit(cx, effects, &descriptor, false, Part::Peer))
                 {
                     Some(Ok(Admitted::Now)) => open.mask |= 1 << bit,
                     Some(Ok(Admitted::AfterProbe(target))) => {
@@ -112,7 +114,8 @@ impl Acceptor {
 
     pub fn handle_probed(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        effects: &mut Effects,
         ledger: &mut Ledger,
         target: &Target,
         reachable: bool,
@@ -124,18 +127,22 @@ impl Acceptor {
                 .expect("a batch stays open while it has probes");
             open.probes -= 1;
             *self.probes_by_origin.entry(open.origin.0).or_default() -= 1;
-            if reachable && ledger.admit(cx, &descriptor, true, Part::Peer).is_ok() {
+            if reachable
+                && ledger
+                    .admit(cx, effects, &descriptor, true, Part::Peer)
+                    .is_ok()
+            {
                 open.mask |= 1 << bit;
                 open.tell.get_or_insert(cx.after(STRAGGLER_WAIT));
             }
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context) {
+    pub fn tick(&mut self, cx: &Context, effects: &mut Effects) {
         self.open.retain(|batch, open| {
             if open
                 .tell
-                .take_if(|at| open.probes == 0 || cx.wait_until(*at))
+                .take_if(|at| open.probes == 0 || effects.wait_until(*at))
                 .is_some()
                 && open.mask != 0
                 && let Some((signer, seat)) = cx.signer(open.period)
@@ -144,7 +151,7 @@ impl Acceptor {
                     seat,
                     &Acceptance::statement(cx.network(), open.period, *batch, open.mask),
                 );
-                cx.send(
+                effects.send(
                     open.origin.1,
                     Message::Accept {
                         batch: *batch,

@@ -15,6 +15,7 @@ use lanternway_merge::is_expired;
 use crate::{
     Certified, Stored,
     context::Context,
+    effects::Effects,
     message::Certificate,
     records::{self, CERTIFICATE, StartError},
 };
@@ -56,18 +57,18 @@ impl Slot {
 }
 
 impl Holdings {
-    pub fn restore(cx: &mut Context, stored: &Stored) -> Result<Self, StartError> {
+    pub fn restore(
+        cx: &Context,
+        effects: &mut Effects,
+        stored: &Stored,
+    ) -> Result<Self, StartError> {
         let mut holdings = Self::default();
-        for (key, certificate) in records::read_all::<Certificate>(stored, CERTIFICATE)? {
+        for (record, certificate) in records::read_all::<Certificate>(stored, CERTIFICATE)? {
             let Ok(certified) = Certified::unchecked(&certificate, cx.committee.quorum()) else {
-                return Err(StartError {
-                    place: CERTIFICATE.0,
-                    key,
-                    cause: BinaryError::Content,
-                });
+                return Err(record.unreadable(BinaryError::Content));
             };
             let certified = Arc::new(certified);
-            if !holdings.index(cx, &certified) {
+            if !holdings.index(cx, effects, &certified) {
                 holdings.covered.insert(certified.id, certified);
             }
         }
@@ -75,18 +76,14 @@ impl Holdings {
     }
 
     /// Makes sure that the disk has these uploads, or ones that cover them.
-    pub fn hold(&mut self, cx: &mut Context, certified: &Arc<Certified>) {
-        if self.get(&certified.id).is_none() && self.index(cx, certified) {
-            cx.store_bytes(
-                CERTIFICATE.0,
-                key(&certified.id),
-                Some(certified.sealed.clone()),
-            );
+    pub fn hold(&mut self, cx: &Context, effects: &mut Effects, certified: &Arc<Certified>) {
+        if self.get(&certified.id).is_none() && self.index(cx, effects, certified) {
+            effects.store_sealed(CERTIFICATE.of(certified.id), certified.sealed.clone());
         }
     }
 
     /// Returns whether the certificate adds anything.
-    fn index(&mut self, cx: &mut Context, certified: &Arc<Certified>) -> bool {
+    fn index(&mut self, cx: &Context, effects: &mut Effects, certified: &Arc<Certified>) -> bool {
         if !is_alive(cx, certified) {
             return false;
         }
@@ -108,7 +105,7 @@ impl Holdings {
                 );
                 slots.push(slot);
                 added += 1;
-                cx.judge.certified(descriptor.descriptor());
+                effects.judge.certified(descriptor.descriptor());
             }
         }
         if added > 0 {
@@ -133,10 +130,10 @@ impl Holdings {
     }
 
     /// Drops what is covered, and what a new document has made expire.
-    pub fn prune(&mut self, cx: &mut Context) {
+    pub fn prune(&mut self, cx: &Context, effects: &mut Effects) {
         mem::take(&mut self.covered)
             .keys()
-            .for_each(|id| forget(cx, id));
+            .for_each(|id| effects.forget(CERTIFICATE.of(id)));
         let dead: Vec<_> = self
             .certificates
             .extract_if(.., |_, (certified, _)| !is_alive(cx, certified))
@@ -154,7 +151,7 @@ impl Holdings {
                     }
                 }
             }
-            forget(cx, &id);
+            effects.forget(CERTIFICATE.of(id));
         }
     }
 
@@ -202,12 +199,4 @@ fn is_alive(cx: &Context, certified: &Certified) -> bool {
     !is_expired(certified.height.0, cx.height().0)
         && certified.is_honoured_in(cx.committee.epoch())
         && !certified.has_revoked_key(&cx.trust)
-}
-
-fn forget(cx: &mut Context, id: &Digest) {
-    cx.store_bytes(CERTIFICATE.0, key(id), None);
-}
-
-fn key(id: &Digest) -> String {
-    format!("{}{id}", CERTIFICATE.1)
 }

@@ -15,7 +15,7 @@ use lanternway_merge::{
 };
 
 use super::{Holdings, Target};
-use crate::{Action, UploadError, context::Context};
+use crate::{Action, UploadError, context::Context, effects::Effects};
 
 /// Revisions of one relay that may wait to be listed.
 const MAX_WAITING_REVISIONS: usize = 16;
@@ -78,7 +78,8 @@ impl Ledger {
     /// that it has just answered a probe.
     pub fn admit(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        effects: &mut Effects,
         descriptor: &SignedDescriptor,
         probed: bool,
         part: Part,
@@ -92,7 +93,7 @@ impl Ledger {
         if self.is_retired(cx, id) {
             return Err(UploadError::Retired);
         }
-        if cx.judge.rejects(profile) {
+        if effects.judge.rejects(profile) {
             return Err(UploadError::Rejected);
         }
         let listed = listed(cx, profile);
@@ -116,7 +117,7 @@ impl Ledger {
         (self.budgets.check(change, part)).map_err(|budget| over_budget(cx, id, budget))?;
         // Nothing is spent before the probe, or anyone could spend another's budget.
         if !probed && !known().any(|other| continues(other, profile)) {
-            return self.probe(cx, profile);
+            return self.probe(effects, profile);
         }
         if part == Part::Origin && !self.set_off(cx, descriptor.digest(), change) {
             return Ok(Admitted::AfterNeighbours);
@@ -204,11 +205,11 @@ impl Ledger {
         self.under_way.len() < before
     }
 
-    fn probe(&mut self, cx: &mut Context, profile: &Profile) -> Result<Admitted, UploadError> {
+    fn probe(&mut self, effects: &mut Effects, profile: &Profile) -> Result<Admitted, UploadError> {
         let (identity, probe_port) = (profile.identity, profile.probe_port);
         let address = profile.address().ok_or(AdmissionError::NoAddress)?;
         if self.probing.insert((identity, address)) {
-            cx.actions.push_back(Action::Probe {
+            effects.act(Action::Probe {
                 identity,
                 address,
                 probe_port,

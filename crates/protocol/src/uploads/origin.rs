@@ -16,7 +16,7 @@ use super::{
     receipts::Receipts,
     tickets::{Tickets, refuse},
 };
-use crate::{UploadError, context::Context, message::Batch};
+use crate::{UploadError, context::Context, effects::Effects, message::Batch};
 
 /// The time between batches that aren't full, for each batch under way. A batch costs the same
 /// signatures at any size, so slow peers get fewer and fuller ones.
@@ -61,20 +61,21 @@ struct Upload {
 }
 
 impl Origin {
-    pub fn handle_upload(&mut self, cx: &mut Context, ticket: u64, bytes: Bytes) {
+    pub fn handle_upload(&mut self, effects: &mut Effects, ticket: u64, bytes: Bytes) {
         match SignedDescriptor::parse(bytes) {
             Ok(descriptor) => self.unchecked.push(Upload {
                 ticket,
                 descriptor,
                 deferred_until: None,
             }),
-            Err(error) => refuse(cx, ticket, error.into()),
+            Err(error) => refuse(effects, ticket, error.into()),
         }
     }
 
     pub fn handle_probed(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        effects: &mut Effects,
         ledger: &mut Ledger,
         target: &Target,
         reachable: bool,
@@ -82,9 +83,9 @@ impl Origin {
         for upload in self.probing.remove(target).unwrap_or_default() {
             self.probes -= 1;
             if reachable {
-                self.admit(cx, ledger, upload, true);
+                self.admit(cx, effects, ledger, upload, true);
             } else {
-                refuse(cx, upload.ticket, UploadError::Unreachable(target.1));
+                refuse(effects, upload.ticket, UploadError::Unreachable(target.1));
             }
         }
     }
@@ -94,10 +95,16 @@ impl Origin {
     }
 
     /// `next` is the next period that this authority votes in, if it is ready for uploads.
-    pub fn tick(&mut self, cx: &mut Context, ledger: &mut Ledger, next: Option<Period>) {
+    pub fn tick(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        ledger: &mut Ledger,
+        next: Option<Period>,
+    ) {
         for (digest, bytes) in self.receipts.withdraw(cx.committee.epoch()) {
             for ticket in self.tickets.take(digest) {
-                self.handle_upload(cx, ticket, bytes.clone());
+                self.handle_upload(effects, ticket, bytes.clone());
             }
         }
         let standing = next.and_then(|next| Some((cx.signer(next)?.1, next)));
@@ -106,43 +113,52 @@ impl Origin {
             let verdicts = SignedDescriptor::verify_each(&descriptors, cx.network());
             for (upload, verdict) in uploads.into_iter().zip(verdicts) {
                 match verdict {
-                    Err(error) => refuse(cx, upload.ticket, error.into()),
+                    Err(error) => refuse(effects, upload.ticket, error.into()),
                     Ok(()) if standing.is_none() => {
-                        refuse(cx, upload.ticket, UploadError::NotReady)
+                        refuse(effects, upload.ticket, UploadError::NotReady)
                     }
-                    Ok(()) => self.admit(cx, ledger, upload, false),
+                    Ok(()) => self.admit(cx, effects, ledger, upload, false),
                 }
             }
         }
-        self.receipts.tick(cx, &mut self.tickets, next);
-        self.resume(cx, ledger);
+        self.receipts.tick(cx, effects, &mut self.tickets, next);
+        self.resume(cx, effects, ledger);
         for probed in [false, true] {
-            while let Some(descriptors) = self.next_batch(cx, probed) {
-                self.open_batch(cx, ledger, standing, descriptors, probed);
+            while let Some(descriptors) = self.next_batch(cx, effects, probed) {
+                self.open_batch(cx, effects, ledger, standing, descriptors, probed);
             }
         }
     }
 
     /// Takes up the deferred uploads again, once some that they waited for are over.
-    fn resume(&mut self, cx: &mut Context, ledger: &mut Ledger) {
+    fn resume(&mut self, cx: &Context, effects: &mut Effects, ledger: &mut Ledger) {
         if ledger.settle(|digest| self.tickets.is_waiting(digest)) {
             for (upload, probed) in mem::take(&mut self.deferred) {
-                self.admit(cx, ledger, upload, probed);
+                self.admit(cx, effects, ledger, upload, probed);
             }
         }
         while let Some((late, _)) = (self.deferred).pop_front_if(|(upload, _)| {
             upload
                 .deferred_until
-                .is_some_and(|until| cx.wait_until(until))
+                .is_some_and(|until| effects.wait_until(until))
         }) {
-            refuse(cx, late.ticket, UploadError::Full);
+            refuse(effects, late.ticket, UploadError::Full);
         }
     }
 
-    fn next_batch(&mut self, cx: &mut Context, probed: bool) -> Option<Vec<SignedDescriptor>> {
+    fn next_batch(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        probed: bool,
+    ) -> Option<Vec<SignedDescriptor>> {
         let queue = &mut self.queues[usize::from(probed)];
-        while let Some((late, _)) = queue.ready.pop_front_if(|(_, until)| cx.wait_until(*until)) {
-            self.tickets.fail(cx, late.digest(), &UploadError::NoQuorum);
+        while let Some((late, _)) = queue
+            .ready
+            .pop_front_if(|(_, until)| effects.wait_until(*until))
+        {
+            self.tickets
+                .fail(effects, late.digest(), &UploadError::NoQuorum);
         }
         let count = queue.ready.len().min(MAX_BATCH_DESCRIPTORS);
         let open = self.receipts.open_batches(probed);
@@ -154,7 +170,7 @@ impl Origin {
         let pause = BATCH_INTERVAL * open.max(1) as u32;
         if count == 0
             || open >= most
-            || count < MAX_BATCH_DESCRIPTORS && !cx.wait_until(queue.last_batch + pause)
+            || count < MAX_BATCH_DESCRIPTORS && !effects.wait_until(queue.last_batch + pause)
         {
             return None;
         }
@@ -168,7 +184,14 @@ impl Origin {
         )
     }
 
-    fn admit(&mut self, cx: &mut Context, ledger: &mut Ledger, mut upload: Upload, probed: bool) {
+    fn admit(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        ledger: &mut Ledger,
+        mut upload: Upload,
+        probed: bool,
+    ) {
         let verdict = if self.probes >= MAX_PROBES
             && cx
                 .newest_body()
@@ -176,13 +199,13 @@ impl Origin {
         {
             Err(UploadError::Full)
         } else {
-            ledger.admit(cx, &upload.descriptor, probed, Part::Origin)
+            ledger.admit(cx, effects, &upload.descriptor, probed, Part::Origin)
         };
         match verdict {
             Ok(Admitted::Now) => {
                 if self
                     .tickets
-                    .join(cx, upload.descriptor.digest(), upload.ticket)
+                    .join(effects, upload.descriptor.digest(), upload.ticket)
                 {
                     let until = cx.after(cx.timing.upload);
                     self.queues[usize::from(probed)]
@@ -197,19 +220,20 @@ impl Origin {
                 self.deferred.push_back((upload, probed));
             }
             Ok(Admitted::AfterProbe(_)) if self.probes >= 2 * MAX_PROBES => {
-                refuse(cx, upload.ticket, UploadError::Full)
+                refuse(effects, upload.ticket, UploadError::Full)
             }
             Ok(Admitted::AfterProbe(target)) => {
                 self.probing.entry(target).or_default().push(upload);
                 self.probes += 1;
             }
-            Err(error) => refuse(cx, upload.ticket, error),
+            Err(error) => refuse(effects, upload.ticket, error),
         }
     }
 
     fn open_batch(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        effects: &mut Effects,
         ledger: &mut Ledger,
         standing: Option<(Seat, Period)>,
         uploads: Vec<SignedDescriptor>,
@@ -222,7 +246,7 @@ impl Origin {
             let error = standing.map_or(UploadError::NotReady, |_| UploadError::Full);
             return digests
                 .into_iter()
-                .for_each(|digest| self.tickets.fail(cx, digest, &error));
+                .for_each(|digest| self.tickets.fail(effects, digest, &error));
         };
         ledger.charge(origin, uploads.len());
         let header = BatchHeader {
@@ -238,6 +262,7 @@ impl Origin {
             .collect();
         self.receipts.open(
             cx,
+            effects,
             Batch {
                 header,
                 descriptors,

@@ -12,6 +12,7 @@ use crate::{
     Message, UploadError,
     certified::{accepted_by, bits},
     context::Context,
+    effects::Effects,
     message::{Acceptance, Batch, Certificate},
     offence::{Offence, require},
 };
@@ -52,7 +53,7 @@ struct Stamping {
 }
 
 impl Receipts {
-    pub fn open(&mut self, cx: &mut Context, batch: Batch, probed: bool) {
+    pub fn open(&mut self, cx: &Context, effects: &mut Effects, batch: Batch, probed: bool) {
         let open = Open {
             probed,
             unanswered: whole(&batch),
@@ -66,7 +67,7 @@ impl Receipts {
             give_up: cx.after(cx.timing.upload),
         };
         self.batches.insert(batch.header.digest(), open);
-        cx.broadcast(Message::Admit(batch));
+        effects.broadcast(&cx.committee, Message::Admit(batch));
     }
 
     pub fn open_batches(&self, probed: bool) -> usize {
@@ -176,12 +177,18 @@ impl Receipts {
         uploads
     }
 
-    pub(super) fn tick(&mut self, cx: &mut Context, tickets: &mut Tickets, next: Option<Period>) {
+    pub(super) fn tick(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        tickets: &mut Tickets,
+        next: Option<Period>,
+    ) {
         self.batches.retain(|digest, open| {
             let whole = open.accepted == open.whole();
             if open
                 .uncertified_since
-                .take_if(|since| whole || cx.wait_until(*since + STRAGGLER_WAIT))
+                .take_if(|since| whole || effects.wait_until(*since + STRAGGLER_WAIT))
                 .is_some()
             {
                 let selection = BatchHeader::selection(*digest, open.accepted);
@@ -191,15 +198,15 @@ impl Receipts {
                     acceptances,
                     stamps: BTreeMap::new(),
                 };
-                cx.broadcast(stamping.hold(&open.batch));
+                effects.broadcast(&cx.committee, stamping.hold(&open.batch));
                 open.stampings.insert(selection, stamping);
                 self.selections.insert(selection, *digest);
             }
-            open.acknowledge(cx, tickets, next);
-            if cx.wait_until(open.give_up) {
+            open.acknowledge(cx, effects, tickets, next);
+            if effects.wait_until(open.give_up) {
                 for bit in bits(mem::take(&mut open.unanswered)) {
                     tickets.fail(
-                        cx,
+                        effects,
                         open.batch.header.descriptors[bit],
                         &UploadError::NoQuorum,
                     );
@@ -209,9 +216,9 @@ impl Receipts {
                 for selection in open.stampings.keys() {
                     self.selections.remove(selection);
                 }
-            } else if cx.repeats(&mut open.resend, open.resend_wait) {
+            } else if effects.every(&mut open.resend, open.resend_wait) {
                 open.resend_wait *= 2;
-                open.resend(cx);
+                open.resend(cx, effects);
             }
             open.unanswered != 0
         });
@@ -228,7 +235,13 @@ impl Open {
         whole(&self.batch)
     }
 
-    fn acknowledge(&mut self, cx: &mut Context, tickets: &mut Tickets, next: Option<Period>) {
+    fn acknowledge(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        tickets: &mut Tickets,
+        next: Option<Period>,
+    ) {
         for stamping in self.stampings.values() {
             let answered = self.unanswered & stamping.mask;
             if answered != 0
@@ -240,14 +253,14 @@ impl Open {
                     stamps,
                 });
                 for bit in bits(answered) {
-                    tickets.acknowledge(cx, self.batch.header.descriptors[bit], &receipt);
+                    tickets.acknowledge(effects, self.batch.header.descriptors[bit], &receipt);
                 }
                 self.unanswered &= !answered;
             }
         }
     }
 
-    fn resend(&self, cx: &mut Context) {
+    fn resend(&self, cx: &Context, effects: &mut Effects) {
         let committee = cx.committee.clone();
         let seats = |lacking: &dyn Fn(&Seat) -> bool| -> Vec<_> {
             committee
@@ -262,10 +275,10 @@ impl Open {
                     .get(seat)
                     .is_none_or(|each| each.mask != self.whole())
             });
-            cx.send_to(&lacking, Message::Admit(self.batch.clone()));
+            effects.send_to(&lacking, Message::Admit(self.batch.clone()));
         }
         if let Some(stamping) = self.stampings.values().max_by_key(|stamping| stamping.mask) {
-            cx.send_to(
+            effects.send_to(
                 &seats(&|seat| !stamping.stamps.contains_key(seat)),
                 stamping.hold(&self.batch),
             );

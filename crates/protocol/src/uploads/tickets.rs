@@ -11,7 +11,7 @@ use std::{
 
 use lanternway_format::{Digest, Receipt};
 
-use crate::{Action, UploadError, context::Context};
+use crate::{Action, UploadError, effects::Effects};
 
 #[derive(Default)]
 pub(super) struct Tickets {
@@ -22,10 +22,10 @@ pub(super) struct Tickets {
 
 impl Tickets {
     /// Takes an admitted upload. Returns whether it needs an attempt of its own.
-    pub fn join(&mut self, cx: &mut Context, descriptor: Digest, ticket: u64) -> bool {
+    pub fn join(&mut self, effects: &mut Effects, descriptor: Digest, ticket: u64) -> bool {
         if let Some(receipt) = self.made.iter().find_map(|made| made.get(&descriptor)) {
             let result = Ok(Receipt::clone(receipt));
-            cx.actions.push_back(Action::Reply { ticket, result });
+            effects.act(Action::Reply { ticket, result });
             return false;
         }
         let entry = self.waiting.entry(descriptor);
@@ -34,17 +34,22 @@ impl Tickets {
         is_first
     }
 
-    pub fn acknowledge(&mut self, cx: &mut Context, descriptor: Digest, receipt: &Arc<Receipt>) {
+    pub fn acknowledge(
+        &mut self,
+        effects: &mut Effects,
+        descriptor: Digest,
+        receipt: &Arc<Receipt>,
+    ) {
         self.made[0].insert(descriptor, receipt.clone());
         for ticket in self.take(descriptor) {
             let result = Ok(Receipt::clone(receipt));
-            cx.actions.push_back(Action::Reply { ticket, result });
+            effects.act(Action::Reply { ticket, result });
         }
     }
 
-    pub fn fail(&mut self, cx: &mut Context, descriptor: Digest, error: &UploadError) {
+    pub fn fail(&mut self, effects: &mut Effects, descriptor: Digest, error: &UploadError) {
         for ticket in self.take(descriptor) {
-            refuse(cx, ticket, error.clone());
+            refuse(effects, ticket, error.clone());
         }
     }
 
@@ -61,7 +66,7 @@ impl Tickets {
     }
 }
 
-pub(super) fn refuse(cx: &mut Context, ticket: u64, error: UploadError) {
+pub(super) fn refuse(effects: &mut Effects, ticket: u64, error: UploadError) {
     let result = Err(error);
-    cx.actions.push_back(Action::Reply { ticket, result });
+    effects.act(Action::Reply { ticket, result });
 }

@@ -1,0 +1,135 @@
+//! What every part of an authority may read: who it is, whose signatures count, its newest
+//! documents, and the time.
+//!
+//! Only the [`Authority`](crate::Authority) changes this, between its parts' turns. So a part never
+//! sees the committee or the newest document change in the middle of a rule.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use lanternway_format::{
+    Body, Committee, Digest, Document, Height, Network, Period, PublicKey, Revoked, Seat, Signer,
+    Trust,
+};
+
+use crate::{Now, Timing, merge_versions::MergeVersions};
+
+/// Documents kept in memory: the newest, and those that a peer is likely still on.
+const RECENT_DOCUMENTS: usize = 2;
+
+pub(crate) struct Context {
+    pub identity: PublicKey,
+    /// Includes hand-overs that are confirmed and not yet in a document.
+    pub trust: Trust,
+    /// The committee in force.
+    pub committee: Arc<Committee>,
+    pub merge_versions: MergeVersions,
+    pub timing: Timing,
+    /// The time that the authority goes by, which leaves out unconfirmed jumps of the system clock.
+    pub now: Now,
+    /// In order of serial. An older key signs until a newer one's certificate begins.
+    signers: Vec<Signer>,
+    /// Newest first.
+    documents: VecDeque<Document>,
+}
+
+impl Context {
+    pub fn new(trust: Trust, signer: Signer, now: Now) -> Self {
+        Self {
+            identity: signer.identity,
+            committee: trust.committee().clone(),
+            timing: Timing::new(trust.network().schedule()),
+            trust,
+            merge_versions: MergeVersions::default(),
+            now,
+            signers: vec![signer],
+            documents: VecDeque::new(),
+        }
+    }
+
+    /// The monotonic time after a wait.
+    pub fn after(&self, wait: Duration) -> Duration {
+        self.now.monotonic + wait
+    }
+
+    pub fn network(&self) -> &Network {
+        self.trust.network()
+    }
+
+    pub fn seat(&self) -> Option<Seat> {
+        self.committee.seat_of(&self.identity)
+    }
+
+    /// The other members of the committee in force.
+    pub fn peers(&self) -> Vec<PublicKey> {
+        self.committee
+            .members()
+            .iter()
+            .map(|member| member.identity)
+            .filter(|peer| *peer != self.identity)
+            .collect()
+    }
+
+    /// The identity in a seat that a checked signature named.
+    pub fn identity_of(&self, seat: Seat) -> PublicKey {
+        self.committee.members()[seat.index()].identity
+    }
+
+    /// How many peers make a quorum with this authority.
+    pub fn enough_peers(&self) -> usize {
+        self.committee.quorum() - 1
+    }
+
+    pub fn add_signer(&mut self, signer: Signer) {
+        self.signers
+            .retain(|older| older.certificate != signer.certificate);
+        self.signers.push(signer);
+        self.signers.sort_by_key(|signer| signer.certificate.serial);
+    }
+
+    /// This authority's seat, and its newest key that is good for the period.
+    pub fn signer(&self, period: Period) -> Option<(&Signer, Seat)> {
+        self.key_for(period).zip(self.seat())
+    }
+
+    /// Its key with the highest serial among those that are good for the period.
+    pub fn key_for(&self, period: Period) -> Option<&Signer> {
+        let good = |signer: &&Signer| {
+            signer.certificate.covers(self.network().schedule(), period)
+                && !self
+                    .trust
+                    .is_revoked(&self.identity, &signer.certificate, Revoked::ByNow)
+        };
+        self.signers.iter().rfind(good)
+    }
+
+    pub fn newest(&self) -> Option<&Document> {
+        self.documents.front()
+    }
+
+    pub fn newest_body(&self) -> Option<&Body> {
+        self.newest().map(|document| &**document.body())
+    }
+
+    pub fn newest_period(&self) -> Period {
+        self.newest()
+            .map_or(Period(0), |document| document.period())
+    }
+
+    pub fn height(&self) -> Height {
+        Height(self.newest_body().map_or(0, |body| body.height))
+    }
+
+    pub fn documents(&self) -> impl Iterator<Item = &Document> {
+        self.documents.iter()
+    }
+
+    pub fn document(&self, digest: Digest) -> Option<&Document> {
+        self.documents()
+            .find(|document| document.digest() == digest)
+    }
+
+    pub fn push_document(&mut self, document: Document) {
+        self.documents.push_front(document);
+        self.documents.truncate(RECENT_DOCUMENTS);
+    }
+}

@@ -1,0 +1,146 @@
+//! All that a part of an authority can do beyond itself: send, store, report, ask for a tick, and
+//! consult the driver's [`Judge`]. A function that isn't given the [`Effects`] does none of these.
+//!
+//! Actions reach the driver in the order in which they are added here, and the driver makes each
+//! store durable before any later send. So a `store` followed by a `send` is safe across a crash.
+
+use std::{collections::VecDeque, time::Duration};
+
+use bytes::Bytes;
+use lanternway_format::{Committee, PublicKey, binary};
+use serde::Serialize;
+
+use crate::{Action, Event, Judge, Message, Offence, records::Record};
+
+pub(crate) struct Effects {
+    pub judge: Box<dyn Judge>,
+    identity: PublicKey,
+    /// The monotonic time of the input that is being handled.
+    now: Duration,
+    wakeup: Duration,
+    actions: VecDeque<Action>,
+    /// This authority's messages to itself, so that it needs no special case among its peers.
+    loopback: VecDeque<Message>,
+}
+
+impl Effects {
+    pub fn new(identity: PublicKey, judge: Box<dyn Judge>, now: Duration) -> Self {
+        Self {
+            judge,
+            identity,
+            now,
+            wakeup: now,
+            actions: VecDeque::new(),
+            loopback: VecDeque::new(),
+        }
+    }
+
+    /// Starts on an input. Any input may make a step possible, so a tick is due at once.
+    pub fn begin_input(&mut self, now: Duration) {
+        (self.now, self.wakeup) = (now, now);
+    }
+
+    /// Starts on a tick. No timer outlives this: each part asks again for those that it still needs.
+    pub fn begin_tick(&mut self, next_at_latest: Duration) {
+        self.wakeup = next_at_latest;
+    }
+
+    pub fn wakeup(&self) -> Duration {
+        self.wakeup
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    pub fn poll_loopback(&mut self) -> Option<Message> {
+        self.loopback.pop_front()
+    }
+
+    pub fn has_loopback(&self) -> bool {
+        !self.loopback.is_empty()
+    }
+
+    pub fn wake_at_once(&mut self) {
+        self.wakeup = self.now;
+    }
+
+    /// Asks for a tick by this time, unless it has come.
+    pub fn wake_at(&mut self, at: Duration) {
+        if at > self.now {
+            self.wakeup = self.wakeup.min(at);
+        }
+    }
+
+    /// Waits for a time without blocking: asks for a tick then, and returns whether it has come.
+    /// The two are one call so that no rule can wait for a time at which nothing wakes it.
+    #[must_use]
+    pub fn wait_until(&mut self, at: Duration) -> bool {
+        self.wake_at(at);
+        at <= self.now
+    }
+
+    /// Waits for a repeating timer. Once it has run out, restarts it and returns true.
+    #[must_use]
+    pub fn every(&mut self, timer: &mut Duration, interval: Duration) -> bool {
+        let has_run_out = self.wait_until(*timer);
+        if has_run_out {
+            *timer = self.now + interval;
+            self.wakeup = self.wakeup.min(*timer);
+        }
+        has_run_out
+    }
+
+    pub fn send(&mut self, to: PublicKey, message: Message) {
+        self.send_to(&[to], message);
+    }
+
+    /// Sends to every member of a committee, this authority included.
+    pub fn broadcast(&mut self, committee: &Committee, message: Message) {
+        let members = committee.members().iter();
+        let identities: Vec<_> = members.map(|member| member.identity).collect();
+        self.send_to(&identities, message);
+    }
+
+    pub fn send_to(&mut self, receivers: &[PublicKey], message: Message) {
+        let (lane, mut bytes) = (message.lane(), None);
+        for to in receivers.iter().filter(|to| **to != self.identity) {
+            let bytes = bytes.get_or_insert_with(|| message.encode()).clone();
+            self.actions.push_back(Action::Send {
+                to: *to,
+                lane,
+                bytes,
+            });
+        }
+        if receivers.contains(&self.identity) {
+            self.loopback.push_back(message);
+        }
+    }
+
+    pub fn store(&mut self, record: Record, value: &impl Serialize) {
+        self.store_sealed(record, binary::seal(value).into());
+    }
+
+    pub fn store_sealed(&mut self, record: Record, sealed: Bytes) {
+        self.act(record.into_action(Some(sealed)));
+    }
+
+    pub fn forget(&mut self, record: Record) {
+        self.act(record.into_action(None));
+    }
+
+    pub fn emit(&mut self, event: Event) {
+        self.act(Action::Event(event));
+    }
+
+    pub fn refuse(&mut self, from: Option<PublicKey>, cause: impl Into<Offence>) {
+        self.emit(Event::Refused {
+            from,
+            cause: cause.into(),
+        });
+    }
+
+    pub fn act(&mut self, action: Action) {
+        self.actions.push_back(action);
+    }
+}
