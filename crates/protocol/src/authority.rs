@@ -33,11 +33,13 @@ pub struct Authority {
     cx: Context,
     effects: Effects,
     nonces: Nonces,
+    /// What the peers' clocks say, which decides when a round opens.
     clocks: Clocks,
     seating: Seating,
     revocations: Revocations,
     /// `None` once it has caught up.
     catch_up: Option<CatchUp>,
+    /// Whether the fallback caches have been asked for a document since the start.
     fallbacks_checked: bool,
     /// The first round that it may vote in: it knows all that it has said from then on. `None`
     /// after a start without a journal, until the peers' clocks tell.
@@ -45,8 +47,10 @@ pub struct Authority {
     /// The highest period that it is known to have voted in, or that an earlier run sat out.
     entered: Period,
     has_told_first_round: bool,
+    /// The newest document that it has signed.
     signed: Option<DocumentId>,
     round: Round,
+    /// The last reason that it gave for not voting, so that each is reported once.
     reported: Option<(Period, Waiting)>,
     origin: Origin,
     acceptor: Acceptor,
@@ -87,6 +91,7 @@ impl Authority {
         let stored = records::forget_void_rounds(&cx, &mut effects, stored)?;
         let mut seating = Seating::restore(&cx, &mut effects, &stored)?;
         cx.trust = seating.trust();
+        // Our own disk is trusted no more than a peer is. Without a good document we fetch one.
         match document.map(|document| seating.learned().verify(document)) {
             Some(Ok(document)) => {
                 seating.learn(&mut effects, &document);
@@ -97,6 +102,7 @@ impl Authority {
             None => {}
         }
         cx.committee = seating.learned().committee().clone();
+        // The key that we start with may revoke earlier ones, and no document may have said so yet.
         let (mut revocations, identity) = (Revocations::default(), cx.identity);
         if let Err(error) = revocations.handle(&cx, identity, first_key) {
             effects.refuse(None, error);
@@ -115,6 +121,7 @@ impl Authority {
             fallbacks_checked: false,
             has_told_first_round: false,
             first_round: records::read(&stored, FIRST_ROUND)?,
+            // The disk may have come back older than the journal, so we take the later of the two.
             entered: if round.has_voted() {
                 entered.max(round.period())
             } else {
@@ -145,6 +152,7 @@ impl Authority {
 
     fn tick(&mut self) {
         self.effects.begin_tick(self.cx.after(self.cx.timing.ping));
+        // A message to ourselves may make another step possible, so we go on until none is left.
         loop {
             self.follow_clocks();
             self.advance();
@@ -160,11 +168,15 @@ impl Authority {
 
     /// Fixes the first round that it may vote in, and opens each round at its cut.
     fn follow_clocks(&mut self) {
+        // Without a journal we don't know what we said before the restart. Voting again in the same
+        // round could make us a third liar, and break promise 1. So we sit out every round that the
+        // clocks or the disk say we may have entered.
         if self.first_round.is_none()
             && let Some(unused) = self.clocks.first_unused_round(&self.cx)
         {
             let first_round = unused.max(self.entered.next());
-            // Receipts will count on these rounds being sat out, also after another reboot.
+            // Our stamps will promise that we cast no vote before the first round. That must hold
+            // after another reboot too, so the disk records those rounds as entered.
             self.effects.store(ENTERED, &first_round.previous());
             self.effects.store(FIRST_ROUND, &first_round);
             self.first_round = Some(first_round);
@@ -182,6 +194,8 @@ impl Authority {
             self.seating.tick(&self.cx, &mut self.effects, unused);
         }
         let (schedule, agreed) = (*self.cx.network().schedule(), self.clocks.agreed(&self.cx));
+        // The open round never goes back, even if the clocks do: we keep only the latest round's
+        // messages, and couldn't repeat our answers in an earlier one.
         let period = agreed
             .map_or(Period(0), |time| schedule.round_at(time))
             .max(self.round.period());
@@ -192,6 +206,7 @@ impl Authority {
                     .after(schedule.cut(period.next()).since(time).min(schedule.length)),
             );
         }
+        // While the peers' clocks are all that keeps us from voting, we ask for them more often.
         let urgent = self.first_round.is_none()
             || agreed.is_none()
             || schedule.round_at(self.cx.now.wall) > period;
@@ -199,6 +214,8 @@ impl Authority {
             .clocks
             .tick(&self.cx, &mut self.effects, &mut self.nonces, urgent)
         {
+            // Messages may be lost, so these are repeated with every ping until a document has
+            // them.
             self.seating.spread(&self.cx, &mut self.effects, None);
             let peers = self.cx.peers();
             self.revocations.spread(&self.cx, &mut self.effects, &peers);
@@ -209,8 +226,9 @@ impl Authority {
     }
 
     fn open_round(&mut self, period: Period) {
-        // A quorum's releases end the old committee's round, even one that we voted in. Releases
-        // are forgotten in a restart, so it is the round that keeps us from going back.
+        // Once a quorum has released this period, the round starts again in the new committee, even
+        // if we voted in the old one. A restart forgets the releases but not the round, so taking
+        // the round's epoch as the least keeps us from returning to the old committee.
         let committee = self.seating.committee(&self.cx, period);
         let epoch = if period == self.round.period() {
             committee.epoch().max(self.round.epoch())
@@ -227,6 +245,7 @@ impl Authority {
             return;
         }
         mem::replace(&mut self.round, Round::new(period, epoch)).close(&mut self.effects);
+        // Peers whose clocks are a little ahead of ours have sent this round's messages already.
         let early: Vec<_> = self
             .peers
             .iter_mut()
@@ -239,15 +258,19 @@ impl Authority {
         }
     }
 
+    /// Takes every step that has become possible: catching up, voting, agreeing, and uploads.
     fn advance(&mut self) {
         let (cx, effects) = (&self.cx, &mut self.effects);
+        // Votes merge only on one parent, so we chase any newer document that a peer claims. A
+        // false claim costs one request: we never wait for the answer.
         for (identity, peer) in &self.peers {
             if let Some(newer) = peer.newest.filter(|id| id.period > cx.newest_period()) {
                 self.fetcher
                     .want(cx, effects, Item::Body(newer.digest), *identity);
             }
         }
-        // A new member catches up when it is seated, as the old committee then stamps no more.
+        // A new member catches up only once it is seated. Until then the old committee goes on
+        // stamping uploads, and it would miss those.
         let is_joining = self
             .seating
             .learned()
@@ -271,9 +294,10 @@ impl Authority {
                         next_handover: self.seating.to_name(&self.cx, self.entered),
                     };
                     self.round
-                        .cast_vote(&self.cx, &mut self.effects, &self.held, carried);
+                        .send_vote(&self.cx, &mut self.effects, &self.held, carried);
                 }
-                // That it lacks its peers' clocks has been reported already.
+                // `follow_clocks` has reported the deeper cause, which is that too few peers
+                // answer.
                 Err(_) if self.clocks.agreed(&self.cx).is_none() => {}
                 Err(reason) => self.report(self.round.period(), reason),
             }
@@ -300,7 +324,9 @@ impl Authority {
     /// Whether it may act in the open round at all, if only to sign.
     fn is_in_round(&self) -> bool {
         let (epoch, period) = (self.round.epoch(), self.round.period());
-        // Without a journal it may have voted in any round before its first.
+        // We never sign for a period after voting in a later one. That vote passed over this
+        // period's document, and completing it now would give two documents one parent. An earlier
+        // run may have voted in any round before `first_round`, so of those only the last is safe.
         self.first_round
             .is_some_and(|first_round| first_round <= period.next())
             && self.entered <= period
@@ -309,6 +335,7 @@ impl Authority {
             && self.seating.allows(epoch, period)
     }
 
+    /// Whether it may vote in the open round, and if not, the reason to give its operator.
     fn may_vote(&self) -> Result<(), Waiting> {
         let require = |holds: bool, otherwise| holds.then_some(()).ok_or(otherwise);
         let period = self.round.period();
@@ -325,12 +352,15 @@ impl Authority {
         require(self.cx.signer(period).is_some(), Waiting::Key)
     }
 
+    /// Whether it knows enough of the past to vote or to stamp.
     fn is_current(&self) -> Result<(), Waiting> {
-        // A disk may have come back old, without uploads that we stamped, and a vote without them
-        // would break their receipts.
+        // A disk may have come back old, without uploads that we stamped. A vote without them would
+        // break their receipts (promise 3).
         if self.catch_up.is_some() {
             Err(Waiting::CatchingUp)
         } else if self.cx.newest().is_none() && !self.fallbacks_checked {
+            // If every authority has lost its disk, only the caches have the list. Voting on no
+            // parent then would start again from an empty one.
             Err(Waiting::NoDocument)
         } else {
             Ok(())
@@ -358,6 +388,7 @@ impl Authority {
 
     /// Publishes a document, if it is valid and newer than ours.
     fn adopt(&mut self, document: UnverifiedDocument) -> Result<(), VerifyError> {
+        // Never going back a period is what makes a replayed old document harmless.
         if document.period() <= self.cx.newest_period() {
             return Ok(());
         }
@@ -370,6 +401,8 @@ impl Authority {
         }
         self.seating.learn(effects, &document);
         cx.trust = self.seating.trust();
+        // The document may have expired certificates or revoked their keys. Our next vote must name
+        // none that a peer with this document would refuse.
         self.held.prune(cx, effects);
         self.ledger.handle_document(cx, &self.held);
         self.origin.handle_document();
@@ -387,6 +420,7 @@ impl Authority {
         }
     }
 
+    /// Repeats all that a peer may have missed while its link was down, without waiting for timers.
     fn handle_connected(&mut self, peer: PublicKey) {
         let (cx, effects) = (&self.cx, &mut self.effects);
         self.clocks.ping(cx, effects, &mut self.nonces, &[peer]);
@@ -407,7 +441,8 @@ impl Node for Authority {
         cx.now = self.clocks.read(cx, effects, now);
         match input {
             Input::Tick => self.tick(),
-            // Only what this authority told itself is taken unchecked.
+            // Our own messages skip the checks on signatures, so nothing from a link may pass for
+            // one.
             Input::Message { from, .. } | Input::Connected(from) if from == cx.identity => {}
             Input::Message { from, bytes } => self.receive(from, Message::decode(&bytes)),
             Input::Connected(peer) => self.handle_connected(peer),

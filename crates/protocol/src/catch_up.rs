@@ -1,7 +1,11 @@
 //! After every start: learn the newest document and the certified uploads from a quorum.
 //!
-//! A disk can't prove that it is current, so this runs whatever the disk holds. A peer counts only
-//! once we hold all that it named, so a liar's false names delay nothing past a short wait.
+//! An authority that stamped an upload must name it in its votes (promise 3). Its disk may have
+//! come back from a backup, and nothing on a disk proves that it is current. So this runs at every
+//! start, whatever the disk holds, and the authority neither votes nor stamps until it is done.
+//!
+//! A peer counts only once we hold all that it named. A liar that names things which don't exist
+//! therefore never counts, and delays us only by a short wait.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,7 +28,9 @@ pub(crate) struct CatchUp {
     nonce: u64,
     answers: BTreeMap<PublicKey, Answer>,
     ask_again: Duration,
+    /// When we first asked.
     began: Option<Duration>,
+    /// Since when the peers that we have caught up with make a quorum with us.
     enough_since: Option<Duration>,
 }
 
@@ -63,6 +69,7 @@ impl CatchUp {
             certificates.len() <= 2 * MAX_ENTRIES,
             Offence::TooManyCertificates(certificates.len()),
         )?;
+        // An answer to an earlier run would lack whatever was stamped since.
         if nonce == self.nonce {
             let missing = certificates
                 .into_iter()
@@ -110,7 +117,9 @@ impl CatchUp {
                 }
                 Some(answer) => {
                     partial += 1;
-                    // Its certificates can be judged only by a document as new as its own.
+                    // We fetch its certificates only once we have a document as new as its own.
+                    // Before that, they may look too far ahead, or be of a committee that we don't
+                    // know.
                     let missing = answer
                         .missing
                         .iter()
@@ -133,11 +142,12 @@ impl CatchUp {
                 }
             }
         }
-        // Waiting for more than a quorum would stop publication with three down. But a peer that is
-        // about to answer may be the last holder of an upload that we stamped, so each gets a moment.
+        // Waiting for more than a quorum would stop publication with three down (promise 2).
         if complete < cx.enough_peers() {
             return false;
         }
+        // But a peer that is about to answer may be the last holder of an upload that we stamped.
+        // So one that has answered gets a view's time to deliver, and a silent one gets a grace.
         let since = *self.enough_since.get_or_insert(cx.now.monotonic);
         let slowest = began + cx.network().schedule().skew() + cx.timing.resend + cx.timing.grace;
         let has_heard_all = partial + silent == 0;

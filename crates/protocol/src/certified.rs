@@ -9,9 +9,12 @@ use lanternway_merge::Upload;
 
 use crate::message::{Acceptance, Batch, Certificate};
 
-/// How many hand-overs a certificate outlives. Each adds at most one retired key to the liars'.
-/// Two are enough for its uploads: an epoch doesn't end before one of its documents is beyond being
-/// passed over.
+/// How many hand-overs a certificate outlives.
+///
+/// An authority that has left may not guard its keys, so each hand-over can add one to the keys
+/// that liars hold. After two, a certificate still needs two honest acceptances. Two are also
+/// enough: a committee hands over only once one of its documents is final, and that lists the
+/// upload.
 const EPOCHS_OF_LIFE: u32 = 2;
 
 /// Descriptors that a quorum accepted, with the proof.
@@ -54,6 +57,8 @@ impl Certified {
                 &acceptance.endorsement,
             )
         });
+        // Six acceptances include four honest authorities that each checked the relay themselves.
+        // So liars can't list a relay that doesn't exist, or that admission would refuse.
         trust.check_quorum(self.epoch, self.revocations(), signed)?;
         Ok(self)
     }
@@ -79,6 +84,7 @@ impl Certified {
                     .ok_or(CertificateError::Shape)?
                     .clone(),
             )?;
+            // Acceptances sign only the header, so each descriptor must be the one that it names.
             Some(descriptor)
                 .filter(|parsed| parsed.digest() == header.descriptors[index])
                 .ok_or(CertificateError::Shape)
@@ -114,8 +120,12 @@ impl Certified {
         })
     }
 
-    /// Whoever stamped it must name it in every vote until it is listed. So a revocation that comes
-    /// after a stamp must not make the others refuse it, or no six votes could be merged again.
+    /// Which revocations its acceptances are held against: only those well before the batch's
+    /// height.
+    ///
+    /// Whoever stamped it must name it in every vote until it is listed. If a later revocation made
+    /// the others refuse those votes, no six could be merged again, and publication would stop for
+    /// good.
     fn revocations(&self) -> Revoked {
         Revoked::BeforeBatch(self.height)
     }

@@ -178,6 +178,8 @@ impl Claim {
     /// What is signed. A document's signature covers its digest alone, so that clients can check it.
     pub fn statement(&self, network: &Network) -> Statement {
         let (purpose, number) = self.topic.encode();
+        // The purpose, network, period, epoch and view are all signed, so a signature made for one
+        // question can't be shown as the answer to another.
         let subject = match self.topic {
             Topic::Document => self.subject,
             _ => Digest::of_value(&(self.epoch, number, self.subject)),
@@ -195,6 +197,8 @@ impl Claim {
 
     /// Whether an honest authority could not sign both.
     pub fn contradicts(&self, other: &Self) -> bool {
+        // Only the steps of a round are judged. A confirmation's or a release's period doesn't name
+        // a round, so two of them are not two answers in one.
         !matches!(self.topic, Topic::Confirmation | Topic::Release)
             && self.subject != other.subject
             && (self.topic, self.epoch, self.period) == (other.topic, other.epoch, other.period)

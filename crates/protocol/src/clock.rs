@@ -1,11 +1,16 @@
-//! Peers' clocks, and the three rules that rest on them.
+//! Peers' clocks, and the three rules that rest on them. The *skew* is the most that honest clocks
+//! may differ, and a round's *cut* is the time at which it opens.
 //!
-//! 1. A round opens only when a quorum's clocks are within one skew of its cut. So a few clocks
-//!    that are ahead can't use up future periods.
-//! 2. It follows that when any vote was cast, every honest clock was within two skews of its cut.
-//!    So an authority that has lost its journal can tell which rounds it may have voted in, and
-//!    sits those out.
+//! 1. A round opens only when a quorum's clocks are within one skew of its cut. Otherwise a few
+//!    clocks that are ahead could sign future periods, and those documents would outrank the real
+//!    ones.
+//! 2. An authority that has lost its journal sits out every round whose cut is not more than two
+//!    skews after its start. When it voted, an honest clock was within one skew of the cut (rule
+//!    1), and every other was within one skew of that. So it can't have voted in any later round.
 //! 3. A jump of the system clock is believed only when peers whose clocks didn't jump confirm it.
+//!
+//! Clocks are compared as *offsets*: a time of day less our monotonic clock, in milliseconds. An
+//! offset stays the same as time passes, so an old reading is as good as a new one.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -105,9 +110,10 @@ impl Clocks {
         self.steady.setting()
     }
 
-    /// Whether peers bear out the system clock: one more than can lie, of those that didn't jump.
+    /// Whether three peers agree with the system clock's new time. Two may lie, so one is honest.
     ///
-    /// Each must also disagree with the time that we go by. Otherwise clocks that creep ahead
+    /// A peer whose own clock was seen to jump doesn't count, as it may follow the same bad time
+    /// server. Nor does one that agrees with the old time too: otherwise clocks that creep ahead
     /// together would confirm each other, one skew at a time.
     fn is_confirmed(&self, cx: &Context, now: Now) -> bool {
         let (skew, members) = (millis(cx.network().schedule().skew()), cx.peers());
@@ -166,15 +172,20 @@ impl Clocks {
         clock: Timestamp,
         setting: u64,
     ) {
+        // Only the nonce shows that the peer read its clock after we asked.
         let Some((_, sent)) = self.pings.iter().find(|(open, _)| *open == nonce) else {
             return;
         };
         let clock = i128::from(clock.0);
+        // It read its clock at some moment between our ping and now. Assuming that it was halfway
+        // would let anyone who delays packets shift our view of the time. Each end allows a
+        // millisecond for rounding.
         let fresh = Offset {
             least: clock - millis(cx.now.monotonic) - 1,
             most: clock - millis(*sent) + 1,
         };
         let known = self.peers.get(&peer);
+        // Earlier bounds still hold, so one quick reply is not undone by later slow ones.
         let narrowed = known.map(|old| Offset {
             least: old.offset.least.max(fresh.least),
             most: old.offset.most.min(fresh.most),
@@ -186,6 +197,9 @@ impl Clocks {
         // If it seems to have moved without being set, it is our monotonic clock that stood still,
         // as in a paused virtual machine.
         let skew = millis(cx.network().schedule().skew());
+        // A peer has jumped only if its clock moved and it says that it was set. If it seems to
+        // have moved without that, our own monotonic clock stood still, as in a paused virtual
+        // machine.
         let has_moved =
             narrowed.is_some_and(|both| both.least - both.most > skew / LEAST_JUMPS_IN_A_SKEW);
         let has_jumped = known
@@ -207,10 +221,11 @@ impl Clocks {
         });
     }
 
-    /// The time by which rounds open: our own, unless that is more than a skew ahead of the peers.
+    /// The time by which rounds open. `None` until five peers have been heard from.
     ///
-    /// With nine authorities, "the peers" is the latest time that five of their clocks have surely
-    /// reached. `None` until five have been heard from.
+    /// It is our own time, unless that is ahead of the peers. We take the fifth latest of their
+    /// clocks, each at the earliest that it can be, and go at most one skew past it. So two liars
+    /// can't pull us ahead. Nor can they hold us back while five honest peers answer.
     pub fn agreed(&self, cx: &Context) -> Option<Timestamp> {
         let least = self.sorted(cx, |offset| offset.least)?;
         let reached = least
@@ -221,11 +236,12 @@ impl Clocks {
         ))
     }
 
-    /// The first round that no earlier run can have voted in, going by the later of our clock and
-    /// the median of our peers': either may be wrong, so long as the other isn't.
+    /// The first round that no earlier run of ours can have voted in.
     ///
-    /// `None` while the two disagree on it and that still matters. The answer is final, and one
-    /// drawn from a slow reply or a clock that is far ahead would cost rounds for nothing.
+    /// We go by the later of our clock and the median of our peers', so it is enough that one of
+    /// the two is right. The answer is stored and never lowered, and one drawn from a slow reply or
+    /// a wrong clock would make us sit out rounds for nothing. So it is `None` while it is in
+    /// doubt.
     pub fn first_unused_round(&self, cx: &Context) -> Option<Period> {
         let schedule = cx.network().schedule();
         let (skew, own, median) = (millis(schedule.skew()), own(cx), self.median(cx)?);
@@ -235,10 +251,13 @@ impl Clocks {
                 .next()
         };
         let unused = after(own.max(median.most));
+        // There is no doubt if both clocks give the same round.
         let is_undisputed = after(own.min(median.most)) == unused;
+        // Waiting won't help if the readings are already sharp and agree as well as clocks must.
         let is_within_tolerance = median.most - median.least <= skew / 2
             && median.is_near(own, skew)
             && cx.now.monotonic >= self.started + cx.timing.grace;
+        // And nothing is lost if the round has come even by the slower clock.
         let is_moot = schedule
             .round_at(timestamp(own.min(median.least) + millis(cx.now.monotonic)))
             >= unused;

@@ -55,6 +55,8 @@ impl Evidence {
                 &vote.signed.endorsement,
             )
         });
+        // A vote counts if its key was good in the parent. A revocation that came later, even in
+        // the document that these votes made, doesn't undo it.
         trust.check_quorum(
             epoch,
             Revoked::ByHeight(lanternway_format::Height(
@@ -128,6 +130,7 @@ pub(crate) fn check_envelope(
         vote.signed.claim,
         vote.parent.map_or(Period(0), |parent| parent.period),
     );
+    // The subject covers the seat, so one authority can't pass off another's vote as its own.
     let fits = (claim.topic, claim.epoch, claim.period) == (Topic::Vote { parent }, epoch, period)
         && parent < period
         && vote.content.len() <= Vote::MAX_BYTES
@@ -153,6 +156,8 @@ pub(crate) fn open(
         parent.map_or(&[], |parent| &parent.entries),
     )?;
     let parent_epoch = parent.map_or(Epoch::FOUNDING, |parent| parent.epoch());
+    // The first votes of a new committee carry the hand-over that seated it, which the document
+    // then shows to clients. It must be the one that we confirmed, with a quorum's approvals.
     let known = trust
         .handovers()
         .get(parent_epoch.index())
@@ -164,7 +169,8 @@ pub(crate) fn open(
         }
         _ => false,
     };
-    // The verdict must depend on the content alone, since a liar can sign that with two keys.
+    // The key that a vote lists must be the voter's, but needn't be the one that signed it. A liar
+    // can sign one vote with two keys, and peers that got different copies must judge them alike.
     let voter = trust
         .committee_at(epoch)
         .and_then(|committee| committee.member(seat));
@@ -191,12 +197,15 @@ fn check_carried(vote: &Vote, signed: &SignedVote, trust: &Trust) -> Result<(), 
     let (voter, claim) = (signed.signed.seat(), signed.signed.claim);
     let committee =
         (trust.committee_at(claim.epoch)).ok_or(EndorsementError::UnknownEpoch(claim.epoch))?;
+    // Any vote may carry any seat's revocation, so only the identity key's signature keeps a liar
+    // from revoking an honest authority's keys.
     for (seat, certificate) in &vote.revocations {
         if !(committee.member(*seat)).is_some_and(|member| certificate.is_from(&member.identity)) {
             return Err(EvidenceError::ForgedRevocation(voter));
         }
     }
     if let Some(next) = &vote.next_handover {
+        // Naming a hand-over early would end the time in which operators can replace it.
         if !next.may_be_named_in(claim.period) {
             return Err(EvidenceError::EarlyHandover(voter));
         }
@@ -219,10 +228,14 @@ pub(crate) fn merge_votes<'a>(
         .0
         .signed
         .claim;
+    // Whatever any one vote names is merged. That is what lets a single honest holder among the six
+    // keep promise 3.
     let mut certificates = BTreeMap::new();
     for id in votes.iter().flat_map(|(_, vote)| &vote.uploads) {
         certificates.insert(id, certificate(id).ok_or(EvidenceError::Missing(*id))?);
     }
+    // A certificate from too many hand-overs ago is left out, and doesn't spoil the vote: its
+    // holder may have named it in good faith just as the committee changed.
     let honoured = certificates
         .into_values()
         .filter(|certified| certified.is_honoured_in(claim.epoch));

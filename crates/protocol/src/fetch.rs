@@ -38,6 +38,8 @@ struct Asked {
 }
 
 impl Fetcher {
+    /// Says that we lack an item, and that this peer should have it. It is asked when its turn
+    /// comes.
     pub fn want(&mut self, cx: &Context, effects: &mut Effects, item: Item, source: PublicKey) {
         let want = self.wants.entry(item).or_default();
         want.live = true;
@@ -52,6 +54,7 @@ impl Fetcher {
         if request.len() < MAX_ITEMS_AT_ONCE {
             request.push(item);
             let asked = want.asked.entry(source).or_default();
+            // The wait doubles, since a large answer may still be on its way.
             *asked = Asked {
                 times: asked.times + 1,
                 again: cx.after(cx.timing.resend * (1 << asked.times.min(3))),

@@ -1,6 +1,19 @@
 //! The protocol between Lanternway's directory authorities, without sockets, clock or disk.
 //!
-//! `docs/protocol.md` gives the rules and the argument for them. A driver runs a [`Node`].
+//! A driver runs a [`Node`]: it feeds in [`Input`]s and performs the [`Action`]s that come out.
+//! `docs/protocol.md` gives the rules, and `docs/promises.md` the five promises that comments here
+//! refer to by number.
+//!
+//! Comments count as the standard network does: nine authorities, a quorum of six, and two that may
+//! lie. Most rules rest on one of three facts:
+//!
+//! - Any six include four honest authorities.
+//! - Any two sets of six share three, so at least one honest authority.
+//! - Any three include one honest authority.
+//!
+//! To read the code, start at `authority`, which holds the state and orders each tick. `round`
+//! makes one period's document, `uploads` turns an upload into a receipt, `clock` decides when a
+//! round opens, and `authority::seating` decides which committee acts in it.
 
 #![warn(missing_docs)]
 #![allow(

@@ -19,8 +19,9 @@ impl MergeVersions {
         period: Period,
         parent: Option<&Body>,
     ) -> MergeOffer {
-        // Peers refuse a vote with a bad order, and a hand-over can void an approval, so it is checked
-        // anew for each vote. An order that nobody can run would stop every round that it got into.
+        // Peers refuse a vote with a bad order, and a hand-over can void one of its approvals, so
+        // it is checked anew for each vote. We carry none that we can't run: if nobody could, it
+        // would stop every round that it got into.
         let is_good = |order: &&MergeOrder| {
             order.covers(period)
                 && is_pending(order, &plan_after(parent))

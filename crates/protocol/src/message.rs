@@ -110,6 +110,8 @@ impl Message {
 
     /// Reads a message, refusing one that is large for its kind before looking further.
     pub fn decode(bytes: &[u8]) -> Result<Self, MessageError> {
+        // Decoding allocates. If every kind could be as large as a vote, a liar could make us hold
+        // megabytes for each small message that we keep.
         let limit = binary::peek(bytes).map_or(MAX_SMALL_MESSAGE_BYTES, MessageKind::max_bytes);
         if bytes.len() > limit {
             return Err(MessageError::TooLarge {

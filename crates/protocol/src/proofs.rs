@@ -50,9 +50,11 @@ impl Proofs {
             return Ok(());
         };
         let periods = self.periods.entry(accused).or_default();
+        // A liar can make proofs against itself without end, and each would cost disk and traffic.
         if periods.len() >= PROOFS_PER_AUTHORITY || periods.contains(&claim.period) {
             return Ok(());
         }
+        // We pass it on and show it to anyone, so an unchecked one would let a liar frame a peer.
         proof.verify(&cx.trust)?;
         periods.push(claim.period);
         effects.store(PROOF.of(Digest::of_value(&proof)), &(accused, &proof));

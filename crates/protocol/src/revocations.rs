@@ -1,7 +1,8 @@
 //! Revocations on their way into a document.
 //!
-//! A thief can speak for the seat whose key he stole, and so keep its vote out of every merge. So
-//! each authority passes on the revocations that it learns of, and carries them in its own vote.
+//! Whoever has stolen a signing key can speak for its seat, and so keep the owner's vote out of
+//! every merge. A revocation that travelled only in that vote would never arrive. So each authority
+//! passes on the revocations that it learns of, and carries them in its own vote.
 
 use std::collections::BTreeMap;
 
@@ -30,6 +31,8 @@ impl Revocations {
         let is_member = [&cx.committee, cx.trust.committee()]
             .iter()
             .any(|each| each.seat_of(&identity).is_some());
+        // One certificate for each member bounds what a liar can make us keep. A lower one adds
+        // nothing, since a revocation covers every serial below it.
         if certificate.revokes() > known && (is_member || identity == cx.identity) {
             require(
                 certificate.is_from(&identity),

@@ -17,7 +17,8 @@ use crate::{
     offence::{Offence, require},
 };
 
-/// A certificate is stamped only while this young, so that it can't expire before it is listed.
+/// A stamp promises that the upload will be listed. So a certificate is stamped only in the first
+/// half of its life, which leaves time for that even if some documents are passed over.
 const MAX_AGE_FOR_STAMP: u64 = CERTIFICATE_DOCUMENTS / 2;
 
 impl Authority {
@@ -58,6 +59,7 @@ impl Authority {
                 self.peers.entry(from).or_default().newest = newest;
             }
             Message::CatchUp { nonce } => {
+                // The answer can be megabytes for a request of a few bytes, so it is rationed.
                 if is_member
                     && may_answer(cx, &mut self.peers.entry(from).or_default().next_holdings)
                 {
@@ -106,6 +108,8 @@ impl Authority {
                 certificate,
             } => self.revocations.handle(cx, identity, certificate)?,
             Message::Admit(batch) => {
+                // Until we have caught up we don't know which revisions are taken, so we accept
+                // nothing.
                 if let Some(next) = next {
                     self.acceptor.handle_batch(
                         cx,
@@ -127,6 +131,7 @@ impl Authority {
                 .receipts
                 .handle_stamp(cx, from, selection, stamp, next)?,
             Message::Certificate(certificate) => {
+                // Signatures are costly to check, so we check only what we asked this peer for.
                 let id = Certified::unchecked(&certificate, cx.committee.quorum())?.id;
                 if self.fetcher.accept_answer(Item::Certificate(id), from) {
                     self.keep(from, &certificate)?;
@@ -151,6 +156,8 @@ impl Authority {
     fn handle_round_message(&mut self, from: PublicKey, message: Message) -> Result<(), Offence> {
         let claim = *message.round_claim().ok_or(Offence::EmptyViewCertificate)?;
         let peer = self.peers.entry(from).or_default();
+        // The peer is still working on a period that is settled. Showing it the result is quicker
+        // than helping it through the round.
         if claim.period <= self.cx.newest_period() && may_answer(&self.cx, &mut peer.next_published)
         {
             self.tell_published(&[from]);
@@ -159,6 +166,8 @@ impl Authority {
             self.round
                 .handle(&self.cx, &mut self.effects, from, message)?;
         } else if (claim.period, claim.epoch) > (self.round.period(), self.round.epoch()) {
+            // Its clock may be a little ahead of ours. We keep the message until the round opens
+            // here, so that it needn't wait to be repeated.
             let early = &mut self.peers.entry(from).or_default().early;
             // One message of each kind bounds what a liar can make us keep.
             let kind = (claim.purpose(), mem::discriminant(&message));
@@ -171,9 +180,11 @@ impl Authority {
         Ok(())
     }
 
-    /// Stores a certificate and stamps it. No vote can come between the two, so every vote from the
-    /// stamp's period on has the uploads.
+    /// Stores a certificate, and then stamps it. A stamp promises that our votes from its period on
+    /// name these uploads (promise 3). Both happen in this one call, so no vote can come between.
     fn handle_hold(&mut self, from: PublicKey, certificate: &Certificate) -> Result<(), Offence> {
+        // A receipt's stamps must all come from the batch's committee. After a hand-over the origin
+        // starts again with a new batch.
         if certificate.batch.header.epoch != self.cx.committee.epoch() {
             return Ok(());
         }
@@ -216,6 +227,8 @@ impl Authority {
             None if from == cx.identity => Arc::new(unchecked),
             None => Arc::new(unchecked.checked(certificate, &cx.trust)?),
         };
+        // Another's vote may name a certificate that we won't hold ourselves. The round takes it
+        // all the same, so that our own height doesn't decide which votes we can merge.
         self.round.handle_certificate(&certified);
         if is_too_far_ahead(cx, &certified) {
             return Ok(certified);
@@ -233,6 +246,8 @@ impl Authority {
         items: &[Item],
         base: Option<Digest>,
     ) -> Result<(), Offence> {
+        // Votes are the large items. An honest peer needs at most two of each seat: its latest, and
+        // the one in the proposal.
         let votes = items
             .iter()
             .filter(|item| matches!(item, Item::Vote(_)))
@@ -278,6 +293,7 @@ impl Authority {
         digest: Digest,
         encoded: &Bytes,
     ) -> Result<(), Offence> {
+        // Decoding is costly, and a peer could send bodies without end.
         if !self.fetcher.accept_answer(Item::Body(digest), from) {
             return Ok(());
         }
@@ -292,6 +308,7 @@ impl Authority {
         if self.round.awaits_body(digest) {
             self.round.handle_body(body.clone());
         }
+        // A body without signatures is a proposal that we fetched, and is not to be published.
         if !body.signatures().is_empty() {
             self.adopt(body)?;
         }
@@ -308,6 +325,7 @@ impl Authority {
             signatures.len() <= self.cx.committee.members().len(),
             Offence::TooManySignatures(signatures.len()),
         )?;
+        // Taking the sender's signatures as they are makes every authority serve the same bytes.
         match self.round.body(&id.digest) {
             Some(body) if id.period > self.cx.newest_period() => {
                 self.adopt(body.with_signatures(signatures))?
@@ -328,8 +346,13 @@ impl Authority {
     }
 }
 
-/// Whether a revocation that we have yet to hear of could void it. We neither stamp nor hold such a
-/// certificate: it would push out older ones that we have stamped, and might then be lost itself.
+/// Whether a certificate is dated so far ahead that a revocation which we have yet to see could
+/// void it.
+///
+/// A revoked key still counts for batches up to [`MAX_BATCH_LEAD`] documents past its revocation.
+/// So what we stamp within that lead stays good, and every peer will accept our vote. Beyond it we
+/// don't even hold the certificate: it would push out older ones that we have stamped, and might
+/// then be lost itself.
 fn is_too_far_ahead(cx: &Context, certified: &Certified) -> bool {
     certified.height > cx.height().after(MAX_BATCH_LEAD)
 }

@@ -1,15 +1,23 @@
 //! Which committee acts in a period.
 //!
-//! Six of the old nine and six of the new nine share only two authorities, who may both lie. So
-//! the new committee acts only once a quorum of the old one has *released* the period: pledged,
-//! beside its keys, never to act in the old committee from then on.
+//! A hand-over gives one seat to a newcomer. Six of the old nine and six of the new nine may share
+//! only two authorities, and both may lie. If the two committees ever acted in one period, each
+//! could sign a document, and promise 1 would be broken. So the new committee acts only once a
+//! quorum of the old one has *released* the period: pledged never to act in the old committee from
+//! then on.
 //!
-//! A release can't be recalled, so a hand-over comes to it by steps:
+//! A release can't be recalled, but operators must be able to change their minds. So a hand-over
+//! comes to its release by steps:
 //!
 //! 1. *Approved* by a quorum of operators. One with a higher rank replaces it.
-//! 2. *Named* by a document, shortly before its start. That document may yet be passed over.
-//! 3. *Confirmed* by each authority that learns that it won't be. Each confirms one an epoch.
+//! 2. *Named* by a document, shortly before its start. The next document may yet pass over that
+//!    one.
+//! 3. *Confirmed* by each authority that learns that the naming is final. Each confirms one an
+//!    epoch.
 //! 4. *Released* by each authority that has a quorum's confirmations.
+//!
+//! Approvals, confirmations and pledges are stored beside the keys, because the data folder may
+//! come back empty, and an authority that forgot one would be a third liar.
 
 use std::{collections::BTreeMap, slice, sync::Arc};
 
@@ -73,7 +81,8 @@ impl Seating {
         for (_, handover) in records::read_all::<Handover>(stored, CONFIRMED)? {
             seating.confirmed.insert(handover.epoch, handover);
         }
-        // Whatever we have pledged for, we may have released, so it stays ours.
+        // A pledge that release 0.1 stored has no confirmation beside it. We may have released that
+        // hand-over, so it counts as confirmed and nothing replaces it.
         for (_, Pledge { handover, from }) in records::read_all(stored, PLEDGE)? {
             seating.pledges.insert(handover.epoch, from);
             seating.confirmed.insert(handover.epoch, handover);
@@ -82,7 +91,8 @@ impl Seating {
         Ok(seating)
     }
 
-    /// What documents are checked against. It doesn't retire a committee that still acts.
+    /// What documents are checked against. It leaves out a confirmed hand-over, since the old
+    /// committee goes on signing documents until that starts.
     pub fn learned(&self) -> &Trust {
         &self.learned
     }
@@ -104,9 +114,9 @@ impl Seating {
             .next_handover
             .as_ref()
             .map(|next| next.handover.clone());
-        // If the parent named it too, and nothing can pass over that parent, then every later
-        // document names it. Confirming sooner could leave the honest authorities divided between
-        // two hand-overs, with a quorum for neither.
+        // A document is final once the very next period has a child of it. If such a parent named
+        // the hand-over, every later document names it too. Confirming sooner could leave the
+        // honest authorities divided between two hand-overs, with a quorum for neither.
         if let Some(next) = &body.next_handover
             && next.named_in < body.period
             && body.follows_at_once()
@@ -114,7 +124,7 @@ impl Seating {
             self.confirm(effects, &next.handover);
         }
         self.announce_peers(effects);
-        // Peers refuse a signature whose key is now revoked. Its signer makes another.
+        // Peers refuse a signature whose key is now revoked. If it is ours, `tick` makes another.
         let trust = self.trust();
         for claims in [&mut self.confirmations, &mut self.releases] {
             claims.retain(|_, signed| signed.check(&trust, Revoked::ByNow).is_ok());
@@ -162,6 +172,7 @@ impl Seating {
         if (self.approved.get(&epoch)).is_some_and(|known| !ranked.replaces(known)) {
             return Ok(());
         }
+        // The approvals cover the rank too, or a liar could promote a hand-over that was replaced.
         let trust = self.extended_by(|epoch| self.expected(epoch));
         let before = trust.committee_at(epoch.previous());
         ranked.check(before.unwrap_or(trust.committee()), cx.network().id())?;
@@ -215,8 +226,9 @@ impl Seating {
                     .extend(check(cx, signed).map(|checked| (signed.seat(), checked)));
             }
         }
-        // More than the liars include one who knew. Following them gives every honest authority a
-        // quorum of confirmations as soon as any has one, whichever documents each has seen.
+        // Three confirmations include an honest one, so the naming is final, and we may confirm
+        // without having seen the documents ourselves. That way, once anyone has six confirmations,
+        // the four honest ones among them bring every other honest authority along.
         if self.pending().is_none()
             && self.confirmations_of(handover).count() > cx.committee.liars()
         {
@@ -224,6 +236,7 @@ impl Seating {
             self.confirm(effects, handover);
             self.announce_peers(effects);
         }
+        // Each seat's earliest release is the one to keep, as it covers every later period too.
         for signed in releases {
             let known = self.releases.get(&signed.seat());
             if self.pending().is_some()
@@ -236,8 +249,8 @@ impl Seating {
         outcome
     }
 
-    /// Two quorums of confirmations share an honest authority. So if each confirms one hand-over an
-    /// epoch, and remembers that beside its keys, only one is ever released.
+    /// Confirms a hand-over, unless we have confirmed one for its epoch. Two quorums of
+    /// confirmations share an honest authority, so only one hand-over an epoch is ever released.
     fn confirm(&mut self, effects: &mut Effects, handover: &Handover) {
         self.confirmed.entry(handover.epoch).or_insert_with(|| {
             effects.store(CONFIRMED.of(handover.epoch), handover);
@@ -259,6 +272,8 @@ impl Seating {
             self.confirmations.insert(seat, signed);
             has_news = true;
         }
+        // The pledge is stored before the release is sent, so that no restart lets us go back on
+        // it.
         if let Some(from) = self.pledge(cx, effects, &handover, unused)
             && let Some(seat) = seat
             && (self.releases.get(&seat)).is_none_or(|known| known.claim.period > from)
@@ -281,7 +296,8 @@ impl Seating {
         unused: Period,
     ) -> Option<Period> {
         let pledged = self.pledges.get(&handover.epoch).copied();
-        // A pledge takes us out of the old committee, so the others must be sure to follow.
+        // A pledge takes us out of the old committee. If too few followed, neither committee would
+        // have a quorum. Six confirmations show that every honest member will follow.
         if pledged.is_none() && self.confirmations_of(handover).count() < cx.committee.quorum() {
             return None;
         }
@@ -302,8 +318,11 @@ impl Seating {
         Some(from)
     }
 
-    /// Members that pledge different periods may leave neither committee a quorum in between. So
-    /// none pledges a round that is about to open, and each follows any earlier pledge that it can.
+    /// The period from which we leave the old committee.
+    ///
+    /// If members pledge different periods, neither committee may have a quorum in between. So we
+    /// don't pledge a round that opens before the others can hear of it, and we move our pledge
+    /// forward to match any earlier release, as far as `earliest`.
     fn period_to_pledge(&self, cx: &Context, earliest: Period, pledged: Option<Period>) -> Period {
         let schedule = cx.network().schedule();
         let with_notice = schedule
@@ -340,9 +359,11 @@ impl Seating {
     /// The hand-over that our vote in this round asks the document to name.
     pub fn to_name(&self, cx: &Context, period: Period) -> Option<Handover> {
         let handover = self.expected(cx.committee.epoch().next())?;
-        let is_due = self.named.is_none() && handover.may_be_named_in(period);
+        // Nothing replaces a hand-over once it is named, so it isn't named until shortly before its
+        // start. One that is approved for a distant date then blocks no other.
+        let may_be_named = self.named.is_none() && handover.may_be_named_in(period);
         // Peers would refuse our whole vote for one that doesn't follow from this committee.
-        (is_due && cx.committee.after(handover, cx.network().id()).is_ok())
+        (may_be_named && cx.committee.after(handover, cx.network().id()).is_ok())
             .then(|| handover.clone())
     }
 
@@ -354,7 +375,8 @@ impl Seating {
             .filter(|release| release.claim.period <= period)
             .count();
         let next = cx.trust.committee_at(self.next_epoch());
-        // A quorum of releases leaves the old committee at most five signers, liars included.
+        // Six releases include four honest members who have left. The old committee then has at
+        // most five signers, liars included, and can't sign a rival document.
         let next = next.filter(|next| next.from() <= period && released >= next.quorum());
         next.unwrap_or(self.learned.committee()).clone()
     }

@@ -22,12 +22,13 @@ impl Round {
             .proposal
             .as_ref()
             .is_some_and(|proposal| proposal.signed.claim.view() >= view);
+        // A second proposal in one view would be proof that we lie, even if a restart came between.
         if proposed || self.is_leaving_view() || cx.seat() != Some(self.leader(cx, view)) {
             return;
         }
         let justification = self.progress.new_view.clone();
-        // A document that a quorum prepared may have been decided by somebody, so it must be
-        // proposed again.
+        // Six authorities prepared this document in an earlier view, so somebody may have decided
+        // and signed it. Proposing any other could give the period two documents (promise 1).
         let choice = match justification.as_ref().and_then(NewView::locked) {
             Some(digest) => Some((digest, Vec::new())),
             None => self.choose_votes(cx, effects),
@@ -53,7 +54,8 @@ impl Round {
         let mut votes = self.usable_votes(cx);
         // One vote with an order that too few can follow must not stop every view.
         votes.retain(|vote| !self.votes.orders_unknown_merge(cx, vote));
-        // Nothing waits longer than a grace for a seventh vote, as three authorities may be down.
+        // Three authorities may be down, so we wait only a grace for more than six votes (promise
+        // 2).
         let is_time = votes.len() == cx.committee.members().len()
             || effects.wait_until(self.votes_held_since? + cx.timing.grace);
         if votes.len() < cx.committee.quorum() || !is_time {
@@ -65,7 +67,9 @@ impl Round {
         Some((digest, votes))
     }
 
-    /// The complete votes on our newest document.
+    /// The votes on our newest document for which we hold all that they name. We must be able to
+    /// give the followers whatever we propose, so a liar's dangling reference only keeps its own
+    /// vote out.
     pub(super) fn usable_votes(&self, cx: &Context) -> Vec<Signed> {
         let parent = cx.newest().map(|document| document.id());
         let on_parent = |signed: &Signed| {
@@ -94,7 +98,8 @@ impl Round {
             topic == Topic::Proposal(view) && proposal.signed.seat() == leader,
             Offence::ProposalNotByLeader { view, leader },
         )?;
-        // The signature doesn't cover the votes, so nobody else may attach them.
+        // The leader signs only the document's digest. If a liar could pass the proposal on, it
+        // could attach other votes, and we would blame an honest leader for the wrong merge.
         require(
             from == cx.identity_of(leader),
             Offence::ProposalPassedOn { leader },
@@ -107,6 +112,8 @@ impl Round {
         {
             return Ok(());
         }
+        // After the first view, the leader must show the six requests that began its view. They say
+        // whether it is free to choose a document.
         let justification = (proposal.justification.as_ref()).filter(|_| view > View::FIRST);
         require(
             justification.map_or(View::FIRST, NewView::view) == view,
@@ -116,8 +123,8 @@ impl Round {
             .filter(|_| justification != self.progress.new_view.as_ref())
             .map(|new_view| self.check_new_view(cx, new_view.clone()))
             .transpose()?;
-        // The followers hold the leader to the prepared document, or a lying leader could undo a
-        // decision that some have already signed.
+        // If a request reports a prepared document, the leader must repeat it. We check that too,
+        // or a lying leader could undo a decision that some have already signed.
         match justification.and_then(NewView::locked) {
             Some(locked) => require(
                 subject == locked && proposal.votes.is_empty(),
@@ -139,8 +146,8 @@ impl Round {
         from: PublicKey,
         votes: &[Signed],
     ) -> Result<(), Offence> {
-        // Any quorum of votes includes an honest authority that stamped each receipt. So a leader
-        // can choose among the votes, but not so as to leave an acknowledged upload out.
+        // A receipt has four honest stampers, and any six votes include one of them. So a leader
+        // can choose among the votes, but can't leave an acknowledged upload out (promise 3).
         let is_quorum =
             votes.len() >= cx.committee.quorum() && votes.is_sorted_by(|a, b| a.seat() < b.seat());
         require(
@@ -175,18 +182,22 @@ impl Round {
             .and_then(|new_view| new_view.prepared.as_ref())
             .filter(|_| proposal.votes.is_empty())
         {
+            // Four honest authorities checked this document when it was first prepared, so we
+            // needn't merge again. But we must hold it, or a document could be decided that nobody
+            // can serve.
             if !self.has_body(cx, effects, fetcher, prepared) {
                 return;
             }
         } else if !matches!(self.bodies.get(&digest), Some((_, Some(_)))) {
-            // We prepare a fresh document only if our own merge gives it, so no leader can put
-            // anything in the list that the votes don't.
+            // We prepare a fresh document only if our own merge of the votes gives it. So a leader
+            // can put nothing in the list that the votes don't.
             match self
                 .votes
                 .merge(cx, &proposal.votes, |digest| self.body(&digest))
             {
-                // An authority that lacks the version counts as down. It doesn't ask for the next view at
-                // once, as three who did would keep the six who have the version from finishing.
+                // Something is still being fetched, or we can't run the merge version that is due.
+                // Then we count as down. Asking for the next view at once would be worse: three
+                // such requests would pull along the six who could finish.
                 None | Some(Err(crate::EvidenceError::MergeVersion(_))) => return,
                 Some(Ok((body, set))) if body.digest() == digest => {
                     self.bodies.insert(digest, (body, Some(set)))
@@ -199,6 +210,7 @@ impl Round {
                         }
                     });
                     effects.refuse(Some(leader), cause);
+                    // The leader has lied, so there is no reason to wait out its view.
                     self.proposal = None;
                     return self.request_view(cx, effects, self.progress.view.next());
                 }
@@ -264,6 +276,8 @@ impl Round {
             .quorum(cx, Step::Prepare, |claim| claim.view() == view)
             && let Some(commit) = self.claim(cx, Topic::Commit(view), prepared.claim.subject)
         {
+            // We keep the six prepares, and report them in every request for a later view. That is
+            // how a later leader learns of a document that may have been decided.
             (self.progress.prepared, self.progress.commit) =
                 (Some(prepared.into_inner()), Some(commit));
             self.say(cx, effects, Message::Claim(commit));
@@ -279,11 +293,13 @@ impl Round {
         });
         self.progress.decided = Some(commits.clone());
         effects.store(ROUND, &self.progress);
+        // Liars may have sent their commits to us alone. The others need all six to sign.
         effects.send_to(&cx.peers(), Message::Decided(commits));
         self.resend = cx.after(cx.timing.resend);
     }
 
-    /// A peer that prepares another value was shown another proposal. Ours completes the proof.
+    /// A peer that prepares another document was shown another proposal. We send it the one that we
+    /// were shown, and the two together prove that the leader lied.
     pub(super) fn compare_proposals(
         &self,
         cx: &Context,

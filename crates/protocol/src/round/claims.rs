@@ -62,6 +62,8 @@ impl Claims {
                 seat: signed.seat(),
                 step,
             }),
+            // We go on with the first answer and don't shut the seat out. Only some peers may have
+            // seen both, and quorums are safe with two liars in them anyway.
             Some(first) if first.claim.contradicts(&signed.claim) => {
                 let proof = Equivocation {
                     first,
@@ -95,6 +97,7 @@ impl Claims {
         step: Step,
         wanted: impl Fn(&Claim) -> bool,
     ) -> Option<Checked<Quorum>> {
+        // Claims agree only if their views do. Six commits spread over two views decide nothing.
         let agreeing = |claim: Claim| self.of(step).filter(move |other| other.claim == claim);
         let mut claims = self.of(step).map(|signed| signed.claim).filter(wanted);
         let claim = claims.find(|claim| agreeing(*claim).count() >= cx.committee.quorum())?;

@@ -1,10 +1,16 @@
 //! One period's round: vote, agree, sign, publish.
 //!
-//! The agreement is single-shot PBFT on the digest of a merged document. Unlike the paper, the
-//! quorum is the committee's and not `2f + 1`, views are entered on a certificate so that they
-//! can't run away in a partition, and a commit is not yet a signature on the document.
+//! Authorities may receive different votes, since a liar can send each peer another. So before
+//! anyone signs, they agree on one merged document, by single-shot PBFT (Castro and Liskov, 1999).
+//! A *view* is one leader's turn. In it the leader *proposes* a document, each authority that has
+//! checked it *prepares*, each that sees six prepares *commits*, and six commits *decide*.
 //!
-//! All that this authority says in a round is in its [`Progress`], which is journaled before it is sent.
+//! Unlike the paper, the quorum is the committee's and not `2f + 1`, a view is entered only on a
+//! quorum's requests so that views can't run away in a partition, and a commit is not yet a
+//! signature on the document.
+//!
+//! All that this authority says in a round is in its [`Progress`], which is journaled before it is
+//! sent.
 
 mod agreement;
 mod claims;
@@ -42,6 +48,7 @@ pub(crate) struct Round {
     votes: Votes,
     /// The current view's, until it is prepared or found wrong.
     proposal: Option<Proposal>,
+    /// Each seat's request for the latest view that it wants.
     requests: BTreeMap<Seat, Checked<ViewChange>>,
     /// Bodies that we merged or fetched, with the votes behind those we merged.
     bodies: BTreeMap<Digest, (UnverifiedDocument, Option<votes::Set>)>,
@@ -113,6 +120,7 @@ impl Round {
             }
             round.journaled_bodies.push(record);
         }
+        // We count our own claims as we do a peer's, so we must hear them again.
         round.repeat(cx, effects, &[cx.identity], true);
         Ok(round)
     }
@@ -164,6 +172,7 @@ impl Round {
                 self.claims.record(cx, effects, from, &vote.signed)?;
                 self.votes.insert(from, vote, &self.wanted_votes());
             }
+            // Once the document is out, only claims and votes are of use: they may expose a liar.
             _ if self.is_published(cx) => {}
             Message::Propose(proposal) => self.handle_proposal(cx, effects, from, proposal)?,
             Message::ViewChange(change) => self.handle_view_change(cx, effects, from, change)?,
@@ -171,6 +180,8 @@ impl Round {
                 let new_view = self.check_new_view(cx, new_view)?;
                 self.enter_view(cx, effects, new_view);
             }
+            // Six commits settle the round, so we may sign without having taken part in it. Six
+            // prepares would not do: a later view can still choose another document.
             Message::Decided(quorum) if self.progress.decided.is_none() => {
                 require(
                     matches!(quorum.claim.topic, Topic::Commit(_)),
@@ -203,8 +214,8 @@ impl Round {
                 });
             self.follow_views(cx, effects);
             if self.has_voted() {
-                // Voting is what records on disk that we entered the round, so nothing else
-                // that binds us comes before it.
+                // Voting is what records on disk that we entered the round. A prepare or a commit
+                // before it could be forgotten in a reboot, and then contradicted.
                 self.time_view(cx, effects);
                 self.propose(cx, effects);
                 self.prepare(cx, effects, fetcher);
@@ -215,6 +226,7 @@ impl Round {
             }
         }
         self.sign(cx, effects, signed);
+        // Messages may be lost. Repeating them lets a round finish once a partition heals.
         if effects.every(&mut self.resend, cx.timing.resend) {
             self.repeat(cx, effects, &cx.peers(), false);
         }
@@ -297,7 +309,8 @@ impl Round {
                 set.evidence(self.period()),
             )));
         }
-        // Peers compared the votes in the proposal with theirs. Let them compare the others too.
+        // Peers have compared the merged votes with the ones that they were sent. A liar whose vote
+        // was left out would escape that, so we show them what it sent us.
         let voters = &document.body().voters;
         let left_out: Vec<_> = self
             .claims

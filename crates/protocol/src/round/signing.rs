@@ -12,10 +12,11 @@ use crate::{
 const GRACES_FOR_THE_LEADER: u32 = 3;
 
 impl Round {
-    /// Signs the decided document, and only that. A period has one decision whatever the views, while
-    /// a prepared document may yet be dropped, and a signature can't be taken back.
+    /// Signs the decided document, and only that (promise 1). A period has one decision however
+    /// many views it takes. A document that is merely prepared may yet be dropped, and a signature
+    /// on it couldn't be taken back.
     ///
-    /// `signed` is the newest that the disk knows of.
+    /// `signed` is the newest document that the disk says we have signed.
     pub(super) fn sign(
         &mut self,
         cx: &Context,
@@ -34,7 +35,8 @@ impl Round {
             period: self.period(),
             digest: decided.claim.subject,
         };
-        // The disk remembers what we signed even when the journal is gone.
+        // A last guard, for when the journal is gone and the clocks have misled us: never sign a
+        // second document for a period, nor one for an earlier period.
         if signed.is_some_and(|before| before.period >= id.period && before != id) {
             return;
         }
@@ -70,7 +72,9 @@ impl Round {
             .into_inner()
             .endorsements;
         let since = *self.signatures_since.get_or_insert(cx.now.monotonic);
-        // If the leader names the block and the others adopt it, all serve the same bytes.
+        // Any six signatures make a document, but a client could be told apart by which ones it
+        // has. So the leader chooses them and the others copy its choice. They choose for
+        // themselves only if it is late.
         let is_time = if cx.seat() == Some(self.leader(cx, decided.claim.view())) {
             signatures.len() == cx.committee.members().len()
                 || effects.wait_until(since + cx.timing.grace)

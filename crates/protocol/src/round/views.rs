@@ -14,16 +14,17 @@ use crate::{
     offence::{Offence, require},
 };
 
-/// Three bad leaders and a good one.
+/// Views that keep the first one's length. With six honest authorities connected, at most three
+/// leaders in a row are bad, and the fourth must still finish by the deadline (promise 2).
 const SHORT_VIEWS: u64 = 4;
 
-/// How far a view's time doubles: enough for a starved machine, and little enough for three bad
-/// leaders after a heal.
+/// Later views double up to this length. It lets a starved machine finish, and still leaves time
+/// for three bad leaders when a partition heals late in the round.
 const LONG_VIEW: Duration = Duration::from_secs(5);
 
 impl Round {
-    /// Whether we have asked for a later view. Our request reports what we have prepared, so from
-    /// then on we must not add to that.
+    /// Whether we have asked for a later view. The request told the next leader what we had
+    /// prepared. To keep that true, we neither prepare nor commit in this view any more.
     pub(super) fn is_leaving_view(&self) -> bool {
         self.requested_view() > self.progress.view
     }
@@ -40,7 +41,8 @@ impl Round {
             self.votes_held_since = Some(cx.now.monotonic);
         }
         let view = self.progress.view;
-        // The first leader can't propose without a quorum of votes, so its time starts with them.
+        // The first leader can't propose without six votes, so its time starts only when we hold
+        // six.
         if self.view_since.is_none() && (view > View::FIRST || self.votes_held_since.is_some()) {
             self.view_since = Some(cx.now.monotonic);
             effects.emit(Event::View {
@@ -88,6 +90,8 @@ impl Round {
             .get(&signed.seat())
             .map_or(View::FIRST, |known| known.request.signed.claim.view());
         if signed.claim.view() > known.max(self.progress.view) {
+            // Without the proof, a liar could report any document as prepared, and the next leader
+            // would have to propose it.
             self.check_prepared(cx, prepared, change.prepared.as_ref())?;
             self.requests
                 .insert(signed.seat(), Checked::without_checking(change));
@@ -104,7 +108,8 @@ impl Round {
             .filter(|view| *view > self.progress.view)
             .collect();
         views.sort_unstable_by(|a, b| b.cmp(a));
-        // More requests than there are liars include an honest one, so liars alone move nobody.
+        // If three ask for a later view, one of them is honest, and we join them: they have stopped
+        // acting in this one. Two liars alone move nobody.
         if let Some(view) = views.get(cx.committee.liars()) {
             self.request_view(cx, effects, *view);
         }
@@ -117,8 +122,9 @@ impl Round {
                     .values()
                     .filter(|change| view_of(change) == same[0])
             };
-            // A decided document was prepared by four honest authorities, and any quorum of requests
-            // includes one of them. So the highest that is reported is that document.
+            // If a document was decided, four honest authorities committed to it, and any six
+            // requests include one of them. Every later view repeated that document. So it is the
+            // one that was prepared in the highest view reported.
             let highest = changes().max_by_key(|change| change.request.prepared);
             let prepared = highest.and_then(|change| change.prepared.clone());
             let requests = changes().map(|change| change.request).collect();
@@ -140,6 +146,7 @@ impl Round {
         self.progress.view = new_view.view();
         self.progress.new_view = Some(new_view.clone());
         (self.proposal, self.view_since) = (None, None);
+        // Liars may have sent their requests to us alone, so we pass on all six.
         self.say(cx, effects, Message::NewView(new_view));
     }
 
@@ -158,9 +165,11 @@ impl Round {
         let signed = new_view.requests.iter().map(|Request { signed, .. }| {
             (signed.claim.statement(cx.network()), &signed.endorsement)
         });
-        // As with any quorum that a peer gathered, it may not have known our newest revocations.
+        // The peer that gathered these may not have seen our newest document. So only a revocation
+        // in a final document counts against them.
         cx.trust
             .check_quorum(self.epoch(), Revoked::ForGood, signed)?;
+        // Each request signs what it reports, so a leader can't hide the highest.
         let highest = new_view
             .requests
             .iter()

@@ -41,7 +41,7 @@ impl Round {
                 .is_none_or(|vote| is_on_older_parent(cx, &vote.signed))
     }
 
-    pub fn cast_vote(
+    pub fn send_vote(
         &mut self,
         cx: &Context,
         effects: &mut Effects,
@@ -51,8 +51,9 @@ impl Round {
         let Some(vote) = self.make_vote(cx, effects, held, carried) else {
             return;
         };
-        // All three are durable before the vote leaves. The first keeps us out of this round after a
-        // reboot, and the others make a restart repeat this very vote.
+        // All three are durable before the vote leaves. After a reboot, which loses the journal,
+        // the first keeps us out of this round. After a crash, the other two make us repeat this
+        // very vote.
         effects.store(ENTERED, &self.period());
         effects.store(ROUND, &self.progress);
         effects.store(VOTE, &vote);
@@ -82,6 +83,8 @@ impl Round {
             })
             .collect();
         let mut uploads = BTreeSet::new();
+        // This is where our stamps are honoured (promise 3): the vote names every upload that we
+        // hold and that the parent doesn't show, whatever we think of the relay.
         for (certified, descriptor) in held.unlisted(body) {
             let profile = descriptor.profile();
             uploads.insert(certified.id);
@@ -89,6 +92,7 @@ impl Round {
             if profile.standing == Standing::Retired {
                 continue;
             }
+            // A relay that has moved is judged anew, as what we measured was at its old address.
             match body.and_then(|body| body.index_of(&profile.identity)) {
                 Some(index) if continues(&entries[index].profile, profile) => {
                     subjects[index].profile = profile
@@ -130,6 +134,7 @@ impl Round {
                     self.period(),
                     body,
                 ),
+                // Peers would refuse the whole vote for settings that are too large.
                 ..Some(effects.judge.settings())
                     .filter(Settings::fit)
                     .unwrap_or_default()
@@ -231,6 +236,7 @@ impl Votes {
                 from,
                 state,
             });
+        // Votes are large, and a liar can sign any number. We keep at most two for each seat.
         self.held.retain(|digest, _| {
             wanted
                 .iter()
@@ -300,7 +306,8 @@ impl Votes {
                 };
             }
             if let State::Open { missing, .. } = &held.state {
-                // Our own vote lacks something only if the journal has outlived the disk.
+                // Our own vote lacks a certificate only if the journal survived and the disk
+                // didn't. Then any peer may have it.
                 let sources = if source == cx.identity && !missing.is_empty() {
                     cx.peers()
                 } else {
@@ -355,6 +362,8 @@ impl Votes {
             .map(|signed| self.complete(signed))
             .collect::<Option<_>>()?;
         let parent = votes.first()?.0.parent;
+        // Each vote leaves out the uploads that its own parent shows. Merged on any other parent,
+        // it could lose an acknowledged upload.
         if let Some((other, _)) = votes.iter().find(|(vote, _)| vote.parent != parent) {
             return Some(Err(EvidenceError::Parent(other.signed.seat())));
         }

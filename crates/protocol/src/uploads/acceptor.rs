@@ -59,6 +59,10 @@ impl Acceptor {
             descriptors: ref digests,
         } = batch.header;
         check_shape(batch)?;
+        // A certificate's life is counted from its batch's height, and its keys are judged by that
+        // height and period. A batch dated far ahead would never expire. Honest authorities are
+        // often a document apart, though, so a small difference is allowed and a large one is no
+        // offence.
         if epoch != cx.committee.epoch()
             || height
                 .0
@@ -68,12 +72,14 @@ impl Acceptor {
         {
             return Ok(());
         }
+        // Quotas go by origin, so a liar must not be able to spend another's.
         require(
             cx.committee.seat_of(&from) == Some(origin),
             Offence::OtherOrigin(origin),
         )?;
         let digest = batch.header.digest();
         if let Some(open) = self.open.get_mut(&digest) {
+            // The origin repeats a batch when our answer was lost. It isn't charged twice.
             open.tell = Some(cx.now.monotonic);
             return Ok(());
         }
@@ -133,6 +139,8 @@ impl Acceptor {
                     .is_ok()
             {
                 open.mask |= 1 << bit;
+                // We sign again without waiting for every probe, so that one dead relay doesn't
+                // hold up the rest of its batch.
                 open.tell.get_or_insert(cx.after(STRAGGLER_WAIT));
             }
         }

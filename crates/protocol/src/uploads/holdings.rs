@@ -1,9 +1,12 @@
-//! The certified uploads that an authority keeps on disk.
+//! The certified uploads that an authority keeps on disk, so that its votes can honour its stamps
+//! (promise 3).
 //!
-//! An upload is kept until its certificate expires, even once listed: a document that few have seen
-//! may be passed over, and the next vote must then carry the upload again. It goes sooner only when
-//! a certificate at least as young holds the same descriptor or a higher rank, and even then
-//! not before the next document: our vote may name it, and must outlast a crash.
+//! An upload is kept until its certificate expires, even once it is listed. The document that lists
+//! it may be passed over, and our next vote must then name it again.
+//!
+//! It goes sooner only when another certificate *covers* it, by holding the same descriptor or a
+//! later one for at least as long. Even then it stays until the next document, because the vote
+//! that we have already sent may name it, and peers may fetch it from us.
 
 use std::{cmp::Reverse, collections::BTreeMap, mem, sync::Arc};
 
@@ -25,20 +28,21 @@ const RECENT_DOCUMENTS: u64 = 3;
 
 #[derive(Default)]
 pub(crate) struct Holdings {
-    /// Each with the number of slots that point to it.
+    /// Each with the number of its uploads that no other covers.
     certificates: BTreeMap<Digest, (Arc<Certified>, usize)>,
     /// Those that others have come to cover since the newest document.
     covered: BTreeMap<Digest, Arc<Certified>>,
     /// For each relay, the uploads that no other covers. Nearly always one.
-    relays: BTreeMap<Fingerprint, Vec<Slot>>,
+    relays: BTreeMap<Fingerprint, Vec<HeldUpload>>,
 }
 
-struct Slot {
+/// One descriptor of a certificate.
+struct HeldUpload {
     certified: Arc<Certified>,
     index: usize,
 }
 
-impl Slot {
+impl HeldUpload {
     fn descriptor(&self) -> &SignedDescriptor {
         &self.certified.descriptors[self.index]
     }
@@ -47,6 +51,9 @@ impl Slot {
         self.descriptor().profile().rank()
     }
 
+    /// Whether holding this makes it needless to hold the other. It must expire no sooner, or a
+    /// liar could push out a stamped upload with a later revision whose certificate is about to
+    /// lapse.
     fn covers(&self, other: &Self) -> bool {
         (self.rank() > other.rank()
             || self.descriptor().profile().standing == Standing::Retired
@@ -89,21 +96,21 @@ impl Holdings {
         }
         let (mut added, mut released) = (0, Vec::new());
         for (index, descriptor) in certified.descriptors.iter().enumerate() {
-            let slot = Slot {
+            let upload = HeldUpload {
                 certified: certified.clone(),
                 index,
             };
-            let slots = self
+            let uploads = self
                 .relays
                 .entry(descriptor.profile().identity.id())
                 .or_insert_with(|| Vec::with_capacity(1));
-            if !slots.iter().any(|held| held.covers(&slot)) {
+            if !uploads.iter().any(|held| held.covers(&upload)) {
                 released.extend(
-                    slots
-                        .extract_if(.., |held| slot.covers(held))
+                    uploads
+                        .extract_if(.., |held| upload.covers(held))
                         .map(|held| held.certified.id),
                 );
-                slots.push(slot);
+                uploads.push(upload);
                 added += 1;
                 effects.judge.certified(descriptor.descriptor());
             }
@@ -113,12 +120,12 @@ impl Holdings {
                 .insert(certified.id, (certified.clone(), added));
         }
         for id in released {
-            let (_, slots) = self
+            let (_, uploads) = self
                 .certificates
                 .get_mut(&id)
-                .expect("a slot pointed to it");
-            *slots -= 1;
-            if *slots == 0 {
+                .expect("an upload pointed to it");
+            *uploads -= 1;
+            if *uploads == 0 {
                 self.covered.extend(
                     self.certificates
                         .remove(&id)
@@ -144,9 +151,9 @@ impl Holdings {
                 .iter()
                 .map(|descriptor| descriptor.profile().identity.id())
             {
-                if let Some(slots) = self.relays.get_mut(&identity) {
-                    slots.retain(|slot| slot.certified.id != id);
-                    if slots.is_empty() {
+                if let Some(uploads) = self.relays.get_mut(&identity) {
+                    uploads.retain(|upload| upload.certified.id != id);
+                    if uploads.is_empty() {
                         self.relays.remove(&identity);
                     }
                 }
@@ -165,17 +172,19 @@ impl Holdings {
         &'a self,
         parent: Option<&'a Body>,
     ) -> impl Iterator<Item = (&'a Arc<Certified>, &'a SignedDescriptor)> {
-        self.relays.values().filter_map(move |slots| {
-            let best = slots
+        self.relays.values().filter_map(move |uploads| {
+            // Equal ranks are settled as the merge settles them, by the smaller digest.
+            let best = uploads
                 .iter()
-                .max_by_key(|slot| (slot.rank(), Reverse(slot.descriptor().digest())))?;
+                .max_by_key(|upload| (upload.rank(), Reverse(upload.descriptor().digest())))?;
             parent
                 .is_none_or(|parent| !parent.supersedes(best.descriptor().profile()))
                 .then(|| (&best.certified, best.descriptor()))
         })
     }
 
-    /// What a peer must hold to have caught up with us.
+    /// What a peer must hold to have caught up with us: all that is unlisted, and what was listed
+    /// so lately that its document may yet be passed over.
     pub fn for_catch_up(&self, cx: &Context) -> Vec<Digest> {
         let all = self.certificates.values().map(|(certified, _)| certified);
         let recent =
@@ -193,8 +202,9 @@ impl Holdings {
     }
 }
 
-/// Our vote must name nothing that another authority on the same parent would refuse. A later
-/// revocation spares what we hold, but we may move to a rival chain that had an earlier one.
+/// Whether our votes may still name it. They must name nothing that another authority on the same
+/// parent would refuse. A later revocation spares what we hold, but a document that passes over
+/// ours may bring an earlier one.
 fn is_alive(cx: &Context, certified: &Certified) -> bool {
     !is_expired(certified.height.0, cx.height().0)
         && certified.is_honoured_in(cx.committee.epoch())

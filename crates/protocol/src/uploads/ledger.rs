@@ -98,6 +98,8 @@ impl Ledger {
         }
         let listed = listed(cx, profile);
         let earlier: Vec<_> = self.waiting_of(id).collect();
+        // A relay that got no answer sends the same bytes again. That must cost it nothing, and
+        // still give it a receipt.
         if is_repeat(descriptor, listed, &earlier, cx.height().0)? {
             return Ok(Admitted::Now);
         }
@@ -115,11 +117,12 @@ impl Ledger {
         }
         let change = self.budgets.price(listed, &earlier, profile);
         (self.budgets.check(change, part)).map_err(|budget| over_budget(cx, id, budget))?;
-        // Nothing is spent before the probe, or anyone could spend another's budget.
+        // A key that is new at an address must answer there first. Nothing is spent before that, or
+        // anyone could use up the budget of an address that isn't theirs.
         if !probed && !known().any(|other| continues(other, profile)) {
             return self.probe(effects, profile);
         }
-        if part == Part::Origin && !self.set_off(cx, descriptor.digest(), change) {
+        if part == Part::Origin && !self.reserve_share(cx, descriptor.digest(), change) {
             return Ok(Admitted::AfterNeighbours);
         }
         if moves_in {
@@ -170,13 +173,13 @@ impl Ledger {
             profile: profile.clone(),
             charge,
         };
-        let place = self.waiting.entry((profile.identity.id(), profile.rank()));
-        place.or_insert_with(waiting);
+        let entry = self.waiting.entry((profile.identity.id(), profile.rank()));
+        entry.or_insert_with(waiting);
     }
 
     /// Counts a change as under way, unless that would pass this origin's share of what its
     /// prefixes have left. Every other origin may be passing on as much at this moment.
-    fn set_off(&mut self, cx: &Context, digest: Digest, change: Change<'_>) -> bool {
+    fn reserve_share(&mut self, cx: &Context, digest: Digest, change: Change<'_>) -> bool {
         let bytes = change.charge.prefix_bytes;
         let origins = cx.committee.members().len() as u32;
         let has_share = |prefix: Prefix| {
@@ -301,6 +304,8 @@ fn is_repeat(
 ) -> Result<bool, UploadError> {
     let profile = descriptor.profile();
     let is_same = match listed.filter(|entry| entry.profile.revision >= profile.revision) {
+        // If the entry could be dropped while a new certificate for it still lived, a liar could
+        // keep that certificate and list the relay again.
         Some(entry) => entry.profile == *profile && outlasts_a_certificate(entry, height),
         None => match earlier
             .iter()

@@ -102,19 +102,22 @@ impl Origin {
         ledger: &mut Ledger,
         next: Option<Period>,
     ) {
+        // After a hand-over nobody stamps the old committee's batches. Their uploads start again,
+        // so that the relays notice only a delay.
         for (digest, bytes) in self.receipts.withdraw(cx.committee.epoch()) {
             for ticket in self.tickets.take(digest) {
                 self.handle_upload(effects, ticket, bytes.clone());
             }
         }
-        let standing = next.and_then(|next| Some((cx.signer(next)?.1, next)));
+        // Our seat and the next period that we vote in, if we are ready to give receipts.
+        let ready = next.and_then(|next| Some((cx.signer(next)?.1, next)));
         for uploads in chunks(mem::take(&mut self.unchecked)) {
             let descriptors: Vec<_> = uploads.iter().map(|upload| &upload.descriptor).collect();
             let verdicts = SignedDescriptor::verify_each(&descriptors, cx.network());
             for (upload, verdict) in uploads.into_iter().zip(verdicts) {
                 match verdict {
                     Err(error) => refuse(effects, upload.ticket, error.into()),
-                    Ok(()) if standing.is_none() => {
+                    Ok(()) if ready.is_none() => {
                         refuse(effects, upload.ticket, UploadError::NotReady)
                     }
                     Ok(()) => self.admit(cx, effects, ledger, upload, false),
@@ -125,7 +128,7 @@ impl Origin {
         self.resume(cx, effects, ledger);
         for probed in [false, true] {
             while let Some(descriptors) = self.next_batch(cx, effects, probed) {
-                self.open_batch(cx, effects, ledger, standing, descriptors, probed);
+                self.open_batch(cx, effects, ledger, ready, descriptors, probed);
             }
         }
     }
@@ -192,6 +195,8 @@ impl Origin {
         mut upload: Upload,
         probed: bool,
     ) {
+        // Keys are free, so newcomers can fill the queue of probes. They are turned away at half
+        // its size, which leaves room for listed relays that have moved.
         let verdict = if self.probes >= MAX_PROBES
             && cx
                 .newest_body()
@@ -235,15 +240,15 @@ impl Origin {
         cx: &Context,
         effects: &mut Effects,
         ledger: &mut Ledger,
-        standing: Option<(Seat, Period)>,
+        ready: Option<(Seat, Period)>,
         uploads: Vec<SignedDescriptor>,
         probed: bool,
     ) {
         let digests: Vec<_> = uploads.iter().map(SignedDescriptor::digest).collect();
         let Some((origin, period)) =
-            standing.filter(|(seat, _)| ledger.room(cx, *seat) >= uploads.len())
+            ready.filter(|(seat, _)| ledger.room(cx, *seat) >= uploads.len())
         else {
-            let error = standing.map_or(UploadError::NotReady, |_| UploadError::Full);
+            let error = ready.map_or(UploadError::NotReady, |_| UploadError::Full);
             return digests
                 .into_iter()
                 .for_each(|digest| self.tickets.fail(effects, digest, &error));

@@ -96,6 +96,8 @@ impl Receipts {
             .acceptances
             .get(&seat)
             .map_or(0, |earlier| earlier.mask);
+        // An honest acceptance only ever gains bits, so anything else is old or a lie. Ignoring it
+        // means that what is certified never shrinks.
         if acceptance.mask == before || acceptance.mask & before != before {
             return Ok(());
         }
@@ -140,6 +142,8 @@ impl Receipts {
             .stampings
             .get_mut(&selection)
             .expect("indexed when it was added");
+        // A seat's first stamp is its earliest. Once we have six that serve, more aren't worth
+        // checking.
         if stamping.stamps.contains_key(&stamp.endorsement.seat)
             || stamping.usable(cx, next).is_some()
         {
@@ -203,6 +207,8 @@ impl Receipts {
                 self.selections.insert(selection, *digest);
             }
             open.acknowledge(cx, effects, tickets, next);
+            // The upload may still be listed. We only decline to promise it, and the relay tries
+            // elsewhere.
             if effects.wait_until(open.give_up) {
                 for bit in bits(mem::take(&mut open.unanswered)) {
                     tickets.fail(
@@ -294,8 +300,11 @@ impl Stamping {
         })
     }
 
-    /// The quorum of smallest stamps, once the largest of them is no later than the next period
-    /// that we vote in. Until then the next document that we vote on might lack the upload.
+    /// The six earliest stamps, once none of them is for a period after the next that we vote in.
+    ///
+    /// Promise 3 says that an acknowledged upload is in the next document that we vote on. A peer
+    /// that has already voted in that round stamps for the one after, so with its stamp we must
+    /// wait until we have voted too.
     fn usable(&self, cx: &Context, next: Option<Period>) -> Option<Vec<Stamp>> {
         let (next, quorum) = (next?, cx.committee.quorum());
         let timely = || self.stamps.values().filter(|stamp| stamp.from <= next);
