@@ -3,32 +3,66 @@
 use bytes::Bytes;
 use lanternway_format::{LeanDocument, Period, Trust};
 
-use crate::Via;
 use crate::download::{Receiver, Rejection};
+use crate::future::MAX_PERIODS_AHEAD;
+use crate::refresh::MAX_WAIT_FOR_VALIDITY;
+use crate::{Client, Via};
 
-pub(crate) struct Assembler<F> {
+pub(crate) struct Assembler<'a> {
+    /// Gets each newer document as soon as it is verified, since the download may go on for long.
+    pub client: &'a Client,
     pub trust: Trust,
     pub base: Option<LeanDocument>,
     pub newest: Option<Period>,
-    /// Gets each newer document as soon as it is verified, since the download may go on for long.
-    pub adopt: F,
+    pub wanted: Period,
     /// How the newest document came.
     pub via: Via,
+    /// The documents that are set aside until the download ends, and how each came.
+    pub premature: Vec<(LeanDocument, Via)>,
 }
 
-impl<F: FnMut(LeanDocument)> Receiver for Assembler<F> {
+impl Assembler<'_> {
+    /// Holding a document shuts out all earlier ones. So one that isn't in use yet must wait, if it
+    /// shows that the client has missed one, or if only wrong clocks can account for it.
+    fn must_wait(&self, document: &LeanDocument) -> bool {
+        let body = document.body();
+        let missed = body.parent.map(|parent| parent.period) > self.newest;
+        body.period.0 > self.wanted.0 + MAX_PERIODS_AHEAD
+            || missed
+                && self.newest < Some(self.wanted)
+                && body.period > self.wanted
+                && body.valid_after > self.client.now() + MAX_WAIT_FOR_VALIDITY
+    }
+}
+
+impl Receiver for Assembler<'_> {
     fn check(&mut self, parts: &[Bytes]) -> Result<Period, Rejection> {
         let update = parts.concat();
-        let is_delta = lanternway_codec::peek(&update)?.base.is_some();
+        let via = match lanternway_codec::peek(&update)?.base {
+            Some(_) => Via::Delta,
+            None => Via::Snapshot,
+        };
         let document = lanternway_codec::decode_lean(self.base.as_deref(), &update)?;
         let document = self.trust.verify(document)?;
         let period = document.period();
-        if Some(period) > self.newest {
-            self.trust.learn(&document);
-            self.newest = Some(period);
-            self.via = if is_delta { Via::Delta } else { Via::Snapshot };
-            (self.adopt)(document);
+        if Some(period) <= self.newest || self.is_premature(period) {
+            return Ok(period);
         }
+        if self.must_wait(&document) {
+            self.premature.push((document, via));
+            return Ok(period);
+        }
+        self.trust.learn(&document);
+        (self.newest, self.via) = (Some(period), via);
+        if period < self.wanted {
+            self.client.held().keep_base();
+        }
+        self.client.adopt(document);
         Ok(period)
+    }
+
+    fn is_premature(&self, period: Period) -> bool {
+        let mut aside = self.premature.iter();
+        aside.any(|(document, _)| document.period() == period)
     }
 }

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use lanternway_files::config::FileError;
 use lanternway_format::{LeanDocument, Network, Period, Schedule, Timestamp, Trust};
 use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
 
 use crate::builder::{Builder, Settings};
 use crate::download::Caches;
@@ -28,6 +29,8 @@ pub(crate) struct Shared {
 pub(crate) struct Saved {
     newest: Option<Period>,
     memory: Memory,
+    /// The documents after this period have been given up, and their files are still to be removed.
+    forsaken_after: Option<Period>,
 }
 
 pub(crate) struct Held {
@@ -39,6 +42,12 @@ pub(crate) struct Held {
     /// The document that requests name, while that is not the newest.
     earlier_base: Option<LeanDocument>,
     pub memory: Memory,
+    /// The newest list that path guards have been drawn from.
+    guarded: Option<Period>,
+    /// Until then the witnesses aren't asked again about a list of the far future.
+    pub next_doubt: Option<Instant>,
+    /// The periods of such lists that were given up.
+    forsaken: Vec<Period>,
 }
 
 impl Client {
@@ -68,6 +77,7 @@ impl Client {
         let saved = tokio::sync::Mutex::new(Saved {
             newest,
             memory: memory.clone(),
+            forsaken_after: None,
         });
         if let Some(first) = &settings.first {
             memory.directory_guards.impose(first.clone());
@@ -78,6 +88,9 @@ impl Client {
             next: None,
             earlier_base,
             memory,
+            guarded: None,
+            next_doubt: None,
+            forsaken: Vec::new(),
         });
         let client = Self(Arc::new(Shared {
             settings,
@@ -116,14 +129,41 @@ impl Client {
             .is_none_or(|newest| newest.period() < document.period())
         {
             held.trust.learn(&document);
-            if self.now() <= self.schedule().usable_until(document.period()) {
-                let directory = self.directory_of(&document, &held);
-                held.memory
-                    .path_guards
-                    .replenish(&directory, &mut crate::random::rng());
-            }
             held.next = Some(document);
+            self.draw_path_guards(&mut held);
             self.0.gained.notify_waiters();
+        }
+    }
+
+    /// Gives up the documents after `last`, and all that was learnt from them.
+    pub(crate) fn forsake_after(&self, last: Period, saved: &mut Saved) {
+        let Settings { network, clock, .. } = &self.0.settings;
+        let held = &mut *self.held();
+        held.name_newest();
+        clock.clear_floor();
+        (held.trust, held.guarded) = (Trust::new(network.clone()), None);
+        for place in [&mut held.current, &mut held.next] {
+            let forsaken = place.take_if(|document| document.period() > last);
+            held.forsaken.extend(forsaken.map(|it| it.period()));
+            if let Some(kept) = place {
+                held.trust.learn(kept);
+            }
+        }
+        (saved.newest, saved.forsaken_after) = (None, Some(last));
+    }
+
+    /// An expired list is passed over, as a cache may have picked it for the guards that it lists.
+    /// It gets its turn if the clock was ahead, and is set right.
+    fn draw_path_guards(&self, held: &mut Held) {
+        let is_due = |newest: &&LeanDocument| {
+            held.guarded != Some(newest.period())
+                && self.now() <= self.schedule().usable_until(newest.period())
+        };
+        if let Some(newest) = held.newest().filter(is_due) {
+            let directory = self.directory_of(newest, held);
+            let guards = &mut held.memory.path_guards;
+            guards.replenish(&directory, &mut crate::random::rng());
+            held.guarded = Some(directory.period());
         }
     }
 
@@ -169,7 +209,9 @@ impl Client {
             Base::Newest => None,
             Base::Earlier(period) => period,
         };
+        let forsaken_after = saved.forsaken_after;
         let write = move || {
+            forsaken_after.map_or(Ok(()), |last| store.forget(|period| period > last))?;
             // First, so that no stale document is ever on disk without the mark against naming it.
             changed.map_or(Ok(()), |memory| store.save_memory(&memory))?;
             let mut unsaved = current
@@ -178,7 +220,7 @@ impl Client {
                 .filter(|document| Some(document.period()) > before);
             unsaved.try_for_each(|document| store.save(document))?;
             current.map_or(Ok(()), |current| {
-                store.forget_before(current.period(), base)
+                store.forget(|period| period < current.period() && Some(period) != base)
             })
         };
         match tokio::task::spawn_blocking(write).await {
@@ -186,11 +228,15 @@ impl Client {
             Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
             Err(_) => return std::future::pending().await, // The runtime is shutting down.
         }
-        *saved = Saved { newest, memory };
+        *saved = Saved {
+            newest,
+            memory,
+            forsaken_after: None,
+        };
         Ok(())
     }
 
-    /// What is held, with the switch to the next document made if it is due. There is no way back.
+    /// What is held, with the switch to the next document made if it is due. No clock undoes that.
     pub(crate) fn held(&self) -> MutexGuard<'_, Held> {
         let mut held = self.0.held.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some(next) = held
@@ -199,6 +245,7 @@ impl Client {
         {
             held.current = Some(next);
         }
+        self.draw_path_guards(&mut held);
         held
     }
 
@@ -238,6 +285,11 @@ impl Held {
 
     pub fn name_newest(&mut self) {
         (self.memory.base, self.earlier_base) = (Base::Newest, None);
+    }
+
+    /// Whether the list of period `in_use` has taken the place of that of `other`.
+    pub fn succeeds(&self, in_use: Period, other: Option<Period>) -> bool {
+        other.is_none_or(|other| in_use > other || in_use < other && self.forsaken.contains(&other))
     }
 
     pub fn newest(&self) -> Option<&LeanDocument> {

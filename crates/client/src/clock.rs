@@ -92,12 +92,21 @@ impl Clock {
         }
     }
 
-    /// Whether most servers say that the time is what this clock says, give or take `tolerance`.
-    pub fn is_confirmed(&self, said: &[ServerTime], tolerance: Duration) -> bool {
-        let now = self.now();
+    /// How many servers say that the time is what the machine's clock says, give or take `tolerance`.
+    pub fn count_agreeing(&self, said: &[ServerTime], tolerance: Duration) -> usize {
+        let now = self.machine_time();
         let agrees =
             |time: &Timestamp| time.since(now).max(now.since(*time)) <= tolerance + DATE_TOLERANCE;
-        said.iter().map(brought_forward).filter(agrees).count() > said.len() / 2
+        said.iter().map(brought_forward).filter(agrees).count()
+    }
+
+    pub fn machine_time(&self) -> Timestamp {
+        (self.machine)()
+    }
+
+    /// Forgets what documents have proved.
+    pub fn clear_floor(&self) {
+        *self.floor.lock().unwrap_or_else(PoisonError::into_inner) = (Timestamp(0), Instant::now());
     }
 
     fn floor(&self) -> Timestamp {

@@ -77,6 +77,7 @@ impl Client {
             if retries.is_none() {
                 self.wait_for_fetch_ahead().await;
             }
+            self.reconsider_newest().await;
             let pacer = retries.get_or_insert_with(Retries::default);
             let attempt = pacer.next_try(&schedule, self.newest_period(), self.now());
             let (result, miss) = self.download(attempt).await;
@@ -101,6 +102,7 @@ impl Client {
 
     /// Waits until a list of a later period than `period` is in use; with `None`, any list.
     ///
+    /// If `period` was of the far future and has been given up, an earlier list does too.
     /// It fetches nothing, so something else must [`follow`](Self::follow).
     pub async fn directory_after(&self, period: Option<Period>) -> Directory {
         loop {
@@ -109,7 +111,7 @@ impl Client {
             if let Some(directory) = self
                 .directory()
                 .ok()
-                .filter(|in_use| Some(in_use.period()) > period)
+                .filter(|in_use| self.held().succeeds(in_use.period(), period))
             {
                 return directory;
             }
@@ -148,8 +150,9 @@ impl Client {
         }
     }
 
+    /// It ends early if the time itself is in doubt.
     async fn sleep_until(&self, time: Timestamp) {
-        while self.now() < time {
+        while self.now() < time && !self.doubts_newest() {
             tokio::time::sleep(time.since(self.now()).min(MAX_SLEEP)).await;
         }
     }

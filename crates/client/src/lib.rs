@@ -20,6 +20,7 @@ mod directory;
 pub mod download;
 mod error;
 mod follow;
+mod future;
 mod memory;
 mod network;
 pub mod pace;

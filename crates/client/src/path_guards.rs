@@ -32,6 +32,11 @@ impl PathGuards {
     pub fn replenish(&mut self, directory: &Directory, rng: &mut impl RngExt) {
         let period = directory.period().0;
         self.0.retain(|guard| guard.until > period);
+        // A later date was drawn from a list of the far future.
+        let latest = period.saturating_add(2 * MIN_LIFETIME_PERIODS);
+        for guard in &mut self.0 {
+            guard.until = guard.until.min(latest);
+        }
         let mut usable: Vec<_> = self.usable(directory).collect();
         while usable.len() < USABLE
             && self.0.len() < MAX_KEPT

@@ -4,20 +4,18 @@ use std::fmt;
 use std::time::Duration;
 
 use lanternway_files::config::FileError;
-use lanternway_format::{AgeError, LeanDocument};
+use lanternway_format::AgeError;
 use serde::Serialize;
 
 use crate::assembler::Assembler;
 use crate::client::Saved;
 use crate::download::machine::Download;
-use crate::download::{self, Fault, Job, Offence, Outcome, Report, Witnesses};
+use crate::download::{self, Job, Offence, Report, Witnesses};
 use crate::pace::{Miss, Try};
 use crate::{Client, Directory, NoList, RefreshError, Unusable, WrongClock};
 
-/// No sound network has signed a document further ahead of the true time than this.
-const MAX_PERIODS_AHEAD: u64 = 2;
 /// A document that a cache already has in use is waited for, if it is valid as soon as this.
-const MAX_WAIT_FOR_VALIDITY: Duration = Duration::from_secs(5);
+pub(crate) const MAX_WAIT_FOR_VALIDITY: Duration = Duration::from_secs(5);
 
 /// What a refresh that left a usable list did.
 #[derive(Debug)]
@@ -60,6 +58,7 @@ impl Client {
     ///
     /// It succeeds whenever a usable list is held afterwards, even a stale one.
     pub async fn refresh(&self) -> Result<Refresh, RefreshError> {
+        self.reconsider_newest().await;
         let wanted = self.schedule().period_at(self.now());
         self.download(Try {
             wanted,
@@ -110,23 +109,14 @@ impl Client {
                 attempt.wanted,
             )
         };
-        let mut premature = None;
-        let adopt = |document: LeanDocument| {
-            if document.period().0 > attempt.wanted.0 + MAX_PERIODS_AHEAD {
-                premature = Some(document);
-                return;
-            }
-            if document.period() < attempt.wanted {
-                self.held().keep_base();
-            }
-            self.adopt(document);
-        };
         let mut assembler = Assembler {
+            client: self,
             trust,
             base,
             newest,
-            adopt,
+            wanted: attempt.wanted,
             via: Via::Unchanged,
+            premature: Vec::new(),
         };
         let mut told = None;
         let observe = |download: &Download<'_>| {
@@ -153,26 +143,14 @@ impl Client {
                 total_bytes: Some(total),
             });
         }
-        let mut via = assembler.via;
-        // It proves this machine's clock slow, unless it was the authorities' clocks that were fast.
-        // Holding it would then shut out every true list until its date.
-        if let Some(document) = premature {
-            if !settings
-                .clock
-                .is_confirmed(&report.times, self.schedule().length)
-            {
-                self.adopt(document);
-            } else if let Some(cache) = report.source.take() {
-                let offence = Offence::Premature(document.period());
-                report.faults.push(Fault { cache, offence });
-                (report.outcome, report.corroborated) = (Outcome::Exhausted, false);
-                (report.held, via) = (self.newest_period(), Via::Unchanged);
-            }
-        }
-        let mut held = self.held();
-        held.memory.directory_guards = guards;
+        self.held().memory.directory_guards = guards;
+        let via = self
+            .settle_premature(assembler.premature, attempt.wanted, &mut report)
+            .await
+            .unwrap_or(assembler.via);
+        report.source.take_if(|_| via == Via::Unchanged);
         if report.corroborated {
-            held.name_newest();
+            self.held().name_newest();
         }
         (via, report)
     }

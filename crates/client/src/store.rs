@@ -93,13 +93,9 @@ impl Store {
         checked::write(&self.folder.join(MEMORY_FILE), &binary::encode(memory))
     }
 
-    /// Removes the documents before `period` but for `base`, and what interrupted writes of them left.
-    pub fn forget_before(&self, period: Period, base: Option<Period>) -> Result<(), FileError> {
-        for (_, path) in self
-            .files()?
-            .iter()
-            .filter(|(other, _)| *other < period && Some(*other) != base)
-        {
+    /// Removes the documents of these periods, and what interrupted writes of them left.
+    pub fn forget(&self, unwanted: impl Fn(Period) -> bool) -> Result<(), FileError> {
+        for (_, path) in self.files()?.iter().filter(|(period, _)| unwanted(*period)) {
             match fs::remove_file(path) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => {
                     return Err(FileError::new(path, error));

@@ -84,8 +84,15 @@ impl Guards {
         if caches.is_one_server() {
             return Vec::new();
         }
+        if let Some(newest) = newest {
+            // A later date was drawn from a list of the far future.
+            let latest = newest.0.saturating_add(2 * Self::MIN_LIFETIME_PERIODS);
+            self.sample.retain(|guard| guard.until > newest.0);
+            for guard in self.sample.iter_mut().filter(|guard| !guard.imposed) {
+                guard.until = guard.until.min(latest);
+            }
+        }
         let newest = newest.unwrap_or_default();
-        self.sample.retain(|guard| guard.until > newest.0);
         while self.usable(caches).count() < Self::ACTIVE && self.draw(caches, newest, rng) {}
         self.usable(caches).take(Self::ACTIVE).cloned().collect()
     }
@@ -104,6 +111,19 @@ impl Guards {
             }
         }
         servers
+    }
+
+    /// The same without its guards, for a question that only witnesses are asked.
+    pub(crate) fn witnesses_only(&self) -> Self {
+        Self {
+            sample: Vec::new(),
+            ..self.clone()
+        }
+    }
+
+    /// Takes the order of witnesses from `other`, which may have lengthened it.
+    pub(crate) fn keep_witnesses_of(&mut self, other: Self) {
+        self.witnesses = other.witnesses;
     }
 
     /// The first server of the stored order that `allowed` accepts. The order grows as needed.

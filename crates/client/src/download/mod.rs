@@ -85,4 +85,10 @@ pub trait Receiver {
     ///
     /// It is a snapshot, or a delta from the job's base, whatever was accepted since.
     fn check(&mut self, parts: &[Bytes]) -> Result<Period, Rejection>;
+
+    /// Whether the list of this period, though true, is set aside because its time hasn't come.
+    /// Giving it is then no answer, or a cache could withhold the list in use by giving the next.
+    fn is_premature(&self, _period: Period) -> bool {
+        false
+    }
 }

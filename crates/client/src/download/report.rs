@@ -122,8 +122,8 @@ pub enum Offence {
     /// Its range of a snapshot differs from the bytes that were verified later.
     #[error("sent false bytes for its range of an update")]
     FalseRange,
-    /// Its document is properly signed, but far ahead of its own clock and this machine's.
-    #[error("sent a list of period {0}, which is far in the future")]
+    /// Its document is properly signed, but not in use yet, and so no substitute for the one that is.
+    #[error("sent a list of period {0}, which is too far in the future")]
     Premature(Period),
     /// Its bytes were refused.
     #[error("sent a bad update: {0}")]

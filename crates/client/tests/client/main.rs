@@ -1,5 +1,6 @@
 //! The client against mock caches: in virtual time where timing is the claim, else on sockets.
 
+mod ahead;
 mod choice;
 mod clocks;
 mod cold_starts;
@@ -8,6 +9,7 @@ mod embedding;
 mod following;
 mod guards;
 mod holding_back;
+mod lies;
 mod mock;
 mod refreshing;
 mod sim;

@@ -45,6 +45,12 @@ pub enum Conduct {
     Trickling(usize),
     /// Announces 2 MiB, and sends 26 KiB a second.
     Dripping,
+    /// The same, and claims that it leads to this period.
+    DrippingAs(u64),
+    /// Sends 14 kB of nothing, which is short enough to be read at once, at 600 bytes a second.
+    Dribbling,
+    /// Honest, but the path answers each plain range with the whole snapshot of this period.
+    ForgedRanges(u64),
     /// Sends a body with no length and no end.
     Endless,
     /// Promises this wait for a long body, and keeps to it.
@@ -308,7 +314,7 @@ impl<'a> Wire<'a> {
         else {
             return;
         };
-        let period = if let Conduct::Frozen(period) = conduct {
+        let period = if let Conduct::Frozen(period) | Conduct::DrippingAs(period) = conduct {
             period
         } else {
             self.net.wanted
@@ -320,6 +326,9 @@ impl<'a> Wire<'a> {
         };
         let mut body = match conduct {
             Conduct::Dripping | Conduct::Endless => vec![0; 2 << 20].into(),
+            Conduct::DrippingAs(_) => vec![0; 16 << 20].into(),
+            Conduct::Dribbling => vec![0; FIRST_WINDOW_BYTES].into(),
+            Conduct::ForgedRanges(old) if matches!(request, Request::Range(_)) => update(0, old),
             _ => update(held, period),
         };
         let wait = match conduct {
@@ -342,6 +351,10 @@ impl<'a> Wire<'a> {
             }
             _ if by_datagram && body.len() > FIRST_WINDOW_BYTES => Answer::TooLarge(head),
             _ if conduct == Conduct::Full => Answer::Busy(Vec::new()),
+            Request::Range(_) if matches!(conduct, Conduct::ForgedRanges(_)) => Answer::Body(head),
+            Request::Range(range) if range.start >= body.len() as u64 => {
+                return self.tell(at, id, Event::Failed(Offence::Status(416)));
+            }
             Request::Range(range) if !matches!(conduct, Conduct::Mirror | Conduct::Endless) => {
                 let sent = range.start..range.end.min(body.len() as u64);
                 body = body.slice(sent.start as usize..sent.end as usize);
@@ -372,7 +385,8 @@ impl<'a> Wire<'a> {
     fn send_flight(&mut self, id: LinkId, mut body: Bytes, window: usize, conduct: Conduct) {
         let flight_bytes = match conduct {
             Conduct::Trickling(rate) => rate / 5,
-            Conduct::Dripping => 26 * 1024 / 5,
+            Conduct::Dripping | Conduct::DrippingAs(_) => 26 * 1024 / 5,
+            Conduct::Dribbling => 600 / 5,
             Conduct::Truncated => body.len() / 2,
             _ => window,
         };

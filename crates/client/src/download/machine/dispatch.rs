@@ -209,8 +209,7 @@ impl Plan {
             .find(|lane| session.is_past(lane.lost.max(inflow.live_until)))
         {
             let (source, waited) = (lane.source, session.now - lane.started);
-            self.dismiss(source, session);
-            session.blame(source, Offence::Slow(waited));
+            self.blame(source, Offence::Slow(waited), session);
         }
     }
 

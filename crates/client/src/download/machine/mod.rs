@@ -217,15 +217,26 @@ impl<'a> Download<'a> {
         suspects
             .into_iter()
             .for_each(|liar| session.blame(liar, Offence::FalseRange));
-        if Some(period) > session.report.held {
-            self.deliverer = Some(source);
-            let report = &mut session.report;
+        let (is_premature, report) = (receiver.is_premature(period), &mut session.report);
+        if Some(period) > report.held && !(is_premature && self.deliverer.is_some()) {
             report.source = Some(session.roster[source].server.endpoint.clone());
-            (report.held, report.way, report.arrivals) =
-                (Some(period), Some(delivery.way), delivery.arrivals);
+            (report.way, report.arrivals) = (Some(delivery.way), delivery.arrivals);
         }
+        if is_premature {
+            session.premature.push(period);
+            // The authorities are publishing, so there is no outage to spare the witnesses in.
+            session.roster.ask_all_witnesses();
+            return session.blame(source, Offence::Premature(period));
+        }
+        if Some(period) > report.held {
+            (self.deliverer, report.held) = (Some(source), Some(period));
+        }
+        let sender = &session.roster[source];
         if period >= session.job.wanted {
             self.outcome = Some(Outcome::Current);
+        } else if sender.standing == Standing::Offered && sender.server.key.is_some() {
+            // Under its seal it offered the wanted list. This came in plain text, so may be the path's.
+            session.blame(source, Offence::WrongRange);
         } else if session.roster[source].standing != Standing::Absent(Some(period)) {
             session.blame(
                 source,

@@ -227,10 +227,26 @@ impl Plan {
             Event::Queue(_) | Event::Continued => Ok(()),
         };
         if let Err(offence) = handled {
-            self.dismiss(source, session);
-            session.blame(source, offence);
+            self.blame(source, offence, session);
         }
         None
+    }
+
+    /// Dismisses `source` for a fault.
+    pub fn blame(&mut self, source: SourceId, offence: Offence, session: &mut Session) {
+        match self.bears_on_standing(source, session) {
+            true => session.blame(source, offence),
+            false => session.record(source, offence),
+        }
+        self.dismiss(source, session);
+    }
+
+    /// A liar can hint at any server and have it fail at an update that doesn't exist. That must
+    /// not cost a guard or a witness its turn.
+    fn bears_on_standing(&mut self, source: SourceId, session: &Session) -> bool {
+        let roster = &session.roster;
+        self.holder(source).is_some_and(|holder| holder.vouches)
+            || !roster.is_own_choice(&roster[source].server.endpoint)
     }
 
     /// Asks `source` for no more of this update.
@@ -274,8 +290,10 @@ impl Plan {
         }
         if self.outline.is_some() && head.period > self.period {
             // A period has begun since the outline was given, so the search asks for a new one.
+            if self.bears_on_standing(source, session) {
+                session.roster[source].standing = Standing::Busy;
+            }
             self.dismiss(source, session);
-            session.roster[source].standing = Standing::Busy;
             return Ok(());
         }
         let length = match (&self.pieces[piece].range, sent) {

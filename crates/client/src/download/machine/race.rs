@@ -11,7 +11,7 @@ use lanternway_net::seal::Outline;
 use super::inflow::Inflow;
 use super::message::{Event, Head, LinkId};
 use super::plan::Plan;
-use super::roster::{MAX_SEEN_BY, SourceId, Standing};
+use super::roster::{MAX_SEEN_BY, Source, SourceId, Standing};
 use super::session::{Delivery, Session};
 use crate::download::{Guards, Offence, Way, Witnesses};
 
@@ -240,7 +240,7 @@ impl Race {
             false => (plan.pace.started + HEAD_START)
                 .max(self.last_opinion + (first * (1 + self.opinions)).min(most)),
         };
-        if session.is_stale(plan.period) || !session.is_past(due) {
+        if !session.is_past(due) {
             return false;
         }
         let is_worth_showing = match session.roster.seen_by() < MAX_SEEN_BY {
@@ -293,13 +293,11 @@ impl Race {
             session.now,
         );
         let is_trying = new.lanes.is_empty() || new.lanes.iter().any(|lane| !lane.late);
-        if is_trying
-            && !session.is_stale(old.period)
-            && !session.is_past(new.pace.started + HEAD_START * 2)
-        {
+        let is_fresher = session.is_stale(old.period) && !session.is_stale(new.period);
+        if is_trying && !is_fresher && !session.is_past(new.pace.started + HEAD_START * 2) {
             return;
         }
-        let has_won = session.is_stale(old.period) || new.time_left(now) < old.time_left(now);
+        let has_won = is_fresher || new.time_left(now) < old.time_left(now);
         let loser = &mut self.entries[if has_won { leader } else { challenger }];
         loser.plan.abandon_lanes(session, |_| true);
         loser.defeats += 1;
@@ -311,19 +309,20 @@ impl Race {
     /// In an outage, one cache with an endless story mustn't keep the client until the time limit.
     fn dismiss_if_denied(&mut self, index: usize, session: &mut Session) {
         let plan = &mut self.entries[index].plan;
-        let denials = session
-            .roster
-            .independent()
-            .filter(|source| source.is_witness() && source.is_absent());
+        let denies = |source: &&Source| match source.standing {
+            Standing::Absent(newest) => plan.period.is_none() || newest < plan.period,
+            _ => false,
+        };
+        let witnesses = session.roster.independent().filter(|one| one.is_witness());
+        let denials = witnesses.filter(denies);
         if session.now > plan.pace.started + MAX_LONE_TIME
             && denials.count() >= MIN_DENIALS
-            && !session.is_stale(plan.period)
             && plan.holders.iter().filter(|holder| holder.vouches).count() <= 1
             && plan.time_left(session.now) > MAX_LONE_TIME
         {
             while let Some(source) = plan.holders.first().map(|holder| holder.source) {
-                plan.dismiss(source, session);
-                session.blame(source, Offence::Slow(session.now - plan.pace.started));
+                let waited = session.now - plan.pace.started;
+                plan.blame(source, Offence::Slow(waited), session);
             }
         }
     }
@@ -380,10 +379,13 @@ impl Race {
             )| {
                 *index != leader
                     && is_useful(plan, session)
-                    && !session.is_stale(plan.period)
-                    && (is_slow
-                        || session.is_stale(old.period)
-                        || plan.remaining_bytes() < old.remaining_bytes() / 2)
+                    && match (session.is_stale(old.period), session.is_stale(plan.period)) {
+                        (false, false) => {
+                            is_slow || plan.remaining_bytes() < old.remaining_bytes() / 2
+                        }
+                        (true, true) => is_slow,
+                        (is_old_stale, _) => is_old_stale,
+                    }
                     && session.is_past(*resting_until)
             },
         );
@@ -416,7 +418,7 @@ impl Race {
 
 fn is_useful(plan: &Plan, session: &Session) -> bool {
     plan.is_alive()
-        && plan
-            .period
-            .is_none_or(|period| Some(period) > session.report.held)
+        && plan.period.is_none_or(|period| {
+            Some(period) > session.report.held && !session.premature.contains(&period)
+        })
 }

@@ -130,11 +130,13 @@ impl<'a> Roster<'a> {
     ///
     /// Those that had nothing are asked again, or a cache that offered a list before there was one
     /// could keep the client reading while the true one came out.
-    pub fn next_opinion(&mut self, now: Duration) -> Option<SourceId> {
+    pub fn next_opinion(&mut self, held: Option<Period>, now: Duration) -> Option<SourceId> {
+        let had_nothing =
+            |source: &Source| matches!(source.standing, Standing::Absent(newest) if newest <= held);
         let id = (self
             .next_guard()
             .or_else(|| self.next_witness(Witnesses::ALL)))
-        .or_else(|| self.least_recent(|source| source.is_absent() || source.is_busy()))?;
+        .or_else(|| self.least_recent(|source| had_nothing(source) || source.is_busy()))?;
         Some(self.mark_asked(id, now))
     }
 
@@ -145,6 +147,10 @@ impl<'a> Roster<'a> {
                 let guard = self.unseen_guards.pop()?;
                 Some(self.add_known(&guard, true))
             })
+    }
+
+    pub fn ask_all_witnesses(&mut self) {
+        self.witnesses = Witnesses::ALL;
     }
 
     pub fn has_unasked_guard(&self) -> bool {
@@ -169,8 +175,22 @@ impl<'a> Roster<'a> {
         if let Some(known) = self.find(|source| source.server.endpoint == server.endpoint) {
             return Some(known);
         }
+        // No hint replaces a key or a second address that the client knows by itself.
+        let server = match self.is_own_choice(&server.endpoint) {
+            true => self.caches.describe(&server.endpoint),
+            false => server,
+        };
         let role = Role::HintedBy(self.guide(from).unwrap_or(from));
         (self.seen_by() < MAX_SEEN_BY).then(|| self.add(server, role, false))
+    }
+
+    /// Whether the client would ask this server without any hint.
+    pub fn is_own_choice(&self, server: &Endpoint) -> bool {
+        let is_guard = |source: &Source| source.is_guard && source.server.endpoint == *server;
+        self.caches.fallbacks.get(server).is_some()
+            || self.caches.authorities.get(server).is_some()
+            || self.unseen_guards.contains(server)
+            || self.sources.iter().any(is_guard)
     }
 
     /// Who began the chain of hints that led to this source, if one did.
@@ -269,8 +289,8 @@ impl<'a> Roster<'a> {
         };
         while self.sources.iter().filter(asked).count() < MAX_HINTS_ASKED {
             let (hint, from) = self.hints.pop()?;
-            // A fallback is asked in its own turn, when its word counts.
-            if self.caches.fallbacks.get(&hint.address.into()).is_some() {
+            // A guard or a witness is asked in its own turn, when its word counts.
+            if self.is_own_choice(&hint.address.into()) {
                 continue;
             }
             let hinted = self.follow_hint(from, &hint);

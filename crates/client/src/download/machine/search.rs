@@ -22,6 +22,9 @@ use crate::download::{Offence, Way, Witnesses};
 const SHORT_BYTES: u64 = 16 * 1024;
 /// How many short bodies may trickle in at once.
 const MAX_BODIES: usize = 3;
+/// Once others have denied the list, a short body that is late has this many times the patience.
+/// That is enough on the slowest link, and a cache that dribbles one can't hold up the next poll.
+const BODY_GRACE: u32 = 8;
 /// A little over the usual delta: this much, and then this much for each period that it spans.
 const EXPECTED_DELTA_BYTES: [usize; 2] = [2000, 1450];
 /// Refusals that are followed at once. Later ones mean general overload, which haste would worsen.
@@ -128,11 +131,13 @@ impl Search {
                 continue;
             }
             // Others have answered, so the silent aren't worth waiting out. Their places go to others.
-            let is_silent = |visit: &Visit| visit.stage == Stage::Late && visit.body.is_none();
             let patience = session.patience();
+            let grace = |visit: &Visit| patience * visit.body.as_ref().map_or(1, |_| BODY_GRACE);
             let mut visits = self.visits.iter();
             match visits.position(|visit| {
-                is_doubted && is_silent(visit) && session.is_past(visit.due + patience)
+                is_doubted
+                    && visit.stage == Stage::Late
+                    && session.is_past(visit.due + grace(visit))
             }) {
                 Some(index) => self.abandon(index, session),
                 None => {
@@ -147,7 +152,10 @@ impl Search {
 
     /// Asks one more source, while a long update is on its way from others.
     pub fn ask_opinion(&mut self, session: &mut Session) {
-        if let Some(source) = session.roster.next_opinion(session.now) {
+        if let Some(source) = session
+            .roster
+            .next_opinion(session.report.held, session.now)
+        {
             self.visit(source, session);
         }
     }
@@ -395,6 +403,9 @@ impl Search {
                 )
             }
         };
+        if let Some(period) = head.period.filter(|it| session.premature.contains(it)) {
+            return Err(Offence::Premature(period));
+        }
         let (held, wanted) = (session.report.held, session.job.wanted);
         // The next document isn't wanted yet. Anything further ahead is, as it proves a slow clock.
         let is_early = held >= Some(wanted) && head.period == Some(wanted.next());

@@ -20,6 +20,8 @@ pub(super) struct Session<'a> {
     pub links: Links,
     pub report: Report,
     pub datagrams: Datagrams,
+    /// The periods of the lists that the receiver has set aside. None is read twice.
+    pub premature: Vec<Period>,
     /// The earliest time at which some part has something to do.
     pub wakeup: Duration,
 }
@@ -49,6 +51,7 @@ impl<'a> Session<'a> {
             } else {
                 Datagrams::Dropped
             },
+            premature: Vec::new(),
             roster: Roster::new(&job, guards),
             wakeup: Duration::ZERO,
             job,
@@ -113,6 +116,7 @@ impl<'a> Session<'a> {
         self.roster[source].standing = match offence {
             Offence::Busy => Standing::Busy,
             Offence::Stale { newest } => Standing::Absent(newest),
+            Offence::Premature(period) => Standing::Absent(Some(period)),
             _ => Standing::Failed,
         };
         self.record(source, offence);

@@ -1,0 +1,133 @@
+//! A signed list of the far future. Either this machine's clock is slow, or the authorities' were fast.
+//!
+//! In the first case the list must be held, or a cache could pass off an old one as current. In the
+//! second it must not, as it would shut out every true list until its date. No one cache may decide
+//! which it is, so the witnesses are asked for the time.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanternway_format::{LeanDocument, Period};
+use tokio::time::Instant;
+
+use crate::download::{self, Job, Offence, Outcome, Policy, Receiver, Rejection, Report};
+use crate::{Client, Via};
+
+/// No sound network has signed a document further ahead of the true time than this.
+pub(crate) const MAX_PERIODS_AHEAD: u64 = 2;
+/// To a client that names this, every server answers only with its time. It tells nothing of the client.
+const LAST_PERIOD: Period = Period(u32::MAX as u64);
+/// How soon the witnesses are asked again, if none answered.
+const RETRY_INTERVAL: Duration = Duration::from_secs(60);
+
+/// What the witnesses say of this machine's clock.
+struct Poll {
+    asked: usize,
+    answered: usize,
+    agreeing: usize,
+}
+
+impl Client {
+    /// Holds or refuses the documents that a download set aside. Returns how the newest one held came.
+    pub(crate) async fn settle_premature(
+        &self,
+        mut documents: Vec<(LeanDocument, Via)>,
+        wanted: Period,
+        report: &mut Report,
+    ) -> Option<Via> {
+        let is_far = |document: &LeanDocument| document.period().0 > wanted.0 + MAX_PERIODS_AHEAD;
+        if documents.iter().any(|(document, _)| is_far(document)) {
+            let poll = self.poll_witnesses().await;
+            let is_clock_right = match poll.answered {
+                0 => report.outcome == Outcome::Current,
+                answered => poll.agreeing > answered / 2,
+            };
+            documents.retain(|(document, _)| !(is_clock_right && is_far(document)));
+        }
+        documents.sort_by_key(|(document, _)| document.period());
+        let via = documents.last().map(|(_, via)| *via);
+        for (document, _) in documents {
+            let period = document.period();
+            // Unless another server had the wanted list, giving this one was no fault.
+            report.faults.retain(|fault| {
+                report.outcome == Outcome::Current
+                    || !matches!(fault.offence, Offence::Premature(given) if given == period)
+            });
+            report.held = report.held.max(Some(period));
+            self.adopt(document);
+        }
+        if report.held >= Some(wanted) {
+            (report.outcome, report.corroborated) = (Outcome::Current, true);
+        }
+        via
+    }
+
+    /// Whether the newest list held is of the far future, and the witnesses may be asked about that.
+    ///
+    /// A client that talks to one server keeps it: that server could otherwise set it back.
+    pub(crate) fn doubts_newest(&self) -> bool {
+        let held = self.held();
+        held.newest().map(|newest| newest.period()) > Some(self.last_sound_period())
+            && held.next_doubt.is_none_or(|time| time <= Instant::now())
+            && self.0.settings.only.is_none()
+    }
+
+    /// Gives up the lists of the far future, which came while this machine's clock was ahead too.
+    ///
+    /// It is the one way back to an earlier period, so silent witnesses count against it.
+    pub(crate) async fn reconsider_newest(&self) {
+        let mut saved = self.0.saved.lock().await;
+        if !self.doubts_newest() {
+            return;
+        }
+        let poll = self.poll_witnesses().await;
+        let interval = match (poll.answered, self.schedule().length) {
+            (0, length) => length.min(RETRY_INTERVAL),
+            (_, length) => length,
+        };
+        self.held().next_doubt = Some(Instant::now() + interval);
+        if poll.agreeing >= 2 && poll.agreeing > poll.asked / 2 {
+            tracing::warn!("giving up a list of the far future: the servers agree with this clock");
+            self.forsake_after(self.last_sound_period(), &mut saved);
+        }
+    }
+
+    fn last_sound_period(&self) -> Period {
+        let now = self.0.settings.clock.machine_time();
+        Period(self.schedule().period_at(now).0 + MAX_PERIODS_AHEAD)
+    }
+
+    async fn poll_witnesses(&self) -> Poll {
+        let settings = &self.0.settings;
+        let (caches, policy) = (self.caches(None), &settings.policy);
+        let mut guards = self.held().memory.directory_guards.witnesses_only();
+        let job = Job {
+            policy: &Policy {
+                time_limit: policy.silence_limit,
+                ..policy.clone()
+            },
+            ..Job::new(&caches, Some(LAST_PERIOD), LAST_PERIOD.next())
+        };
+        let report = download::run(job, &mut guards, &*settings.transport, &mut Nothing).await;
+        self.held()
+            .memory
+            .directory_guards
+            .keep_witnesses_of(guards);
+        let faulted = report.faults.iter().map(|fault| &fault.cache);
+        let timed = report.times.iter().map(|time| &time.server);
+        Poll {
+            asked: faulted.chain(timed).collect::<HashSet<_>>().len(),
+            answered: report.times.len(),
+            agreeing: (settings.clock).count_agreeing(&report.times, self.schedule().length),
+        }
+    }
+}
+
+struct Nothing;
+
+impl Receiver for Nothing {
+    fn check(&mut self, _: &[Bytes]) -> Result<Period, Rejection> {
+        Err("no update was asked for".into())
+    }
+}

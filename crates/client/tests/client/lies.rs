@@ -1,0 +1,62 @@
+//! Lies that could keep a client from an honest server, or pass for its word. In virtual time.
+
+use std::time::Duration;
+
+use lanternway_client::download::{Outcome, Witnesses};
+use lanternway_format::Period;
+
+use crate::sim::Conduct::*;
+use crate::sim::Net;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn a_false_outline_that_hints_at_the_honest_fallbacks_does_not_rule_them_out() {
+    for seed in 0..40 {
+        let mut net = Net::without_guards(&[Dripping, Frozen(97), Honest, Honest]);
+        net.fallbacks = (0..4).collect();
+        net.hints.insert(0, vec![2, 3]);
+        let run = net.cold(seed);
+        assert_eq!(run.report.outcome, Outcome::Current, "seed {seed}");
+        assert!(run.took < 10 * SECOND, "seed {seed}: {:?}", run.took);
+    }
+}
+
+#[test]
+fn a_stale_update_that_never_ends_does_not_hide_the_list_that_ends_an_outage() {
+    let mut net = Net::of(&[DrippingAs(99), Frozen(98)]);
+    (net.witnesses, net.change) = (Witnesses::NONE, Some((10 * SECOND, 1, Honest)));
+    let run = net.download(Some(98), 0);
+    assert_eq!(run.report.outcome, Outcome::Current);
+    assert!(run.took < 15 * SECOND, "{:?}", run.took);
+}
+
+#[test]
+fn a_stale_update_that_never_ends_does_not_keep_a_cold_client_from_the_true_stale_one() {
+    for seed in 0..10 {
+        let mut net = Net::without_guards(&[Frozen(98); 5]);
+        (net.conducts[0], net.fallbacks) = (DrippingAs(99), (0..5).collect());
+        net.hints.insert(0, Vec::new());
+        let run = net.cold(seed);
+        assert_eq!(run.report.held, Some(Period(98)), "seed {seed}");
+        let arrived = run.report.arrivals.iter().map(|(time, _)| *time).max();
+        assert!(arrived < Some(10 * SECOND), "seed {seed}: {arrived:?}");
+        assert!(run.took < 45 * SECOND, "seed {seed}: {:?}", run.took);
+    }
+}
+
+#[test]
+fn a_short_reply_that_is_dribbled_does_not_hold_up_the_next_poll() {
+    let mut net = Net::of(&[Dribbling, Frozen(99)]);
+    net.witnesses = Witnesses::NONE;
+    let run = net.warm(0);
+    assert!(run.took < 4 * SECOND, "{:?}", run.took);
+}
+
+#[test]
+fn an_old_snapshot_in_place_of_a_plain_range_is_not_the_servers_word_on_absence() {
+    let mut net = Net::without_guards(&[ForgedRanges(97); 3]);
+    net.fallbacks = (0..3).collect();
+    let report = net.cold(0).report;
+    assert_eq!((report.corroborated, report.stale_answers()), (false, 0));
+}
