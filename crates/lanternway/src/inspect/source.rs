@@ -139,7 +139,7 @@ async fn status(server: &Endpoint, network: &Network) -> anyhow::Result<Status> 
 /// One of an authority's JSON replies.
 pub async fn report<T: DeserializeOwned>(server: &Endpoint, path: &str) -> anyhow::Result<T> {
     let bytes = small(server, path).await?;
-    serde_json::from_slice(&bytes).context("its reply can't be read")
+    serde_json::from_slice(&bytes).context("its reply can't be read, as if it ran another release")
 }
 
 /// A reply that an authority gives at once.

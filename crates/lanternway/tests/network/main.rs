@@ -7,6 +7,7 @@ mod clocks;
 mod damage;
 mod embedding;
 mod faults;
+mod first_release;
 mod inspect;
 mod keys;
 mod merge_order;
