@@ -14,7 +14,7 @@ connection for each. That machine has misled once already, and the remaining gap
 
 ## Memory
 
-`bench/one_cache.py memory` publishes several periods a second to a cache under load, on a busy shared machine.
+`bench/one_cache.py memory` publishes several periods a second to a cache under load (368b1ce), on a busy shared machine.
 
 | Step | Resident, MiB |
 |---|---|
@@ -23,7 +23,7 @@ connection for each. That machine has misled once already, and the remaining gap
 | Only the herd's deltas requested | 55 to 68 |
 | One thread for all work on documents (9bd812c); then mimalloc, for the authorities' sake (c3cd081) | 53 to 65 over 1,000 periods, peak 70 |
 | The same, with `MIMALLOC_PURGE_DELAY=0`, over 200 periods | 32, peak 50 |
-| The herd in real time, with full history (`bench/full-history.toml`, two seeds) | peak 47.5 and 50.1 |
+| The herd in real time, with full history (`bench/full-history.toml` at 89e4bed, two seeds) | peak 47.5 and 50.1 |
 
 The first run looked like a leak. With glibc's `mmap` threshold fixed it no longer grew, so part was fragmentation. The
 rest was the benchmark's: over 100 MB of replies were queued, each keeping a different period's snapshot alive, where in

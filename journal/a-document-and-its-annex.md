@@ -29,6 +29,8 @@ Caches now have onion keys. Ids and keys are 84% of the snapshot. Signatures, di
 
 ## Choices
 
+The chosen forms came in f5367d9. Their alternatives were weighed on paper, and have no commit.
+
 **An id is the key's first 16 bytes, not a hash of it.** Taking another's id costs the same either way. Ids then sort as keys do,
 so the merge, the votes' columns and stored documents keep their order, and the annex sends only the other half. The price is that a
 key's maker gets a twin for free, by negating it. With a hash the twin costs 2^64, which some can pay, so the merge had to count by id

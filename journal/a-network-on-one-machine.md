@@ -25,9 +25,9 @@ I had reckoned on 4 µs a packet. In a virtual machine it is several times that;
 
 | Rig | Link late at p99 | Warm p99 |
 |---|---|---|
-| Each segment alone, 8 threads | 2.8 to 3.1 s | never |
-| Bursts of 8 segments as one packet, 10 threads; generators nap 1 ms between polls | 0.7 to 2.6 s | 2.5 to 10.5 s |
-| And the other processes at nice 15 | 0.03 to 0.06 s | 1.2 s |
+| Each segment alone, 8 threads (f68423b) | 2.8 to 3.1 s | never |
+| Bursts of 8 segments as one packet, 10 threads; generators nap 1 ms between polls (not committed alone) | 0.7 to 2.6 s | 2.5 to 10.5 s |
+| And the other processes at nice 15 (c761d49) | 0.03 to 0.06 s | 1.2 s |
 
 The last step was the surprise. The link's threads had only three quarters of a core each: every process that a packet
 woke displaced the thread that had delivered it. On an idle machine with slower cores the link still ran 1.8 s late, until
@@ -47,7 +47,7 @@ download code and compares each byte with a reply that its process verified once
 client, on a thread of its own, and its p99 is printed beside the class's.
 
 The generator first fetched its clients' old documents as text, 30 MB a process. Behind slow caches that made it 10 s late.
-It now walks back by deltas, as a cache does.
+It now walks back by deltas, as a cache does (8b3c689).
 
 First choices are quantiles of the log-normal and not samples, scaled until the busiest is exactly 8 times the mean. With
 40 samples the busiest would vary severalfold from seed to seed.

@@ -5,13 +5,13 @@
 | Option | Verdict |
 |---|---|
 | stateright over the real code | Not tried: its state has clocks, nonces and digests, so no two runs meet |
-| spin | No symmetry reduction, and one more program for CI to install |
+| spin | Not tried. No symmetry reduction, and one more program for CI to install |
 | **stateright over the rules, with the honest authorities sorted** | Chosen (`02c8c3e`) |
 
 Leaders are what make authorities differ. Letting every leader be a liar removes that and only adds
 behaviours, so sorting is sound, and the real size became reachable: 6 of 9 over two views in 4.1
 million states. Signing as a step of its own multiplied the states (1.29 million against 0.27 at
-three views of four; four views didn't finish in 170 s). Deriving it from the commit certificate,
+three views of four; four views didn't finish in 170 s; never committed). Deriving it from the commit certificate,
 with no memory of what was signed, is smaller and is the worst case for a lost disk.
 
 Wrong guess: that using the commit as the signature would fail in three views. It takes four, since
@@ -25,11 +25,11 @@ epochs `e` and `e + 2` act in one period.
 
 With Ed25519 a faulty period costs about 70 ms, with a hash about 20 ms, both on a busy machine. A
 cargo feature would have put a switch that accepts forgeries into the product, one feature
-unification away from a release. So the soak edits a copy of the sources, as the mutants do.
+unification away from a release. So it was not built, and the soak edits a copy of the sources, as the mutants do (730706a).
 
 ## Mutants that survived
 
-37 of the first 45 were caught within 300 seeds. The other eight:
+37 of the first 45 were caught within 300 seeds. The other eight are below. Only the mended forms were committed (3facf46, 730706a).
 
 | Mutant | Why it survived | What changed |
 |---|---|---|

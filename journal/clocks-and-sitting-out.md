@@ -14,6 +14,8 @@ sit out any round that it may have voted in, judged only by clocks.
 | Use the median as the clock | The same three move every honest authority into the future at once |
 | **Own clock, held back to the skew past the fifth highest peer's** | Chosen (`61f28ed`) |
 
+The first two were rejected on paper, and have no commit.
+
 An answer to a ping bounds the peer's clock from below whatever the delay, and that is the only bound
 that opening a round needs. Six honest authorities always supply five such bounds, so it costs no
 liveness, and it takes four wrong honest clocks to open a round early. Bounds are kept against the

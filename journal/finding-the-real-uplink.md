@@ -20,7 +20,7 @@ The kernel is asked by netlink about single connections. That needs no unsafe co
 
 | Version | Fault, and how it showed |
 |---|---|
-| Sampling a download once it flowed | Its handshake was as old as its wait in the queue, 2 s. The pace overshot to 136% of the link. Handshakes are now sampled when the head goes |
+| Sampling a download once it flowed (never committed) | Its handshake was as old as its wait in the queue, 2 s. The pace overshot to 136% of the link. Handshakes are now sampled when the head goes |
 | A fixed margin of 25 ms (7be4e72) | With clients 30 to 250 ms away, the nearest of 16 is that much further than usual in one round in seven. On 40 separate machines, sound caches fell to 8% of their capacity in four periods |
 | A margin that grows with the clients' spread, and gentler cuts (70abcd2) | On the slow link it used up its five cuts before any had bound, undid them, and gave up, in three runs of three. On separate machines it still cut 35 of 40 sound caches, and cold p99 went from 2.5 to 7.6 s in three periods |
 
@@ -33,7 +33,7 @@ cleanly for five rounds is a floor. A cut is kept only if the signs go while the
 On the separate machines, no cache was then cut (d748ea7).
 
 At first "ebbing" meant well below the herd's peak, which hid the slow link too, as the kernel's buffers take a first burst at full
-pace. It now means below the last round. The slow link is then found in 4 s and kept 72 to 94% full, with the delta's wait back at 1 to 2 ms (one run,
+pace. It now means below the last round (675614d). The slow link is then found in 4 s and kept 72 to 94% full, with the delta's wait back at 1 to 2 ms (one run,
 on a busy machine).
 
 The price is that a cache that really is slow starts each herd too fast, and finds its rate again.

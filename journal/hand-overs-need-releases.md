@@ -17,6 +17,8 @@ paper while designing the formats; the model check reproduces it with the releas
 | An operator's approval is itself the promise to stop | A draft that gets four approvals and is abandoned stops the network, and withdrawing is unsafe because liars can complete it |
 | **Two phases: approve offline, then each running authority pledges and signs a release** | Chosen (`61f28ed`) |
 
+The first three were rejected on paper, and have no commit. Release 0.2 [adds steps before the release](replacing-a-hand-over.md).
+
 Six releases contain four honest pledges, which leaves the old committee at most five signers. An
 approved hand-over spreads by gossip, so releases complete whenever six honest members are connected.
 Clients don't check releases at all: any document of the new epoch has honest signers, who did.

@@ -26,7 +26,7 @@ While anything flows, a hedge is an experiment. Experiments are spaced at doubli
 dropped, and one that delivers promptly proves that the link has room and resets the spacing. While nothing flows, hedges are
 not held back, so the silent cache costs what it did: with the busiest 5% silent, warm p99 is 1.40 s before and after.
 
-A lower fixed rate was the simpler cure. I didn't take it, since a bad cache can then hold a client by trickling just above it.
+A lower fixed rate was the simpler cure. I didn't build it, since a bad cache can then hold a client by trickling just above it.
 
 ## Hints need an account
 
@@ -39,11 +39,11 @@ fallback found three ways round that:
 
 The lab then showed cold starts of 10 s behind three fallbacks with dead hints. Patience doubles with each silent cache, in case
 the client's own path is slow, and it never shrank. Any answer now resets it. That was not enough, so a giver none of
-whose hints has answered now has credit for one failure only.
+whose hints has answered now has credit for one failure only (b3d36be).
 
 ## Too long a reply
 
 A cache can answer a warm client with an endless body. A limit derived from the document held would refuse an honest list that
 has grown a lot. Racing such a reply against a second cache was not enough: on a fast link the endless body was always
 ready, and was polled first, so its rival never ran. Now a reply with no length, or a delta over 2 MiB, is left unread while up to three
-other caches are asked. The hard limit stays the codec's.
+other caches are asked (b3d36be). The hard limit stays the codec's.

@@ -18,7 +18,7 @@ Only the last was built. The others fell to arithmetic.
 
 ## Results
 
-The worst of twenty seeds in `crates/cache/tests/api/fan_out.rs`, which calls the real choosing code, with round trips of
+The worst of twenty seeds in `crates/cache/tests/api/fan_out.rs` (da554ef), which calls the real choosing code, with round trips of
 40 to 280 ms and an assumed 30 ms of work a hop. Bad caches and silent authorities never answer. The deadline is at 14 s.
 
 | Caches | Bad | Silent authorities | p99 | Last | Copies from the busiest authority |

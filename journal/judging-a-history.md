@@ -9,7 +9,7 @@ A checker has to turn these into rules, and every loose rule is a place where a 
 |---|---|
 | Ask the authorities who was connected | A product that wrongly thinks itself cut off excuses itself |
 | Count the authorities that have no fault | Too kind: four that each lose one link to a fifth still leave six fully linked, and a 30 ms delay would excuse a period |
-| Find every six that were pairwise linked, from the faults that were caused | Chosen. There are only 84 groups of six |
+| Find every six that were pairwise linked, from the faults that were caused | Chosen (f6eebe4); the other two were not built. There are only 84 groups of six |
 
 Every member of such a six must serve by the deadline, not just one of them. An authority that restarted without its
 journal is excused only if it didn't vote.
@@ -24,7 +24,7 @@ processes seldom gets there. One honest signature on a second body shows the sam
 
 ## The one excuse for a lost upload
 
-The first draft failed `crashes.toml` with 20 lost uploads. All had been acknowledged in the six
+The first draft, which was never committed, failed `crashes.toml` with 20 lost uploads. All had been acknowledged in the six
 seconds before all nine authorities lost disk and journal together, so no copy existed. The alternatives were to excuse any
 receipt followed by a lost disk, which would hide a failure to catch up, or to excuse only a quorum lost at once. The second
 was chosen, and those receipts are counted apart. Disks lost three at a time excuse nothing.
@@ -48,7 +48,7 @@ So the checker has no allowance for load, and the campaign prints the load besid
 
 The first power-loss run passed promise 2 with one period due out of 18. A host that loses power can't record the end of
 its pause, so the pause excused everything after it. Only the count beside the verdict showed this. A new process now ends
-a pause, and the next run had ten periods due.
+a pause (7772c60), and the next run had ten periods due.
 
 ## What the lab couldn't find
 
@@ -57,7 +57,7 @@ doesn't, and `checker/outside` found these in its first runs:
 
 | Seen | Cause |
 |---|---|
-| An authority restarted straight after SIGKILL refused to start, in 4 of about 40 tries | The dead process's other threads still held its locks |
-| `fetch` took 11 to 13 s with four authorities paused, and the usable list expired meanwhile | It waited out each silent authority, though all others had nothing newer |
-| `GET /v1/document/N` stayed 404 on an authority that had been away in period N | Only caches fetched what they had missed |
-| "Address already in use" on a host whose ephemeral ports are 16384 to 32767 | Free ports were drawn from a fixed range |
+| An authority restarted straight after SIGKILL refused to start, in 4 of about 40 tries | The dead process's other threads still held its locks (fixed in ad8d5c5) |
+| `fetch` took 11 to 13 s with four authorities paused, and the usable list expired meanwhile | It waited out each silent authority, though all others had nothing newer (5ffa41c) |
+| `GET /v1/document/N` stayed 404 on an authority that had been away in period N | Only caches fetched what they had missed (bc384a5) |
+| "Address already in use" on a host whose ephemeral ports are 16384 to 32767 | Free ports were drawn from a fixed range (f3a4ef7) |

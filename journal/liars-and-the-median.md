@@ -20,5 +20,5 @@ votes the two medians are one value, so it absorbs nothing.
 | Leave out the votes of proven equivocators | Helps against two-faced liars only. A consistent false weight leaves no proof |
 | Move a weight only when a majority's own votes changed | Tells a real change from a shift of ranks, with no dead band. It needs each authority's previous vote as state in the merge, which the document would have to carry or name |
 
-The median stays: the cost is bounded at about 3.5 times a delta, and the first option pays for it
-with accuracy in every period. The last option is the one to try.
+The median (1d5a701) stays: the cost is bounded at about 3.5 times a delta, and the first option pays for it
+with accuracy in every period. The last option is the one to try; [quiet votes](quiet-votes.md) did.

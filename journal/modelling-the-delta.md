@@ -64,4 +64,4 @@ Simulated relays give a snapshot of 82.7 bytes a relay, against 79.2 for Tor's o
 Their deltas are 3.2 KB at one period and 34 KB at 24, against 24 KB for a real day. So they err on the heavy side.
 
 The default admission rules refuse 0 to 4 of Tor's relays in each consensus: those whose IPv6 address is a Teredo or 6to4
-tunnel, and in two hours a ninth relay on one IPv4 address. The rules stay as they are.
+tunnel, and in two hours a ninth relay on one IPv4 address. The rules stayed as they were until b97c8a4.

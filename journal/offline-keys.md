@@ -14,7 +14,7 @@ Revocation says "every key with a serial below this", so serials must rise.
 | The newest document | The machine is offline, and a key that never voted isn't in it |
 | Seconds since 1970, or the folder's highest plus one if that is more | The clock was once set ahead and the folder is gone too |
 
-The last was chosen. It costs four more bytes in a binary certificate. A rotation into an empty folder can't know of an earlier
+The last was chosen (584f685), and the others were not built. It costs four more bytes in a binary certificate. A rotation into an empty folder can't know of an earlier
 revocation, so the floor in the document has to be a running maximum.
 
 ## Hand-overs
@@ -25,7 +25,7 @@ from the network file alone, so each command takes one. `install` copies that ch
 newcomer finds its peers.
 
 One piece of memory can't be avoided. Two finished hand-overs for one epoch would split the clients, and only the operators'
-approving one draft each prevents it. `approve` writes a record beside the identity key before it gives out the signature. An
+approving one draft each prevented it, until [hand-overs could be replaced](replacing-a-hand-over.md). `approve` writes a record beside the identity key before it gives out the signature. An
 operator who uses both offline copies defeats that, and then counts as one of the two liars.
 
 ## Founding

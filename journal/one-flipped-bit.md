@@ -11,8 +11,8 @@ means forgetting the last thing said, which is how an honest authority comes to 
 
 | Option | Verdict |
 |---|---|
-| Catch the panic, and set the file aside | Misses every flip that reads back as other content |
-| redb's check of all pages on opening | Needed, and not enough: it doesn't report the step back, and a write copies a damaged page under a fresh checksum |
+| Catch the panic, and set the file aside | Misses every flip that reads back as other content. No commit has it alone |
+| redb's check of all pages on opening | Needed, and not enough: it doesn't report the step back, and a write copies a damaged page under a fresh checksum. No commit has it alone |
 | A log of our own with checksummed frames | Its last frame has the same ambiguity, and it is a storage engine to maintain. Not built |
 | Commit twice, so that both of redb's slots agree | Rests on its internals. Not built |
 | **That check, a checksum of our own over all records, and the journal's count of commits in a second file** | Chosen (5929e82) |

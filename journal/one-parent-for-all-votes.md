@@ -24,6 +24,8 @@ No liar is needed for step 1: signatures that trickle across the next cut are en
 | Keep listed uploads in votes for a few more documents | Makes the run longer, not impossible, and multiplies the size of a vote |
 | **One parent a set; vote again on learning of a newer one** | Chosen (`61f28ed`) |
 
+The other three were rejected on paper, and have no commit.
+
 With one parent, "the parent shows it" is tested against the document that the merge really uses, so
 the argument needs nothing about forks. An authority must therefore keep certificates until they
 expire, not just until they are listed.

@@ -10,12 +10,12 @@ make a document that clients used and every outside auditor refused.
 
 | Rule | A stock library can follow it | Batches |
 |---|---|---|
-| ZIP 215 everywhere | No: the verifier would need its own curve arithmetic | Yes |
+| ZIP 215 everywhere (the product at 05360cc) | No: the verifier would need its own curve arithmetic | Yes |
 | ZIP 215, and no torsion in the key or the nonce | No: OpenSSL accepts some that this refuses, and can't test for torsion | No |
 | No cofactor, as OpenSSL | Not libsodium, which also refuses points of small order | No |
 | No cofactor, and no point of small order (b6e3c25) | Yes, with a list of five numbers | No |
 
-A batch without the cofactor is no way out: it accepts an odd signature by chance, so two clients could disagree.
+The middle two were not built. A batch without the cofactor is no way out: it accepts an odd signature by chance, so two clients could disagree.
 
 ## Choice
 

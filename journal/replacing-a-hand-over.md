@@ -4,7 +4,7 @@
 
 In 0.1 each authority pledged and released a hand-over as soon as it saw one. One approved for a date three years off then
 blocked every other. Simply releasing the replacement too is unsafe: liars keep both sets of releases, and two committees
-start. The model shows it in 9 steps (`ReleaseOnApproval`).
+start. The model shows it in 9 steps (`ReleaseOnApproval`; the rule is that of 05360cc).
 
 ## When to release
 
@@ -15,6 +15,8 @@ start. The model shows it in 9 steps (`ReleaseOnApproval`).
 | On six votes for a child in the very next period | Small enough to pass on as a proof, but an authority votes again when it learns of a newer parent, so a rival may have six too. On paper |
 | On a child in the very next period | The naming is then final. But the child itself may be passed over, so a few would pledge, and the rest never learn why. On paper |
 | **Confirm on that child, follow three confirmations, release on six** | Chosen (`46ca26a`). Whoever pledges knows that four honest authorities will bring the others along |
+
+The first two exist only as variants of the model (f289310).
 
 The last step is Bracha's reliable broadcast. A confirmation takes nobody out of the old committee, so if lost disks ever defeat
 finality, the hand-over stalls and publication doesn't. The cost is notice: a hand-over starts with the third document after it
@@ -30,7 +32,7 @@ confirmations, and with lost disks it is enough to let any document settle anyth
 |---|---|
 | The earlier start wins | Needs no new field, but nothing could be put off or withdrawn |
 | A number in the hand-over's terms | Changes the `handover` line, every verifier, and the stored form in pledges and archives |
-| **A rank, signed beside it** | Chosen. Only operators and gossip need it. A hand-over from 0.1 has rank 0 |
+| **A rank, signed beside it** | Chosen (`46ca26a`); the other two were not built. Only operators and gossip need it. A hand-over from 0.1 has rank 0 |
 
 Votes carry no rank. It takes a majority of them to name a hand-over, so liars can't bring a replaced one back when its date comes.
 

@@ -18,7 +18,9 @@ The simulator had missed it because its liars had no identity keys. Given them (
 | Drop a certificate from one's holdings when a revocation voids it | Publication goes on, but four honest stamps and two liars' are a receipt, which is then broken. Kept only as a net under the rule, for rival chains |
 | Refuse batches dated ahead | Honest authorities are a document apart at every publication, so some lead is needed, and any lead is enough for the attack |
 | Judge by when the certificate was first seen | Two authorities see it at different times. That is the bug |
-| **A revoked key counts for batches up to its revocation's height plus 3, and nobody holds or stamps one more than 3 ahead** | Chosen |
+| **A revoked key counts for batches up to its revocation's height plus 3, and nobody holds or stamps one more than 3 ahead** | Chosen (`4c7acb7`) |
+
+The second and third were rejected on paper. The rule of 0.1 and the attack on it are both at `4ac524c`.
 
 The `key` line has room for one revocation, and a second overwrote the first's height, which revived the first key. Delaying
 the second until the first's batches had expired would have left a thief 15 documents. So earlier ones get `revoked` lines,
@@ -45,7 +47,7 @@ next* period has a child of it. The model shows the difference (`ConfirmAfterGap
 
 A revocation travelled only in its owner's vote, and each authority keeps one vote a seat. Refusing a vote on an impossible
 parent closes the hole that was reported, but a thief can as well announce a vote on the true parent first. So revocations are
-passed on by themselves, and every vote carries them. With `stolen-key`, each of 10 documents now records both thefts. A thief
+passed on by themselves, and every vote carries them (`46ca26a`). With `stolen-key`, each of 10 documents now records both thefts. A thief
 could also keep redialling and so displace the owner's link; a link now refuses a key that an earlier credential revoked.
 
 ## Serials

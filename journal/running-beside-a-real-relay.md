@@ -39,7 +39,7 @@ that is more likely a move than a theft and a thief would only upload again, and
 copy that always returns and never runs, the intervals double: in a test, periods 5, 7, 11 and 19 instead of all 16.
 
 At first (2697ffa) that rule also undid a `--leave` given from another machine, since a leaving entry isn't `Running`. Now an
-agent that sees a leaving entry newer than its own receipt uploads nothing more. It stays alive and warns: had it exited,
+agent that sees a leaving entry newer than its own receipt uploads nothing more (95bb1d8). It stays alive and warns: had it exited,
 systemd's `Restart=always` would have started it again, which is how a relay returns.
 
 ## Waiting as told

@@ -17,6 +17,8 @@ Best of many short timings on a busy development machine, so good for ranking on
 | HPKE, `hpke` | 44 to 52 µs | 12 |
 | HPKE, `orion` | 68 to 80 µs | 3 |
 
+The trial of `snow` was never committed.
+
 Noise NK makes a second key agreement for the reply's forward secrecy. That buys little: the question has none either way, and it
 is the secret. So HPKE, with the reply keyed as in Oblivious HTTP (4b0ccb1).
 

@@ -11,7 +11,7 @@ A throwaway model, not in the repository, ran the real `download` code and a cop
 tokio's virtual time: 80 caches at 100 Mbit/s, 8 fallbacks, 400,000 clients in 5 s, round trips of 30 to 250 ms, slow start
 from ten segments, first choices log-normal with the busiest at 8 times the mean. The snapshot was 680 kB and a one-period
 delta 4.5 kB, which makes 95 MB a cache. It has no packet loss and no CPU cost, and each row is one seed, so it ranks designs
-and is no measurement of the product. The links stay full until 8.9 s, which puts the floor of the cold p99 near 4.4 s.
+and is no measurement of the product. Only the rows that were chosen have commits. The links stay full until 8.9 s, which puts the floor of the cold p99 near 4.4 s.
 
 ## Options
 

@@ -45,14 +45,14 @@ At ad8d5c5 and shortly before, on a busy 32-core machine, with round trips of 40
 
 ## The race that never ended
 
-The first version started a whole connection, TLS included, every 250 ms, and gave most of them 2 s. Its only known price
+The first version (40d9ec7) started a whole connection, TLS included, every 250 ms, and gave most of them 2 s. Its only known price
 was CPU while a peer was away: 1.0 s a minute in place of 0.33 s. The real price showed when the whole lab ran on one core,
 at 60% load, and 60 busy loops took that core for 48 s. Every link stalled, so 216 lanes each began four handshakes a
 second. Those filled the core by themselves, each timed out behind the others, and no document appeared in the 80 s that
 the run had left. The argument that a slow link can't lose the race was right, but forgot that the race makes the link slower.
 
 TCP's back-off is the only reason to hurry, and only TCP's handshake is needed to beat it. So that is still repeated every
-250 ms, while a lane has one TLS handshake at a time, for 2 s, doubling to 16 s. Side by side under the same stall, the old
+250 ms, while a lane has one TLS handshake at a time, for 2 s, doubling to 16 s (5f42768). Side by side under the same stall, the old
 code published nothing again, and the new one published the period that was open when the stall ended and all five after it
 on time. The three heals took 1.29, 1.83 and 1.61 s, and the links' thread 0.35 s a minute.
 
@@ -61,7 +61,7 @@ accepts connections during a partition and never closes them could delay the hea
 
 ## Keys in the handshake
 
-The alternatives were a throwaway X.509 certificate with a signed channel binding after the handshake, which costs another
+The alternatives, neither built, were a throwaway X.509 certificate with a signed channel binding after the handshake, which costs another
 round trip at each heal, or the signing key as a raw TLS key, which signs bytes outside the one labelled form that every
 other signature has. Instead the handshake carries the key certificate itself, and its signature is an ordinary
 `link` statement. rustls allows both through its verifier and signer traits.

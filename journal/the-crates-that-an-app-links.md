@@ -21,7 +21,7 @@ It is now 84, or 89 with our own five, and `.ci/embedding` fails at 90. Only `sy
 
 - We expected the old generation of RustCrypto to be the cheap one, since Ed25519 was already on it. But current sealing crates
   and `rand` are on the new one, so staying meant two of everything. Moving `ed25519-zebra` to 5 was a few lines.
-- A trial manifest with `snow` came to 92 even after all the other cuts. Sealing took `orion`, which brings three.
+- A trial manifest with `snow`, never committed, came to 92 even after all the other cuts. Sealing took `orion`, which brings three.
 - `jiff` looked replaceable by TOML's own date parser, for 2 crates (88eb9fe). Respelling a network file in many ways showed that
   `+0200` was then refused, though 0.1 read it. It came back in 35a050d.
 - Feature unification hid a break: the workspace compiled while the client alone didn't, twice. Only a build of that one package
@@ -34,7 +34,7 @@ to save a count. `hyper` is the other large block, and parses what untrusted ser
 
 ## The binding
 
-A C header was chosen over UniFFI without building both: seven functions with JSON results need no generator, and every language
+A C header (adeeacc) was chosen over UniFFI, which was not built: seven functions with JSON results need no generator, and every language
 that matters here can call C. The price is no types on the other side.
 
 ## Other systems

@@ -20,7 +20,7 @@ answered. I took it for a fault of the rig alone. But a congested network would 
 |---|---|---|---|
 | 192 KiB ranges (4d6dff2); link 1.8 s late | 7.0 to 8.2 s | 17.7 s to never | 2.2 to 2.4 |
 | A hedge is dropped unasked when the first connection opens; the request rides on the handshake; 14 link threads for 10 (ca4f4a1) | 1.04 to 1.06 s | 4.67 s | 1.23 |
-| The same, hedging after 1 s and not 400 ms | 1.04 to 1.07 s | 4.67 to 4.74 s | 1.23 |
+| The same, hedging after 1 s and not 400 ms (never committed) | 1.04 to 1.07 s | 4.67 to 4.74 s | 1.23 |
 
 The second row's three changes weren't measured apart. Confined to 12 cores, so that everything is late, 1 s did better:
 warm p99 5.4 s and 1.4 requests, against 7.0 s and 2.0 (700 ms: 7.5 s and 1.9). But it leaves each kind of bad cache 0.6 s
@@ -51,7 +51,7 @@ client ran out of requests, threw away the ranges that it had, and began again. 
 |---|---|---|---|
 | Refusals count against its limit, with pauses of 0.1 to 2 s | 59.4 s | 77 | 770 |
 | Refusals of long ranges don't count, with pauses of 2 to 6 s (5c15a15) | 51.7 s | 32 | 686 |
-| The same, and caches refuse at 6 s of backlog for 15 | 52.2 s | 32 | 685 |
+| The same, and caches refuse at 6 s of backlog for 15 (never committed) | 52.2 s | 32 | 685 |
 
 The second is kept. At the equivalent of 20 million clients it took the cold p99 from 85 to 67 s, and the links are now
 full of useful bytes.

@@ -19,12 +19,12 @@ I had expected batches to grow by themselves under load, as uploads queue up beh
 That happens when the origin is slow. When its *peers* are slow, the origin is idle, and makes a
 batch of one every 20 ms.
 
-## What was done
+## What was done (c40ab39)
 
 - A repeat joins the attempt under way, or is given the receipt already made. This replaced a limit of
   8 receipts a descriptor, which had been there to stop replays from using up the quota.
 - The pause between batches that aren't full is 20 ms times the number under way, and at most 48 of a
-  kind are under way. A fixed small window was the alternative, but a batch with one unreachable
+  kind are under way. A fixed small window was the alternative, not built, since a batch with one unreachable
   newcomer stays open for 10 s, and a few of those would stop everyone else.
 - Resends double their interval, and a certificate that is already held is not verified again.
 
@@ -32,6 +32,6 @@ batch of one every 20 ms.
 
 With that fixed, 3,000 waiting relays released 1.3 s before the cut still made a 16 s period miss its
 4 s deadline by 0.5 to 2 s: each step of the round waited 0.3 to 1.5 s behind batches. Stopping
-uploads for the round would add its whole length to some receipts, and with three bad leaders that is
-8 s. Instead the window narrows from 48 batches to 3 until the document is published or the deadline
+uploads for the round, which was not built, would add its whole length to some receipts, and with three bad leaders that is
+8 s. Instead the window narrows from 48 batches to 3 (6c75a97) until the document is published or the deadline
 passes, which an ordinary period's uploads never fill.

@@ -13,8 +13,9 @@ a file, the median is the cap, and half of Tor's relays weigh more than that.
 | Let the listed weight decay towards the cap | Every fast relay's weight changes in every period, which swells each delta |
 | The own figure, capped at the listed weight if that is higher | A relay that has become slow keeps its weight until the scanners return, unless it says so |
 
-The last was chosen. Its fault is mild and ends by itself, and a relay can never raise its own weight past the cap. An
-authority whose file is fresh but lacks the relay does use the cap, so a relay gains nothing by evading a working scanner.
+The last was chosen (40d9ec7), and the others were not built. Its fault is mild and ends by itself, and a relay can never raise its own weight past the cap. An
+authority whose file is fresh but lacks the relay does use the cap, so a relay gains nothing by evading a working scanner. Release 0.2 makes the cap
+[something to earn](weight-that-is-earned.md).
 
 ## Running
 

@@ -3,7 +3,8 @@
 ## The problem
 
 A client must refuse a list more than three periods old, and its own clock may be wrong by years. It should then work, or say
-which way the clock is wrong and by how much. These choices were argued and tested, not measured.
+which way the clock is wrong and by how much. These choices were argued and tested, not measured. They are in a14eae9, and
+their alternatives were never committed.
 
 ## Choices
 

@@ -1,6 +1,6 @@
 # What an authority spends
 
-Figures are from `cargo bench -p lanternway-authority` at 8,000 relays, on a busy 32-core machine unless they say
+Figures are from `cargo bench -p lanternway-authority` (6bb120d; a scenario since a93d0b7) at 8,000 relays, on a busy 32-core machine unless they say
 otherwise. CPU time is by thread, which made each cause plain without a profiler.
 
 ## Memory
@@ -20,7 +20,7 @@ something was leaking was wrong. glibc gives each thread an arena, and each aren
 
 Tuned jemalloc is the smallest, but its settings need either an exported symbol, which is unsafe code, or an environment
 variable that `cargo install` doesn't set, and building it needs `make`. glibc's settings have the first two problems too.
-mimalloc 2 was chosen (c3cd081). A cache's memory didn't change: 39 MiB against 36.
+mimalloc 2 was chosen (c3cd081), and the other rows were never committed. A cache's memory didn't change: 39 MiB against 36.
 
 Over 1,000 periods of 2 s at 2,000 relays, the largest authority held 47 MiB after a minute and 51 at the end, and its disk
 34 MiB once the history was full and 37 at the end, as the list grew by 9%. One of those periods was 0.16 s late, while a
@@ -30,7 +30,7 @@ second network was starting on the same eight cores.
 
 An authority serves through the same archive as a cache, and at first built the same twelve deltas ahead of need. Each
 decodes a whole old document, 13 ms, so with a full history they would cost four times the round itself, which takes 40 ms.
-Caches ask an authority only for the one-step delta, so it now builds the others on request.
+Caches ask an authority only for the one-step delta, so it now builds the others on request (64f3458).
 
 ## Checking an upload twice
 
@@ -39,7 +39,7 @@ checked the good ones again in batches. On an idle machine, a burst spread over 
 receipts a second, but a burst at one only 6,400: its public thread was full, and half of that was the check.
 
 Dropping the check would let forgeries into the queue, and one forgery makes the protocol check its whole batch singly. So
-the first check is now made only for ten seconds after a forgery was seen. That took the public thread from 120 to 55 µs an
+the first check is now made only for ten seconds after a forgery was seen (08637e2). That took the public thread from 120 to 55 µs an
 upload. An attacker can switch it on with one forgery every ten seconds, which costs only the old rate.
 
 ## A slow disk

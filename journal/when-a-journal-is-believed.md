@@ -12,7 +12,7 @@ discard a journal in every case where it might be stale.
 | Another user plants one in `/dev/shm` | The folder must belong to this user and be closed to others |
 | Two processes at once | Locks on all three folders |
 
-The first draft had only the boot id. The third row came from asking what happens when an operator tries a new
+These checks are in 40d9ec7. The first draft, never committed, had only the boot id. The third row came from asking what happens when an operator tries a new
 configuration and goes back to the old one. Requiring equal run numbers would have been simpler, but it discards a good
 journal whenever the disk is old or empty, which is just when the journal is most useful.
 

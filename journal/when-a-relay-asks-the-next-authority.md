@@ -7,7 +7,7 @@ may also need up to 10 s to say that it found no quorum. So a relay can't tell s
 |---|---|
 | One at a time, with a 15 s limit | Three silent authorities cost 45 s, most of a one-minute period. Not built |
 | One at a time, with a short limit | Throws away a receipt that was about to come, and never succeeds on a network slower than the limit. Not built |
-| Ask the next after 2 s, and leave the first open | Three silent ones cost 6 s (`one_good_authority_among_silent_busy_and_lying_ones_is_found`). Chosen for a relay |
+| Ask the next after 2 s, and leave the first open | Three silent ones cost 6 s (`one_good_authority_among_silent_busy_and_lying_ones_is_found`). Chosen for a relay (6953039) |
 
 ## The wrong guess
 
@@ -23,7 +23,7 @@ with nine times more runnable threads than cores. One run each, side by side, on
 | 2 s | 374 | 204 |
 | 15 s | 1,168 | 1,804 |
 
-So the wait is the caller's choice. The agent keeps 2 s, and the swarm waits longer than an origin tries.
+So the wait is the caller's choice (1b61147). The agent keeps 2 s, and the swarm waits longer than an origin tries.
 
 ## Revisions
 

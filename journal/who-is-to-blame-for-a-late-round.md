@@ -13,13 +13,13 @@ reads their own page first.
 |---|---|
 | The cut | The reporter's own stall is everybody's, as above. And one late vote makes every later step late |
 | The sixth authority to take it | Not built. The authority that holds up a round *is* the sixth, so it would never be late |
-| The first authority to take it; only our own vote from the cut | Kept. A reporter that saw nothing blames only itself |
+| The first authority to take it; only our own vote from the cut | Kept (`117c9ed`). A reporter that saw nothing blames only itself |
 
 In a round with no document, only the first step without a quorum is owed. Otherwise the five who voted would be missing at
 prepare, which they could not have reached.
 
 **Whose account `status` shows.** The first to answer may be cut off, or lying. The command asks all nine and shows the account
-whose per-round verdicts most others share. Taking the median by number of accusations was dropped: a liar can match the number
+whose per-round verdicts most others share. Taking the median by number of accusations was dropped, with no commit: a liar can match the number
 and change the names.
 
 **Keeping it cheap.** The routes are public. A cached page would not cover searches, and a request limit alone would not cover a
