@@ -34,6 +34,7 @@ def check(purpose: str, key: str, network: bytes, period: int, subject: str, sig
     require(b64encode(raw).decode() == signature + "==", f"misspelt {purpose} signature")
     label, digest = f"lanternway {purpose} v1\n".encode(), sha256(subject.encode()).digest()
     public = b64decode(key + "=")
+    require(b64encode(public).decode() == key + "=", f"misspelt {purpose} key")
     require(not has_small_order(public) and not has_small_order(raw[:32]), f"bad {purpose} signature")
     signer = Ed25519PublicKey.from_public_bytes(public)
     try:
@@ -86,6 +87,8 @@ def verify(network: dict[str, Any], document: bytes, now: float) -> tuple[int, s
     require_seats([words[0] for words in signatures], len(seats))
     for seat, *certificate, endorsement, signature in signatures:
         check("key-certificate", seats[int(seat)][1], bytes(32), 0, " ".join(certificate), endorsement)
+        for word, bits in zip(certificate[1:], (32, 32, 64, 64), strict=True):
+            require(word == str(int(word) % 2**bits), "misspelt or oversized number")
         require(int(certificate[3]) < end and start < int(certificate[4]), "key not certified")
         check("document", certificate[0], identity, period, body, signature)
     count = sum(int(words[2]) >= floors.get(words[0], 0) for words in signatures)

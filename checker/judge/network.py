@@ -68,15 +68,20 @@ class Network:
             subject = hashlib.sha256(f"{key} {serial} {revokes} {start} {until}".encode()).hexdigest()
             good = (
                 keyword == "signature"
-                and seat.isdigit()
+                and all(is_number(word, 32) for word in (seat, serial, revokes))
+                and all(is_number(word, 64) for word in (start, until))
                 and int(start) * 1000 < self.valid_after_ms(period + 1)
                 and self.valid_after_ms(period) < int(until) * 1000
                 and is_signed(identities[int(seat)], certified, statement("key-certificate", subject))
                 and is_signed(key, signature, statement("document", digest, self.identity, period))
             )
+            return Signer(int(seat), int(serial)) if good else None
         except (ValueError, IndexError, OverflowError):
             return None
-        return Signer(int(seat), int(serial)) if good else None
+
+
+def is_number(word: str, bits: int) -> bool:
+    return word == str(int(word)) and 0 <= int(word) < 2**bits
 
 
 def statement(purpose: str, subject_digest: str, network: str = "00" * 32, period: int = 0) -> bytes:
@@ -87,6 +92,8 @@ def statement(purpose: str, subject_digest: str, network: str = "00" * 32, perio
 @cache
 def is_signed(key: str, signature: str, message: bytes) -> bool:
     public, raw = base64.b64decode(key + "=", validate=True), base64.b64decode(signature + "==", validate=True)
+    if (base64.b64encode(public).decode(), base64.b64encode(raw).decode()) != (key + "=", signature + "=="):
+        return False
     # Libraries disagree on points of small order, so the format refuses them.
     if any(int.from_bytes(point, "little") % 2**255 % PRIME in SMALL_ORDER_YS for point in (public, raw[:32])):
         return False
@@ -101,10 +108,14 @@ def milliseconds(rfc3339: str) -> int:
     return round(datetime.fromisoformat(rfc3339).timestamp() * 1000)
 
 
+def duration_ms(text: str) -> int:
+    return 1000 * sum(int(n) * UNIT_SECONDS[unit] for n, unit in re.findall(r"(\d+) ?([dhms])", text))
+
+
 def read_network(path: Path) -> Network:
     file = tomllib.loads(path.read_text(encoding="utf-8-sig"))
     genesis_ms = milliseconds(str(file["genesis"]))
-    seconds = sum(int(n) * UNIT_SECONDS[unit] for n, unit in re.findall(r"(\d+) ?([dhms])", file["period"]))
+    seconds = duration_ms(file["period"]) // 1000
     test = str(file.get("test_network", False)).lower()
     lines = [
         "lanternway network v1",

@@ -79,6 +79,11 @@ def test_five_publish_nothing_and_the_old_list_lasts_three_periods(net: Testnet,
         assert {node.document() for node in running} == {file}
         assert net.fetch(f"cold{period}")["file"] == net.fetch("warm")["file"] == file
     sleep_until(net.network.limit_ms(last) + 50)
+    assert {node.get()[0] for node in running} == {404}
+    out = net.folder / "warm.txt"
+    assert out.read_bytes() == file
+    net.run("fetch", "--state", net.folder / "warm", "--out", out, expect=1)
+    assert not out.exists() or not out.read_bytes()
     for client in ("warm", "cold"):
         assert net.fetch(client, expect=1)["file"] is None
 

@@ -7,19 +7,14 @@ import base64
 import hashlib
 import os
 import tomllib
-from pathlib import Path
 
 import pytest
 
 from . import testnet
-from .testnet import Node, Testnet, lanternway, sleep_until, wait_for
+from .testnet import Node, Testnet, lanternway, lines, sleep_until, wait_for
 
 FIRST_RELEASE = os.environ.get("LANTERNWAY_0_1", "")
 pytestmark = pytest.mark.skipif(not FIRST_RELEASE, reason="LANTERNWAY_0_1 is not set")
-
-
-def lines(file: bytes, keyword: str) -> list[list[str]]:
-    return [words[1:] for words in map(str.split, file.decode().splitlines()) if words[0] == keyword]
 
 
 def period_of(file: bytes) -> int:
@@ -33,10 +28,6 @@ def short_id(identity: str) -> str:
 def succeed(*words: object) -> None:
     result = lanternway(*words)
     assert result.returncode == 0, result.stderr
-
-
-def home(node: Node) -> Path:
-    return Path(node.data_dir).parent
 
 
 def newest(net: Testnet, nodes: list[Node]) -> bytes:
@@ -64,14 +55,14 @@ def move(net: Testnet, seat: int, first_period: int) -> None:
             "approve",
             *current,
             "--identity",
-            home(node) / "identity.key",
+            node.home / "identity.key",
             "--out",
             out,
             folder / "draft",
         )
     succeed("handover", "combine", *current, "--out", folder / "done", *approvals)
     for node in net.authorities:
-        succeed("handover", "install", *current, "--keys", home(node) / "keys", folder / "done")
+        succeed("handover", "install", *current, "--keys", node.home / "keys", folder / "done")
 
 
 def await_handovers(net: Testnet, count: int) -> None:
@@ -83,7 +74,7 @@ def test_nothing_is_lost_from_the_first_release(bare: Testnet, monkeypatch: pyte
     with monkeypatch.context() as old:
         old.setattr(testnet, "PRODUCT", FIRST_RELEASE)
         net.up("--period", "4s", "--relays", "300", "--caches", "2")
-        revoker = home(net.authorities[1])
+        revoker = net.authorities[1].home
         succeed("keys", "revoke", "--identity", revoker / "identity.key", "--keys", revoker / "keys")
         move(net, 4, net.current() + 3)
         await_handovers(net, 1)

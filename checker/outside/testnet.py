@@ -3,9 +3,11 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import subprocess
 import time
+import tomllib
 import urllib.error
 import urllib.request
 from collections.abc import Callable
@@ -42,6 +44,10 @@ def lanternway(*words: object) -> subprocess.CompletedProcess[str]:
     return subprocess.run([PRODUCT, *map(str, words)], capture_output=True, text=True, timeout=90, check=False)
 
 
+def lines(file: bytes, keyword: str) -> list[list[str]]:
+    return [words[1:] for words in map(str.split, file.decode().splitlines()) if words[0] == keyword]
+
+
 @dataclass
 class Node:
     name: str
@@ -53,10 +59,11 @@ class Node:
 
     def get(self, period: int | None = None) -> tuple[int, bytes]:
         """The status and body of a request for a document. The status is 0 if there was no reply."""
+        return self.ask("/v1/document" if period is None else f"/v1/document/{period}")
+
+    def ask(self, path: str) -> tuple[int, bytes]:
         try:
-            with HTTP.open(
-                f"{self.url}/v1/document{'' if period is None else f'/{period}'}", timeout=5
-            ) as reply:
+            with HTTP.open(self.url + path, timeout=5) as reply:
                 return reply.status, reply.read()
         except urllib.error.HTTPError as error:
             return error.code, b""
@@ -66,9 +73,22 @@ class Node:
     def document(self, period: int | None = None) -> bytes:
         return self.get(period)[1]
 
+    @property
+    def home(self) -> Path:
+        return Path(self.data_dir).parent
+
+    def reboot(self) -> None:
+        """Ends it, and takes what a reboot takes from an authority: the journal."""
+        self.kill()
+        if runtime := tomllib.loads((self.home / "config.toml").read_text()).get("runtime_dir"):
+            shutil.rmtree(runtime)
+
     def is_running(self) -> bool:
         try:
-            return Path(f"/proc/{self.pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
+            return (
+                Path(f"/proc/{self.pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
+                or len(os.listdir(f"/proc/{self.pid}/task")) > 1
+            )
         except OSError:
             return False
 
@@ -151,6 +171,13 @@ class Testnet:
         assert not late, f"{late} missed the deadline of period {period}, at a load of {os.getloadavg()[0]:.0f}"
         assert {self.verified(file).period for file in files.values()} == {period}
         return files[nodes[0].name]
+
+    def published(self, node: Node) -> bytes:
+        """The document of the next round, for tests that don't judge its deadline."""
+        period = self.next_round()
+        file = wait_for(f"period {period}", lambda: node.document(period))
+        self.verified(file)
+        return file
 
     def run(self, command: str, *words: object, expect: int = 0) -> dict[str, Any]:
         result = lanternway(command, "--network", self.network_file, "--json", *words)
