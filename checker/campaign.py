@@ -1,10 +1,11 @@
 """Runs scenarios on real processes, several at once, and judges each. Keeps the folders of those that fail."""
 
 import argparse
-import os
 import shutil
 import subprocess
 import sys
+import time
+import tomllib
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -12,16 +13,30 @@ from pathlib import Path
 from draw import draw
 from judge import judge_history
 from judge.history import HistoryError
+from judge.network import duration_ms
+from stalls import watch
 
 ROOT = Path(__file__).resolve().parents[1]
+TOTALS = {
+    "periods due": ["on-time: periods due"],
+    "receipts": ["uploads: receipts judged"],
+    "refreshes": ["exact-bytes: refreshes by delta", "exact-bytes: refreshes by snapshot"],
+}
 
 
-def run(lab: Path, scenario: Path, seed: int | None, out: Path) -> tuple[bool, Counter[str]]:
-    folder = out / scenario.stem
+def length_ms(scenario: Path) -> int:
+    settings = tomllib.loads(scenario.read_text()).get("run", {})
+    return int(settings.get("periods", 3)) * duration_ms(settings.get("period", "60s"))
+
+
+def run(scenario: Path, seed: int | None, arguments: argparse.Namespace) -> tuple[bool, Counter[str]]:
+    folder, start = arguments.out / scenario.stem, time.monotonic()
     options = ["--out", str(folder), "--checker", str(ROOT / "checker/check.py")]
-    command = [str(lab), "run", str(scenario), *options, *(["--seed", str(seed)] if seed else [])]
+    command = [str(arguments.lab), "run", str(scenario), *options, *(["--seed", str(seed)] if seed else [])]
     with folder.with_suffix(".log").open("w") as log:
-        passed = subprocess.run(command, stdout=log, stderr=log, check=False).returncode == 0
+        lab = subprocess.Popen(command, stdout=log, stderr=log)
+    stalls = watch(lab, folder.with_suffix(".stalls"))
+    passed = lab.returncode == 0
     counts: Counter[str] = Counter()
     try:
         report = judge_history(folder / "history")
@@ -32,8 +47,8 @@ def run(lab: Path, scenario: Path, seed: int | None, out: Path) -> tuple[bool, C
         for finding in report.promises + report.others:
             counts.update({f"{finding.name}: {what}": amount for what, amount in finding.counts.items()})
     outcome = "pass" if passed else f"FAIL, see {folder} and its .log\n{details}"
-    print(f"{scenario.stem} (load {os.getloadavg()[0]:.0f}): {outcome}\n", end="", flush=True)
-    if passed:
+    print(f"{scenario.stem} ({time.monotonic() - start:.0f} s, {stalls}): {outcome}\n", end="", flush=True)
+    if passed and not arguments.keep:
         shutil.rmtree(folder)
     return passed, counts
 
@@ -47,6 +62,7 @@ def main() -> int:
     parser.add_argument("--draw", type=int, default=0, metavar="N", help="also run N scenarios drawn by lot")
     parser.add_argument("--seed", type=int, help="for the named scenarios, and the first drawn one")
     parser.add_argument("--jobs", type=int, default=4, help="how many run at once; each needs about a core")
+    parser.add_argument("--keep", action="store_true", help="also keep the folders of those that pass")
     parser.add_argument("--lab", type=Path, default=ROOT / "target/release/lanternway-lab")
     arguments = parser.parse_args()
     if not arguments.scenarios and not arguments.draw:
@@ -58,13 +74,16 @@ def main() -> int:
         scenario = arguments.out / f"drawn-{seed}.toml"
         scenario.write_text(draw(seed))
         runs.append((scenario, seed))
+    runs.sort(key=lambda job: length_ms(job[0]), reverse=True)
     with ThreadPoolExecutor(arguments.jobs) as pool:
-        results = list(pool.map(lambda job: run(arguments.lab, job[0], job[1], arguments.out), runs))
-    for what, amount in sorted(sum((counts for _, counts in results), Counter[str]()).items()):
+        results = list(pool.map(lambda job: run(job[0], job[1], arguments), runs))
+    counts = sum((counts for _, counts in results), Counter[str]())
+    for what, amount in sorted(counts.items()):
         print(f"{amount:>12,}  {what}")
-    passes = sum(passed for passed, _ in results)
-    print(f"{passes} of {len(results)} runs passed")
-    return int(passes < len(results))
+    failures = sum(not passed for passed, _ in results)
+    totals = ", ".join(f"{sum(counts[part] for part in parts):,} {name}" for name, parts in TOTALS.items())
+    print(f"{len(results)} runs, {totals}, {failures} failed")
+    return int(failures > 0)
 
 
 if __name__ == "__main__":

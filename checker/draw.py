@@ -12,7 +12,7 @@ STEPS = ["vote", "propose", "prepare", "commit", "sign", "publish"]
 LIES = """withheld-data split-proposal silent selective last-moment two-faced-vote false-opinions
     invented-relays oversized-vote censoring-proposal forged-proposal signs-everything view-rush replay framing
     forged-receipts hoarded-uploads false-stamps hidden-document split-signatures false-clock flood
-    false-catch-up revoked-acceptance stolen-key""".split()
+    false-catch-up revoked-acceptance stolen-key edge-batches shifting-keys stale-certificates""".split()
 BAD_CACHES = """stale corrupt truncated trickling five-signatures expanding false-hints silent dawdling
     accomplices always-busy false-range""".split()
 MISHAPS = """kill kill restart reboot pause pause old-disk empty-disk full-disk silence partition partition

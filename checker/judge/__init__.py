@@ -31,6 +31,7 @@ def judge_history(folder: Path) -> Report:
             current.check(history, catalogue),
             keys.check_handovers(history, catalogue, availability),
             keys.check_revocations(history, catalogue, availability),
+            keys.check_merge_orders(history, catalogue, availability),
         ],
     )
     evidence.fail_where_missing(history, catalogue, report)

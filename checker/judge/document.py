@@ -31,6 +31,7 @@ class Header:
     parent: tuple[int, str] | None
     floors: dict[int, int]
     entry_count: int
+    merge: int
     annex: str
     voters: list[int]
     handovers: list[Handover]
@@ -59,6 +60,7 @@ def read_header(network: Network, body: bytes) -> Header:
             parent=(int(values["parent"][0]), values["parent"][1]) if "parent" in values else None,
             floors={int(words[1]): int(words[2]) for words in lines if words[0] == "key"},
             entry_count=body.count(b"\nrelay ") + body.count(b"\ncache "),
+            merge=int(values["merge"][0]),
             annex=values["annex"][0],
             voters=[int(seat) for seat in values["votes"][1:]],
             handovers=[read_handover(words) for words in handovers],

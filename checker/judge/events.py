@@ -93,6 +93,8 @@ class Fault(Event):
     by_ms: int = 0
     bits_per_second: int = 0
     status: object = None
+    how: str = ""
+    version: int = 0
     revoke: bool = False
     seat: str = ""
     starts: int = 0

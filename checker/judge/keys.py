@@ -1,4 +1,4 @@
-"""Hand-overs and revocations take effect, and stay in effect."""
+"""Hand-overs, revocations and merge orders take effect, and stay in effect."""
 
 from itertools import pairwise
 
@@ -78,4 +78,43 @@ def check_revocations(history: History, catalogue: Catalogue, availability: Avai
                         f"period {header.period} lacks {fault.node}'s revocation at {fault.time_ms}"
                     )
                 break
+    check_thefts(finding, history, catalogue)
+    return finding
+
+
+def check_thefts(finding: Finding, history: History, catalogue: Catalogue) -> None:
+    """Under `stolen-key` the owner revokes after each round, so each document must raise its floor."""
+    network = history.network
+    for before, after in pairwise(catalogue.documents):
+        start_ms, end_ms = network.cut_ms(before.period), network.deadline_ms(after.period)
+        for name in history.liars:
+            faults = history.faults(name, start_ms + network.skew_ms, end_ms)
+            if (
+                after.period == before.period + 1
+                and {fault.how for fault in faults} == {"stolen-key"}
+                and all(history.faults(name, ms, ms) for ms in (start_ms + network.skew_ms, end_ms))
+                and (catalogue.first_served_ms(name, before.period) or end_ms) <= start_ms + network.round_ms
+            ):
+                seat = network.names.index(name)
+                finding.count("revocations judged")
+                finding.count("against a thief")
+                if after.floors.get(seat, 0) <= before.floors.get(seat, 0):
+                    finding.violate(f"a thief kept {name}'s revocation out of period {after.period}")
+
+
+def check_merge_orders(history: History, catalogue: Catalogue, availability: Availability) -> Finding:
+    finding = Finding("merge-orders", needs="orders judged")
+    network = history.network
+    for before, after in pairwise(h for h in catalogue.documents if h.period in history.periods):
+        finding.count("moves up", after.merge > before.merge)
+        finding.count("moves down", after.merge < before.merge)
+    for order in history.all(Fault):
+        if order.kind != "merge-order" or not history.is_honest(order.node):
+            continue
+        later = (h for h in catalogue.documents if network.cut_ms(h.period) >= order.time_ms + NOTICE_MS)
+        header = next(later, None)
+        if header and is_up(history, availability, order.node, header.period):
+            finding.count("orders judged")
+            if header.merge != order.version:
+                finding.violate(f"period {header.period} has merge {header.merge}, not {order.version}")
     return finding

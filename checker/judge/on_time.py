@@ -51,6 +51,10 @@ def check_in_use(finding: Finding, history: History, catalogue: Catalogue, answe
             finding.violate(f"{said}, but {flaw}")
         elif answer.period > network.period_at(answer.time_ms + max([0, *offsets])):
             finding.violate(f"{said}, before it was valid")
+        elif network.limit_ms(answer.period) < asked_ms + min([0, *offsets]):
+            finding.violate(f"{said}, after it had expired")
+    else:
+        finding.count("answers with no list")
 
     current = network.period_at(asked_ms + min([0, *offsets]))
     for period in range(current, answer.period or 0, -1):

@@ -94,7 +94,7 @@ class Sample:
             f"lanternway-directory 2\nnetwork {self.network.identity}\nperiod {period}\n"
             f"valid-after {rfc3339(self.network.valid_after_ms(period))}\n"
             f"valid-until {rfc3339(self.network.valid_after_ms(period + 1))}\n"
-            f"height {height or period + 100}\n{parent}votes {sha256('')} 0 1 2 3 4 5 6 7 8\n"
+            f"height {height or period + 100}\n{parent}merge 2\nvotes {sha256('')} 0 1 2 3 4 5 6 7 8\n"
             f"annex {sha256(annex)}\n{entry if revision else ''}"
         )
 

@@ -216,3 +216,10 @@ def test_a_new_process_ends_a_pause_whose_end_was_never_recorded(run: Sample) ->
     for name in NAMES[:4]:
         run.add(run.cut(3) + 25_000, name, "started", journal="lost", disk="kept")
     assert "on-time" in run.failures()
+
+
+def test_a_server_gives_no_expired_list_as_the_one_in_use(run: Sample) -> None:
+    run.in_use(7, 4)
+    assert run.failures() == set()
+    run.in_use(8, 4)
+    assert run.failures() == {"on-time"}

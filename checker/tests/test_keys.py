@@ -54,3 +54,18 @@ def test_a_revocation_is_in_the_next_document_and_stays(run: Sample) -> None:
     assert run.failures() == {"revocations"}
     run.publish(4, with_line(run, 4, "key 0 1 103"))
     assert run.failures() == set()
+
+
+def test_a_thief_keeps_no_revocation_out(run: Sample) -> None:
+    run.liars = NAMES[:1]
+    run.fault(run.liars, "lie", run.cut(3), run.cut(5), how="stolen-key")
+    assert run.failures() == {"revocations"}
+    run.publish(4, with_line(run, 4, "key 0 1 104"))
+    assert (run.failures(), run.judge()["revocations"].counts["against a thief"]) == (set(), 1)
+
+
+def test_a_merge_order_sets_the_next_documents_version(run: Sample) -> None:
+    run.fault(NAMES[:1], "merge-order", run.cut(4) - 5000, run.cut(4) - 5000, version=3)
+    assert run.failures() == {"merge-orders"}
+    run.publish(4, run.body(4).replace("merge 2", "merge 3"))
+    assert run.failures() == set()

@@ -1,0 +1,34 @@
+#!/usr/bin/env bash
+# The whole fault campaign, and the tests from outside. Usage: everything.sh NEW_FOLDER [SEED [JOBS]]
+# Needs the release build of lanternway, lanternway-lab and lanternway-ffi, and by default 32 idle cores.
+set -uo pipefail
+out=$(realpath -m "${1:?name a new folder for the results}") seed=${2:-200} jobs=${3:-24}
+cd "$(dirname "$0")/.." && mkdir "$out" || exit 2
+
+faults=(checker/scenarios/*.toml scenarios/{all-stopped,bad-caches,bad-follower,bad-leaders,bandwidth-files,crashes}.toml
+    scenarios/{empty-disk,five-cut-off,frozen-caches,hand-overs,holding-back,key-renewal,late-vote,liars,partitions}.toml
+    scenarios/{restored-backup,revoked-acceptance,second-list,slow-authority,slow-links,two-faced}.toml
+    scenarios/{upgrade,upgrade-liars,upload-storm,wrong-clocks}.toml)
+# These are busy throughout, and would starve the others.
+loads=(scenarios/flood.toml scenarios/admission/{bought-bytes,bought-capacity,full-list,honest-operators}.toml
+    scenarios/admission/{oversized-list,squatters,unmeasured-weight}.toml)
+
+failed=0
+step() { "${@:2}" >"$out/$1.txt" 2>&1; }
+await() { for job; do wait "$job" || failed=1; done; }
+
+step faults python3 checker/campaign.py --out "$out/faults" --jobs "$jobs" --seed "$seed" --draw 8 "${faults[@]}" &
+first=$!
+step leaders python3 checker/campaign.py --out "$out/leaders" --jobs 1 --seed $((seed + 10000)) --draw 6 &
+await $first $!
+step loads python3 checker/campaign.py --out "$out/loads" --jobs $((jobs / 3 + 1)) "${loads[@]}" &
+first=$!
+step outside python3 -m pytest checker/outside -q -ra -n $((jobs / 3 + 1)) --basetemp "$out/outside" &
+await $first $!
+
+grep -hE '^FAILED |^ERROR |^SKIPPED |: FAIL|^    ! ' "$out"/*.txt
+for part in faults leaders loads outside; do echo "$part: $(tail -n 1 "$out/$part.txt")"; done
+tail -qn 1 "$out"/{faults,leaders,loads}.txt | tr -d , |
+    awk '{ r += $1; p += $3; u += $6; c += $8; f += $10 }
+        END { print "in all: " r " runs, " p " periods due, " u " receipts, " c " refreshes, " f " failed" }'
+exit $failed
