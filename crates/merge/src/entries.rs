@@ -159,15 +159,15 @@ fn apply(
         entry.idle_since = None;
         return entry;
     }
+    let allowance = cost::allowance_after(rules, vocabulary, before, profile);
     if before.profile.role != profile.role {
         // Sanctions belong to the key, or a spell as a cache would lift them.
         return Entry {
             flags: before.flags & (Flags::BAD_EXIT | Flags::VALID),
-            allowance: before.allowance,
+            allowance,
             ..fresh
         };
     }
-    let bytes = vocabulary.delta_bytes(Some(&before.profile), profile);
     let keeps_second = before.profile.second_address() == profile.second_address();
     let mut flags = before.flags;
     // `Running` belongs to a key at an address.
@@ -178,7 +178,7 @@ fn apply(
         flags,
         weight: before.weight,
         listed_since: before.listed_since,
-        allowance: cost::draw_allowance(rules, before, profile, bytes).unwrap_or(before.allowance),
+        allowance,
         second_confirmed: fresh.second_confirmed || keeps_second && before.second_confirmed,
         ..fresh
     }

@@ -170,7 +170,7 @@ fn a_listed_relay_changes_key_or_address_or_leaves_whatever_its_neighbours_uploa
 
 #[test]
 fn relays_admitted_elsewhere_cannot_move_in_past_64_kilobytes() {
-    let mut desk = Desk::new((0..2000).map(|number| relay(number, number as u8, 0)));
+    let mut desk = Desk::new((0..2000).map(|number| relay(number, 6 + number as u8 % 200, 0)));
     let (count, refusal) = desk.fill(&mut 0, |number| relay(number, 5, 5));
     assert!(matches!(refusal, OverBudget::Snapshot { .. }) && count * 62 < 64_000);
 }
@@ -232,4 +232,51 @@ fn a_new_network_takes_everyone_at_once_but_stops_at_half_of_what_readers_take()
     };
     let grown = (1..80).find_map(|number| desk.upload(longer(number)).err());
     assert_eq!(grown, Some(OverBudget::List));
+}
+
+/// A relay of 127.5.5.0/24 with a policy of about a kilobyte that no other has.
+fn with_own_policy(number: u32) -> Profile {
+    let ports = (0..160).map(|port| (10_000 + number + 300 * port).to_string());
+    let policy = format!("accept:{}", ports.collect::<Vec<_>>().join(","));
+    Profile {
+        policy: policy.parse().unwrap(),
+        ..relay(number, 5, 5)
+    }
+}
+
+#[test]
+fn a_policy_that_is_on_its_way_out_of_the_list_costs_its_spelling_again() {
+    let mut desk = Desk::new([with_own_policy(0), relay(1, 5, 5)]);
+    let borrower = Profile {
+        policy: with_own_policy(0).policy,
+        ..relay(1, 5, 5)
+    };
+    let price = |desk: &Desk| {
+        let listed = desk.body.entry(&borrower.identity);
+        (desk.budgets.price(listed, &[], &borrower).charge).prefix_bytes
+    };
+    assert_eq!(price(&desk), 4);
+    desk.upload(relay(0, 5, 5)).unwrap();
+    assert_eq!(price(&desk), 4 + 483);
+}
+
+#[test]
+fn an_entry_that_may_be_dropped_before_its_upload_is_listed_pays_as_a_newcomer() {
+    for (idle_documents, prefix_bytes) in [(7, 0), (8, 62 + 483)] {
+        let mut desk = Desk::new([with_own_policy(0)]);
+        let index = desk.body.index_of(&relay(0, 5, 5).identity).unwrap();
+        desk.body.entries[index].idle_since = Some(desk.body.height + 1 - idle_documents);
+        desk.publish();
+        let charge = desk.upload(rekeyed(with_own_policy(0))).unwrap();
+        assert_eq!(charge.prefix_bytes, prefix_bytes);
+    }
+}
+
+#[test]
+fn a_relay_moves_within_its_wide_prefix_though_other_movers_have_filled_the_narrow_one() {
+    let strangers = (0..1100).map(|number| relay(number, 6 + number as u8 % 100, 0));
+    let mut desk = Desk::new(strangers.chain([relay(9000, 5, 0)]));
+    let (_, refusal) = desk.fill(&mut 0, |number| relay(number, 5, 5));
+    assert!(matches!(refusal, OverBudget::Snapshot { .. }));
+    assert!(desk.upload(relay(9000, 5, 5)).is_ok());
 }

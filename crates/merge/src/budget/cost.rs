@@ -3,7 +3,7 @@
 //! The figures are upper estimates of what the codec spends on values that can't be guessed. They
 //! are part of the merge's rules, so they don't follow the codec from one version to the next.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use lanternway_format::{
     Allowance, Entry, ExitPolicy, Fingerprint, Profile, Word,
@@ -51,14 +51,31 @@ impl Shared {
     }
 }
 
-/// The shared values of some entries.
+/// The shared values of some entries, each with the number that have it.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Vocabulary(HashSet<Shared>);
+pub(crate) struct Vocabulary(HashMap<Shared, u32>);
 
 impl Vocabulary {
-    pub fn of(entries: &[Entry]) -> Self {
-        let shared = entries.iter().flat_map(|entry| Shared::of(&entry.profile));
-        Self(shared.collect())
+    pub fn of<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Self {
+        let mut vocabulary = Self::default();
+        (entries.into_iter()).for_each(|entry| vocabulary.add(&entry.profile));
+        vocabulary
+    }
+
+    fn add(&mut self, profile: &Profile) {
+        for value in Shared::of(profile) {
+            *self.0.entry(value).or_default() += 1;
+        }
+    }
+
+    /// Stops counting on the values that an entry is about to give up. Otherwise a party could have
+    /// one document drop its policies and the next spell them all again, for the price of references.
+    pub fn give_up(&mut self, old: &Profile, new: &Profile) {
+        for (old, new) in Shared::of(old).into_iter().zip(Shared::of(new)) {
+            if let Some(holders) = self.0.get_mut(&old).filter(|_| old != new) {
+                *holders = holders.saturating_sub(1);
+            }
+        }
     }
 
     /// What a delta from these entries spends on a profile that is new, or replaces `old`. A second
@@ -84,7 +101,7 @@ impl Vocabulary {
     }
 
     fn spelling(&self, value: &Shared) -> u32 {
-        if self.0.contains(value) {
+        if self.0.get(value).is_some_and(|holders| *holders > 0) {
             0
         } else {
             value.bytes()
@@ -120,6 +137,28 @@ pub(crate) fn draw_allowance(
     let spent_bytes = spent_bytes.saturating_add(bytes);
     (is_urgent && spent_bytes <= rules.get(ALLOWANCE_BYTES))
         .then_some(Allowance { spent_bytes, since })
+}
+
+/// An entry's allowance once the merge has listed a new profile for it.
+///
+/// Admission priced the upload against an earlier list, which may have had values that this one
+/// lacks. So if the price doesn't fit now, it is drawn without their spelling: it must not go unrecorded.
+pub(crate) fn allowance_after(
+    rules: &Rules,
+    vocabulary: &Vocabulary,
+    entry: &Entry,
+    new: &Profile,
+) -> Allowance {
+    let draw = |vocabulary: &Vocabulary| {
+        let bytes = vocabulary.delta_bytes(Some(&entry.profile), new);
+        draw_allowance(rules, entry, new, bytes)
+    };
+    let without_spelling = || {
+        let mut own = Vocabulary::default();
+        own.add(new);
+        draw(&own)
+    };
+    (draw(vocabulary).or_else(without_spelling)).unwrap_or(entry.allowance)
 }
 
 /// What an entry has spent of its allowance, as of the next document.
@@ -179,7 +218,7 @@ impl Footprint {
             let growth = self.growth(prefix, old, new);
             let (bytes, vocabulary) = self.0.entry(prefix).or_default();
             *bytes += growth;
-            vocabulary.0.extend(Shared::of(new));
+            vocabulary.add(new);
         }
     }
 

@@ -49,7 +49,7 @@ impl Limits {
 }
 
 /// Who pays for an upload's bytes in a delta. Either part, or both, is zero.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Charge {
     /// Paid by each of its prefixes.
     pub prefix_bytes: u32,
@@ -79,11 +79,15 @@ impl Change<'_> {
     }
 
     fn growth(&self, rules: &Rules) -> Size {
-        // One that has long been idle may be dropped, and its room taken, while this waits.
-        let lasting =
-            (self.listed).filter(|entry| outlasts_a_certificate(entry, rules.height() - 1));
+        let lasting = self.listed.filter(|entry| lasts(rules, entry));
         Size::growth(lasting.map(|entry| &entry.profile), self.profile)
     }
+}
+
+/// An entry that has long been idle may be dropped while an upload waits. Its own upload would then
+/// come back as a new entry, and its policy be spelled again, so no budget counts on it.
+fn lasts(rules: &Rules, entry: &Entry) -> bool {
+    outlasts_a_certificate(entry, rules.height() - 1)
 }
 
 /// An authority's part in an upload.
@@ -119,8 +123,13 @@ struct Account {
 impl Budgets {
     /// The accounts of a network with no document.
     pub fn new(network: &Network) -> Self {
+        Self::after(network, None)
+    }
+
+    /// Empty accounts under the rules of a document, whose entries [`advance`](Self::advance) counts.
+    pub fn after(network: &Network, body: Option<&Body>) -> Self {
         Self {
-            rules: Rules::after(network, None),
+            rules: Rules::after(network, body),
             vocabulary: Vocabulary::default(),
             footprint: Footprint::default(),
             size: Size::default(),
@@ -142,19 +151,16 @@ impl Budgets {
     ) {
         let rules = Rules::after(network, Some(body));
         let documents = rules.height().saturating_sub(self.rules.height());
-        let documents = u32::try_from(documents).unwrap_or(u32::MAX);
         self.accounts.retain(|prefix, account| {
-            let earned = rules
-                .get(Limits::of(*prefix).rate)
-                .saturating_mul(documents);
+            let earned = earned(&rules, *prefix, documents);
             *account = Account {
                 spent_bytes: account.spent_bytes.saturating_sub(earned),
                 waiting_bytes: 0,
             };
             account.spent_bytes > 0
         });
+        self.vocabulary = Vocabulary::of(body.entries.iter().filter(|entry| lasts(&rules, entry)));
         self.rules = rules;
-        self.vocabulary = Vocabulary::of(&body.entries);
         self.footprint = Footprint::of(&body.entries);
         self.size = Size::of(&body.entries);
         waiting.into_iter().for_each(|change| self.hold(change));
@@ -167,13 +173,14 @@ impl Budgets {
         earlier: &[(&Profile, Charge)],
         profile: &'a Profile,
     ) -> Change<'a> {
-        let old = listed.map(|entry| &entry.profile);
+        let lasting = listed.filter(|entry| lasts(&self.rules, entry));
+        let old = lasting.map(|entry| &entry.profile);
         // Any of them may be the one that this replaces.
         let replaced = earlier.iter().map(|(profile, _)| Some(*profile));
         let prices = (replaced.chain([old])).map(|old| self.vocabulary.delta_bytes(old, profile));
         let bytes = prices.max().unwrap_or(0);
         let drawn: u32 = earlier.iter().map(|(_, paid)| paid.allowance_bytes).sum();
-        let is_own = listed.is_some_and(|entry| {
+        let is_own = lasting.is_some_and(|entry| {
             cost::draw_allowance(&self.rules, entry, profile, drawn + bytes).is_some()
         });
         let only_leaves = old.is_some_and(|old| {
@@ -217,13 +224,11 @@ impl Budgets {
         let (limit, taken) = (self.rules.get(param), self.footprint.bytes(prefix));
         let bytes = self.footprint.growth(prefix, change.old(), change.profile);
         let is_own = change.charge.allowance_bytes > 0;
-        let stays = change
-            .old()
-            .into_iter()
-            .flat_map(cost::prefixes)
-            .any(|had| had == prefix);
-        // A thirtieth more is kept for listed relays that move in, so that newcomers can't keep
-        // them out. It has an end, or relays admitted elsewhere could fill any prefix.
+        // A move inside a wide prefix adds nothing to it, so no neighbour may prevent one.
+        let mut had = change.old().into_iter().flat_map(cost::prefixes);
+        let stays = had.any(|had| change.prefixes().any(|has| has == had));
+        // A thirtieth more is kept for listed relays from other wide prefixes, so that newcomers can't
+        // keep them out. It has an end, or relays admitted elsewhere could fill any prefix.
         let most = limit.saturating_add(if is_own { limit / 30 } else { 0 });
         let most = most - if part == Part::Origin { limit / 100 } else { 0 };
         if bytes == 0 || is_own && stays || taken + bytes <= most {
@@ -271,13 +276,33 @@ impl Budgets {
         }
     }
 
+    /// What a prefix has spent and not yet earned back.
+    pub fn spent(&self, prefix: Prefix) -> u32 {
+        (self.accounts.get(&prefix)).map_or(0, |account| account.spent_bytes)
+    }
+
+    /// Takes up what [`spent`](Self::spent) said before a restart, this many documents ago.
+    pub fn recall(&mut self, prefix: Prefix, spent_bytes: u32, documents: u64) {
+        let owed = spent_bytes.saturating_sub(earned(&self.rules, prefix, documents));
+        let spent = &mut self.accounts.entry(prefix).or_default().spent_bytes;
+        *spent = owed.max(*spent);
+    }
+
     fn hold(&mut self, change: Change<'_>) {
+        if let Some(old) = change.old() {
+            self.vocabulary.give_up(old, change.profile);
+        }
         self.size = self.size.plus(change.growth(&self.rules));
         self.footprint.add(change.old(), change.profile);
         for prefix in change.prefixes() {
             self.accounts.entry(prefix).or_default().waiting_bytes += change.charge.prefix_bytes;
         }
     }
+}
+
+fn earned(rules: &Rules, prefix: Prefix, documents: u64) -> u32 {
+    let documents = u32::try_from(documents).unwrap_or(u32::MAX);
+    rules.get(Limits::of(prefix).rate).saturating_mul(documents)
 }
 
 /// Which budget has no room for an upload.
