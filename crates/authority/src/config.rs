@@ -195,7 +195,8 @@ impl Pattern {
     pub fn matches(&self, profile: &Profile) -> bool {
         match self {
             Self::Id(id) => profile.identity.id() == *id,
-            Self::Key(key) => profile.identity == *key || profile.family == Some(*key),
+            // Two keys with one id are one relay, so the second must not escape the first's sanction.
+            Self::Key(key) => profile.identity.id() == key.id() || profile.family == Some(*key),
             Self::Range(range) => profile
                 .addresses()
                 .any(|address| range.contains(&address.ip())),

@@ -14,7 +14,7 @@ use lanternway_format::{
     Descriptor, Entry, Flags, Period, Profile, Role, Timestamp,
     admission::params::{FULL_WEIGHT_AGE, GUARD_AGE, Rules, UNMEASURED_WEIGHT},
 };
-use lanternway_merge::{Opinion, Settings, round_weight};
+use lanternway_merge::{Opinion, Settings, continues, round_weight};
 use lanternway_protocol::{Now, Subject};
 use tracing::{debug, warn};
 
@@ -33,7 +33,7 @@ use crate::{Config, Pattern};
 /// the network is so young that they know no more.
 const MIN_HISTORY_PERIODS: u64 = 24;
 
-/// When more than half of at least this many running relays fail at once, the fault may be ours.
+/// When at least this many running relays fail at once, with most of the weight, the fault may be ours.
 const MIN_SUSPICIOUS_FAILURES: usize = 8;
 
 /// After this many periods the failures are believed, if any relay at all answers.
@@ -93,15 +93,17 @@ impl Judge {
             Question::Second => entry.second_confirmed,
             Question::Download => entry.weight > 0,
         };
-        let count = |answered: bool| {
+        let those_that = |answered: bool| {
             let outcomes = subjects.iter().zip(&answers);
-            let alike = outcomes.filter(|(_, outcome)| **outcome == Some(answered));
-            alike
-                .filter(|(subject, _)| subject.listed.is_some_and(passed_before))
-                .count()
+            let alike = outcomes.filter(move |(_, outcome)| **outcome == Some(answered));
+            alike.filter_map(|(subject, _)| subject.listed.filter(|entry| passed_before(entry)))
         };
-        let failures = count(false);
-        if failures < MIN_SUSPICIOUS_FAILURES || failures <= count(true) {
+        // Keys are free and weight isn't. By heads, a crowd that stopped together would be spared.
+        let weight = |answered: bool| -> u64 {
+            (those_that(answered).map(|entry| u64::from(entry.weight.max(1)))).sum()
+        };
+        let failures = those_that(false).count();
+        if failures < MIN_SUSPICIOUS_FAILURES || weight(false) <= weight(true) {
             self.doubting_since.remove(&question);
             return answers;
         }
@@ -311,8 +313,9 @@ impl Policy {
         let weight = match (profile.role, file) {
             (Role::Cache, _) if rules.are_strict() => match case.serves {
                 Some(true) => up_to(case.own_figure, earned),
-                Some(false) => Some(0),
-                None => None,
+                None if case.stays() => None,
+                // Only listed addresses are tested, so one that kept moving would never be.
+                Some(false) | None => Some(0),
             },
             (Role::Cache, _) => up_to(case.own_figure, earned),
             (Role::Relay, Some(file)) => match file.get(&profile.identity) {
@@ -334,6 +337,11 @@ impl Policy {
 }
 
 impl Case<'_> {
+    fn stays(&self) -> bool {
+        let Subject { profile, listed } = self.subject;
+        listed.is_some_and(|entry| continues(&entry.profile, profile))
+    }
+
     fn listed_weight(&self) -> Option<u32> {
         let Subject { profile, listed } = self.subject;
         let same_role = listed.filter(|entry| entry.profile.role == profile.role);

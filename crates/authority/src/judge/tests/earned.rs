@@ -206,3 +206,47 @@ fn capacity_needs_a_test_download_and_is_capped_by_prefix() {
         "{idle} {narrow} {wide}"
     );
 }
+
+/// Founding caches of capacity 1,000, each in a /16 of its own, that have passed a test download.
+fn serving_caches(count: u8) -> Court {
+    let mut court = Court::new(0);
+    for wide in 0..count {
+        court.add(1, wide, 1000, |entry| entry.profile.role = Role::Cache);
+    }
+    court.downloads(&(0..count.into()), true);
+    court.round();
+    court
+}
+
+#[test]
+fn a_cache_that_moves_before_each_test_download_keeps_no_capacity() {
+    let mut court = serving_caches(100);
+    let listed = &court.entries[0];
+    let mut profile = listed.profile.clone();
+    profile.ipv4.as_mut().unwrap().set_port(2);
+    let subjects = [Subject {
+        profile: &profile,
+        listed: Some(listed),
+    }];
+    let opinions = court.judge.opinions(&subjects, Now::default());
+    assert_eq!((listed.weight, opinions[0].weight), (1000, Some(0)));
+}
+
+#[test]
+fn a_crowd_of_caches_that_stop_serving_together_is_not_taken_for_our_own_failure() {
+    let mut court = serving_caches(100);
+    let crowd = court.add(500, 201, 1000, |entry| entry.profile.role = Role::Cache);
+    court.downloads(&crowd, true);
+    assert!(court.round()[crowd.start].weight > Some(0));
+    court.downloads(&crowd, false);
+    assert_eq!(court.round()[crowd.start].weight, Some(0));
+}
+
+#[test]
+fn a_sanction_on_a_key_holds_for_another_key_with_its_id() {
+    let mut court = Court::new(1);
+    let mut twin = court.entries[0].profile.identity;
+    twin.0[31] ^= 1;
+    court.set(|policy| policy.config.bad_exits = vec![Pattern::Key(twin)]);
+    assert_eq!(court.round()[0].on(Flags::BAD_EXIT), Some(true));
+}
