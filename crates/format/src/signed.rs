@@ -9,7 +9,8 @@ use bytes::Bytes;
 
 use crate::{
     Body, Digest, DocumentId, Endorsement, Format, LeanBody, LeanEntry, ParseError, Period,
-    limits::MAX_ANNEX_BYTES, text,
+    limits::{self, MAX_ANNEX_BYTES, PastLimit},
+    text,
 };
 
 /// A document with its annex and a quorum of good signatures.
@@ -63,12 +64,14 @@ impl<D> Deref for Verified<D> {
 pub struct UnverifiedDocument {
     lean: UnverifiedLean,
     body: Arc<Body>,
+    annex_bytes: usize,
 }
 
 impl UnverifiedDocument {
     /// Writes out and hashes an annex and its document.
     pub fn new(body: impl Into<Arc<Body>>, signatures: Vec<Endorsement>) -> Self {
         let body = body.into();
+        let mut annex_bytes = 0;
         let lean = match body.format {
             Format::V1 => {
                 let mut text = text::render_header(&body, None);
@@ -76,11 +79,61 @@ impl UnverifiedDocument {
                 UnverifiedLean::finish(body.lean(), None, text, Arc::default(), signatures)
             }
             Format::V2 => {
-                let annex = Digest::of(&text::annex::render(&body));
-                UnverifiedLean::new(body.lean(), annex, signatures, None)
+                let annex = text::annex::render(&body);
+                annex_bytes = annex.len();
+                let digest = Digest::of(&annex);
+                drop(annex);
+                UnverifiedLean::new(body.lean(), digest, signatures, None)
             }
         };
-        Self { lean, body }
+        Self {
+            lean,
+            body,
+            annex_bytes,
+        }
+    }
+
+    /// Checks it against every limit of its readers, however many signatures it gets. Those on
+    /// deltas and snapshots, in an archive or on a link, are the sum of the two on its texts.
+    pub fn check_limits(&self) -> Result<(), PastLimit> {
+        let Self {
+            lean,
+            body,
+            annex_bytes,
+        } = self;
+        let header = &lean.text[..lean.line_bounds.first().copied().unwrap_or(0)];
+        let header = header.split_inclusive(|byte| *byte == b'\n');
+        let unknown = body.unknown_lines.iter().map(|line| &line.text);
+        let longest = unknown
+            .chain(&body.unknown_annex_lines)
+            .map(String::len)
+            .max();
+        let room = limits::MAX_DOCUMENT_BYTES - limits::MAX_SIGNATURES_BYTES;
+        let counts = [
+            ("bytes before its signatures", lean.body_bytes, room),
+            ("bytes in its annex", *annex_bytes, MAX_ANNEX_BYTES),
+            ("entries", body.entries.len(), limits::MAX_ENTRIES),
+            ("retired keys", body.retired.len(), limits::MAX_RETIRED),
+            (
+                "lines before its entries",
+                header.count(),
+                limits::MAX_OTHER_LINES,
+            ),
+            (
+                "unknown lines in its annex",
+                body.unknown_annex_lines.len(),
+                limits::MAX_OTHER_LINES,
+            ),
+            (
+                "bytes in an unknown line",
+                longest.unwrap_or(0),
+                limits::MAX_LINE_BYTES,
+            ),
+        ];
+        match counts.into_iter().find(|(_, count, limit)| count > limit) {
+            Some((what, count, limit)) => Err(PastLimit { what, count, limit }),
+            None => Ok(()),
+        }
     }
 
     /// Reads a document's text and its annex's. A document of format 1 needs no annex.
@@ -103,8 +156,12 @@ impl UnverifiedDocument {
         {
             return Err(ParseError::OtherAnnex);
         }
-        let body = Arc::new(body);
-        Ok(Self { lean, body })
+        let (body, annex_bytes) = (Arc::new(body), annex.len());
+        Ok(Self {
+            lean,
+            body,
+            annex_bytes,
+        })
     }
 
     /// The same body with other signature lines.
@@ -113,6 +170,7 @@ impl UnverifiedDocument {
         Self {
             lean: self.lean.with_signatures(signatures),
             body: self.body.clone(),
+            annex_bytes: self.annex_bytes,
         }
     }
 

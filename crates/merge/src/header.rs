@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternway_format::{
     Body, Digest, Handover, Network, NextHandover, Period, RequiredVersion, Word,
+    limits::MAX_PARAMS,
 };
 
 use crate::{Ballot, MERGE_VERSION, tally};
@@ -53,7 +54,11 @@ fn params(old: &Body, ballots: &[Ballot<'_>], needed: usize) -> BTreeMap<Word, u
         );
         (value != 0).then(|| (name.clone(), value))
     };
-    names.into_iter().filter_map(tally).collect()
+    // A parameter stays until it is unset, so over time they could outgrow the lines that readers take.
+    let set = names.into_iter().filter_map(tally);
+    let (kept, new): (Vec<_>, Vec<_>) = set.partition(|(name, _)| old.params.contains_key(name));
+    let room = MAX_PARAMS.saturating_sub(kept.len());
+    kept.into_iter().chain(new.into_iter().take(room)).collect()
 }
 
 /// It changes only to a version and a time that `needed` votes name alike.

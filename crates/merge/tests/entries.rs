@@ -5,9 +5,8 @@ mod world;
 use std::net::{Ipv4Addr, SocketAddrV4, SocketAddrV6};
 
 use lanternway_format::{
-    Body, Entry, Fingerprint, Flags, Profile, SignedDescriptor, Standing, UnverifiedDocument,
-    limits::{MAX_DOCUMENT_BYTES, MAX_RETIRED},
-    testing,
+    Body, Entry, Fingerprint, Flags, Profile, Role, SignedDescriptor, Standing, UnverifiedDocument,
+    limits::MAX_RETIRED, testing,
 };
 use lanternway_merge::{Opinion, Vote};
 use world::{UP, World, newcomer};
@@ -226,6 +225,24 @@ fn an_entry_keeps_its_age_and_pays_for_two_new_keys_in_168_documents() {
 }
 
 #[test]
+fn a_new_key_draws_on_the_allowance_whatever_else_changes_with_it() {
+    let spent_after = |edit: fn(&mut Profile)| {
+        let mut world = World::new([testing::entry(0)]);
+        let upload = world.upload(0, |profile| {
+            profile.revision += 1;
+            profile.onion_key.0[0] ^= 1;
+            edit(profile);
+        });
+        world.step(UP, &[&upload]);
+        world.entries()[0].allowance.spent_bytes
+    };
+    assert_eq!(spent_after(|profile| profile.role = Role::Cache), 62);
+    // The version may have been listed when the upload was admitted, and so have cost nothing.
+    let rare_version = |profile: &mut Profile| profile.version = "9".repeat(40).parse().unwrap();
+    assert_eq!(spent_after(rare_version), 36);
+}
+
+#[test]
 fn even_uploads_that_admission_would_refuse_leave_the_list_readable() {
     let ports: Vec<_> = (0..169)
         .map(|port| (10_000 + 2 * port).to_string())
@@ -245,5 +262,19 @@ fn even_uploads_that_admission_would_refuse_leave_the_list_readable() {
     let uploads: Vec<_> = (0..48_000).map(upload).collect();
     world.step(UP, &uploads.iter().collect::<Vec<_>>());
     assert!(world.entries().len() > 30_000);
-    assert!(world.parent.text().len() < MAX_DOCUMENT_BYTES);
+    assert_eq!(world.parent.check_limits(), Ok(()));
+}
+
+#[test]
+fn parameters_that_nobody_unsets_stop_at_512_and_the_set_ones_still_change() {
+    let mut world = World::new([]);
+    let name = |number: usize| format!("p{}", 999 - number).parse().unwrap();
+    for round in 0..9 {
+        let mut vote = world.vote(Vec::new());
+        let names = (round * 63..(round + 1) * 63).chain([0]).map(name);
+        vote.settings.params = names.map(|name| (name, round as u32 + 1)).collect();
+        world.advance(&vec![vote; 6]);
+    }
+    let params = &world.body().params;
+    assert_eq!((params.len(), params[&name(0)]), (512, 9));
 }

@@ -249,7 +249,11 @@ pub(crate) fn merge_votes<'a>(
         .collect();
     let uploads: Vec<_> = honoured.flat_map(|certified| certified.uploads()).collect();
     let body = merges.merge(trust.network(), claim.period, parent, &ballots, &uploads)?;
-    Ok(UnverifiedDocument::new(body, Vec::new()))
+    let document = UnverifiedDocument::new(body, Vec::new());
+    // This release's merge can't fail here, but another version's might. A signed list that nobody
+    // can read is the parent of every later one, whereas without it operators can order a way back.
+    document.check_limits()?;
+    Ok(document)
 }
 
 /// Why votes can't be merged.
@@ -270,6 +274,8 @@ pub enum EvidenceError {
     LapsedOrder(Seat),
     #[error(transparent)]
     MergeVersion(#[from] UnknownVersion),
+    #[error("the votes merge into a document that can't be published: {0}")]
+    Unreadable(#[from] lanternway_format::limits::PastLimit),
     #[error(transparent)]
     Vote(#[from] VoteError),
     #[error(transparent)]

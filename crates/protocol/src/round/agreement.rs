@@ -61,7 +61,13 @@ impl Round {
         if votes.len() < cx.committee.quorum() || !is_time {
             return None;
         }
-        let (body, set) = self.votes.merge(cx, &votes, |_| None)?.ok()?;
+        let merged = self.votes.merge(cx, &votes, |_| None)?;
+        if let Err(error @ crate::EvidenceError::Unreadable(_)) = merged {
+            effects.refuse(None, error);
+            self.request_view(cx, effects, self.progress.view.next());
+            return None;
+        }
+        let (body, set) = merged.ok()?;
         let digest = body.digest();
         self.bodies.insert(digest, (body, Some(set)));
         Some((digest, votes))
