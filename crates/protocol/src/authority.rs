@@ -108,13 +108,13 @@ impl Authority {
             effects.refuse(None, error);
         }
         let round = Round::restore(&cx, &mut effects, &stored)?;
-        let entered = records::read(&stored, ENTERED)?.unwrap_or(Period(0));
-        let mut ledger = Ledger::new(&cx);
+        let entered = records::read(&stored, ENTERED)?;
+        let (is_restart, entered) = (entered.is_some(), entered.unwrap_or(Period(0)));
         let held = Holdings::restore(&cx, &mut effects, &stored)?;
-        ledger.handle_document(&cx, &held);
+        let ledger = Ledger::restore(&cx, &mut effects, &stored, &held)?;
         let mut nonces = Nonces::new(seed);
         Ok(Self {
-            clocks: Clocks::new(now, nonces.next()),
+            clocks: Clocks::new(now, nonces.next(), is_restart),
             seating,
             revocations,
             catch_up: Some(CatchUp::new(nonces.next())),
@@ -404,7 +404,7 @@ impl Authority {
         // The document may have expired certificates or revoked their keys. Our next vote must name
         // none that a peer with this document would refuse.
         self.held.prune(cx, effects);
-        self.ledger.handle_document(cx, &self.held);
+        self.ledger.handle_document(cx, effects, &self.held);
         self.origin.handle_document();
         // The vote, the committee and what is worth fetching may all have changed.
         effects.wake_at_once();

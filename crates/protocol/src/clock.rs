@@ -7,7 +7,8 @@
 //! 2. An authority that has lost its journal sits out every round whose cut is not more than two
 //!    skews after its start. When it voted, an honest clock was within one skew of the cut (rule
 //!    1), and every other was within one skew of that. So it can't have voted in any later round.
-//! 3. A jump of the system clock is believed only when peers whose clocks didn't jump confirm it.
+//! 3. A jump of the system clock is believed only when peers whose clocks didn't jump confirm it,
+//!    or when it is a short step forward just after a restart.
 //!
 //! Clocks are compared as *offsets*: a time of day less our monotonic clock, in milliseconds. An
 //! offset stays the same as time passes, so an old reading is as good as a new one.
@@ -38,6 +39,8 @@ pub(crate) struct Clocks {
     /// The jump that was last reported.
     reported_jump: Option<i128>,
     started: Duration,
+    /// After a restart, the system clock's offset at that moment.
+    restarted_on: Option<i128>,
     pings: VecDeque<(u64, Duration)>,
     last_ping: Option<Duration>,
     peers: BTreeMap<PublicKey, PeerClock>,
@@ -67,11 +70,12 @@ impl Offset {
 }
 
 impl Clocks {
-    pub fn new(now: Now, setting: u64) -> Self {
+    pub fn new(now: Now, setting: u64, is_restart: bool) -> Self {
         Self {
             steady: SteadyClock::new(now, setting),
             reported_jump: None,
             started: now.monotonic,
+            restarted_on: is_restart.then(|| offset(now)),
             pings: VecDeque::new(),
             last_ping: None,
             peers: BTreeMap::new(),
@@ -83,8 +87,8 @@ impl Clocks {
     pub fn read(&mut self, cx: &Context, effects: &mut Effects, machine: Now) -> Now {
         let skew = millis(cx.network().schedule().skew());
         let mut now = self.steady.read(machine);
-        let is_confirmed =
-            self.steady.jump().abs() > skew / LEAST_JUMPS_IN_A_SKEW && self.is_confirmed(cx, now);
+        let is_confirmed = self.steady.jump().abs() > skew / LEAST_JUMPS_IN_A_SKEW
+            && (self.corrects_restart(cx, machine) || self.is_confirmed(cx, now));
         if is_confirmed {
             now = self.steady.confirm(machine.monotonic);
         }
@@ -108,6 +112,19 @@ impl Clocks {
     /// See [`Message::Pong`].
     pub fn setting(&self) -> u64 {
         self.steady.setting()
+    }
+
+    /// Whether the system clock has stepped forward within a period of a restart, by less than a
+    /// period in all. A machine often boots on a slow clock, and if most did, no three peers could
+    /// confirm the correction, and every later list would be late. If the step is wrong, rounds come
+    /// a little early, which breaks no promise.
+    fn corrects_restart(&self, cx: &Context, machine: Now) -> bool {
+        let period = cx.network().schedule().length;
+        self.restarted_on.is_some_and(|first| {
+            machine.monotonic < self.started + period
+                && self.steady.jump() > 0
+                && offset(machine) - first < millis(period)
+        })
     }
 
     /// Whether three peers agree with the system clock's new time. Two may lie, so one is honest.

@@ -23,6 +23,8 @@ pub(crate) const ENTERED: Record = Record::new(Disk, "entered");
 pub(crate) const SIGNED: Record = Record::new(Disk, "signed");
 /// Upload certificates, by their digest.
 pub(crate) const CERTIFICATE: Record = Record::new(Disk, "certificate-");
+/// Accepted uploads that a prefix paid for, by their digest.
+pub(crate) const CHARGE: Record = Record::new(Disk, "charge-");
 /// Proofs of equivocation, by their digest.
 pub(crate) const PROOF: Record = Record::new(Disk, "proof-");
 

@@ -2,7 +2,7 @@
 //!
 //! One bad time server can step six system clocks at once. If they believed it, they would sign a
 //! far-future period, and that document would outrank every later one. So after a jump the
-//! authority goes on by its monotonic clock, until the system clock returns or peers confirm it.
+//! authority goes on by its monotonic clock, until the system clock returns or the jump is confirmed.
 //! Its operator confirms it by a restart.
 
 use std::time::Duration;

@@ -234,6 +234,7 @@ impl Authority {
             return Ok(certified);
         }
         self.held.hold(cx, effects, &certified);
+        self.ledger.handle_certificate(&certified);
         if let Some(catch_up) = &mut self.catch_up {
             catch_up.handle_certificate(&certified.id);
         }

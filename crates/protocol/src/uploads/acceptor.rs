@@ -3,9 +3,11 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use lanternway_format::{BatchHeader, Digest, Period, PublicKey, Seat, SignedDescriptor};
-use lanternway_merge::budget::Part;
 
-use super::{Ledger, Target, ledger::Admitted};
+use super::{
+    Ledger, Target,
+    ledger::{Admitted, Source},
+};
 use crate::{
     Message,
     certified::check_shape,
@@ -34,6 +36,7 @@ pub(crate) struct Acceptor {
 
 struct Open {
     origin: (Seat, PublicKey),
+    source: Source,
     period: Period,
     mask: u64,
     probes: usize,
@@ -85,6 +88,7 @@ impl Acceptor {
         }
         let mut open = Open {
             origin: (origin, from),
+            source: Source::Peer { origin, height },
             period,
             mask: 0,
             probes: 0,
@@ -99,7 +103,7 @@ impl Acceptor {
             for (bit, descriptor) in well_signed(cx, batch) {
                 let probes = self.probes_by_origin.entry(origin).or_default();
                 match (*probes < MAX_PROBES_PER_ORIGIN)
-                    .then(|| ledger.admit(cx, effects, &descriptor, false, Part::Peer))
+                    .then(|| ledger.admit(cx, effects, &descriptor, false, open.source))
                 {
                     Some(Ok(Admitted::Now)) => open.mask |= 1 << bit,
                     Some(Ok(Admitted::AfterProbe(target))) => {
@@ -134,9 +138,7 @@ impl Acceptor {
             open.probes -= 1;
             *self.probes_by_origin.entry(open.origin.0).or_default() -= 1;
             if reachable
-                && ledger
-                    .admit(cx, effects, &descriptor, true, Part::Peer)
-                    .is_ok()
+                && ledger.admit(cx, effects, &descriptor, true, open.source) == Ok(Admitted::Now)
             {
                 open.mask |= 1 << bit;
                 // We sign again without waiting for every probe, so that one dead relay doesn't

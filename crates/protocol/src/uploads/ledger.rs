@@ -6,16 +6,22 @@ use std::{
 };
 
 use lanternway_format::{
-    Digest, Entry, Fingerprint, Flags, Profile, Seat, SignedDescriptor, Standing,
-    admission::{self, AdmissionError, Crowding, Prefix},
+    Digest, Entry, Fingerprint, Flags, Height, MAX_BATCH_LEAD, Profile, Seat, SignedDescriptor,
+    Standing,
+    admission::{self, AdmissionError, Crowding, Prefix, params::UNLIMITED},
 };
 use lanternway_merge::{
-    budget::{Budgets, Change, Charge, OverBudget, Part},
-    continues, is_expired, outlasts_a_certificate,
+    budget::{Budgets, Change, Charge, Limits, OverBudget, Part},
+    continues, outlasts_a_certificate,
 };
 
-use super::{Holdings, Target};
-use crate::{Action, UploadError, context::Context, effects::Effects};
+use super::{
+    Holdings, Target,
+    waiting::{Waiting, WaitingList},
+};
+use crate::{
+    Action, Certified, Stored, UploadError, context::Context, effects::Effects, records::StartError,
+};
 
 /// Revisions of one relay that may wait to be listed.
 const MAX_WAITING_REVISIONS: usize = 16;
@@ -28,12 +34,15 @@ const MAX_UNLISTED_RETIREMENTS: usize = 64;
 const LEAST_QUOTA: usize = 32_768;
 const QUOTA_PER_ENTRY: usize = 2;
 
+/// One origin's uncertified uploads may take this part of a prefix's burst. That is more than an honest
+/// origin has under way, and two liars leave two thirds.
+const UNCERTIFIED_SHARES: u32 = 6;
+
 /// Room in the list is freed only as entries leave, so relays are told to wait this much longer.
 const PERIODS_FOR_ROOM: u32 = 3;
 
 pub(crate) struct Ledger {
-    /// Accepted or certified, and not yet listed, by relay and rank.
-    waiting: BTreeMap<(Fingerprint, u64), Waiting>,
+    waiting: WaitingList,
     unlisted_retirements: usize,
     charged: BTreeMap<Seat, usize>,
     /// Running entries and accepted newcomers.
@@ -44,11 +53,37 @@ pub(crate) struct Ledger {
     probing: BTreeSet<Target>,
 }
 
-struct Waiting {
-    digest: Digest,
-    height: u64,
-    profile: Profile,
-    charge: Charge,
+/// Who asks us to accept a descriptor.
+#[derive(Clone, Copy)]
+pub(crate) enum Source {
+    /// Its relay, so we are the origin.
+    Relay,
+    /// An origin, in a batch of this height.
+    Peer { origin: Seat, height: Height },
+}
+
+impl Source {
+    fn part(self) -> Part {
+        match self {
+            Self::Relay => Part::Origin,
+            Self::Peer { .. } => Part::Peer,
+        }
+    }
+
+    fn origin(self, cx: &Context) -> Option<Seat> {
+        match self {
+            Self::Relay => cx.seat(),
+            Self::Peer { origin, .. } => Some(origin),
+        }
+    }
+
+    /// The height from which the life of its certificate would count.
+    fn height(self, cx: &Context) -> u64 {
+        match self {
+            Self::Relay => cx.height().0,
+            Self::Peer { height, .. } => height.0,
+        }
+    }
 }
 
 /// What becomes of a descriptor that is not refused.
@@ -56,22 +91,29 @@ struct Waiting {
 pub(crate) enum Admitted {
     Now,
     AfterProbe(Target),
-    /// The origin asks again when one of its uploads has been [settled](Ledger::settle).
+    /// The origin has its share of a prefix under way. It asks again once some of that is over.
     AfterNeighbours,
 }
 
 impl Ledger {
-    pub fn new(cx: &Context) -> Self {
-        let budgets = Budgets::new(cx.network());
-        Self {
-            waiting: BTreeMap::new(),
+    pub fn restore(
+        cx: &Context,
+        effects: &mut Effects,
+        stored: &Stored,
+        held: &Holdings,
+    ) -> Result<Self, StartError> {
+        let mut budgets = Budgets::after(cx.network(), cx.newest_body());
+        let mut ledger = Self {
+            waiting: WaitingList::restore(stored, &mut budgets)?,
             unlisted_retirements: 0,
             charged: BTreeMap::new(),
             crowding: Crowding::new(budgets.rules()),
             budgets,
             under_way: BTreeMap::new(),
             probing: BTreeSet::new(),
-        }
+        };
+        ledger.handle_document(cx, effects, held);
+        Ok(ledger)
     }
 
     /// Accepts a descriptor whose signature is good, or says what it needs first. `probed` says
@@ -82,9 +124,9 @@ impl Ledger {
         effects: &mut Effects,
         descriptor: &SignedDescriptor,
         probed: bool,
-        part: Part,
+        source: Source,
     ) -> Result<Admitted, UploadError> {
-        let profile = descriptor.profile();
+        let (profile, part) = (descriptor.profile(), source.part());
         let id = profile.identity.id();
         admission::check(descriptor.descriptor(), cx.network(), cx.now.wall)?;
         if profile.standing == Standing::Retired {
@@ -97,11 +139,9 @@ impl Ledger {
             return Err(UploadError::Rejected);
         }
         let listed = listed(cx, profile);
-        let earlier: Vec<_> = self.waiting_of(id).collect();
-        // A relay that got no answer sends the same bytes again. That must cost it nothing, and
-        // still give it a receipt.
+        let earlier: Vec<_> = self.waiting.of(id).collect();
         if is_repeat(descriptor, listed, &earlier, cx.height().0)? {
-            return Ok(Admitted::Now);
+            return self.repeat(cx, effects, descriptor, source);
         }
         if earlier.len() >= MAX_WAITING_REVISIONS {
             return Err(UploadError::TooOften);
@@ -122,15 +162,101 @@ impl Ledger {
         if !probed && !known().any(|other| continues(other, profile)) {
             return self.probe(effects, profile);
         }
-        if part == Part::Origin && !self.reserve_share(cx, descriptor.digest(), change) {
+        if !self.origin_has_room(cx, change, source)
+            || part == Part::Origin && !self.reserve_share(cx, descriptor.digest(), change)
+        {
             return Ok(Admitted::AfterNeighbours);
         }
         if moves_in {
             self.crowding.count(profile.address());
         }
-        self.budgets.spend(change);
-        self.wait_for(descriptor, cx.height().0, change.charge);
+        self.book(cx, effects, descriptor, change, source);
         Ok(Admitted::Now)
+    }
+
+    /// Accepts a descriptor again. A relay that got no answer sends the same bytes, and that must
+    /// cost it nothing. But a later batch gives a certificate that lives longer, and if that were
+    /// free for ever, a liar could save up many budgets' worth of them.
+    fn repeat(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        descriptor: &SignedDescriptor,
+        source: Source,
+    ) -> Result<Admitted, UploadError> {
+        let profile = descriptor.profile();
+        let is_outlived = |waiting: &&Waiting| waiting.height < source.height(cx);
+        let Some(waiting) = self.waiting.get(profile).filter(is_outlived) else {
+            return Ok(Admitted::Now);
+        };
+        let change = Change {
+            listed: listed(cx, profile),
+            profile,
+            charge: waiting.charge,
+        };
+        if self.limited(change).next().is_none() {
+            let height = source.height(cx);
+            self.waiting.add(Waiting {
+                height,
+                ..waiting.clone()
+            });
+            return Ok(Admitted::Now);
+        }
+        (self.budgets.check(change, source.part()))
+            .map_err(|budget| over_budget(cx, profile.identity.id(), budget))?;
+        if waiting.origin != source.origin(cx) && !self.origin_has_room(cx, change, source) {
+            return Ok(Admitted::AfterNeighbours);
+        }
+        self.book(cx, effects, descriptor, change, source);
+        Ok(Admitted::Now)
+    }
+
+    fn book(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        descriptor: &SignedDescriptor,
+        change: Change<'_>,
+        source: Source,
+    ) {
+        self.budgets.spend(change);
+        let upload = Waiting {
+            charge: change.charge,
+            ..unpaid(descriptor, source.height(cx).max(cx.height().0))
+        };
+        if self.limited(change).next().is_none() {
+            return self.waiting.add(upload);
+        }
+        // It pays for any batch that we would take now, so retries are free for a few documents.
+        let upload = Waiting {
+            height: cx.height().0 + MAX_BATCH_LEAD,
+            origin: source.origin(cx),
+            ..upload
+        };
+        self.waiting.add_paid(effects, &self.budgets, upload);
+    }
+
+    /// The prefixes whose budget a change draws on.
+    fn limited(&self, change: Change<'_>) -> impl Iterator<Item = Prefix> {
+        let is_paid = change.charge.prefix_bytes > 0;
+        (change.prefixes()).filter(move |prefix| is_paid && self.budgets.left(*prefix) != UNLIMITED)
+    }
+
+    /// Whether an origin may have one more uncertified upload. Without a limit, liars could fill
+    /// three authorities' budgets with different ones, and no other from that prefix would find a quorum.
+    fn origin_has_room(&self, cx: &Context, change: Change<'_>, source: Source) -> bool {
+        self.limited(change).all(|prefix| {
+            let taken = (source.origin(cx))
+                .map_or(0, |origin| self.waiting.uncertified_bytes(origin, prefix));
+            let burst = self.budgets.rules().get(Limits::of(prefix).burst);
+            taken == 0 || taken + change.charge.prefix_bytes <= burst / UNCERTIFIED_SHARES
+        })
+    }
+
+    pub fn handle_certificate(&mut self, certified: &Certified) {
+        for descriptor in &certified.descriptors {
+            (self.waiting).handle_certified(descriptor.digest(), descriptor.profile());
+        }
     }
 
     /// A retirement needs no probe, budget or new revision, and no reject list stops it: the
@@ -150,31 +276,14 @@ impl Ledger {
             }
             self.unlisted_retirements += 1;
         }
-        self.wait_for(descriptor, cx.height().0, Charge::default());
+        self.waiting.add(unpaid(descriptor, cx.height().0));
         Ok(Admitted::Now)
     }
 
     fn is_retired(&self, cx: &Context, id: Fingerprint) -> bool {
         let is_remembered = |body: &lanternway_format::Body| body.retired.contains_key(&id);
         cx.newest_body().is_some_and(is_remembered)
-            || (self.waiting_of(id)).any(|each| each.profile.standing == Standing::Retired)
-    }
-
-    fn waiting_of(&self, id: Fingerprint) -> impl Iterator<Item = &Waiting> {
-        let all = self.waiting.range((id, 0)..=(id, u64::MAX));
-        all.map(|(_, each)| each)
-    }
-
-    fn wait_for(&mut self, descriptor: &SignedDescriptor, height: u64, charge: Charge) {
-        let profile = descriptor.profile();
-        let waiting = || Waiting {
-            digest: descriptor.digest(),
-            height,
-            profile: profile.clone(),
-            charge,
-        };
-        let entry = self.waiting.entry((profile.identity.id(), profile.rank()));
-        entry.or_insert_with(waiting);
+            || (self.waiting.of(id)).any(|each| each.profile.standing == Standing::Retired)
     }
 
     /// Counts a change as under way, unless that would pass this origin's share of what its
@@ -188,10 +297,8 @@ impl Ledger {
             let ahead: u32 = its.map(|(_, bytes)| bytes).sum();
             ahead == 0 || ahead + bytes <= (self.budgets.left(prefix) + ahead) / origins
         };
-        let is_limited =
-            |prefix: &Prefix| self.budgets.left(*prefix) != admission::params::UNLIMITED;
-        let prefixes: Vec<_> = change.prefixes().filter(is_limited).collect();
-        if bytes == 0 || prefixes.is_empty() {
+        let prefixes: Vec<_> = self.limited(change).collect();
+        if prefixes.is_empty() {
             return true;
         }
         let may = prefixes.iter().copied().all(has_share);
@@ -237,17 +344,19 @@ impl Ledger {
     }
 
     /// Counts everything anew, from the newest document and what still waits to be listed.
-    pub fn handle_document(&mut self, cx: &Context, held: &Holdings) {
+    pub fn handle_document(&mut self, cx: &Context, effects: &mut Effects, held: &Holdings) {
         let Some(body) = cx.newest_body() else { return };
         self.charged.clear();
-        self.waiting.retain(|_, waiting| {
-            !is_expired(waiting.height, body.height) && !body.supersedes(&waiting.profile)
-        });
-        // These take room too: what others certified, and what we accepted before a restart.
+        self.waiting.handle_document(effects, body);
+        // What others certified takes room too.
         for (certified, descriptor) in held.unlisted(Some(body)) {
-            self.wait_for(descriptor, certified.height.0, Charge::default());
+            let profile = descriptor.profile();
+            match self.waiting.get(profile) {
+                Some(_) => self.waiting.handle_certified(descriptor.digest(), profile),
+                None => self.waiting.add(unpaid(descriptor, certified.height.0)),
+            }
         }
-        let changes = self.waiting.values().map(|waiting| Change {
+        let changes = self.waiting.all().map(|waiting| Change {
             listed: body.entry(&waiting.profile.identity),
             profile: &waiting.profile,
             charge: waiting.charge,
@@ -270,6 +379,16 @@ impl Ledger {
             .map(|change| (change.profile.identity.id(), change.profile.address()))
             .collect();
         (newcomers.into_values()).for_each(|address| self.crowding.count(address));
+    }
+}
+
+fn unpaid(descriptor: &SignedDescriptor, height: u64) -> Waiting {
+    Waiting {
+        digest: descriptor.digest(),
+        height,
+        profile: descriptor.profile().clone(),
+        charge: Charge::default(),
+        origin: None,
     }
 }
 

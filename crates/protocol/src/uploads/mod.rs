@@ -11,6 +11,7 @@ mod ledger;
 mod origin;
 mod receipts;
 mod tickets;
+mod waiting;
 
 use std::net::SocketAddr;
 

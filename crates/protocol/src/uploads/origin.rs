@@ -8,11 +8,10 @@ use std::{
 
 use bytes::Bytes;
 use lanternway_format::{BatchHeader, MAX_BATCH_DESCRIPTORS, Period, Seat, SignedDescriptor};
-use lanternway_merge::budget::Part;
 
 use super::{
     Ledger, Target,
-    ledger::Admitted,
+    ledger::{Admitted, Source},
     receipts::Receipts,
     tickets::{Tickets, refuse},
 };
@@ -204,7 +203,7 @@ impl Origin {
         {
             Err(UploadError::Full)
         } else {
-            ledger.admit(cx, effects, &upload.descriptor, probed, Part::Origin)
+            ledger.admit(cx, effects, &upload.descriptor, probed, Source::Relay)
         };
         match verdict {
             Ok(Admitted::Now) => {

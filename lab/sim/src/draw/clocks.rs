@@ -171,41 +171,25 @@ impl Draw {
     /// No clock can be believed, so only the disk knows of the round.
     pub(super) fn reboot_when_all_clocks_go_back(&mut self, period: Period) {
         let start = cut(period) + self.up_to(1000);
-        let end = start + schedule().length / 2;
         for host in 0..SEATS {
             self.plan.faults.push((
-                start..end,
+                start..start + schedule().length / 2,
                 Fault::ClockStep {
                     host,
                     error_ms: -10_000,
                 },
             ));
             if self.rng.random() {
-                let restart = Restart {
-                    reboots: true,
-                    disk: Disk::Kept,
-                };
-                self.restart(host, start..start, Trigger::AtOnce, restart);
+                self.restart(
+                    host,
+                    start..start,
+                    Trigger::AtOnce,
+                    Restart {
+                        reboots: true,
+                        disk: Disk::Kept,
+                    },
+                );
             }
-        }
-        let mut rebooted = Hosts::default();
-        for (span, fault) in &self.plan.faults {
-            if let Fault::Crash { host, downtime, .. } = fault
-                && span.start + *downtime >= cut(period)
-                && span.start < end
-            {
-                rebooted.set(*host, true);
-            }
-        }
-        // To those that started on the wrong time, its correction is a jump. If too few are left
-        // to confirm that, their operators do, by a restart.
-        let witnesses =
-            (0..SEATS).filter(|host| !rebooted.contains(*host) && !self.plan.liars.contains(*host));
-        if witnesses.count() < 3 {
-            let end = cut(period) + Duration::from_millis(1001) + schedule().length / 2;
-            rebooted
-                .iter()
-                .for_each(|host| self.confirm_clock(host, end));
         }
     }
 

@@ -1,0 +1,149 @@
+//! The uploads that an authority has accepted or seen certified, and that no document lists yet.
+//!
+//! An acceptance can't be taken back, and a liar may complete its certificate at any time while it
+//! lives. So each counts against its budget for that long, also after a restart.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use lanternway_format::{Body, Digest, Fingerprint, Profile, Seat, admission::Prefix};
+use lanternway_merge::{
+    budget::{Budgets, Charge},
+    is_expired,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Stored,
+    effects::Effects,
+    records::{self, CHARGE, StartError},
+};
+
+#[derive(Default)]
+pub(super) struct WaitingList {
+    /// By relay and rank.
+    uploads: BTreeMap<(Fingerprint, u64), Waiting>,
+    /// The bytes of each prefix's budget that each origin's uncertified uploads take.
+    uncertified: HashMap<(Seat, Prefix), u32>,
+    /// Certified since the newest document. Our own probe of one may end after that.
+    certified: BTreeSet<Digest>,
+    /// The charges on disk, each with its upload's `height`.
+    stored: BTreeMap<Digest, u64>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Waiting {
+    pub digest: Digest,
+    /// No batch in which we accepted it has a greater height.
+    pub height: u64,
+    pub profile: Profile,
+    pub charge: Charge,
+    /// The origin that had its prefixes charged, until we see a certificate.
+    pub origin: Option<Seat>,
+}
+
+/// An upload, and what its prefixes had spent once they paid for it.
+#[derive(Serialize, Deserialize)]
+struct StoredCharge {
+    upload: Waiting,
+    /// [`Rules::height`](lanternway_format::admission::params::Rules::height) at that time.
+    paid_at: u64,
+    spent_bytes: Vec<u32>,
+}
+
+impl Waiting {
+    fn key(&self) -> (Fingerprint, u64) {
+        (self.profile.identity.id(), self.profile.rank())
+    }
+
+    fn prefixes(&self) -> impl Iterator<Item = Prefix> + use<> {
+        let address = self.profile.address().into_iter();
+        address.flat_map(|address| Prefix::budgeted(address.ip()))
+    }
+}
+
+impl WaitingList {
+    /// Reads the stored charges back, and takes them out of `budgets`, which must be current.
+    pub fn restore(stored: &Stored, budgets: &mut Budgets) -> Result<Self, StartError> {
+        let mut list = Self::default();
+        for (_, charge) in records::read_all::<StoredCharge>(stored, CHARGE)? {
+            let documents = budgets.rules().height().saturating_sub(charge.paid_at);
+            for (prefix, spent) in charge.upload.prefixes().zip(charge.spent_bytes) {
+                budgets.recall(prefix, spent, documents);
+            }
+            (list.stored).insert(charge.upload.digest, charge.upload.height);
+            list.add(charge.upload);
+        }
+        Ok(list)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Waiting> {
+        self.uploads.values()
+    }
+
+    pub fn of(&self, id: Fingerprint) -> impl Iterator<Item = &Waiting> {
+        let all = self.uploads.range((id, 0)..=(id, u64::MAX));
+        all.map(|(_, each)| each)
+    }
+
+    pub fn get(&self, profile: &Profile) -> Option<&Waiting> {
+        self.uploads.get(&(profile.identity.id(), profile.rank()))
+    }
+
+    pub fn uncertified_bytes(&self, origin: Seat, prefix: Prefix) -> u32 {
+        *self.uncertified.get(&(origin, prefix)).unwrap_or(&0)
+    }
+
+    /// Adds an upload, in place of any of its relay and rank.
+    pub fn add(&mut self, mut upload: Waiting) {
+        (upload.origin).take_if(|_| self.certified.contains(&upload.digest));
+        self.count(&upload, u32::saturating_add);
+        if let Some(replaced) = self.uploads.insert(upload.key(), upload) {
+            self.count(&replaced, u32::saturating_sub);
+        }
+    }
+
+    /// Adds an upload for which `budgets` has just paid. It is on disk before our acceptance leaves.
+    pub fn add_paid(&mut self, effects: &mut Effects, budgets: &Budgets, upload: Waiting) {
+        let charge = StoredCharge {
+            paid_at: budgets.rules().height(),
+            spent_bytes: upload.prefixes().map(|each| budgets.spent(each)).collect(),
+            upload,
+        };
+        let upload = &charge.upload;
+        effects.store(CHARGE.of(upload.digest), &charge);
+        self.stored.insert(upload.digest, upload.height);
+        self.add(charge.upload);
+    }
+
+    pub fn handle_certified(&mut self, digest: Digest, profile: &Profile) {
+        self.certified.insert(digest);
+        let is_news = |upload: &&Waiting| upload.digest == digest && upload.origin.is_some();
+        if let Some(upload) = self.get(profile).filter(is_news) {
+            self.add(upload.clone());
+        }
+    }
+
+    /// Drops what this document lists, and what can no longer be listed.
+    pub fn handle_document(&mut self, effects: &mut Effects, body: &Body) {
+        self.certified.clear();
+        self.uncertified.clear();
+        for upload in std::mem::take(&mut self.uploads).into_values() {
+            if !is_expired(upload.height, body.height) && !body.supersedes(&upload.profile) {
+                self.add(upload);
+            }
+        }
+        // A charge stays after its upload is listed, since it also says what its prefixes owe.
+        let is_old = |_: &Digest, height: &mut u64| is_expired(*height, body.height);
+        for (digest, _) in self.stored.extract_if(.., is_old) {
+            effects.forget(CHARGE.of(digest));
+        }
+    }
+
+    fn count(&mut self, upload: &Waiting, change: fn(u32, u32) -> u32) {
+        let Some(origin) = upload.origin else { return };
+        for prefix in upload.prefixes() {
+            let bytes = self.uncertified.entry((origin, prefix)).or_default();
+            *bytes = change(*bytes, upload.charge.prefix_bytes);
+        }
+    }
+}
