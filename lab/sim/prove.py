@@ -11,13 +11,13 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
-from scratch import ROOT, Scratch, read_patches
+from scratch import ROOT, MisfitError, Scratch, read_patches
 
 STEPS = ("edits", "model", "placements", "soak", "mutants")
 
 # A family, and the seeds that cover each of its placements or lies once.
 PLACEMENTS = {
-    "one-lie": 62,
+    "one-lie": 64,
     "three-down": 84,
     "two-liars-one-down": 252,
     "two-liars-three-down": 1260,
@@ -44,10 +44,15 @@ def cargo_run(package: str, *arguments: str) -> bool:
 
 def edits() -> bool:
     """Whether every edit still fits the sources. It builds nothing."""
+    all_fit = True
     for patch in read_patches("mutants.toml") + read_patches("fast-signatures.toml"):
         for edit in patch.edits:
-            edit.apply((ROOT / edit.file).read_text())
-    return True
+            try:
+                edit.apply((ROOT / edit.file).read_text())
+            except MisfitError as error:
+                print(f"{patch.name}: {error}")
+                all_fit = False
+    return all_fit
 
 
 def model() -> bool:
@@ -60,9 +65,9 @@ def placements() -> bool:
     return all(runs)
 
 
-def soak(folder: Path, seeds: int) -> bool:
+def soak(folder: Path, first: int, seeds: int) -> bool:
     simulator = Scratch(folder).build(read_patches("fast-signatures.toml"))
-    return subprocess.run([simulator, f"--seeds={seeds}"], check=False).returncode == 0
+    return subprocess.run([simulator, f"--first={first}", f"--seeds={seeds}"], check=False).returncode == 0
 
 
 def mutants(folder: Path, only: list[str]) -> bool:
@@ -99,6 +104,7 @@ def main() -> int:
     parser.add_argument("steps", nargs="*", metavar="STEP", help=f"any of: {', '.join(STEPS)}")
     parser.add_argument("--only", nargs="+", default=[], metavar="MUTANT", help="mutants to try")
     parser.add_argument("--seeds", type=int, default=SOAK_SEEDS, help="seeds for the soak")
+    parser.add_argument("--first", type=int, default=0, help="the soak's first seed")
     parser.add_argument(
         "--scratch",
         type=Path,
@@ -113,7 +119,7 @@ def main() -> int:
         "edits": edits,
         "model": model,
         "placements": placements,
-        "soak": lambda: soak(folder, arguments.seeds),
+        "soak": lambda: soak(folder, arguments.first, arguments.seeds),
         "mutants": lambda: mutants(folder, arguments.only),
     }
     failed = []

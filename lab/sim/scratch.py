@@ -12,6 +12,10 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 
 
+class MisfitError(SystemExit):
+    """The code that an edit is for has changed."""
+
+
 @dataclass(frozen=True)
 class Edit:
     """Replaces the one place in a file that reads `old`, however it is spaced."""
@@ -24,7 +28,7 @@ class Edit:
         pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", self.old)))
         edited, places = re.subn(pattern, lambda _: self.new, text)
         if places != 1:
-            raise SystemExit(f"{self.file} has {places} places that read: {self.old}")
+            raise MisfitError(f"{self.file} has {places} places that read: {self.old}")
         return edited
 
 

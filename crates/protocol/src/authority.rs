@@ -401,6 +401,7 @@ impl Authority {
         }
         self.seating.learn(effects, &document);
         cx.trust = self.seating.trust();
+        self.round.forget_revoked(cx);
         // The document may have expired certificates or revoked their keys. Our next vote must name
         // none that a peer with this document would refuse.
         self.held.prune(cx, effects);

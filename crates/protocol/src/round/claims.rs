@@ -3,8 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use lanternway_format::{PublicKey, Revoked, Seat};
+use lanternway_format::{PublicKey, Revoked, Seat, Trust};
 
+use super::Round;
 use crate::{
     Checked, Claim, Equivocation, Event, Message, Quorum, Signed, Step, Topic,
     context::Context,
@@ -14,6 +15,36 @@ use crate::{
 
 #[derive(Default)]
 pub(super) struct Claims(BTreeMap<(Step, Seat), Checked<Signed>>);
+
+impl Round {
+    /// Forgets what was signed with a key that the newest document revokes.
+    ///
+    /// We may have taken it while we were a document behind, and peers that had that document refused
+    /// it. If it went into our proposal, or a quorum that we gather, they would refuse that too. A liar
+    /// could then spoil the view of every honest leader.
+    pub fn forget_revoked(&mut self, cx: &Context) {
+        self.claims
+            .0
+            .retain(|_, signed| !signed.is_revoked(&cx.trust));
+        self.requests
+            .retain(|_, change| !change.request.signed.is_revoked(&cx.trust));
+    }
+}
+
+impl Signed {
+    fn is_revoked(&self, trust: &Trust) -> bool {
+        let member = trust
+            .committee_at(self.claim.epoch)
+            .and_then(|committee| committee.member(self.seat()));
+        member.is_some_and(|member| {
+            trust.is_revoked(
+                &member.identity,
+                &self.endorsement.certificate,
+                Revoked::ByNow,
+            )
+        })
+    }
+}
 
 impl Claims {
     /// Checks a claim's signature and keeps it if it is the latest. Returns whether it was.

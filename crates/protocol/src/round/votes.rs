@@ -276,6 +276,12 @@ impl Votes {
             };
             if let State::Sealed = held.state {
                 let opened = match find_parent(cx, held.signed.parent, &body) {
+                    // Auditors would refuse this copy. A liar may have signed the same vote with a good key
+                    // for the leader, so we drop the copy and don't condemn the vote.
+                    Ok(Some(parent)) if revokes_key_of(cx, &parent, &held.signed.signed) => {
+                        self.held.remove(&signed.claim.subject);
+                        continue;
+                    }
                     Ok(parent) => evidence::open(&held.signed, &cx.trust, parent.as_ref()),
                     Err(digest) => {
                         fetcher.want(cx, effects, Item::Body(digest), source);
@@ -400,6 +406,16 @@ impl Votes {
 
 fn is_on_older_parent(cx: &Context, vote: &Signed) -> bool {
     matches!(vote.claim.topic, Topic::Vote { parent } if parent < cx.newest_period())
+}
+
+/// Whether a vote's parent revokes the key that signed it.
+fn revokes_key_of(cx: &Context, parent: &UnverifiedDocument, vote: &Signed) -> bool {
+    let (parent, seat) = (parent.unverified_body(), vote.seat());
+    // The parent's record of a seat says nothing of a newcomer that has taken it since.
+    let holder = |epoch| Some(cx.trust.committee_at(epoch)?.member(seat)?.identity);
+    holder(parent.epoch()) == holder(vote.claim.epoch)
+        && (parent.keys.iter())
+            .any(|key| key.seat == seat && vote.endorsement.certificate.serial < key.revoked_below)
 }
 
 /// A vote's parent, or the digest to fetch. It needs no signatures: a quorum of votes name it, and

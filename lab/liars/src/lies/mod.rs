@@ -7,6 +7,7 @@ mod false_opinions;
 mod false_stamps;
 mod false_support;
 mod flood;
+mod forged_orders;
 mod forged_proposal;
 mod forged_receipts;
 mod framing;
@@ -90,6 +91,9 @@ pub enum Lie {
     StraddledHandover,
     /// Presses for hand-overs that the operators replaced, or that only liars approved.
     RivalHandover,
+    /// Revokes honest authorities' keys and orders merge versions with the liars' identity keys alone,
+    /// and lists keys of its own at the edge of every limit.
+    ForgedOrders,
     /// Gives four authorities a certificate dated ahead, and revokes the key with which it accepted.
     RevokedAcceptance,
     /// Dates batches, and hands out their certificates, on both sides of every limit.
@@ -112,7 +116,7 @@ pub enum Lie {
 
 impl Lie {
     /// Every lie.
-    pub const ALL: [Self; 31] = [
+    pub const ALL: [Self; 32] = [
         Self::FalseOpinions,
         Self::InventedRelays,
         Self::FalseSupport,
@@ -135,6 +139,7 @@ impl Lie {
         Self::FalseClock,
         Self::StraddledHandover,
         Self::RivalHandover,
+        Self::ForgedOrders,
         Self::RevokedAcceptance,
         Self::EdgeBatches,
         Self::StolenKey,
@@ -174,6 +179,7 @@ impl Lie {
             Self::StolenKey => Box::new(stolen_key::StolenKey::default()),
             Self::ShiftingKeys => Box::new(shifting_keys::ShiftingKeys),
             Self::RivalHandover => Box::new(rival_handover::RivalHandover),
+            Self::ForgedOrders => Box::new(forged_orders::ForgedOrders),
             Self::Flood => Box::new(flood::Flood),
             Self::HiddenDocument => Box::new(hidden_document::HiddenDocument),
             Self::Selective => Box::new(selective::Selective),

@@ -38,11 +38,12 @@ pub enum Check {
     VotesInTime,
     /// An honest authority doesn't begin a new history while a cache has the old one.
     CatchesUp,
-    /// Whatever an honest vote names, every honest authority on that parent accepts.
+    /// Whatever an honest vote or proposal names, every honest authority on that parent accepts.
     VotesAreAccepted,
     /// Honest authorities confirm and release one hand-over an epoch, and none that was replaced in time.
     OneHandover,
-    /// An honest authority's revocation is in the next document that is owed.
+    /// An honest authority's revocation is in the next document that is owed, and nobody else
+    /// revokes its keys.
     Revokes,
     /// Every proof of equivocation verifies, and accuses a liar.
     NoFalseAccusation,
@@ -201,6 +202,9 @@ impl Checks {
         {
             self.operators.voted(facts, &self.documents, host, vote)?;
         }
+        if let Message::Propose(proposal) = message {
+            operators::proposed(facts, &self.documents, host, proposal)?;
+        }
         if let Message::Stamp { selection, stamp } = message {
             ensure!(
                 stamp.from > voted,
@@ -252,6 +256,7 @@ impl Checks {
 
     pub fn published(&mut self, facts: &Facts, host: usize, document: &Document) -> Verdict {
         self.signatures.published(facts, document)?;
+        operators::published(facts, document)?;
         self.deadline.published(facts, host, document.period());
         if self
             .documents
@@ -268,6 +273,10 @@ impl Checks {
             Event::CaughtUp => self.receipts.caught_up(facts, host),
             Event::Handover { handover, from } => {
                 self.deadline.pledged(facts, host, handover.epoch, *from)
+            }
+            Event::Evidence(evidence) => {
+                self.operators
+                    .showed(facts, &self.documents, host, evidence)?
             }
             Event::Decided { view, .. } => self.counts.raise(Counter::HighestView, (*view).into()),
             Event::Equivocation(proof) => {

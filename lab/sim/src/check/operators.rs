@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternway_format::{Digest, Epoch, Period, binary};
+use lanternway_format::{Digest, Document, Epoch, Period, Revoked, Trust, binary};
 use lanternway_merge::Vote;
 use lanternway_protocol::{
-    Certified, StoragePlace,
-    message::{Certificate, SignedVote},
+    Certified, Evidence, StoragePlace, Topic,
+    message::{Certificate, Proposal, SignedVote},
 };
 
 use super::{Facts, Verdict, documents::Documents, ensure};
@@ -15,6 +15,8 @@ use super::{Facts, Verdict, documents::Documents, ensure};
 pub(crate) struct Operators {
     /// The parents and stored certificates that have been checked together.
     accepted: BTreeSet<(Period, Digest)>,
+    /// The evidence that has been checked.
+    shown: BTreeSet<Digest>,
     /// By the epoch that it starts, the hand-over that honest authorities confirm.
     pub confirmed: BTreeMap<Epoch, Digest>,
     /// Those that were replaced well before a document could name them.
@@ -36,8 +38,7 @@ impl Operators {
         else {
             return Ok(());
         };
-        let mut stranger = facts.trust.clone();
-        stranger.learn(parent);
+        let stranger = stranger(facts, parent);
         let vote = signed.open(&stranger, Some(parent));
         ensure!(
             vote.is_ok(),
@@ -66,6 +67,31 @@ impl Operators {
         Ok(())
     }
 
+    /// Judges the votes that an honest authority shows for a document, as an auditor would.
+    pub fn showed(
+        &mut self,
+        facts: &Facts,
+        documents: &Documents,
+        host: usize,
+        evidence: &Evidence,
+    ) -> Verdict {
+        let parent = evidence.votes.first().and_then(|vote| vote.parent);
+        if let Some(parent) = documents.all().find(|each| Some(each.id()) == parent)
+            && self.shown.insert(Digest::of_value(evidence))
+        {
+            let refusal = evidence
+                .check_signatures(&stranger(facts, parent), Some(parent))
+                .err();
+            ensure!(
+                refusal.is_none(),
+                VotesAreAccepted,
+                "host {host} shows evidence for period {} that an auditor refuses: {refusal:?}",
+                evidence.period
+            );
+        }
+        Ok(())
+    }
+
     /// Takes an honest authority's confirmation or release.
     pub fn committed_to(&mut self, host: usize, epoch: Epoch, handover: Digest) -> Verdict {
         let first = *self.confirmed.entry(epoch).or_insert(handover);
@@ -81,4 +107,55 @@ impl Operators {
         );
         Ok(())
     }
+}
+
+/// Judges the votes in an honest proposal as an authority would that has only their parent.
+pub fn proposed(facts: &Facts, documents: &Documents, host: usize, proposal: &Proposal) -> Verdict {
+    let topic = proposal.votes.first().map(|vote| vote.claim.topic);
+    let is_parent = |each: &&Document| {
+        topic
+            == Some(Topic::Vote {
+                parent: each.period(),
+            })
+    };
+    let Some(parent) = documents.all().find(is_parent) else {
+        return Ok(());
+    };
+    let stranger = stranger(facts, parent);
+    for vote in &proposal.votes {
+        let identity = facts.hosts[facts.committees[vote.claim.epoch.index()][vote.seat().index()]]
+            .signer
+            .identity;
+        ensure!(
+            !stranger.is_revoked(&identity, &vote.endorsement.certificate, Revoked::ByNow),
+            VotesAreAccepted,
+            "host {host} proposes a vote of seat {} by a key that its parent revokes",
+            vote.seat()
+        );
+    }
+    Ok(())
+}
+
+/// A document revokes no key of an honest authority that its operator didn't.
+pub fn published(facts: &Facts, document: &Document) -> Verdict {
+    let body = document.body();
+    for record in &body.keys {
+        let host = facts.committees[body.epoch().index()][record.seat.index()];
+        let asked = facts.hosts[host].signer.certificate.revokes();
+        ensure!(
+            !facts.is_honest(host) || record.revoked_below <= asked,
+            Revokes,
+            "period {} revokes the keys of host {host} below {}",
+            body.period,
+            record.revoked_below
+        );
+    }
+    Ok(())
+}
+
+/// The trust of an authority that has seen this document and no other.
+fn stranger(facts: &Facts, document: &Document) -> Trust {
+    let mut trust = facts.trust.clone();
+    trust.learn(document);
+    trust
 }

@@ -40,7 +40,7 @@ const WIPE: Restart = Restart {
 pub enum Family {
     /// No faults.
     Calm,
-    /// Two liars tell one lie throughout, with one authority down on odd passes. 62 seeds cover all.
+    /// Two liars tell one lie throughout, with one authority down on odd passes. 64 seeds cover all.
     OneLie,
     /// Two liars and one down. 252 seeds cover every placement.
     TwoLiarsOneDown,
@@ -268,6 +268,8 @@ impl Draw {
                     FalseStamps,
                     FalseClock,
                     RivalHandover,
+                    ForgedOrders,
+                    TwoFacedVote,
                 ],
             ),
             Family::Forks => (
