@@ -63,7 +63,12 @@ impl KeyCertificate {
     /// Whether the key may sign for this period.
     pub fn covers(&self, schedule: &Schedule, period: Period) -> bool {
         Timestamp::from_secs(self.from) < schedule.valid_until(period)
-            && schedule.valid_after(period) < Timestamp::from_secs(self.until)
+            && !self.has_expired_by(schedule, period)
+    }
+
+    /// Whether the key signs neither for this period nor for any later one.
+    pub fn has_expired_by(&self, schedule: &Schedule, period: Period) -> bool {
+        Timestamp::from_secs(self.until) <= schedule.valid_after(period)
     }
 
     /// Keys with a lower serial than this are revoked by it. A key never revokes itself.

@@ -3,13 +3,19 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Endorsement, EndorsementError, Epoch, Height, Network, Period, Purpose, Revoked, Seat,
-    Statement, Trust,
+    Digest, Endorsement, EndorsementError, Epoch, Height, MAX_BATCH_LEAD, Network, Period, Purpose,
+    Revoked, Seat, Statement, Trust,
     binary::{self, BinaryError},
 };
 
 /// The most descriptors in a batch, so that a `u64` can select among them.
 pub const MAX_BATCH_DESCRIPTORS: usize = 64;
+
+/// How many periods early an acceptance or a stamp may be dated. A signing key is judged by the
+/// period that it signs for, so without a limit a key that expired years ago would still count.
+/// An honest authority takes a batch whose height and period are each within [`MAX_BATCH_LEAD`] of
+/// its own, and so stays inside this.
+const MAX_BACKDATING: u64 = 2 * MAX_BATCH_LEAD;
 
 /// Names the uploads that one authority passes to the others together.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +38,12 @@ impl BatchHeader {
         Digest::of_value(self)
     }
 
+    /// Whether its period is too early for its height. There is at most one document a period, so
+    /// a true period is never below the height.
+    pub fn is_backdated(&self) -> bool {
+        self.period.0.saturating_add(MAX_BACKDATING) < self.height.0
+    }
+
     /// Identifies the descriptors of a batch that `mask` selects, bit 0 being the first.
     pub fn selection(batch: Digest, mask: u64) -> Digest {
         Digest::of_value(&(batch, mask))
@@ -49,6 +61,11 @@ pub struct Stamp {
 }
 
 impl Stamp {
+    /// Whether it is for a period long before its batch.
+    pub fn is_backdated(&self, batch: &BatchHeader) -> bool {
+        self.from.0.saturating_add(MAX_BACKDATING) < batch.period.0
+    }
+
     /// What a stamp for this [`BatchHeader::selection`] signs.
     pub fn statement(network: &Network, selection: Digest, from: Period) -> Statement {
         network.statement(Purpose::Stamp, from, selection)
@@ -87,6 +104,13 @@ impl Receipt {
     pub fn verify(&self, trust: &Trust, descriptor: Digest) -> Result<Period, ReceiptError> {
         if !self.covers(descriptor) {
             return Err(ReceiptError::OtherDescriptor);
+        }
+        if let Some(early) = self
+            .stamps
+            .iter()
+            .find(|stamp| stamp.is_backdated(&self.batch))
+        {
+            return Err(ReceiptError::EarlyStamp(early.from));
         }
         let selection = BatchHeader::selection(self.batch.digest(), self.mask);
         let signed = self.stamps.iter().map(|stamp| {
@@ -129,6 +153,8 @@ pub enum ReceiptError {
     Malformed(#[from] BinaryError),
     #[error("the receipt is not for this descriptor")]
     OtherDescriptor,
+    #[error("it has a stamp for period {0}, which is long before its batch")]
+    EarlyStamp(Period),
     #[error("the receipt's stamps are not good: {0}")]
     Stamps(#[from] EndorsementError),
 }

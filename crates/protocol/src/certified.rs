@@ -50,6 +50,11 @@ impl Certified {
         certificate: &Certificate,
         trust: &Trust,
     ) -> Result<Self, CertificateError> {
+        // Its life goes by its height and its keys by its period. If the two could be far apart,
+        // keys that expired long ago could certify an upload today.
+        if certificate.batch.header.is_backdated() {
+            return Err(CertificateError::Backdated);
+        }
         let period = certificate.batch.header.period;
         let signed = certificate.acceptances.iter().map(|acceptance| {
             (
@@ -189,6 +194,8 @@ pub(crate) fn bits(mask: u64) -> impl Iterator<Item = usize> {
 pub enum CertificateError {
     #[error("the batch is too large, or its descriptors are not those that its header names")]
     Shape,
+    #[error("the batch's period is too early for its height")]
+    Backdated,
     #[error("no descriptor of the batch has a quorum of acceptances")]
     Empty,
     #[error(transparent)]

@@ -22,7 +22,8 @@
 use std::{collections::BTreeMap, slice, sync::Arc};
 
 use lanternway_format::{
-    Committee, Document, Epoch, Handover, Period, PublicKey, RankedHandover, Revoked, Seat, Trust,
+    Committee, Document, EndorsementError, Epoch, Handover, Period, PublicKey, RankedHandover,
+    Revoked, Seat, Trust,
 };
 use serde::{Deserialize, Serialize};
 
@@ -124,10 +125,10 @@ impl Seating {
             self.confirm(effects, &next.handover);
         }
         self.announce_peers(effects);
-        // Peers refuse a signature whose key is now revoked. If it is ours, `tick` makes another.
+        // Peers refuse a signature whose key is revoked or has expired. If it is ours, `tick` makes another.
         let trust = self.trust();
         for claims in [&mut self.confirmations, &mut self.releases] {
-            claims.retain(|_, signed| signed.check(&trust, Revoked::ByNow).is_ok());
+            claims.retain(|_, signed| check_current(signed, &trust, body.period).is_ok());
         }
     }
 
@@ -216,7 +217,7 @@ impl Seating {
         // The peer may not know of a revocation yet, so one bad signature doesn't spoil the rest.
         let mut outcome = Ok(());
         let mut check = |cx: &Context, signed: &Signed| {
-            let checked = signed.check(&cx.trust, Revoked::ByNow);
+            let checked = check_current(signed, &cx.trust, cx.newest_period());
             checked.map_err(|error| outcome = Err(error.into())).ok()
         };
         for signed in confirmations {
@@ -276,6 +277,7 @@ impl Seating {
         // it.
         if let Some(from) = self.pledge(cx, effects, &handover, unused)
             && let Some(seat) = seat
+            && let from = period_to_release(cx, from, unused)
             && (self.releases.get(&seat)).is_none_or(|known| known.claim.period > from)
             && let Some(signed) = sign(cx, seat, self.claim(Topic::Release, &handover, from))
         {
@@ -436,6 +438,40 @@ impl Seating {
             trust = extended;
         }
         trust
+    }
+}
+
+/// Checks a confirmation or a release, whose key must be neither revoked nor expired in the period of
+/// the newest document. Its signer chooses the claim's own period. If that alone counted, a key that
+/// expired years ago could make a third liar, and bring back a hand-over that was replaced.
+fn check_current(
+    signed: &Signed,
+    trust: &Trust,
+    newest: Period,
+) -> Result<Checked<Signed>, EndorsementError> {
+    let checked = signed.check(trust, Revoked::ByNow)?;
+    let key = &signed.endorsement.certificate;
+    match trust
+        .committee_at(signed.claim.epoch)
+        .and_then(|committee| committee.member(signed.seat()))
+    {
+        Some(member) if key.has_expired_by(trust.network().schedule(), newest) => {
+            Err(EndorsementError::Expired {
+                name: member.name.clone(),
+                period: newest,
+            })
+        }
+        _ => Ok(checked),
+    }
+}
+
+/// The period that our release names: the one pledged, unless no key that peers still take covers
+/// it. The pledge holds for every later period too.
+fn period_to_release(cx: &Context, pledged: Period, unused: Period) -> Period {
+    let (schedule, newest) = (cx.network().schedule(), cx.newest_period());
+    match cx.key_for(pledged) {
+        Some(signer) if !signer.certificate.has_expired_by(schedule, newest) => pledged,
+        _ => pledged.max(unused),
     }
 }
 

@@ -149,6 +149,10 @@ impl Receipts {
         {
             return Ok(());
         }
+        // The relay would refuse a receipt with this, since a key that has expired could have made it.
+        if stamp.is_backdated(&open.batch.header) {
+            return Ok(());
+        }
         if from != cx.identity {
             let statement = Stamp::statement(cx.network(), selection, stamp.from);
             cx.trust.check(
