@@ -4,6 +4,7 @@
 
 use std::fmt::Write as _;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
@@ -23,6 +24,9 @@ use crate::output::Output;
 pub const EXAMPLE: &str = "Example:
   lanternway handover draft --network network.toml --document current.txt \\
       --replace gamma --with kappa.toml --from 2030-06-01T00:00:00Z --out draft.toml";
+
+/// How far a draft's rank may be ahead of the approver's clock. No wrong clock is this wrong.
+const MAX_RANK_LEAD: Duration = Duration::from_secs(1000 * 365 * 24 * 3600);
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -286,6 +290,13 @@ fn approve(
                 format!("{} is not one of the authorities", identity.public()),
             )
         })?;
+    // Whoever drafts chooses the rank, and the highest would make the hand-over final at once. The
+    // limit moves on with the clock, so there is always room above a rank that was approved.
+    ensure!(
+        ranked.rank.number <= (Timestamp::now() + MAX_RANK_LEAD).0,
+        "its rank, {}, is the time at which it was drafted, and that is over a thousand years off; no later draft might be able to replace it, so ask for a new one",
+        ranked.rank.number
+    );
     (ranked.handover.approvals, ranked.rank.approvals) = Default::default();
     ranked.approve(network.id(), seat, &identity);
 

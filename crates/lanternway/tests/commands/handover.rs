@@ -180,6 +180,22 @@ fn a_draft_made_under_a_clock_that_was_ahead_can_be_replaced() {
 }
 
 #[test]
+fn a_draft_that_nothing_could_outrank_is_not_approved() {
+    let folder = drafted();
+    let dir = folder.path();
+    let network = lanternway_files::read_network(&dir.join("network.toml")).unwrap();
+    let mut last = read_handover(&dir.join("draft"), &network).unwrap();
+    last.rank.number = i64::MAX.unsigned_abs();
+    fs::write(dir.join("draft"), handover_text(&network, &last)).unwrap();
+    fail(
+        dir,
+        &approve("d", "draft"),
+        1,
+        "no later draft might be able to replace it",
+    );
+}
+
+#[test]
 fn an_impossible_draft_is_refused() {
     let folder = drafted();
     let draft = |words: &str| format!("handover draft {CURRENT} {words} --from 30 --out other");
