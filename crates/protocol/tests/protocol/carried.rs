@@ -1,0 +1,180 @@
+//! What votes carry for the operators: merge orders and hand-overs.
+
+use lanternway_format::{HandoverError, MergeOrder, MergeOrderError, MergePlan, Period, Seat};
+use lanternway_merge::{MERGE_VERSION, Merges, UnknownVersion};
+use lanternway_protocol::{Event, EvidenceError, Input, Message, Topic, View, message::SignedVote};
+
+use crate::{rig::*, votes::verdict};
+
+/// The round that [`Rig::voting`] is in.
+const ROUND: u64 = START + 1;
+const UNKNOWN: u32 = MERGE_VERSION + 1;
+
+fn order(rig: &Rig, version: u32, (from, until): (u64, u64), approvals: u8) -> MergeOrder {
+    let mut order = MergeOrder {
+        version,
+        from: Period(from),
+        until: Period(until),
+        approvals: Vec::new(),
+    };
+    for (seat, identity) in (0..approvals).zip(&rig.net.identities) {
+        order.approve(rig.net.network.id(), Seat(seat), identity);
+    }
+    order
+}
+
+/// Seats 1 to 6 vote, and the last carries an order for a version that this release lacks.
+fn hear_unknown_order(rig: &mut Rig) -> Vec<SignedVote> {
+    let order = order(rig, UNKNOWN, (1, 100), 6);
+    let mut votes = rig.hear_votes(1..=5);
+    votes.push(rig.vote(6, |vote| vote.settings.merge.order = Some(order)));
+    rig.hear_vote(&votes[5]);
+    votes
+}
+
+fn learn_unknown_version(rig: &mut Rig) {
+    let merges = Merges::default().with(UNKNOWN, |network, period, parent, ballots, uploads| {
+        lanternway_merge::merge(network, period, parent, ballots, uploads.iter().copied())
+    });
+    rig.rebuild(|authority| authority.with_merges(merges));
+}
+
+#[test]
+pub fn a_merge_order_needs_six_approvals() {
+    let carrying = |approvals, edit: fn(&mut MergeOrder)| {
+        verdict(|rig, vote| {
+            let order = order(rig, MERGE_VERSION, (1, 100), approvals);
+            edit(vote.settings.merge.order.insert(order));
+        })
+    };
+    let refusal = |cause| Err(EvidenceError::MergeOrder(cause).into());
+    let (got, quorum) = (5, 6);
+    assert_eq!(
+        carrying(5, |_| {}),
+        refusal(MergeOrderError::TooFewApprovals { got, quorum })
+    );
+    assert_eq!(
+        carrying(5, |order| order.approvals.push(order.approvals[4])),
+        refusal(MergeOrderError::Unsorted)
+    );
+    let edits: [fn(&mut MergeOrder); 3] = [
+        |order| order.version += 1,
+        |order| order.from.0 += 1,
+        |order| order.until.0 += 1,
+    ];
+    for edit in edits {
+        assert_eq!(
+            carrying(6, edit),
+            refusal(MergeOrderError::BadApproval(name(0)))
+        );
+    }
+    assert_eq!(carrying(6, |_| {}), Ok(()));
+}
+
+#[test]
+pub fn a_merge_order_is_carried_only_in_its_own_periods() {
+    let carrying = |span| {
+        verdict(|rig, vote| vote.settings.merge.order = Some(order(rig, MERGE_VERSION, span, 6)))
+    };
+    let refusal = Err(EvidenceError::LapsedOrder(Seat(1)).into());
+    assert_eq!(carrying((1, ROUND - 1)), refusal);
+    assert_eq!(carrying((ROUND + 1, 100)), refusal);
+    assert_eq!(carrying((ROUND, ROUND)), Ok(()));
+}
+
+#[test]
+fn its_own_vote_carries_only_an_order_that_is_good_pending_and_within_its_power() {
+    let carries = |version, span, approvals| {
+        let mut rig = Rig::with(|body| {
+            body.merge_plan = Some(MergePlan {
+                next: MERGE_VERSION,
+                highest: MERGE_VERSION,
+                ordered_from: Period(5),
+            })
+        });
+        let order = order(&rig, version, span, approvals);
+        rig.give(Input::MergeOrder(order)).unwrap();
+        rig.wait_for_cut();
+        let offer = rig.opened_vote().settings.merge;
+        assert_eq!(offer.versions, [MERGE_VERSION]);
+        offer.order.is_some()
+    };
+    assert!(carries(MERGE_VERSION, (6, ROUND), 6));
+    assert!(!carries(MERGE_VERSION, (6, ROUND), 5));
+    assert!(!carries(MERGE_VERSION, (6, ROUND - 1), 6));
+    assert!(!carries(MERGE_VERSION, (5, ROUND), 6));
+    assert!(!carries(UNKNOWN, (6, ROUND), 6));
+}
+
+#[test]
+pub fn votes_that_order_an_unknown_version_can_not_be_recomputed() {
+    let mut rig = Rig::voting();
+    let votes = hear_unknown_order(&mut rig);
+    let (evidence, parent) = (rig.evidence(&votes), rig.newest.as_deref());
+    assert_eq!(
+        evidence.recompute(&rig.trust, parent).err(),
+        Some(EvidenceError::MergeVersion(UnknownVersion(UNKNOWN)))
+    );
+    assert!(evidence.check_signatures(&rig.trust, parent).is_ok());
+}
+
+#[test]
+fn a_follower_that_lacks_the_ordered_version_leaves_the_view_its_whole_time() {
+    let mut rig = Rig::voting();
+    let votes = hear_unknown_order(&mut rig);
+    assert_eq!(
+        rig.hear_proposal(&rig.proposal(0, digest(1), &votes)),
+        Ok(())
+    );
+    rig.assert_after(VIEW, |rig| rig.has_asked_for_view(1));
+    assert_eq!(rig.said(PREPARE), None);
+    assert_eq!(count!(rig.events(), Event::Refused { .. }), 0);
+}
+
+#[test]
+fn a_leader_leaves_out_a_vote_whose_order_it_can_not_follow() {
+    for (can_run, voters) in [(false, 6), (true, 7)] {
+        let mut rig = Rig::stopped(8, |_| {}).started();
+        if can_run {
+            learn_unknown_version(&mut rig);
+        }
+        rig.wait_for_cut();
+        hear_unknown_order(&mut rig);
+        rig.wait(GRACE);
+        assert!(rig.said(Topic::Proposal(View::FIRST)).is_some());
+        let proposed = find!(rig.sent(1), Message::Propose(proposal) => proposal.votes.len());
+        assert_eq!(proposed, Some(voters));
+    }
+}
+
+#[test]
+pub fn a_vote_names_a_handover_at_most_two_periods_before_it_starts() {
+    let naming =
+        |from| verdict(|rig, vote| vote.next_handover = Some(rig.handover(from, 0).handover));
+    assert_eq!(
+        naming(ROUND + 3),
+        Err(EvidenceError::EarlyHandover(Seat(1)).into())
+    );
+    assert_eq!(naming(ROUND + 2), Ok(()));
+}
+
+#[test]
+pub fn a_vote_names_only_a_handover_with_six_approvals() {
+    let naming = |approvals| {
+        verdict(|rig, vote| {
+            let handover = vote.next_handover.insert(rig.handover(ROUND, 0).handover);
+            handover.approvals.truncate(approvals);
+        })
+    };
+    let too_few = HandoverError::TooFewApprovals { got: 5, quorum: 6 };
+    assert_eq!(naming(5), Err(EvidenceError::Handover(too_few).into()));
+    assert_eq!(naming(6), Ok(()));
+}
+
+#[test]
+fn a_vote_of_the_old_committee_can_not_put_a_handover_into_effect() {
+    assert_eq!(
+        verdict(|rig, vote| vote.handover = Some(rig.handover(ROUND, 0).handover)),
+        Err(EvidenceError::Envelope(Seat(1)).into())
+    );
+}

@@ -1,0 +1,112 @@
+//! What an auditor checks.
+
+use lanternway_format::{EndorsementError, Seat};
+use lanternway_protocol::{CertificateError, Event, Evidence, EvidenceError};
+
+use crate::rig::*;
+
+/// Six votes, of which the first names an upload.
+fn evidence(rig: &Rig) -> Evidence {
+    let certificate = rig.certificate(rig.relay(1));
+    let mut votes = vec![rig.vote(1, |vote| vote.uploads = vec![id_of(&certificate)])];
+    votes.extend((2..=6).map(|seat| rig.vote(seat, |_| {})));
+    Evidence {
+        certificates: vec![certificate],
+        ..rig.evidence(&votes)
+    }
+}
+
+fn fault(edit: impl FnOnce(&mut Evidence)) -> Option<EvidenceError> {
+    let rig = Rig::voting();
+    let mut evidence = evidence(&rig);
+    edit(&mut evidence);
+    evidence.recompute(&rig.trust, rig.newest.as_deref()).err()
+}
+
+#[test]
+fn the_evidence_that_it_gives_recomputes_the_document() {
+    let mut rig = Rig::voting();
+    let (evidence, parent) = (evidence(&rig), rig.newest.clone());
+    let document = (evidence.recompute(&rig.trust, parent.as_deref()).unwrap()).document;
+    assert_eq!(document.unverified_body().entries.len(), 1);
+    assert_eq!(document.unverified_body().votes, evidence.votes_digest());
+    rig.hold(&evidence.certificates[0]).unwrap();
+    evidence.votes.iter().for_each(|vote| rig.hear_vote(vote));
+    (rig.hear_proposal(&rig.proposal(0, document.digest(), &evidence.votes))).unwrap();
+    rig.publish(|body| body.clone_from(document.unverified_body()));
+    assert_eq!(
+        find!(rig.events(), Event::Evidence(given) => &**given),
+        Some(&evidence)
+    );
+}
+
+#[test]
+pub fn evidence_needs_six_different_seats_votes_for_its_period() {
+    let no_quorum = Some(EvidenceError::Signature(EndorsementError::NoQuorum(6)));
+    assert_eq!(fault(|evidence| evidence.votes.truncate(5)), no_quorum);
+    assert_eq!(
+        fault(|evidence| evidence.votes[5] = evidence.votes[4].clone()),
+        no_quorum
+    );
+    assert_eq!(
+        fault(|evidence| evidence.period.0 += 1),
+        Some(EvidenceError::Envelope(Seat(1)))
+    );
+    assert_eq!(fault(|_| {}), None);
+}
+
+#[test]
+pub fn evidence_needs_each_certificate_that_a_vote_names() {
+    let id = id_of(&evidence(&Rig::voting()).certificates[0]);
+    assert_eq!(
+        fault(|evidence| evidence.certificates.clear()),
+        Some(EvidenceError::Missing(id))
+    );
+}
+
+#[test]
+pub fn the_certificates_in_evidence_are_checked() {
+    assert_eq!(
+        fault(|evidence| evidence.certificates[0].acceptances.truncate(5)),
+        Some(EvidenceError::Certificate(CertificateError::Empty))
+    );
+}
+
+#[test]
+fn evidence_is_recomputed_only_on_its_own_parent() {
+    let rig = Rig::voting();
+    let refusal = evidence(&rig).recompute(&rig.trust, None).err();
+    assert_eq!(refusal, Some(EvidenceError::Parent(Seat(1))));
+}
+
+#[test]
+fn a_vote_is_held_against_the_revocations_of_its_parent_and_no_later_ones() {
+    let mut rig = Rig::voting();
+    let (before, parent) = (evidence(&rig), rig.newest.clone());
+    rig.publish_revocation(6);
+    assert!(before.recompute(&rig.trust, parent.as_deref()).is_ok());
+    rig.wait_for_cut();
+    assert_eq!(
+        (evidence(&rig).recompute(&rig.trust, rig.newest.as_deref())).err(),
+        Some(EndorsementError::Revoked(name(6)).into())
+    );
+}
+
+#[test]
+fn the_merge_honours_a_certificate_for_two_handovers() {
+    let mut rig = Rig::new();
+    let certificate = rig.certificate(rig.relay(1));
+    for listed in [1, 1, 0] {
+        rig.publish_handover();
+        rig.wait_for_cut();
+        let naming = |seat| rig.vote(seat, |vote| vote.uploads = vec![id_of(&certificate)]);
+        let evidence = Evidence {
+            certificates: vec![certificate.clone()],
+            ..rig.evidence(&Vec::from_iter((1..=6).map(naming)))
+        };
+        let merged = evidence
+            .recompute(&rig.trust, rig.newest.as_deref())
+            .unwrap();
+        assert_eq!(merged.document.unverified_body().entries.len(), listed);
+    }
+}

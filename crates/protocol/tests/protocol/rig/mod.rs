@@ -1,0 +1,401 @@
+//! One authority in seat 0, with its clocks, its storage and eight scripted peers.
+//!
+//! The period is 60 s. So the skew is 2 s, a grace 0.5 s, a view 2.5 s, and messages are repeated
+//! each second. Messages take no time, and the authority is woken only when it asks to be.
+
+mod documents;
+mod judge;
+mod rounds;
+mod uploads;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    net::SocketAddr,
+    time::Duration,
+};
+
+use lanternway_format::{
+    Body, Digest, Document, Period, PublicKey, Receipt, Schedule, Signer, Timestamp, Trust,
+    testing::TestNetwork,
+};
+use lanternway_protocol::{
+    Action, Authority, Event, Input, Message, Node, Now, Offence, Start, StartError, StoragePlace,
+    Stored, UploadError,
+};
+
+pub use {documents::*, judge::Operator, rounds::*, uploads::*};
+
+pub const GENESIS: Timestamp = Timestamp(1_800_000_000_000);
+pub const PERIOD: Duration = Duration::from_secs(60);
+pub const SKEW: Duration = Duration::from_secs(2);
+pub const GRACE: Duration = Duration::from_millis(500);
+pub const VIEW: Duration = Duration::from_millis(2500);
+pub const RESEND: Duration = Duration::from_secs(1);
+pub const PING: Duration = Duration::from_secs(5);
+/// The smallest step of a clock.
+pub const INSTANT: Duration = Duration::from_millis(1);
+
+/// The period and height of the document that [`Rig::new`] starts with. Seat 3 leads the next round.
+pub const START: u64 = 20;
+
+/// The first item that matches a pattern, or what is made of it.
+macro_rules! find {
+    ($items:expr, $pattern:pat $(if $guard:expr)? => $found:expr) => {
+        $items.into_iter().find_map(|item| match item {
+            $pattern $(if $guard)? => Some($found),
+            _ => None,
+        })
+    };
+}
+
+/// How many items match a pattern.
+macro_rules! count {
+    ($items:expr, $pattern:pat $(if $guard:expr)?) => {
+        $items.into_iter().filter(|item| matches!(item, $pattern $(if $guard)?)).count()
+    };
+}
+pub(crate) use {count, find};
+
+/// What a peer does unprompted by the test.
+#[derive(Clone, Copy)]
+pub struct Peer {
+    pub tells_time: bool,
+    pub clock_ahead_ms: i64,
+    pub clock_setting: u64,
+    /// It answers a catch-up, and names nothing.
+    pub helps_catch_up: bool,
+    pub accepts: bool,
+    pub stamps: bool,
+}
+
+pub struct Rig {
+    pub net: TestNetwork,
+    /// By seat; the first is unused.
+    pub peers: [Peer; 9],
+    pub operator: Operator,
+    /// How relays answer probes, if they do.
+    pub reachable: Option<bool>,
+    /// How far the authority's system clock is from the true time.
+    pub clock_ahead_ms: i64,
+    pub stored: Stored,
+    /// The newest document that it has published or started with.
+    pub newest: Option<Document>,
+    /// What documents have shown.
+    pub trust: Trust,
+    /// All that it has done since [`Self::forget`], in order.
+    pub actions: Vec<Action>,
+    pub replies: BTreeMap<u64, Result<Receipt, UploadError>>,
+    node: Option<Authority>,
+    /// The true time when the monotonic clock read zero.
+    boot: Timestamp,
+    monotonic: Duration,
+    answers: VecDeque<Input>,
+    tickets: u64,
+    starts: u8,
+}
+
+impl Rig {
+    /// An authority that has caught up, 5 s into the period of its document, with no relays.
+    pub fn new() -> Self {
+        Self::with(|_| {})
+    }
+
+    /// As [`Self::new`], with changes to the document.
+    pub fn with(edit: impl FnOnce(&mut Body)) -> Self {
+        Self::stopped(START, edit).started()
+    }
+
+    /// As [`Self::new`], and it has just voted in the next round.
+    pub fn voting() -> Self {
+        let mut rig = Self::new();
+        rig.wait_for_cut();
+        rig
+    }
+
+    /// An authority that is yet to start, 5 s into the period of its document.
+    pub fn stopped(period: u64, edit: impl FnOnce(&mut Body)) -> Self {
+        let net = TestNetwork::new(GENESIS, PERIOD);
+        let mut body = net.body(Period(period), None, Vec::new());
+        body.height = period;
+        edit(&mut body);
+        let (document, mut trust) = (net.sign(body), net.trust());
+        trust.learn(&document);
+        let monotonic = Duration::from_secs(1000);
+        Self {
+            peers: [Peer {
+                tells_time: true,
+                clock_ahead_ms: 0,
+                clock_setting: 0,
+                helps_catch_up: true,
+                accepts: true,
+                stamps: true,
+            }; 9],
+            operator: Operator::default(),
+            reachable: Some(true),
+            clock_ahead_ms: 0,
+            stored: Stored::new(),
+            boot: document.body().valid_after + Duration::from_secs(5) - monotonic,
+            newest: Some(document),
+            trust,
+            actions: Vec::new(),
+            replies: BTreeMap::new(),
+            node: None,
+            monotonic,
+            answers: VecDeque::new(),
+            tickets: 0,
+            starts: 0,
+            net,
+        }
+    }
+
+    pub fn started(mut self) -> Self {
+        self.restart();
+        self
+    }
+
+    /// Starts the process anew, on all that it has stored.
+    pub fn restart(&mut self) {
+        self.start_as(self.net.signers[0].clone()).unwrap();
+    }
+
+    /// As [`Self::restart`], without what was kept in these places.
+    pub fn restart_without(&mut self, lost: &[StoragePlace]) {
+        self.stored.retain(|(place, _), _| !lost.contains(place));
+        self.restart();
+    }
+
+    pub fn start_as(&mut self, signer: Signer) -> Result<(), StartError> {
+        self.forget();
+        self.starts += 1;
+        self.node = Some(Authority::new(Start {
+            network: self.net.network.clone(),
+            signer,
+            judge: Box::new(self.operator.clone()),
+            stored: self.stored.clone(),
+            document: self.newest.as_deref().cloned(),
+            seed: [self.starts; 32],
+            now: self.now(),
+        })?);
+        self.give_all([]);
+        Ok(())
+    }
+
+    /// Changes the running authority by one of its builder methods.
+    pub fn rebuild(&mut self, change: impl FnOnce(Authority) -> Authority) {
+        self.node = self.node.take().map(change);
+    }
+
+    pub fn schedule(&self) -> Schedule {
+        *self.net.network.schedule()
+    }
+
+    /// The true time.
+    pub fn time(&self) -> Timestamp {
+        self.boot + self.monotonic
+    }
+
+    fn now(&self) -> Now {
+        Now {
+            wall: Timestamp(self.time().0.strict_add_signed(self.clock_ahead_ms)),
+            monotonic: self.monotonic,
+        }
+    }
+
+    pub fn wait(&mut self, time: Duration) {
+        let end = self.monotonic + time;
+        let mut ticks_at_once = 0;
+        while let Some(wakeup) = (self.node.as_ref().map(Node::wakeup)).filter(|at| *at <= end) {
+            ticks_at_once = if wakeup > self.monotonic {
+                0
+            } else {
+                ticks_at_once + 1
+            };
+            assert!(ticks_at_once < 10, "it never sleeps");
+            self.monotonic = self.monotonic.max(wakeup);
+            self.give_all([]);
+        }
+        self.monotonic = end;
+    }
+
+    pub fn wait_until(&mut self, time: Timestamp) {
+        self.wait(time.since(self.time()));
+    }
+
+    /// The true time of the next cut.
+    pub fn next_cut(&self) -> Timestamp {
+        self.schedule().cut(self.round().next())
+    }
+
+    /// Forgets what it has done, and goes on to the next cut.
+    pub fn wait_for_cut(&mut self) {
+        self.forget();
+        self.wait_until(self.next_cut());
+    }
+
+    /// Asserts that something comes true after just this time, and no sooner.
+    #[track_caller]
+    pub fn assert_after(&mut self, time: Duration, holds: impl Fn(&Self) -> bool) {
+        self.wait(time - INSTANT);
+        assert!(!holds(self), "it happened before {time:?}");
+        self.wait(INSTANT);
+        assert!(holds(self), "it didn't happen after {time:?}");
+    }
+
+    /// Gives it these inputs and a tick, and then the same for its peers' and relays' answers.
+    pub fn give_all(&mut self, inputs: impl IntoIterator<Item = Input>) {
+        self.answers.extend(inputs);
+        for _ in 0..1000 {
+            let (now, node) = (self.now(), self.node.as_mut().expect("it has started"));
+            for input in mem::take(&mut self.answers)
+                .into_iter()
+                .chain([Input::Tick])
+            {
+                node.handle(input, now);
+            }
+            let actions: Vec<_> = std::iter::from_fn(|| node.poll_action()).collect();
+            actions.into_iter().for_each(|action| self.perform(action));
+            if self.answers.is_empty() {
+                return;
+            }
+        }
+        panic!("it never falls silent");
+    }
+
+    /// Gives it one input, and returns the offence if that is refused.
+    pub fn give(&mut self, input: Input) -> Result<(), Offence> {
+        let (before, sender) = (
+            self.actions.len(),
+            find!([&input], Input::Message { from, .. } => *from),
+        );
+        self.give_all([input]);
+        let refusal = find!(&self.actions[before..], Action::Event(Event::Refused { from, cause }) => (from, cause));
+        refusal.map_or(Ok(()), |(from, cause)| {
+            assert_eq!(*from, sender, "another is blamed for: {cause}");
+            Err(cause.clone())
+        })
+    }
+
+    /// Gives it a message from the peer in this seat.
+    pub fn hear(&mut self, seat: u8, message: Message) -> Result<(), Offence> {
+        self.give(self.message(seat, &message))
+    }
+
+    pub fn message(&self, seat: u8, message: &Message) -> Input {
+        Input::Message {
+            from: self.identity(seat),
+            bytes: message.encode(),
+        }
+    }
+
+    pub fn identity(&self, seat: u8) -> PublicKey {
+        self.net.signers[usize::from(seat)].identity
+    }
+
+    fn perform(&mut self, action: Action) {
+        match action.clone() {
+            Action::Store { place, key, value } => {
+                match value {
+                    Some(value) => self.stored.insert((place, key), value),
+                    None => self.stored.remove(&(place, key)),
+                };
+            }
+            Action::Send { to, bytes, .. } => {
+                let message = Message::decode(&bytes).expect("peers can read what it sends");
+                if let Some(seat) = (1..9).find(|seat| self.identity(*seat) == to)
+                    && let Some(answer) = self.answer(seat, message)
+                {
+                    self.answers.push_back(self.message(seat, &answer));
+                }
+            }
+            Action::Reply { ticket, result } => {
+                assert!(self.replies.insert(ticket, result).is_none(), "two replies");
+            }
+            Action::Probe {
+                identity, address, ..
+            } => self
+                .answers
+                .extend((self.reachable).map(|reachable| probed(identity, address, reachable))),
+            Action::Publish(document) => {
+                self.trust.learn(&document);
+                self.newest = Some(document);
+            }
+            Action::Peers { .. } | Action::Event(_) => {}
+        }
+        self.actions.push(action);
+    }
+
+    fn answer(&self, seat: u8, message: Message) -> Option<Message> {
+        let peer = self.peers[usize::from(seat)];
+        Some(match message {
+            Message::Ping { nonce } if peer.tells_time => self.pong(seat, nonce),
+            Message::CatchUp { nonce } if peer.helps_catch_up => Message::Holdings {
+                nonce,
+                newest: None,
+                certificates: Vec::new(),
+            },
+            Message::Admit(batch) if peer.accepts => self.accept(seat, &batch, whole(&batch)),
+            Message::Hold(certificate) if peer.stamps => {
+                self.stamp(seat, id_of(&certificate), self.round().next())
+            }
+            _ => return None,
+        })
+    }
+
+    pub fn pong(&self, seat: u8, nonce: u64) -> Message {
+        let peer = self.peers[usize::from(seat)];
+        Message::Pong {
+            nonce,
+            clock: Timestamp(self.time().0.strict_add_signed(peer.clock_ahead_ms)),
+            clock_setting: peer.clock_setting,
+            newest: None,
+        }
+    }
+
+    /// Changes what the peers in these seats do.
+    pub fn script(&mut self, seats: impl IntoIterator<Item = u8>, change: impl Fn(&mut Peer)) {
+        for seat in seats {
+            change(&mut self.peers[usize::from(seat)]);
+        }
+    }
+
+    /// Forgets what it has done so far.
+    pub fn forget(&mut self) {
+        self.actions.clear();
+    }
+
+    pub fn events(&self) -> impl DoubleEndedIterator<Item = &Event> {
+        (self.actions.iter()).filter_map(|action| find!([action], Action::Event(event) => event))
+    }
+
+    /// What it has sent to the peer in this seat.
+    pub fn sent(&self, seat: u8) -> Vec<Message> {
+        let peer = self.identity(seat);
+        let to_peer =
+            |action| find!([action], &Action::Send { to, ref bytes, .. } if to == peer => bytes);
+        let all = self.actions.iter().filter_map(to_peer);
+        all.map(|bytes| Message::decode(bytes).unwrap()).collect()
+    }
+
+    /// How many records it keeps in a place under keys that start so.
+    pub fn records(&self, place: StoragePlace, prefix: &str) -> usize {
+        count!(self.stored.keys(), (other, key) if *other == place && key.starts_with(prefix))
+    }
+}
+
+pub fn probed(identity: PublicKey, address: SocketAddr, reachable: bool) -> Input {
+    Input::Probed {
+        identity,
+        address,
+        reachable,
+    }
+}
+
+/// The digest of nothing that exists.
+pub fn digest(number: usize) -> Digest {
+    Digest::of_value(&number)
+}
+
+pub fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}

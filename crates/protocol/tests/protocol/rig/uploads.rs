@@ -1,0 +1,166 @@
+//! What relays upload, and what peers make of it.
+
+use lanternway_format::{
+    BatchHeader, Descriptor, Digest, Height, Period, Profile, Receipt, Seat, SignedDescriptor,
+    Stamp, testing,
+};
+use lanternway_protocol::{
+    Action, Input, Message, Offence, UploadError,
+    message::{Acceptance, Batch, Certificate},
+};
+
+use super::{Rig, count, find, millis};
+
+impl Rig {
+    /// The first descriptor of this relay, dated now.
+    pub fn relay(&self, number: u32) -> SignedDescriptor {
+        self.descriptor(number, |_| {})
+    }
+
+    pub fn relays(&self, numbers: impl IntoIterator<Item = u32>) -> Vec<SignedDescriptor> {
+        (numbers.into_iter().map(|number| self.relay(number))).collect()
+    }
+
+    pub fn revision(&self, number: u32, revision: u32) -> SignedDescriptor {
+        self.profile(number, |profile| profile.revision = revision)
+    }
+
+    pub fn profile(&self, number: u32, edit: impl FnOnce(&mut Profile)) -> SignedDescriptor {
+        self.descriptor(number, |descriptor| edit(&mut descriptor.profile))
+    }
+
+    pub fn descriptor(&self, number: u32, edit: impl FnOnce(&mut Descriptor)) -> SignedDescriptor {
+        let mut descriptor = testing::descriptor(number, self.time());
+        edit(&mut descriptor);
+        descriptor.sign(&self.net.network, &testing::key("relay", number.into()))
+    }
+
+    /// Uploads these at once, and returns their tickets.
+    pub fn post<'a>(&mut self, all: impl IntoIterator<Item = &'a SignedDescriptor>) -> Vec<u64> {
+        let first = self.tickets;
+        let upload = |descriptor: &SignedDescriptor| {
+            self.tickets += 1;
+            Input::Upload {
+                ticket: self.tickets,
+                bytes: descriptor.bytes().clone(),
+            }
+        };
+        let uploads: Vec<_> = all.into_iter().map(upload).collect();
+        self.give_all(uploads);
+        (first + 1..=self.tickets).collect()
+    }
+
+    /// Uploads one descriptor, and waits for the reply.
+    pub fn upload(&mut self, descriptor: &SignedDescriptor) -> Result<Receipt, UploadError> {
+        let ticket = self.post([descriptor])[0];
+        self.wait(millis(20));
+        self.replies.remove(&ticket).expect("it has replied")
+    }
+
+    /// A batch of seat 1, as it would make it now.
+    pub fn batch(&self, descriptors: &[SignedDescriptor]) -> Batch {
+        Batch {
+            header: BatchHeader {
+                epoch: self.epoch(),
+                origin: Seat(1),
+                period: self.round().next(),
+                height: Height(self.height()),
+                descriptors: descriptors.iter().map(SignedDescriptor::digest).collect(),
+            },
+            descriptors: (descriptors.iter().map(|each| each.bytes().clone())).collect(),
+        }
+    }
+
+    /// Its origin passes a batch on. Returns what the authority accepts of it at once.
+    pub fn offer(&mut self, batch: &Batch) -> Result<u64, Offence> {
+        self.forget();
+        self.hear(batch.header.origin.0, Message::Admit(batch.clone()))?;
+        Ok(self.accepted(batch))
+    }
+
+    /// Whether it accepts a descriptor from seat 1.
+    pub fn accepts(&mut self, descriptor: &SignedDescriptor) -> bool {
+        let batch = self.batch(std::slice::from_ref(descriptor));
+        self.offer(&batch).unwrap() == 1
+    }
+
+    /// The mask of its last acceptance of a batch.
+    pub fn accepted(&self, of: &Batch) -> u64 {
+        let (sent, digest) = (self.sent(of.header.origin.0), of.header.digest());
+        find!(sent.iter().rev(), Message::Accept { batch, acceptance } if *batch == digest => acceptance.mask)
+            .unwrap_or(0)
+    }
+
+    pub fn acceptance(&self, seat: u8, batch: &Batch, mask: u64) -> Acceptance {
+        let (period, digest) = (batch.header.period, batch.header.digest());
+        let statement = Acceptance::statement(&self.net.network, period, digest, mask);
+        let endorsement = self.net.signers[usize::from(seat)].endorse(Seat(seat), &statement);
+        Acceptance { mask, endorsement }
+    }
+
+    pub fn accept(&self, seat: u8, batch: &Batch, mask: u64) -> Message {
+        Message::Accept {
+            batch: batch.header.digest(),
+            acceptance: self.acceptance(seat, batch, mask),
+        }
+    }
+
+    pub fn stamp(&self, seat: u8, selection: Digest, from: Period) -> Message {
+        let statement = Stamp::statement(&self.net.network, selection, from);
+        let endorsement = self.net.signers[usize::from(seat)].endorse(Seat(seat), &statement);
+        let stamp = Stamp { from, endorsement };
+        Message::Stamp { selection, stamp }
+    }
+
+    /// The whole batch, accepted by seats 1 to 6.
+    pub fn certify(&self, batch: Batch) -> Certificate {
+        let acceptances = (1..=6).map(|seat| self.acceptance(seat, &batch, whole(&batch)));
+        Certificate {
+            acceptances: acceptances.collect(),
+            batch,
+        }
+    }
+
+    /// A certificate for one descriptor, in a batch of this height.
+    pub fn certificate_at(&self, height: u64, descriptor: SignedDescriptor) -> Certificate {
+        let mut batch = self.batch(&[descriptor]);
+        batch.header.height = Height(height);
+        self.certify(batch)
+    }
+
+    pub fn certificate(&self, descriptor: SignedDescriptor) -> Certificate {
+        self.certificate_at(self.height(), descriptor)
+    }
+
+    /// Seat 1 asks it to hold a certificate. Returns the period of its stamp, if it gives one.
+    pub fn hold(&mut self, certificate: &Certificate) -> Result<Option<Period>, Offence> {
+        self.forget();
+        self.hear(1, Message::Hold(certificate.clone()))?;
+        let id = id_of(certificate);
+        Ok(
+            find!(self.sent(1), Message::Stamp { selection, stamp } if selection == id => stamp.from),
+        )
+    }
+
+    /// The batches that it has passed on to seat 1.
+    pub fn batches(&self) -> Vec<Batch> {
+        let batch = |message| find!([message], Message::Admit(batch) => batch);
+        self.sent(1).into_iter().filter_map(batch).collect()
+    }
+
+    pub fn probes(&self) -> usize {
+        count!(&self.actions, Action::Probe { .. })
+    }
+}
+
+/// The mask of all of a batch.
+pub fn whole(batch: &Batch) -> u64 {
+    (0..batch.descriptors.len().min(64)).fold(0, |mask, bit| mask | 1 << bit)
+}
+
+/// The name of a certificate: its batch, and the descriptors that six have accepted.
+pub fn id_of(Certificate { batch, acceptances }: &Certificate) -> Digest {
+    let has_six = |bit: &u64| count!(acceptances, each if each.mask & bit != 0) >= 6;
+    let mask = (0..64).map(|bit| 1 << bit).filter(has_six).sum();
+    BatchHeader::selection(batch.header.digest(), mask)
+}
