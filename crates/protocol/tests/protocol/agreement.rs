@@ -165,7 +165,7 @@ pub fn a_proposal_that_is_not_the_merge_ends_its_view_at_once() {
 }
 
 #[test]
-pub fn a_proposals_votes_are_all_on_one_parent() {
+fn a_proposals_votes_are_all_on_one_parent() {
     let mut rig = Rig::new();
     let older = rig.newest.clone();
     rig.pass(1);

@@ -40,7 +40,7 @@ fn learn_unknown_version(rig: &mut Rig) {
 }
 
 #[test]
-pub fn a_merge_order_needs_six_approvals() {
+fn a_merge_order_needs_six_approvals() {
     let carrying = |approvals, edit: fn(&mut MergeOrder)| {
         verdict(|rig, vote| {
             let order = order(rig, MERGE_VERSION, (1, 100), approvals);
@@ -72,7 +72,7 @@ pub fn a_merge_order_needs_six_approvals() {
 }
 
 #[test]
-pub fn a_merge_order_is_carried_only_in_its_own_periods() {
+fn a_merge_order_is_carried_only_in_its_own_periods() {
     let carrying = |span| {
         verdict(|rig, vote| vote.settings.merge.order = Some(order(rig, MERGE_VERSION, span, 6)))
     };
@@ -107,7 +107,7 @@ fn its_own_vote_carries_only_an_order_that_is_good_pending_and_within_its_power(
 }
 
 #[test]
-pub fn votes_that_order_an_unknown_version_can_not_be_recomputed() {
+fn votes_that_order_an_unknown_version_can_not_be_recomputed() {
     let mut rig = Rig::voting();
     let votes = hear_unknown_order(&mut rig);
     let (evidence, parent) = (rig.evidence(&votes), rig.newest.as_deref());
@@ -148,7 +148,7 @@ fn a_leader_leaves_out_a_vote_whose_order_it_can_not_follow() {
 }
 
 #[test]
-pub fn a_vote_names_a_handover_at_most_two_periods_before_it_starts() {
+fn a_vote_names_a_handover_at_most_two_periods_before_it_starts() {
     let naming =
         |from| verdict(|rig, vote| vote.next_handover = Some(rig.handover(from, 0).handover));
     assert_eq!(
@@ -159,7 +159,7 @@ pub fn a_vote_names_a_handover_at_most_two_periods_before_it_starts() {
 }
 
 #[test]
-pub fn a_vote_names_only_a_handover_with_six_approvals() {
+fn a_vote_names_only_a_handover_with_six_approvals() {
     let naming = |approvals| {
         verdict(|rig, vote| {
             let handover = vote.next_handover.insert(rig.handover(ROUND, 0).handover);

@@ -41,7 +41,7 @@ fn the_evidence_that_it_gives_recomputes_the_document() {
 }
 
 #[test]
-pub fn evidence_needs_six_different_seats_votes_for_its_period() {
+fn evidence_needs_six_different_seats_votes_for_its_period() {
     let no_quorum = Some(EvidenceError::Signature(EndorsementError::NoQuorum(6)));
     assert_eq!(fault(|evidence| evidence.votes.truncate(5)), no_quorum);
     assert_eq!(
@@ -56,7 +56,7 @@ pub fn evidence_needs_six_different_seats_votes_for_its_period() {
 }
 
 #[test]
-pub fn evidence_needs_each_certificate_that_a_vote_names() {
+fn evidence_needs_each_certificate_that_a_vote_names() {
     let id = id_of(&evidence(&Rig::voting()).certificates[0]);
     assert_eq!(
         fault(|evidence| evidence.certificates.clear()),
@@ -65,7 +65,7 @@ pub fn evidence_needs_each_certificate_that_a_vote_names() {
 }
 
 #[test]
-pub fn the_certificates_in_evidence_are_checked() {
+fn the_certificates_in_evidence_are_checked() {
     assert_eq!(
         fault(|evidence| evidence.certificates[0].acceptances.truncate(5)),
         Some(EvidenceError::Certificate(CertificateError::Empty))

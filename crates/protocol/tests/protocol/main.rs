@@ -2,11 +2,22 @@
 //!
 //! Each test runs one real authority in virtual time, and plays its eight peers by hand.
 
+mod acceptances;
+mod admission;
 mod agreement;
 mod carried;
+mod catch_up;
+mod certificates;
+mod clocks;
 mod evidence;
+mod fetching;
+mod floods;
+mod handovers;
 mod messages;
-#[allow(dead_code, reason = "the tests of uploads use the rest")]
+mod offences;
+mod receipts;
+mod restarts;
+mod revocations;
 mod rig;
 mod signing;
 mod views;

@@ -20,7 +20,7 @@ fn hear_bytes(rig: &mut Rig, bytes: impl Into<Bytes>) -> Result<(), Offence> {
 }
 
 #[test]
-pub fn bytes_after_a_message_spoil_it() {
+fn bytes_after_a_message_spoil_it() {
     let mut rig = Rig::new();
     let ping = Message::Ping { nonce: 7 }.encode();
     assert_eq!(
@@ -251,7 +251,7 @@ pub fn a_proof_needs_one_seats_two_answers_to_one_question() {
 }
 
 #[test]
-pub fn a_proof_needs_both_signatures_and_holds_against_a_revoked_key() {
+fn a_proof_needs_both_signatures_and_holds_against_a_revoked_key() {
     let mut rig = Rig::new();
     rig.publish_revocation(8);
     let (good, mut forged) = (proof(&rig, START), proof(&rig, START));

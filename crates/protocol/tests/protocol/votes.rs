@@ -191,7 +191,7 @@ pub fn a_vote_is_on_a_parent_of_an_earlier_period() {
 }
 
 #[test]
-pub fn a_vote_has_one_opinion_for_each_entry() {
+fn a_vote_has_one_opinion_for_each_entry() {
     assert_eq!(
         verdict(|rig, vote| vote.uploads = vec![rig.newest().digest(); 2]),
         Err(EvidenceError::Vote(VoteError::Order).into())

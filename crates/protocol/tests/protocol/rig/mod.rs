@@ -21,7 +21,7 @@ use lanternway_format::{
 };
 use lanternway_protocol::{
     Action, Authority, Event, Input, Message, Node, Now, Offence, Start, StartError, StoragePlace,
-    Stored, UploadError,
+    Stored, UploadError, Waiting,
 };
 
 pub use {documents::*, judge::Operator, rounds::*, uploads::*};
@@ -181,6 +181,21 @@ impl Rig {
         Ok(())
     }
 
+    /// Ends the process, and lets this much time pass.
+    pub fn stop_for(&mut self, time: Duration) {
+        self.node = None;
+        self.wait(time);
+    }
+
+    /// Puts its system clock, and the time that every peer tells, this far ahead.
+    pub fn set_all_clocks(&mut self, ahead_ms: i64) {
+        self.clock_ahead_ms = ahead_ms;
+        self.script(1..=8, |peer| {
+            peer.clock_ahead_ms = ahead_ms;
+            peer.clock_setting += 1;
+        });
+    }
+
     /// Changes the running authority by one of its builder methods.
     pub fn rebuild(&mut self, change: impl FnOnce(Authority) -> Authority) {
         self.node = self.node.take().map(change);
@@ -292,14 +307,19 @@ impl Rig {
         self.net.signers[usize::from(seat)].identity
     }
 
+    /// Performs the action, if it is a store.
+    pub fn store(&mut self, action: &Action) {
+        if let Action::Store { place, key, value } = action.clone() {
+            match value {
+                Some(value) => self.stored.insert((place, key), value),
+                None => self.stored.remove(&(place, key)),
+            };
+        }
+    }
+
     fn perform(&mut self, action: Action) {
         match action.clone() {
-            Action::Store { place, key, value } => {
-                match value {
-                    Some(value) => self.stored.insert((place, key), value),
-                    None => self.stored.remove(&(place, key)),
-                };
-            }
+            Action::Store { .. } => self.store(&action),
             Action::Send { to, bytes, .. } => {
                 let message = Message::decode(&bytes).expect("peers can read what it sends");
                 if let Some(seat) = (1..9).find(|seat| self.identity(*seat) == to)
@@ -366,6 +386,12 @@ impl Rig {
 
     pub fn events(&self) -> impl DoubleEndedIterator<Item = &Event> {
         (self.actions.iter()).filter_map(|action| find!([action], Action::Event(event) => event))
+    }
+
+    /// Each reason that it has given for not voting.
+    pub fn waiting(&self) -> Vec<Waiting> {
+        let reason = |event| find!([event], &Event::Waiting { reason, .. } => reason);
+        self.events().filter_map(reason).collect()
     }
 
     /// What it has sent to the peer in this seat.

@@ -203,6 +203,17 @@ impl Rig {
         vote.open(&self.trust, self.newest.as_deref()).unwrap()
     }
 
+    /// Seat 1 asks for these. Returns its answers.
+    pub fn fetch(
+        &mut self,
+        items: impl IntoIterator<Item = Item>,
+    ) -> Result<Vec<Message>, super::Offence> {
+        self.forget();
+        let (items, base) = (Vec::from_iter(items), None);
+        self.hear(1, Message::Fetch { items, base })?;
+        Ok(self.sent(1))
+    }
+
     /// What it has asked the peer in this seat for.
     pub fn fetched(&self, seat: u8) -> Vec<Item> {
         let items = |message| find!([message], Message::Fetch { items, .. } => items);

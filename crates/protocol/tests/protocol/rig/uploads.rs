@@ -9,7 +9,7 @@ use lanternway_protocol::{
     message::{Acceptance, Batch, Certificate},
 };
 
-use super::{Rig, count, find, millis};
+use super::{Rig, count, find, millis, probed};
 
 impl Rig {
     /// The first descriptor of this relay, dated now.
@@ -146,6 +146,11 @@ impl Rig {
     pub fn batches(&self) -> Vec<Batch> {
         let batch = |message| find!([message], Message::Admit(batch) => batch);
         self.sent(1).into_iter().filter_map(batch).collect()
+    }
+
+    pub fn answer_probe(&mut self, relay: &SignedDescriptor, reachable: bool) {
+        let (identity, address) = (relay.profile().identity, relay.profile().address().unwrap());
+        self.give(probed(identity, address, reachable)).unwrap();
     }
 
     pub fn probes(&self) -> usize {

@@ -1,0 +1,353 @@
+//! Which uploads the authority takes from relays, and what it tells the others.
+
+use std::{
+    net::{Ipv4Addr, SocketAddrV4},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use lanternway_format::{
+    Body, DescriptorError, Flags, SignedDescriptor, Standing, admission::AdmissionError, testing,
+};
+use lanternway_merge::budget::OverBudget;
+use lanternway_protocol::{Input, UploadError};
+
+use crate::rig::*;
+
+fn refusal(rig: &mut Rig, descriptor: SignedDescriptor) -> Option<UploadError> {
+    rig.upload(&descriptor).err()
+}
+
+/// Uploads what the expression gives, and returns the refusal if there is one.
+macro_rules! upload {
+    ($rig:ident . $($descriptor:tt)*) => {{
+        let descriptor = $rig.$($descriptor)*;
+        refusal(&mut $rig, descriptor)
+    }};
+}
+
+fn set(body: &mut Body, param: &str, value: u32) {
+    body.params.insert(param.parse().unwrap(), value);
+}
+
+fn retirement(rig: &Rig, relay: u32) -> SignedDescriptor {
+    rig.profile(relay, |profile| profile.standing = Standing::Retired)
+}
+
+/// A descriptor at the address of another relay.
+fn beside(rig: &Rig, relay: u32, revision: u32, host: u32) -> SignedDescriptor {
+    let address = testing::entry(host).profile.ipv4;
+    rig.profile(relay, |profile| {
+        (profile.revision, profile.ipv4) = (revision, address)
+    })
+}
+
+#[test]
+fn an_upload_is_a_descriptor_that_its_relay_signed() {
+    let mut rig = Rig::new();
+    let bytes = Bytes::new();
+    rig.give(Input::Upload { ticket: 0, bytes }).unwrap();
+    assert_eq!(rig.replies[&0], Err(DescriptorError::TooShort(0).into()));
+    let forged =
+        (rig.relay(1).descriptor().clone()).sign(&rig.net.network, &testing::key("thief", 0));
+    assert_eq!(
+        refusal(&mut rig, forged),
+        Some(DescriptorError::Signature.into())
+    );
+    assert_eq!(upload!(rig.relay(1)), None);
+}
+
+#[test]
+fn a_descriptor_is_dated_within_two_hours_of_the_authoritys_time() {
+    let hours = Duration::from_secs(2 * 3600);
+    for (error, is_taken) in [(hours, true), (hours + INSTANT, false)] {
+        let now = Rig::new().time();
+        for published in [now - error, now + error] {
+            let mut rig = Rig::new();
+            let expected = (!is_taken).then_some(AdmissionError::Date { published, now }.into());
+            assert_eq!(
+                upload!(rig.descriptor(1, |it| it.published = published)),
+                expected
+            );
+        }
+    }
+}
+
+#[test]
+fn a_key_is_probed_at_each_address_that_is_new_for_it() {
+    let mut rig = Rig::with(|body| list(body, [1]));
+    assert_eq!(upload!(rig.relay(2)), None);
+    rig.reachable = Some(false);
+    assert_eq!(
+        [upload!(rig.revision(1, 2)), upload!(rig.revision(2, 2))],
+        [None, None]
+    );
+    assert_eq!(rig.probes(), 1);
+    for new in [beside(&rig, 1, 3, 9), beside(&rig, 2, 3, 9), rig.relay(3)] {
+        let address = new.profile().address().unwrap();
+        assert_eq!(
+            refusal(&mut rig, new),
+            Some(UploadError::Unreachable(address))
+        );
+    }
+    rig.reachable = Some(true);
+    assert_eq!(
+        upload!(rig.relay(3)),
+        None,
+        "a failed probe is not remembered"
+    );
+}
+
+#[test]
+fn a_listed_revision_can_be_repeated_but_not_changed_or_gone_back_on() {
+    let mut rig = Rig::with(|body| {
+        list(body, [1]);
+        body.entries[0].profile.revision = 5;
+    });
+    let taken = Some(UploadError::Revision { known: 5 });
+    assert_eq!(upload!(rig.revision(1, 4)), taken);
+    let changed = beside(&rig, 1, 5, 9);
+    assert_eq!(refusal(&mut rig, changed), taken);
+    assert_eq!(
+        [upload!(rig.revision(1, 5)), upload!(rig.revision(1, 6))],
+        [None, None]
+    );
+    assert_eq!(
+        upload!(rig.revision(1, 4)),
+        Some(UploadError::Revision { known: 6 })
+    );
+}
+
+#[test]
+fn a_revision_that_waits_is_taken_until_its_certificate_expires() {
+    let mut rig = Rig::new();
+    let (first, other) = (rig.relay(1), beside(&rig, 1, 1, 9));
+    assert!(rig.accepts(&first));
+    rig.pass(12);
+    assert_eq!(
+        rig.upload(&other).err(),
+        Some(UploadError::Revision { known: 1 })
+    );
+    assert!(rig.accepts(&first));
+    rig.pass(1);
+    assert_eq!(refusal(&mut rig, other), None);
+}
+
+#[test]
+fn a_certified_revision_is_still_taken_after_a_restart() {
+    let mut rig = Rig::new();
+    rig.hold(&rig.certificate(rig.relay(1))).unwrap();
+    rig.restart();
+    let other = beside(&rig, 1, 1, 9);
+    assert_eq!(
+        refusal(&mut rig, other),
+        Some(UploadError::Revision { known: 1 })
+    );
+}
+
+#[test]
+fn a_repeat_gets_a_receipt_only_if_its_entry_will_outlive_the_certificate() {
+    for (idle, expected) in [(7, None), (8, Some(UploadError::Revision { known: 1 }))] {
+        let mut rig = Rig::with(|body| {
+            list(body, [1]);
+            (body.entries[0].flags, body.entries[0].idle_since) =
+                (Flags::VALID, Some(START - idle));
+        });
+        assert_eq!(upload!(rig.relay(1)), expected);
+    }
+}
+
+#[test]
+fn sixteen_revisions_of_a_relay_may_wait_to_be_listed() {
+    let mut rig = Rig::new();
+    for revision in 1..=16 {
+        assert_eq!(upload!(rig.revision(1, revision)), None);
+    }
+    assert_eq!(upload!(rig.revision(1, 17)), Some(UploadError::TooOften));
+    rig.publish(|body| list(body, [1]));
+    assert_eq!(upload!(rig.revision(1, 17)), None);
+}
+
+#[test]
+fn a_retirement_needs_no_probe_or_new_revision_and_passes_the_reject_list() {
+    let mut rig = Rig::with(|body| {
+        list(body, [1]);
+        body.entries[0].profile.revision = u32::MAX;
+    });
+    let (listed, unlisted) = (retirement(&rig, 1), retirement(&rig, 2));
+    rig.operator.desk().rejected = vec![listed.profile().identity, unlisted.profile().identity];
+    assert_eq!(upload!(rig.relay(2)), Some(UploadError::Rejected));
+    assert_eq!(
+        [listed, unlisted].map(|each| refusal(&mut rig, each)),
+        [None, None]
+    );
+    assert_eq!(rig.probes(), 0);
+}
+
+#[test]
+fn a_retired_key_uploads_nothing_but_its_retirement() {
+    let mut rig = Rig::with(|body| body.retired = [(testing::entry(1).id(), 0)].into());
+    for relay in [1, 2] {
+        assert!(rig.upload(&retirement(&rig, relay)).is_ok());
+        assert_eq!(upload!(rig.revision(relay, 9)), Some(UploadError::Retired));
+    }
+}
+
+#[test]
+fn sixty_four_retirements_of_unlisted_keys_may_wait() {
+    let mut rig = Rig::with(|body| list(body, 100..=101));
+    let retire = |rig: &mut Rig, relay| rig.upload(&retirement(rig, relay)).err();
+    assert_eq!(retire(&mut rig, 100), None);
+    assert!((0..63).all(|relay| retire(&mut rig, relay).is_none()));
+    rig.pass(1);
+    let outcomes = [63, 63, 64, 101].map(|relay| retire(&mut rig, relay));
+    assert_eq!(outcomes, [None, None, Some(UploadError::Full), None]);
+}
+
+#[test]
+fn running_relays_and_accepted_newcomers_fill_an_address() {
+    for documents in [0, 1] {
+        let mut rig = Rig::with(|body| {
+            list(body, 1..=3);
+            set(body, "max-per-ipv4", 3);
+            let stopped = body.index_of(&testing::entry(2).profile.identity).unwrap();
+            body.entries[stopped].flags = Flags::VALID;
+            body.entries[stopped].profile.ipv4 = testing::entry(1).profile.ipv4;
+        });
+        for (relay, revision) in [(1, 2), (4, 1), (4, 2)] {
+            assert!(rig.accepts(&beside(&rig, relay, revision, 1)));
+        }
+        rig.pass(documents);
+        assert!(rig.accepts(&beside(&rig, 5, 1, 1)));
+        let (address, limit) = (Ipv4Addr::new(127, 1, 0, 1).into(), 3);
+        let crowded = Some(AdmissionError::Crowded { address, limit }.into());
+        let uploads = [(6, 1), (3, 2), (1, 3), (4, 3)]
+            .map(|(relay, revision)| beside(&rig, relay, revision, 1));
+        assert_eq!(
+            uploads.map(|each| refusal(&mut rig, each)),
+            [crowded.clone(), crowded, None, None]
+        );
+    }
+}
+
+/// What a relay like the listed ones costs in a delta.
+const NEWCOMER_BYTES: u32 = 62;
+
+/// An authority whose /24 of relays may add this many newcomers to a delta.
+fn with_burst(newcomers: u32) -> Rig {
+    Rig::with(|body| {
+        list(body, [0]);
+        set(body, "narrow-burst-bytes", newcomers * NEWCOMER_BYTES);
+    })
+}
+
+#[test]
+fn an_origin_stops_a_quarter_short_of_the_budget_that_it_grants_its_peers() {
+    let mut rig = with_burst(4);
+    assert!((1..=3).all(|relay| upload!(rig.relay(relay)).is_none()));
+    let refusal = upload!(rig.relay(4));
+    assert!(matches!(
+        refusal,
+        Some(UploadError::Budget {
+            budget: OverBudget::Delta { left: 0, .. },
+            ..
+        })
+    ));
+    assert_eq!(
+        [4, 5].map(|relay| rig.accepts(&rig.relay(relay))),
+        [true, false]
+    );
+}
+
+#[test]
+fn a_relay_that_fails_its_probe_spends_no_budget() {
+    let mut rig = with_burst(1);
+    rig.reachable = Some(false);
+    assert!(!rig.accepts(&rig.relay(1)));
+    rig.reachable = Some(true);
+    assert!(rig.accepts(&rig.relay(2)));
+}
+
+#[test]
+fn a_refused_relay_is_told_to_return_after_the_next_document_at_a_moment_of_its_own() {
+    let wait = |rig: &mut Rig| {
+        let (relay, now) = (rig.relay(1), rig.time());
+        let own = PERIOD / 512 * u32::from(relay.profile().identity.id().0[0]);
+        let wait = find!(refusal(rig, relay), UploadError::Budget { wait, .. } => wait).unwrap();
+        (now + (wait - own)).since(
+            rig.schedule()
+                .deadline(lanternway_format::Period(START + 1)),
+        )
+    };
+    let full = |param| {
+        Rig::with(|body| {
+            list(body, [0]);
+            set(body, param, 1);
+        })
+    };
+    assert_eq!(wait(&mut full("narrow-snapshot-bytes")), 3 * PERIOD);
+    for (after_cut, documents, periods) in [
+        (PERIOD / 4 - INSTANT, 0, 0),
+        (PERIOD / 4, 0, 1),
+        (INSTANT, 1, 1),
+    ] {
+        let mut rig = full("narrow-burst-bytes");
+        rig.wait_for_cut();
+        rig.pass(documents);
+        rig.wait(after_cut);
+        assert_eq!(wait(&mut rig), periods * PERIOD);
+    }
+}
+
+#[test]
+fn an_origin_has_a_ninth_of_what_a_prefix_has_left_under_way_at_once() {
+    for (burst, under_way) in [(8, 1), (26, 2), (27, 3)] {
+        let mut rig = with_burst(burst);
+        rig.script(1..=8, |peer| peer.accepts = false);
+        let mut relays = rig.relays(1..=4);
+        let elsewhere = Some(SocketAddrV4::new(Ipv4Addr::new(127, 1, 1, 1), 9001));
+        relays.extend([rig.profile(5, |profile| profile.ipv4 = elsewhere)]);
+        rig.post(&relays);
+        assert_eq!(rig.batches()[0].descriptors.len(), under_way + 1);
+    }
+}
+
+#[test]
+fn an_upload_waits_four_seconds_for_its_neighbours() {
+    let mut rig = with_burst(8);
+    let tickets = rig.post(&rig.relays(1..=3));
+    rig.wait(millis(100));
+    assert!(tickets.iter().all(|ticket| rig.replies[ticket].is_ok()));
+    rig.script(1..=8, |peer| peer.accepts = false);
+    let waiting = rig.post(&rig.relays(4..=5))[1];
+    rig.assert_after(millis(4000), |rig| rig.replies.contains_key(&waiting));
+    assert_eq!(rig.replies[&waiting], Err(UploadError::Full));
+}
+
+#[test]
+fn each_refusal_has_a_status_that_says_whether_to_try_again() {
+    let budget = UploadError::Budget {
+        budget: OverBudget::List,
+        wait: millis(1500),
+    };
+    assert!(budget.to_string().ends_with("come back in 2 s"));
+    for (error, status) in [
+        (DescriptorError::Signature.into(), 400),
+        (AdmissionError::NoAddress.into(), 400),
+        (UploadError::Rejected, 403),
+        (UploadError::Revision { known: 1 }, 409),
+        (UploadError::Retired, 410),
+        (DescriptorError::TooLarge(2049).into(), 413),
+        (
+            UploadError::Unreachable((Ipv4Addr::LOCALHOST, 1).into()),
+            422,
+        ),
+        (UploadError::TooOften, 429),
+        (budget, 429),
+        (UploadError::Full, 503),
+        (UploadError::NotReady, 503),
+        (UploadError::NoQuorum, 503),
+    ] {
+        assert_eq!(error.status(), status);
+    }
+}

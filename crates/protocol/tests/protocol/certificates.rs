@@ -1,0 +1,252 @@
+//! Holding and stamping certified uploads, and how long each is kept.
+
+use lanternway_format::{DescriptorError, EndorsementError, Period, Standing};
+use lanternway_protocol::{
+    Action, CertificateError, Certified, Input, Message, StoragePlace,
+    message::{Certificate, Item},
+};
+
+use crate::rig::*;
+
+fn stored(rig: &Rig) -> usize {
+    rig.records(StoragePlace::Disk, "certificate-")
+}
+
+/// Which of these its vote at the next cut names.
+fn named<const N: usize>(rig: &mut Rig, certificates: [&Certificate; N]) -> [bool; N] {
+    rig.wait_for_cut();
+    let uploads = rig.opened_vote().uploads;
+    certificates.map(|certificate| uploads.contains(&id_of(certificate)))
+}
+
+#[test]
+fn a_certificate_is_stored_once_and_before_it_is_stamped() {
+    let mut rig = Rig::new();
+    let certificate = rig.certificate(rig.relay(1));
+    assert_eq!(rig.hold(&certificate), Ok(Some(Period(START + 1))));
+    assert!(matches!(
+        rig.actions[..],
+        [
+            Action::Store {
+                place: StoragePlace::Disk,
+                ..
+            },
+            Action::Send { .. }
+        ]
+    ));
+    assert_eq!(rig.hold(&certificate), Ok(Some(Period(START + 1))));
+    assert!(matches!(rig.actions[..], [Action::Send { .. }]));
+    assert_eq!(rig.operator.desk().certified.len(), 1);
+    rig.restart();
+    assert_eq!(named(&mut rig, [&certificate]), [true]);
+}
+
+#[test]
+fn a_stamp_is_for_the_period_after_its_last_vote() {
+    let mut rig = Rig::new();
+    let certificate = rig.certificate(rig.relay(1));
+    rig.wait_until(rig.next_cut() - INSTANT);
+    assert_eq!(rig.hold(&certificate), Ok(Some(Period(START + 1))));
+    rig.wait(INSTANT);
+    assert_eq!(rig.hold(&certificate), Ok(Some(Period(START + 2))));
+}
+
+#[test]
+fn a_certificate_is_stamped_for_six_documents_and_held_for_twelve_and_neither_if_four_ahead() {
+    for (age, is_stamped, held) in [
+        (-4, false, 0),
+        (-3, true, 1),
+        (6, true, 1),
+        (7, false, 1),
+        (12, false, 1),
+        (13, false, 0),
+    ] {
+        let mut rig = Rig::new();
+        let certificate = rig.certificate_at(START.strict_sub_signed(age), rig.relay(1));
+        assert_eq!(
+            rig.hold(&certificate).unwrap().is_some(),
+            is_stamped,
+            "{age}"
+        );
+        assert_eq!(stored(&rig), held, "{age}");
+    }
+}
+
+#[test]
+fn an_unlisted_upload_is_in_every_vote_until_its_certificate_expires() {
+    let mut rig = Rig::new();
+    let old = rig.certificate_at(START - 11, rig.revision(1, 2));
+    let young = rig.certificate(rig.relay(1));
+    rig.hold(&old).unwrap();
+    rig.hold(&young).unwrap();
+    for expected in [[true, false], [true, false], [false, true]] {
+        assert_eq!(named(&mut rig, [&old, &young]), expected);
+        rig.pass(1);
+    }
+    assert_eq!(stored(&rig), 1);
+}
+
+#[test]
+fn a_listed_upload_is_named_again_if_its_document_is_passed_over() {
+    let mut rig = Rig::new();
+    let certificate = rig.certificate(rig.relay(1));
+    rig.hold(&certificate).unwrap();
+    let rival = rig.net.sign_by(rig.child(Period(START + 2)), 0..9);
+    rig.publish(|body| list(body, [1]));
+    assert_eq!(named(&mut rig, [&certificate]), [false]);
+    rig.give(Input::Document(rival)).unwrap();
+    assert_eq!(named(&mut rig, [&certificate]), [true]);
+}
+
+#[test]
+fn a_certificate_goes_only_for_one_as_young_with_the_same_descriptor_or_a_higher_rank() {
+    type Edit = fn(&mut lanternway_format::Profile);
+    let cases: [(Edit, u64, usize); 6] = [
+        (|profile| profile.revision = 3, START, 1),
+        (|profile| profile.revision = 3, START - 1, 2),
+        (|profile| profile.revision = 2, START + 1, 1),
+        (
+            |profile| (profile.revision, profile.probe_port) = (2, Some(1)),
+            START + 1,
+            2,
+        ),
+        (|profile| profile.revision = 1, START + 1, 2),
+        (|profile| profile.standing = Standing::Retired, START, 1),
+    ];
+    for (edit, height, kept) in cases {
+        let mut rig = Rig::new();
+        rig.hold(&rig.certificate(rig.revision(1, 2))).unwrap();
+        rig.hold(&rig.certificate_at(height, rig.profile(1, edit)))
+            .unwrap();
+        assert_eq!(stored(&rig), 2);
+        rig.pass(1);
+        assert_eq!(stored(&rig), kept);
+    }
+}
+
+#[test]
+fn a_certificate_that_adds_nothing_is_stamped_and_not_stored() {
+    let mut rig = Rig::new();
+    let retired = |rig: &Rig, revision| {
+        rig.profile(1, |profile| {
+            (profile.revision, profile.standing) = (revision, Standing::Retired)
+        })
+    };
+    for descriptor in [
+        retired(&rig, 1),
+        retired(&rig, 2),
+        rig.revision(1, u32::MAX),
+    ] {
+        assert!(rig.hold(&rig.certificate(descriptor)).unwrap().is_some());
+        assert_eq!(stored(&rig), 1);
+    }
+}
+
+#[test]
+fn a_certificate_stays_while_any_of_its_uploads_is_needed() {
+    let mut rig = Rig::new();
+    rig.hold(&rig.certify(rig.batch(&rig.relays(1..=2))))
+        .unwrap();
+    for relay in 1..=2 {
+        rig.hold(&rig.certificate(rig.revision(relay, 2))).unwrap();
+        rig.pass(1);
+        assert_eq!(stored(&rig), 2);
+    }
+}
+
+#[test]
+fn a_certificate_that_its_vote_names_outlasts_a_newer_one_and_a_crash() {
+    for relay in 1..=4 {
+        let mut rig = Rig::new();
+        let first = rig.certificate(rig.relay(relay));
+        rig.hold(&first).unwrap();
+        rig.wait_for_cut();
+        rig.hold(&rig.certificate(rig.revision(relay, 2))).unwrap();
+        rig.restart();
+        let answers = rig.fetch([Item::Certificate(id_of(&first))]).unwrap();
+        assert_eq!(answers, [Message::Certificate(first)]);
+        rig.pass(1);
+        assert_eq!(stored(&rig), 1);
+    }
+}
+
+#[test]
+fn of_two_descriptors_with_one_revision_its_vote_names_the_smaller_digest() {
+    let mut rig = Rig::new();
+    let mut twins = [
+        rig.relay(1),
+        rig.profile(1, |profile| profile.probe_port = Some(1)),
+    ];
+    twins.sort_by_key(|twin| twin.digest());
+    let [smaller, larger] = twins.map(|twin| rig.certificate(twin));
+    rig.hold(&smaller).unwrap();
+    rig.hold(&larger).unwrap();
+    assert_eq!(named(&mut rig, [&smaller, &larger]), [true, false]);
+}
+
+#[test]
+fn a_certificate_is_stamped_in_its_own_epoch_and_held_for_two_more() {
+    let mut rig = Rig::new();
+    let certificate = rig.certificate(rig.relay(1));
+    rig.hold(&certificate).unwrap();
+    for held in [1, 1, 0] {
+        rig.publish_handover();
+        rig.pass(1);
+        assert_eq!(rig.hold(&certificate), Ok(None));
+        assert_eq!(named(&mut rig, [&certificate]), [held == 1]);
+        assert_eq!(stored(&rig), held);
+    }
+}
+
+#[test]
+pub fn a_certificate_is_six_good_acceptances_of_descriptors_that_its_header_names() {
+    let fault = |edit: fn(&Rig, &mut Certificate)| {
+        let mut rig = Rig::new();
+        let mut certificate = rig.certify(rig.batch(&rig.relays(1..=2)));
+        edit(&rig, &mut certificate);
+        let fault = Certified::check(&certificate, &rig.trust).err();
+        assert_eq!(rig.hold(&certificate).err(), fault.clone().map(Into::into));
+        assert_eq!(stored(&rig), usize::from(fault.is_none()));
+        fault
+    };
+    assert_eq!(
+        fault(|_, it| it.acceptances.truncate(5)),
+        Some(CertificateError::Empty)
+    );
+    assert_eq!(
+        fault(|_, it| it.acceptances[5] = it.acceptances[4]),
+        Some(EndorsementError::NoQuorum(6).into())
+    );
+    assert_eq!(
+        fault(|_, it| it.acceptances[5].mask = 1),
+        Some(EndorsementError::Bad(name(6)).into())
+    );
+    assert_eq!(
+        fault(|_, it| it.batch.descriptors.swap(0, 1)),
+        Some(CertificateError::Shape)
+    );
+    assert_eq!(
+        fault(|_, it| it.acceptances.iter_mut().for_each(|each| each.mask = 0b100)),
+        Some(CertificateError::Shape)
+    );
+    assert_eq!(
+        fault(|_, it| it.batch.descriptors[0].clear()),
+        Some(DescriptorError::TooShort(0).into())
+    );
+    assert_eq!(fault(|_, _| {}), None);
+}
+
+#[test]
+fn each_descriptor_needs_its_own_six_acceptances() {
+    let rig = Rig::new();
+    let batch = rig.batch(&rig.relays(0..3));
+    let masks = (1..).zip([0b111, 0b111, 0b111, 0b111, 0b111, 0b001, 0b100]);
+    let acceptances = masks
+        .map(|(seat, mask)| rig.acceptance(seat, &batch, mask))
+        .collect();
+    let certified = Certified::check(&Certificate { batch, acceptances }, &rig.trust).unwrap();
+    assert_eq!(
+        (certified.mask, certified.descriptors),
+        (0b101, rig.relays([0, 2]))
+    );
+}

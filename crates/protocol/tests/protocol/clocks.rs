@@ -1,0 +1,305 @@
+//! Whose clock opens a round, and which jumps of the system clock are believed.
+
+use lanternway_format::{Period, Timestamp};
+use lanternway_protocol::{Event, Message, StoragePlace::Journal, Waiting};
+
+use crate::{restarts::first_round, rig::*};
+
+const DAY_MS: i64 = 86_400_000;
+const ROUND: Period = Period(START + 1);
+
+/// An authority with a journal that has just started, with its clock this far ahead.
+fn restarted(own_ms: i64, script: impl FnOnce(&mut Rig)) -> Rig {
+    let mut rig = Rig::new();
+    rig.clock_ahead_ms = own_ms;
+    script(&mut rig);
+    rig.restart();
+    rig
+}
+
+/// Its answer to a ping: how far ahead its time is, and the setting of its clock.
+fn told(rig: &mut Rig) -> (i64, u64) {
+    rig.hear(8, Message::Ping { nonce: 0 }).unwrap();
+    let pong = find!(rig.sent(8).into_iter().rev(), Message::Pong { clock, clock_setting, .. } => (clock, clock_setting));
+    let (Timestamp(clock), setting) = pong.unwrap();
+    (clock as i64 - rig.time().0 as i64, setting)
+}
+
+fn pings(rig: &Rig) -> Vec<u64> {
+    let nonce = |message| find!([message], Message::Ping { nonce } => nonce);
+    rig.sent(1).into_iter().filter_map(nonce).collect()
+}
+
+#[test]
+fn it_votes_only_once_five_peers_have_told_the_time() {
+    let mut rig = restarted(0, |rig| rig.script(5..=8, |peer| peer.tells_time = false));
+    rig.wait_for_cut();
+    assert_eq!(
+        (rig.has_voted(), rig.waiting()),
+        (false, vec![Waiting::Clock])
+    );
+    rig.script([5], |peer| peer.tells_time = true);
+    rig.wait(RESEND);
+    assert!(rig.has_voted());
+}
+
+#[test]
+fn a_clock_that_is_ahead_is_held_until_five_peers_are_within_a_skew_of_the_cut() {
+    // A peer's clock is known to the millisecond, and is taken at its earliest.
+    for (fellows, early) in [(4, SKEW - INSTANT), (5, millis(10_000))] {
+        let mut rig = restarted(10_000, |rig| {
+            rig.script(1..=fellows, |peer| peer.clock_ahead_ms = 10_000)
+        });
+        rig.assert_after((rig.next_cut() - early).since(rig.time()), Rig::has_voted);
+    }
+}
+
+#[test]
+fn peers_clocks_never_make_it_vote_before_its_own_cut() {
+    let mut rig = restarted(0, |rig| {
+        rig.script(1..=8, |peer| peer.clock_ahead_ms = DAY_MS)
+    });
+    rig.assert_after(rig.next_cut().since(rig.time()), Rig::has_voted);
+}
+
+#[test]
+fn clocks_are_compared_every_five_seconds_and_every_second_while_something_is_wrong() {
+    type Trouble = fn(&mut Rig);
+    let troubles: [(Trouble, _); 5] = [
+        (|_| {}, PING),
+        (|rig| rig.clock_ahead_ms = DAY_MS, RESEND),
+        (
+            |rig| rig.script(1..=8, |peer| peer.clock_ahead_ms = DAY_MS),
+            RESEND,
+        ),
+        (
+            |rig| *rig = restarted(0, |rig| rig.script(1..=8, |peer| peer.tells_time = false)),
+            RESEND,
+        ),
+        (|rig| *rig = restarted(0, |rig| rig.wait(PING)), PING),
+    ];
+    for (trouble, interval) in troubles {
+        let mut rig = Rig::new();
+        trouble(&mut rig);
+        rig.wait(3 * PING);
+        rig.forget();
+        rig.assert_after(interval, |rig| !pings(rig).is_empty());
+    }
+}
+
+#[test]
+fn an_answer_counts_only_for_one_of_its_last_32_pings() {
+    let mut rig = restarted(0, |rig| rig.script(1..=8, |peer| peer.tells_time = false));
+    rig.wait(32 * RESEND);
+    let nonces = pings(&rig);
+    for (nonce, heard) in [(0, 0), (nonces[0], 0), (nonces[1], 1)] {
+        rig.hear(1, rig.pong(1, nonce)).unwrap();
+        assert_eq!(count!(rig.events(), Event::Clock { .. }), heard);
+    }
+}
+
+#[test]
+fn a_slow_answer_bounds_a_peers_clock_and_a_quick_one_narrows_that_for_good() {
+    let mut rig = restarted(0, |rig| {
+        rig.script([1], |peer| {
+            (peer.tells_time, peer.clock_ahead_ms) = (false, 700)
+        })
+    });
+    for (delay, expected_ms) in [(400, 900), (0, 700), (400, 700)] {
+        let nonce = pings(&rig).pop().unwrap();
+        rig.wait(millis(delay));
+        rig.forget();
+        rig.hear(1, rig.pong(1, nonce)).unwrap();
+        let heard = find!(rig.events(), Event::Clock { offset_ms, round_trip, .. } => (*offset_ms, *round_trip));
+        assert_eq!(heard, Some((expected_ms, millis(delay))));
+        rig.wait(PING - millis(delay));
+    }
+}
+
+#[test]
+fn it_reports_a_clock_that_is_surely_more_than_a_skew_from_the_median_and_then_its_return() {
+    for (ahead_ms, is_wrong) in [(2001, false), (2002, true), (-2001, false), (-2002, true)] {
+        let mut rig = restarted(ahead_ms, |rig| {
+            rig.script(1..=2, |peer| peer.clock_ahead_ms = ahead_ms)
+        });
+        rig.wait(2 * PING);
+        let reports = |rig: &Rig| count!(rig.events(), Event::WrongClock { offset_ms } if *offset_ms == ahead_ms);
+        assert_eq!(
+            (reports(&rig), count!(rig.events(), Event::RightClock)),
+            (is_wrong.into(), 0)
+        );
+        rig.set_all_clocks(ahead_ms);
+        rig.wait(2 * PING);
+        assert_eq!(
+            (reports(&rig), count!(rig.events(), Event::RightClock)),
+            (is_wrong.into(), is_wrong.into())
+        );
+    }
+}
+
+#[test]
+fn a_jump_of_more_than_a_skew_is_reported_and_no_jump_is_followed_on_its_own_word() {
+    let mut rig = Rig::new();
+    for (jump_ms, reported) in [
+        (2000, None),
+        (2001, Some(2001)),
+        (4001, None),
+        (4002, Some(4002)),
+        (-DAY_MS, Some(-DAY_MS)),
+    ] {
+        rig.forget();
+        rig.clock_ahead_ms = jump_ms;
+        assert_eq!(told(&mut rig).0, 0);
+        let report = find!(rig.events(), Event::ClockJumped { by_ms, time } => (*by_ms, *time));
+        assert_eq!(report, reported.map(|by_ms| (by_ms, rig.time())));
+    }
+    rig.clock_ahead_ms = 0;
+    rig.wait(PING);
+    assert_eq!(
+        count!(
+            rig.events(),
+            Event::JumpEnded {
+                is_confirmed: false
+            }
+        ),
+        1
+    );
+}
+
+#[test]
+fn it_votes_on_time_when_every_clock_jumps_together() {
+    let mut rig = Rig::new();
+    rig.set_all_clocks(DAY_MS);
+    rig.assert_after(rig.next_cut().since(rig.time()), Rig::has_voted);
+    assert_eq!(rig.own_vote().unwrap().signed.claim.period, ROUND);
+}
+
+#[test]
+fn a_jump_is_followed_when_three_peers_had_that_time_all_along_and_not_two() {
+    for (witnesses, is_followed) in [(2, false), (3, true)] {
+        let mut rig = restarted(-DAY_MS, |rig| {
+            rig.script(witnesses + 1..=8, |peer| peer.clock_ahead_ms = -DAY_MS)
+        });
+        let before = told(&mut rig);
+        rig.clock_ahead_ms = 0;
+        let after = told(&mut rig);
+        assert_eq!(
+            (after.0 == 0, after.1 != before.1),
+            (is_followed, is_followed)
+        );
+        assert_eq!(
+            count!(rig.events(), Event::JumpEnded { is_confirmed: true }),
+            is_followed.into()
+        );
+    }
+}
+
+#[test]
+fn a_witness_is_within_a_skew_of_the_new_time_and_not_of_the_old() {
+    for (jump_ms, peers_ms, is_followed) in [
+        (10_000, 12_001, true),
+        (10_000, 12_002, false),
+        (10_000, 7999, true),
+        (10_000, 7998, false),
+        (2500, 2001, false),
+        (2500, 2002, true),
+        (250, 2002, false),
+        (251, 2002, true),
+    ] {
+        let mut rig = restarted(0, |rig| {
+            rig.script(1..=8, |peer| peer.clock_ahead_ms = peers_ms)
+        });
+        rig.clock_ahead_ms = jump_ms;
+        assert_eq!(
+            told(&mut rig).0 == jump_ms,
+            is_followed,
+            "{jump_ms} {peers_ms}"
+        );
+    }
+}
+
+#[test]
+fn peers_that_were_set_to_the_new_time_are_no_witnesses_but_those_that_ran_on_are() {
+    for (step_ms, is_set, is_followed) in [
+        (DAY_MS, true, false),
+        (DAY_MS, false, true),
+        (253, true, false),
+        (252, true, true),
+    ] {
+        let mut rig = restarted(0, |rig| {
+            rig.script(1..=8, |peer| peer.clock_ahead_ms = 5000)
+        });
+        rig.script(1..=8, |peer| {
+            (peer.clock_ahead_ms, peer.clock_setting) = (5000 + step_ms, is_set.into())
+        });
+        rig.wait(3 * PING);
+        rig.clock_ahead_ms = 5000 + step_ms;
+        assert_eq!(told(&mut rig).0 != 0, is_followed, "{step_ms} {is_set}");
+    }
+}
+
+#[test]
+fn a_peer_that_was_set_is_a_witness_again_once_it_has_agreed_with_us() {
+    let mut rig = Rig::new();
+    for (ahead_ms, setting) in [(DAY_MS, 1), (0, 2), (DAY_MS, 2)] {
+        rig.script(1..=8, |peer| {
+            (peer.clock_ahead_ms, peer.clock_setting) = (ahead_ms, setting)
+        });
+        rig.wait(PING);
+    }
+    rig.clock_ahead_ms = DAY_MS;
+    assert_eq!(told(&mut rig).0, DAY_MS);
+}
+
+/// An authority that has just rebooted this long before a cut, by the true time.
+fn rebooted(early_ms: u64, own_ms: i64, script: impl FnOnce(&mut Rig)) -> Rig {
+    let mut rig = Rig::new();
+    rig.wait_until(rig.next_cut() - millis(early_ms));
+    rig.clock_ahead_ms = own_ms;
+    script(&mut rig);
+    rig.restart_without(&[Journal]);
+    rig
+}
+
+#[test]
+fn a_reboot_counts_from_the_later_of_its_own_clock_and_the_median_of_its_peers() {
+    for (own_ms, peers_ahead, first) in
+        [(0, 3, ROUND), (0, 4, ROUND.next()), (1500, 0, ROUND.next())]
+    {
+        let mut rig = rebooted(5000, own_ms, |rig| {
+            rig.script(1..=peers_ahead, |peer| peer.clock_ahead_ms = 1500)
+        });
+        if first != ROUND {
+            rig.wait(GRACE - INSTANT);
+            rig.give_all([]);
+            assert_eq!(first_round(&rig), None, "a better reading may come");
+            rig.wait(RESEND);
+        }
+        assert_eq!(first_round(&rig), Some(first));
+    }
+}
+
+#[test]
+fn after_a_reboot_with_a_wrong_clock_it_waits_until_the_round_in_dispute_is_over() {
+    let mut rig = rebooted(20_000, 30_000, |_| {});
+    rig.wait_until(rig.schedule().cut(ROUND.next()) - INSTANT);
+    assert_eq!(first_round(&rig), None);
+    rig.wait(RESEND + INSTANT);
+    assert_eq!(first_round(&rig), Some(ROUND.next()));
+    assert!(rig.has_voted());
+}
+
+#[test]
+fn after_a_reboot_it_gives_up_no_round_on_answers_that_took_over_half_a_skew() {
+    for (delay_ms, first) in [(998, Some(ROUND.next())), (999, None)] {
+        let mut rig = rebooted(4500, 0, |rig| {
+            rig.script(1..=8, |peer| peer.tells_time = false)
+        });
+        let nonce = pings(&rig)[0];
+        rig.wait(millis(delay_ms));
+        rig.give_all(Vec::from_iter(
+            (1..=8).map(|seat| rig.message(seat, &rig.pong(seat, nonce))),
+        ));
+        assert_eq!(first_round(&rig), first);
+    }
+}

@@ -1,0 +1,99 @@
+//! The bounds that take thousands of uploads to reach.
+
+use bytes::Bytes;
+use lanternway_format::{Body, PublicKey, Seat, SignedDescriptor, testing};
+use lanternway_protocol::{Offence, UploadError, message::Batch};
+
+use crate::rig::*;
+
+/// A batch of seat 1 with this many things that are no descriptors.
+fn junk(rig: &Rig, count: usize) -> Batch {
+    let mut batch = rig.batch(&[]);
+    batch.descriptors = vec![Bytes::new(); count];
+    batch.header.descriptors = vec![digest(0); count];
+    batch
+}
+
+fn fill(body: &mut Body, entries: usize) {
+    body.entries = vec![testing::entry(0); entries];
+    for (number, entry) in body.entries.iter_mut().enumerate() {
+        entry.profile.identity = PublicKey(digest(number).0);
+    }
+    body.entries.sort_by_cached_key(|entry| entry.id());
+}
+
+#[test]
+pub fn an_origin_passes_on_32768_descriptors_between_documents_or_two_for_each_entry() {
+    for (entries, quota) in [(0, 32_768), (16_416, 32_832)] {
+        let mut rig = Rig::with(|body| fill(body, entries));
+        let (full, mut one) = (junk(&rig, 64), junk(&rig, 1));
+        assert!((0..quota / 64).all(|_| rig.offer(&full).is_ok()));
+        assert_eq!(rig.offer(&one), Err(Offence::PastQuota));
+        one.header.origin = Seat(2);
+        assert_eq!(rig.offer(&one), Ok(0));
+        rig.publish(|body| body.entries.clear());
+        assert_eq!(rig.offer(&full), Ok(0));
+    }
+}
+
+#[test]
+fn an_origin_has_16384_descriptors_waiting_for_probes_at_a_peer() {
+    let mut rig = Rig::new();
+    rig.reachable = None;
+    let slow = rig.relay(0);
+    for number in 0..16_383 / 43 {
+        let mut batch = rig.batch(&vec![slow.clone(); 44]);
+        batch.header.descriptors[43] = digest(number);
+        rig.offer(&batch).unwrap();
+    }
+    let probes = |rig: &mut Rig, relay| {
+        rig.offer(&rig.batch(&rig.relays([relay]))).unwrap();
+        rig.probes()
+    };
+    assert_eq!([1, 2].map(|relay| probes(&mut rig, relay)), [1, 0]);
+    rig.answer_probe(&rig.relay(1), false);
+    assert_eq!([3, 4].map(|relay| probes(&mut rig, relay)), [1, 0]);
+}
+
+#[test]
+fn newcomers_have_12288_places_to_wait_for_probes_and_listed_relays_as_many_again() {
+    let mut rig = Rig::with(|body| list(body, 0..=1));
+    rig.reachable = None;
+    let moved = rig.profile(0, |profile| {
+        (profile.revision, profile.ipv4) = (2, testing::entry(9).profile.ipv4)
+    });
+    let (newcomer, other) = (rig.relay(2), rig.relay(3));
+    let is_refused = |rig: &mut Rig, upload: &SignedDescriptor| {
+        let ticket = rig.post([upload])[0];
+        rig.replies.get(&ticket) == Some(&Err(UploadError::Full))
+    };
+    rig.post(std::iter::repeat_n(&newcomer, 12_287));
+    assert_eq!(
+        [(); 2].map(|()| is_refused(&mut rig, &other)),
+        [false, true]
+    );
+    rig.post(std::iter::repeat_n(&moved, 12_287));
+    assert_eq!(
+        [(); 2].map(|()| is_refused(&mut rig, &moved)),
+        [false, true]
+    );
+    assert!(rig.upload(&rig.revision(1, 2)).is_ok(), "it needs no probe");
+    rig.answer_probe(&other, false);
+    assert_eq!(
+        [(); 2].map(|()| is_refused(&mut rig, &moved)),
+        [false, true]
+    );
+}
+
+#[test]
+fn an_origin_has_48_batches_under_way_and_the_rest_wait_ten_seconds() {
+    let mut rig = Rig::new();
+    rig.script(1..=8, |peer| peer.accepts = false);
+    rig.post(&rig.relays(0..49 * 64));
+    assert_eq!(rig.batches().len(), 48);
+    rig.assert_after(millis(10_000), |rig| !rig.replies.is_empty());
+    assert_eq!(
+        count!(rig.replies.values(), Err(UploadError::NoQuorum)),
+        49 * 64
+    );
+}
