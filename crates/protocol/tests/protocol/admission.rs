@@ -119,16 +119,17 @@ fn a_listed_revision_can_be_repeated_but_not_changed_or_gone_back_on() {
 }
 
 #[test]
-fn a_revision_that_waits_is_taken_until_its_certificate_expires() {
+fn a_revision_that_waits_is_taken_until_its_last_certificate_expires() {
     let mut rig = Rig::new();
     let (first, other) = (rig.relay(1), beside(&rig, 1, 1, 9));
-    assert!(rig.accepts(&first));
-    rig.pass(12);
-    assert_eq!(
-        rig.upload(&other).err(),
-        Some(UploadError::Revision { known: 1 })
-    );
-    assert!(rig.accepts(&first));
+    for _ in 0..2 {
+        assert!(rig.accepts(&first));
+        rig.pass(12);
+        assert_eq!(
+            rig.upload(&other).err(),
+            Some(UploadError::Revision { known: 1 })
+        );
+    }
     rig.pass(1);
     assert_eq!(refusal(&mut rig, other), None);
 }

@@ -209,6 +209,7 @@ fn a_witness_is_within_a_skew_of_the_new_time_and_not_of_the_old() {
         let mut rig = restarted(0, |rig| {
             rig.script(1..=8, |peer| peer.clock_ahead_ms = peers_ms)
         });
+        rig.wait(PERIOD);
         rig.clock_ahead_ms = jump_ms;
         assert_eq!(
             told(&mut rig).0 == jump_ms,
@@ -232,7 +233,7 @@ fn peers_that_were_set_to_the_new_time_are_no_witnesses_but_those_that_ran_on_ar
         rig.script(1..=8, |peer| {
             (peer.clock_ahead_ms, peer.clock_setting) = (5000 + step_ms, is_set.into())
         });
-        rig.wait(3 * PING);
+        rig.wait(PERIOD);
         rig.clock_ahead_ms = 5000 + step_ms;
         assert_eq!(told(&mut rig).0 != 0, is_followed, "{step_ms} {is_set}");
     }
@@ -249,6 +250,24 @@ fn a_peer_that_was_set_is_a_witness_again_once_it_has_agreed_with_us() {
     }
     rig.clock_ahead_ms = DAY_MS;
     assert_eq!(told(&mut rig).0, DAY_MS);
+}
+
+#[test]
+fn within_a_period_of_a_restart_steps_forward_of_less_than_a_period_in_all_are_followed() {
+    for (wait, steps_ms, followed_ms) in [
+        (PERIOD - INSTANT, [0, 59_999], 59_999),
+        (PERIOD, [0, 59_999], 0),
+        (INSTANT, [30_000, 60_000], 30_000),
+        (INSTANT, [0, -10_000], 0),
+    ] {
+        let mut rig = restarted(0, |_| {});
+        rig.wait(wait);
+        let told = steps_ms.map(|ahead_ms| {
+            rig.clock_ahead_ms = ahead_ms;
+            told(&mut rig).0
+        });
+        assert_eq!(told[1], followed_ms);
+    }
 }
 
 /// An authority that has just rebooted this long before a cut, by the true time.
