@@ -1,0 +1,202 @@
+//! The network file, and the times that follow from it.
+
+use std::time::{Duration, SystemTime};
+
+use lanternway_format::{
+    CommitteeError, Network, NetworkError, NetworkFile, Period, Schedule, Seat, Timestamp,
+    testing::{self, TestNetwork},
+};
+
+const GENESIS: Timestamp = Timestamp(1_800_000_000_000);
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn network(edit: impl FnOnce(&mut NetworkFile)) -> Result<Network, NetworkError> {
+    let mut file = TestNetwork::new(GENESIS, MINUTE).network.file().clone();
+    edit(&mut file);
+    Network::new(file)
+}
+
+/// A host that makes an address of this length between the two ends.
+fn padded(start: &str, bytes: usize) -> String {
+    format!("{start}{}:1", "a".repeat(bytes - start.len() - 2))
+}
+
+#[test]
+fn a_network_file_reads_back_as_it_was_written() {
+    let network = network(|file| file.fallbacks = vec!["http://cache.example".into()]).unwrap();
+    assert_eq!(
+        toml::from_str(&network.file().to_toml()).as_ref(),
+        Ok(network.file())
+    );
+    assert_eq!(network.fallbacks(), ["http://cache.example"]);
+    let founders = network.founders();
+    assert_eq!((founders.quorum(), founders.liars()), (6, 2));
+    let seats = [3, 9].map(|number| founders.seat_of(&testing::key("authority", number).public()));
+    assert_eq!(seats, [Some(Seat(3)), None]);
+}
+
+#[test]
+fn no_two_authorities_share_a_name_or_an_identity() {
+    let edits: [fn(&mut NetworkFile); 2] = [
+        |file| file.authorities[8].name = file.authorities[0].name.clone(),
+        |file| file.authorities[8].identity = file.authorities[0].identity,
+    ];
+    for edit in edits {
+        assert!(matches!(
+            network(edit),
+            Err(NetworkError::Committee(CommitteeError::Duplicate(_)))
+        ));
+    }
+}
+
+#[test]
+fn a_url_is_plain_http_to_a_host_in_300_bytes() {
+    let is_taken = |url: &str| {
+        let as_fallback = network(|file| file.fallbacks = vec![url.into()]).is_ok();
+        assert_eq!(
+            network(|file| file.authorities[0].url = url.into()).is_ok(),
+            as_fallback
+        );
+        as_fallback
+    };
+    for url in [
+        "http://a.example",
+        "http://a.example:80/",
+        "http://[::1]:1",
+        &padded("http://", 300),
+    ] {
+        assert!(is_taken(url), "{url}");
+    }
+    for url in [
+        "https://a.example",
+        "a.example:80",
+        "http://a.example/path",
+        "http://a.example/?query",
+        "http://a.example/#part",
+        "http://user@a.example:1",
+        "http://a.example:0",
+        "http://a.example:port",
+        "http://:1",
+        "http://é.example",
+        &padded("http://", 301),
+    ] {
+        assert!(!is_taken(url), "{url}");
+    }
+}
+
+#[test]
+fn a_peer_address_is_a_host_and_port_in_300_bytes() {
+    let is_taken = |peer: &str| network(|file| file.authorities[0].peer = peer.into()).is_ok();
+    assert!(is_taken("a.example:1") && is_taken(&padded("", 300)));
+    for peer in [
+        "a.example",
+        "a.example:0",
+        ":1",
+        "user@a.example:1",
+        &padded("", 301),
+    ] {
+        assert!(!is_taken(peer), "{peer}");
+    }
+}
+
+#[test]
+fn the_fingerprint_covers_addresses_but_not_their_spelling_and_the_identity_covers_neither() {
+    let with = |url: &str, peer: &str| {
+        let network = network(|file| {
+            (file.authorities[0].url, file.authorities[0].peer) = (url.into(), peer.into())
+        });
+        network
+            .map(|network| (network.id(), network.fingerprint()))
+            .unwrap()
+    };
+    let first = with("http://a.example", "[::1]:1");
+    assert_eq!(with("http://A.example:80/", "[0::0001]:1"), first);
+    for other in [
+        with("http://b.example", "[::1]:1"),
+        with("http://a.example", "[::1]:2"),
+    ] {
+        assert_eq!((other.0 == first.0, other.1 == first.1), (true, false));
+    }
+    assert_ne!(network(|file| file.period *= 2).unwrap().id(), first.0);
+}
+
+#[test]
+fn a_sealing_key_is_found_under_any_spelling_of_its_url() {
+    let key = testing::key("sealing", 0).public();
+    let network =
+        network(|file| file.sealing_keys = [("http://a.example".into(), key)].into()).unwrap();
+    let found = ["http://A.example:80/", "http://a.example:81"].map(|url| network.sealing_key(url));
+    assert_eq!(found, [Some(key), None]);
+}
+
+#[test]
+fn only_a_test_network_has_addresses_that_the_world_can_not_reach() {
+    let [test, real] =
+        [true, false].map(|is_test| network(|file| file.test_network = is_test).unwrap());
+    for address in [
+        "10.0.0.1:1",
+        "http://LocalHost",
+        "[fd00::1]:1",
+        "[::ffff:127.0.0.1]:1",
+    ] {
+        assert_eq!(
+            real.check_reachable(address),
+            Err(NetworkError::Private(address.into()))
+        );
+        assert_eq!(test.check_reachable(address), Ok(()));
+    }
+    for address in [
+        "192.0.2.1:1",
+        "http://a.example",
+        "[2001:db8::1]:1",
+        "11.0.0.1:1",
+    ] {
+        assert_eq!(real.check_reachable(address), Ok(()));
+    }
+    assert_eq!(
+        [test, real].map(|network| network.check_all_reachable().is_ok()),
+        [true, false]
+    );
+}
+
+#[test]
+fn the_cut_is_five_twelfths_before_a_period_except_the_first() {
+    let schedule = Schedule {
+        genesis: GENESIS,
+        length: MINUTE,
+    };
+    let at = |ms: i64| Timestamp(GENESIS.0.strict_add_signed(ms));
+    assert_eq!(
+        [0, 1, 2].map(|period| schedule.cut(Period(period))),
+        [Timestamp(0), at(0), at(35_000)]
+    );
+    assert_eq!(schedule.deadline(Period(2)), at(50_000));
+    for (ms, period, round) in [
+        (-1, 0, 0),
+        (0, 1, 1),
+        (34_999, 1, 1),
+        (35_000, 1, 2),
+        (59_999, 1, 2),
+        (60_000, 2, 2),
+    ] {
+        assert_eq!(
+            (schedule.period_at(at(ms)), schedule.round_at(at(ms))),
+            (Period(period), Period(round))
+        );
+    }
+    assert_eq!(
+        [0, 5].map(|period| Period(period).previous()),
+        [Period(0), Period(4)]
+    );
+}
+
+/// No other test of this file reads the clock, which the whole process shares.
+#[test]
+fn a_disbelieved_system_clock_is_replaced_by_one_that_runs_on() {
+    let stand_in = Timestamp(1000);
+    Timestamp::disbelieve_system_clock(Some(stand_in));
+    std::thread::sleep(Duration::from_millis(2));
+    assert!((Timestamp(1002)..stand_in + 60 * MINUTE).contains(&Timestamp::now()));
+    Timestamp::disbelieve_system_clock(None);
+    assert!(Timestamp::from(SystemTime::now() - MINUTE) < Timestamp::now());
+}

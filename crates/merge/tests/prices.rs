@@ -1,0 +1,131 @@
+//! What a change costs, and the exact byte at which each budget refuses it.
+
+mod world;
+
+use lanternway_format::{Body, Entry, Profile, PublicKey, Standing, admission::Prefix, testing};
+use lanternway_merge::budget::{Budgets, Charge, Footprint, OverBudget, Part};
+use world::World;
+
+/// The accounts of a founded network that lists relay 0.
+fn budgets(edit: impl FnOnce(&mut Body)) -> Budgets {
+    let world = World::new([testing::entry(0)]);
+    let mut body = Body {
+        height: 100,
+        ..Body::clone(world.parent.unverified_body())
+    };
+    edit(&mut body);
+    let mut budgets = Budgets::new(&world.test.network);
+    budgets.advance(&world.test.network, &body, []);
+    budgets
+}
+
+fn edited(relay: u32, edit: fn(&mut Profile)) -> Profile {
+    let mut profile = testing::entry(relay).profile;
+    edit(&mut profile);
+    profile
+}
+
+#[test]
+fn a_change_costs_its_position_and_each_field_and_a_shared_value_is_spelled_once() {
+    type Edit = fn(&mut Profile);
+    let (budgets, listed) = (budgets(|_| {}), testing::entry(0));
+    let cases: [(Edit, u32, u32); 7] = [
+        (|_| {}, 3, 62),
+        (|it| it.onion_key = PublicKey([1; 32]), 2 + 32, 62),
+        (|it| it.ipv4 = "127.1.0.9:1".parse().ok(), 2 + 6, 62),
+        (
+            |it| it.version = "0.20.0".parse().unwrap(),
+            2 + 2 + 7,
+            62 + 7,
+        ),
+        (
+            |it| it.policy = "accept:80,443".parse().unwrap(),
+            2 + 2 + 6,
+            62 + 6,
+        ),
+        (
+            |it| it.family = Some(PublicKey([1; 32])),
+            2 + 2 + 16,
+            62 + 16,
+        ),
+        (
+            |it| (it.ipv4, it.ipv6) = (None, "[2001:db8::1]:1".parse().ok()),
+            2 + 18,
+            74,
+        ),
+    ];
+    for (edit, changed, new) in cases {
+        let bytes = |listed, profile: Profile| {
+            let Charge {
+                prefix_bytes,
+                allowance_bytes,
+            } = budgets.price(listed, &[], &profile).charge;
+            prefix_bytes + allowance_bytes
+        };
+        assert_eq!(
+            [
+                bytes(Some(&listed), edited(0, edit)),
+                bytes(None, edited(1, edit))
+            ],
+            [changed, new]
+        );
+    }
+}
+
+#[test]
+fn leaving_is_free_unless_it_changes_something_else() {
+    let (budgets, listed) = (budgets(|_| {}), testing::entry(0));
+    let cost = |edit| {
+        budgets
+            .price(Some(&listed), &[], &edited(0, edit))
+            .charge
+            .prefix_bytes
+    };
+    assert_eq!(cost(|it| it.standing = Standing::Leaving), 0);
+    assert_eq!(
+        cost(|it| (it.standing, it.version) = (Standing::Leaving, "9".parse().unwrap())),
+        6
+    );
+}
+
+#[test]
+fn a_second_address_takes_room_in_its_relays_prefix_and_once_confirmed_in_its_own() {
+    let profile = edited(0, |it| it.ipv6 = "[2001:db8::1]:1".parse().ok());
+    let prefixes = Vec::from_iter(
+        profile
+            .addresses()
+            .map(|address| Prefix::budgeted(address.ip())[0]),
+    );
+    let plain = Footprint::of(&[testing::entry(0)]).bytes(prefixes[0]);
+    for (second_confirmed, bytes) in [(false, 0), (true, 18)] {
+        let footprint = Footprint::of(&[Entry {
+            second_confirmed,
+            ..Entry::new(profile.clone())
+        }]);
+        assert_eq!(
+            [0, 1].map(|index| footprint.bytes(prefixes[index])),
+            [plain + 18, bytes]
+        );
+    }
+}
+
+#[test]
+fn an_origin_stops_a_hundredth_short_of_a_prefixs_room_in_the_list() {
+    // The listed relay takes 75 bytes with its policy and version, and the newcomer 62.
+    for (limit, part, fits) in [
+        (136, Part::Peer, false),
+        (137, Part::Peer, true),
+        (137, Part::Origin, false),
+        (138, Part::Origin, true),
+    ] {
+        let budgets = budgets(|body| {
+            body.params = [("narrow-snapshot-bytes".parse().unwrap(), limit)].into()
+        });
+        let outcome = budgets.check(budgets.price(None, &[], &testing::entry(1).profile), part);
+        assert_eq!(
+            !matches!(outcome, Err(OverBudget::Snapshot { .. })),
+            fits,
+            "{limit} {part:?}"
+        );
+    }
+}

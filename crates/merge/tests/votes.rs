@@ -1,0 +1,149 @@
+//! The form of a vote, and what the merge records of the votes.
+
+mod world;
+
+use lanternway_format::{
+    Digest, Flags, MAX_ENTRIES, MergeOrder, Period, PublicKey, Seat, binary::BinaryError, testing,
+};
+use lanternway_merge::{
+    MERGE_VERSION, Merges, Newcomer, Opinion, Settings, Vote, VoteError, is_pending, plan_after,
+};
+use world::{UP, World, ballots};
+
+fn fault(edit: impl FnOnce(&mut Vote)) -> Option<VoteError> {
+    let mut vote = World::new([]).vote(Vec::new());
+    edit(&mut vote);
+    Vote::decode(&vote.encode(&[]), &[]).err()
+}
+
+#[test]
+fn a_votes_uploads_newcomers_and_revocations_each_ascend() {
+    for (pair, expected) in [
+        ([1, 2], None),
+        ([1, 1], Some(VoteError::Order)),
+        ([2, 1], Some(VoteError::Order)),
+    ] {
+        let newcomer = |byte| Newcomer {
+            identity: PublicKey([byte; 32]),
+            address: None,
+            opinion: UP,
+        };
+        assert_eq!(
+            fault(|vote| vote.uploads = pair.map(|byte| Digest([byte; 32])).into()),
+            expected
+        );
+        assert_eq!(
+            fault(|vote| vote.newcomers = pair.map(newcomer).into()),
+            expected
+        );
+        assert_eq!(
+            fault(|vote| vote.revocations = pair.map(|seat| (Seat(seat), vote.certificate)).into()),
+            expected
+        );
+    }
+}
+
+#[test]
+fn a_vote_has_at_most_24_mib_250_000_uploads_and_16_merge_versions() {
+    let sized = |bytes| Vote::decode(&vec![0; bytes], &[]).unwrap_err();
+    let most = 24 << 20;
+    assert_eq!(
+        [most, most + 1].map(sized),
+        [
+            BinaryError::Version(0).into(),
+            VoteError::TooLarge(most + 1)
+        ]
+    );
+    let uploads = |count| fault(|vote| vote.uploads = vec![Digest::default(); count]);
+    assert_eq!(
+        [MAX_ENTRIES, MAX_ENTRIES + 1].map(uploads),
+        [Some(VoteError::Order), Some(VoteError::TooMany)]
+    );
+    let versions = |count| fault(|vote| vote.settings.merge.versions = (0..count).collect());
+    assert_eq!([16, 17].map(versions), [None, Some(VoteError::TooMany)]);
+}
+
+#[test]
+fn settings_fit_just_when_a_vote_with_them_can_be_read() {
+    for count in [64, 65] {
+        let params = (0..count)
+            .map(|number| (format!("p{number}").parse().unwrap(), 1))
+            .collect();
+        let settings = Settings {
+            params,
+            ..Settings::default()
+        };
+        assert_eq!(
+            [
+                settings.fit(),
+                fault(|vote| vote.settings = settings).is_none()
+            ],
+            [count == 64; 2]
+        );
+    }
+}
+
+#[test]
+fn opinions_that_contradict_the_parent_in_everything_survive_their_encoding() {
+    let mut entry = testing::entry(0);
+    (entry.profile.ipv6, entry.second_confirmed) = ("[2001:db8::1]:1".parse().ok(), true);
+    let parent = vec![entry; 100];
+    for second_answers in [None, Some(false), Some(true)] {
+        let opinion = Opinion {
+            known: Flags::all(),
+            set: !parent[0].flags,
+            weight: Some(999_000_000),
+            second_answers,
+        };
+        let vote = World::new([]).vote(vec![opinion; 100]);
+        assert_eq!(Vote::decode(&vote.encode(&parent), &parent), Ok(vote));
+    }
+}
+
+#[test]
+fn a_document_names_its_merge_its_voters_and_their_votes() {
+    let world = World::new([]);
+    let votes = vec![world.vote(Vec::new()); 7];
+    let merged = &ballots(&votes)[1..];
+    let body = world.merge_ballots(merged, &[]);
+    assert_eq!(
+        (body.merge_version, body.voters),
+        (MERGE_VERSION, (1..7).map(Seat).collect())
+    );
+    assert_eq!(
+        body.votes,
+        Digest::of_value(&Vec::from_iter(merged.iter().map(|ballot| ballot.digest)))
+    );
+}
+
+#[test]
+fn a_measured_flag_takes_a_majority_of_the_votes_and_lifting_a_sanction_one_of_the_seats() {
+    let network = World::new([]).test.network;
+    let needed = |flag| Opinion::needed_to_change(&network, Some(Flags::BAD_EXIT), flag, 6);
+    assert_eq!(
+        [Flags::RUNNING, Flags::BAD_EXIT, Flags::VALID].map(needed),
+        [4, 5, 5]
+    );
+}
+
+#[test]
+fn this_release_runs_one_merge_and_an_order_that_was_carried_out_is_not_pending() {
+    let merges = Merges::default();
+    assert_eq!(merges.versions(), [MERGE_VERSION]);
+    assert_eq!(
+        [MERGE_VERSION, MERGE_VERSION + 1].map(|version| merges.can_run(version)),
+        [true, false]
+    );
+    let mut plan = plan_after(None);
+    plan.ordered_from = Period(5);
+    let order = |from| MergeOrder {
+        version: MERGE_VERSION,
+        from: Period(from),
+        until: Period(9),
+        approvals: Vec::new(),
+    };
+    assert_eq!(
+        [5, 6].map(|from| is_pending(&order(from), &plan)),
+        [false, true]
+    );
+}
