@@ -164,23 +164,23 @@ impl Uploads {
 #[derive(Default)]
 struct Senders(Mutex<HashMap<Prefix, usize>>);
 
-/// One of a sender's places, until it is dropped.
-struct StoragePlace<'a>(&'a Senders, [Prefix; 2]);
+/// Counts against its sender and its range, until it is dropped.
+struct OpenUpload<'a>(&'a Senders, [Prefix; 2]);
 
 impl Senders {
-    fn enter(&self, sender: IpAddr) -> Option<StoragePlace<'_>> {
+    fn enter(&self, sender: IpAddr) -> Option<OpenUpload<'_>> {
         let prefixes =
             [Width::Host, Width::Wide].map(|width| Prefix::of(sender.to_canonical(), width));
         let mut open = self.0.lock().expect("no holder panics");
         let [host, range] = prefixes.map(|prefix| open.get(&prefix).copied().unwrap_or(0));
         (host < MAX_UPLOADS_PER_SENDER && range < MAX_UPLOADS_PER_RANGE).then(|| {
             open.extend(prefixes.into_iter().zip([host + 1, range + 1]));
-            StoragePlace(self, prefixes)
+            OpenUpload(self, prefixes)
         })
     }
 }
 
-impl Drop for StoragePlace<'_> {
+impl Drop for OpenUpload<'_> {
     fn drop(&mut self) {
         let mut open = self.0.0.lock().expect("no holder panics");
         for prefix in self.1 {

@@ -14,8 +14,9 @@ use crate::bodies::Bodies;
 use crate::record::Recorder;
 use crate::relay_model::RelayModel;
 use crate::scenario::Servers;
+use crate::scenario::crowd;
 use crate::stage::Stage;
-use crate::{crowd, layout, nginx};
+use crate::{layout, nginx};
 
 /// One for each authority that has a bandwidth file in this round.
 pub fn scanners(stage: &Stage, round: u32) -> Vec<Scanner> {

@@ -12,7 +12,7 @@ use lanternway_format::{Digest, Nickname, Period, PublicKey, Timestamp};
 use lanternway_herd::{Histogram, Via, WaveRecord};
 use serde::{Deserialize, Serialize};
 
-use crate::crowd::Figures;
+use crate::scenario::crowd::Figures;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Line {

@@ -1,34 +1,8 @@
 //! What a document gives a crowd, and what the crowd costs clients.
 
-use std::collections::BTreeMap;
-use std::fmt;
-
 use lanternway_format::{Body, Entry, Flags, Nickname, Position, Role, UnverifiedDocument};
-use serde::{Deserialize, Serialize};
 
-/// `docs/lab.md` defines each.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Figure {
-    Listed,
-    Usable,
-    Guards,
-    SecondAddresses,
-    Share,
-    DeltaBytes,
-    MeanDeltaBytes,
-    SnapshotBytes,
-    Waiting,
-    Postponed,
-}
-
-pub type Figures = BTreeMap<Figure, f64>;
-
-impl fmt::Display for Figure {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.serialize(f)
-    }
-}
+use crate::scenario::crowd::{Figure, Figures};
 
 /// Reads one crowd's figures from each document in turn.
 pub struct Gauge {

@@ -1,247 +1,236 @@
-//! Crowds: many relays or caches of one party, on addresses that the scenario chooses.
+//! A crowd on a running network: it answers probes, uploads, and watches what it gets.
 
 mod figures;
-mod running;
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::process::Command;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, PoisonError, RwLock};
+use std::time::Duration;
 
 use anyhow::ensure;
-use lanternway_format::{
-    Descriptor, Digest, Entry, ExitPolicy, Flags, MAX_ENTRIES, Nickname, PublicKey, Role, SecretKey,
-};
-use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
-use serde::Deserialize;
+use lanternway_announce::{UploadError, probe};
+use lanternway_format::{Body, PublicKey, SecretKey, Timestamp, Trust, UnverifiedDocument};
+use lanternway_net::{Tcp, http, wire};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
 
-pub use self::figures::{Figure, Figures};
-pub use self::running::{enter_namespace, run};
-use crate::scenario::{Rounds, Run};
+use self::figures::Gauge;
+use crate::record::{Event, Recorder};
+use crate::scenario::crowd::{Crowd, Figure};
+use crate::stage::{self, Stage, sleep_until};
 
-/// Crowds take two ports each from here on, below those that the lab picks as free.
-const FIRST_PORT: u16 = 2000;
-const MAX_CROWDS: usize = 64;
-/// The most ports that fit in a policy when each has five digits.
-const MAX_POLICY_PORTS: usize = 169;
+const MAX_OPEN_UPLOADS: usize = 256;
+const BACKLOG: u32 = 4096;
+const TIMEOUT: Duration = Duration::from_secs(25);
+const RETRY: Duration = Duration::from_millis(500);
 
-/// One `[[crowd]]` of a scenario.
-#[derive(Clone, Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Crowd {
-    pub name: Nickname,
-    #[serde(default = "relay")]
-    pub role: Role,
-    pub count: u32,
-    /// The period in which it starts to upload, or 0 if the history lists it.
-    pub period: u32,
-    /// Members are dealt out to `hosts` IPv4 addresses or IPv6 /64s, `stride` apart from `first` on.
-    pub first: IpAddr,
-    #[serde(default = "one")]
-    pub hosts: u32,
-    #[serde(default = "one")]
-    pub stride: u32,
-    /// The /64 in which IPv4 members claim a second address, and whether they answer there.
-    pub second: Option<Ipv6Addr>,
-    #[serde(default)]
-    pub second_answers: bool,
-    pub bandwidth: u32,
-    /// With any, each member is an exit with a policy of its own.
-    #[serde(default)]
-    pub policy_ports: usize,
-    /// When members get a new onion key and policy.
-    pub changes: Option<Rounds>,
-    /// Whether members answer probes only for two periods in every four.
-    #[serde(default)]
-    pub flaps: bool,
-    /// Whether caches pass downloads on to the first real one.
-    #[serde(default)]
-    pub serves: bool,
-    /// Whether members stay away as long as they are told to.
-    #[serde(default)]
-    pub patient: bool,
-    #[serde(default)]
-    pub expect: Vec<Expectation>,
-}
-
-fn relay() -> Role {
-    Role::Relay
-}
-
-fn one() -> u32 {
-    1
-}
-
-/// Bounds on a figure, without which the run fails.
-#[derive(Clone, Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Expectation {
-    period: Rounds,
-    figure: Figure,
-    at_least: Option<f64>,
-    at_most: Option<f64>,
-}
-
-pub fn check(crowds: &[Crowd], run: &Run) -> anyhow::Result<()> {
-    ensure!(
-        crowds.len() <= MAX_CROWDS,
-        "a run has at most {MAX_CROWDS} crowds"
-    );
-    ensure!(
-        run.history > 0 || crowds.is_empty() && run.params.is_empty(),
-        "crowds and run.params need a history"
-    );
-    for (index, crowd) in crowds.iter().enumerate() {
-        let name = crowd.name;
-        ensure!(
-            crowds[..index].iter().all(|other| other.name != name),
-            "two crowds are named {name}"
-        );
-        ensure!(
-            (1..=MAX_ENTRIES).contains(&(crowd.count as usize)),
-            "crowd {name} needs a count from 1 to {MAX_ENTRIES}"
-        );
-        ensure!(crowd.hosts > 0, "crowd {name} needs a host");
-        ensure!(
-            crowd.policy_ports <= MAX_POLICY_PORTS,
-            "crowd {name}: a policy holds {MAX_POLICY_PORTS} ports"
-        );
-        ensure!(
-            crowd.second.is_none() || crowd.first.is_ipv4(),
-            "crowd {name}: only IPv4 members have a second address"
-        );
-        let is_local = |address: IpAddr| match address {
-            IpAddr::V4(ip) => ip.is_loopback(),
-            IpAddr::V6(ip) => ip.octets()[0] == 0xfc,
-        };
-        let hosts = (0..crowd.hosts.min(crowd.count)).map(|member| crowd.host(member));
-        ensure!(
-            hosts.chain(crowd.second.map(IpAddr::V6)).all(is_local),
-            "crowd {name} must lie in 127.0.0.0/8 and fc00::/8"
-        );
-    }
+/// Moves the run into a network namespace in which every crowd's addresses are this machine's.
+pub fn enter_namespace() -> anyhow::Result<()> {
+    lanternway_herd::link::enter_namespace()?;
+    let route = Command::new("ip")
+        .args("-6 route add local fc00::/8 dev lo".split(' '))
+        .status()?;
+    ensure!(route.success(), "crowds need IPv6 on the loopback device");
     Ok(())
 }
 
-impl Crowd {
-    fn host(&self, member: u32) -> IpAddr {
-        let offset = (member % self.hosts).wrapping_mul(self.stride);
-        match self.first {
-            IpAddr::V4(first) => Ipv4Addr::from_bits(first.to_bits().wrapping_add(offset)).into(),
-            IpAddr::V6(first) => {
-                let network = first.to_bits().wrapping_add(u128::from(offset) << 64);
-                self.within(network.into(), member).into()
-            }
+struct Running {
+    stage: Arc<Stage>,
+    index: usize,
+    trust: Trust,
+    recorder: Recorder,
+    members: RwLock<HashMap<PublicKey, (SecretKey, SocketAddr)>>,
+    open: Semaphore,
+    /// Members whose newest descriptor has no receipt, and uploads refused with 429.
+    waiting: AtomicU32,
+    postponed: AtomicU32,
+    last_refusal: Mutex<Option<String>>,
+}
+
+/// Runs every crowd of the scenario, for ever.
+pub async fn run(stage: Arc<Stage>, recorder: Recorder) -> anyhow::Result<()> {
+    let (mut tasks, mut crowds) = (JoinSet::new(), Vec::new());
+    for (index, crowd) in stage.scenario.crowds.iter().enumerate() {
+        ensure!(stage.layout.local, "crowds run on one machine");
+        let running = Arc::new(Running {
+            stage: stage.clone(),
+            index,
+            trust: Trust::new(stage.network.clone()),
+            recorder: recorder.clone(),
+            members: RwLock::default(),
+            open: Semaphore::new(MAX_OPEN_UPLOADS),
+            waiting: AtomicU32::new(0),
+            postponed: AtomicU32::new(0),
+            last_refusal: Mutex::default(),
+        });
+        let (own, probed) = crowd.ports(index);
+        let (answering, network) = (running.clone(), stage.network.clone());
+        let lookup = move |identity: &PublicKey, _: Option<&str>| answering.answer(identity);
+        let probes = probe::serve(listen(crowd, probed)?, network, lookup);
+        tasks.spawn(async { match probes.await {} });
+        if crowd.serves {
+            let cache = stage::addresses(stage.prepared.caches())?[0];
+            tasks.spawn(forward(listen(crowd, own)?, cache));
         }
-    }
-
-    /// An address in a /64 that nobody can guess, so that it costs clients the most.
-    fn within(&self, network: Ipv6Addr, member: u32) -> Ipv6Addr {
-        let interface: u64 = self.lot(member, 0).random();
-        Ipv6Addr::from_bits(network.to_bits() >> 64 << 64 | u128::from(interface))
-    }
-
-    fn lot(&self, member: u32, revision: u32) -> StdRng {
-        StdRng::from_seed(Digest::of_value(&(self.name, member, revision)).0)
-    }
-
-    fn key(&self, member: u32) -> SecretKey {
-        SecretKey::from_seed(Digest::of_value(&(self.name, member)).0)
-    }
-
-    /// The port of the members of the crowd with this index, and the one that answers probes.
-    fn ports(&self, index: usize) -> (u16, u16) {
-        let own = FIRST_PORT + 2 * index as u16;
-        (own, own + u16::from(self.serves))
-    }
-
-    fn descriptor(
-        &self,
-        index: usize,
-        member: u32,
-        identity: PublicKey,
-        revision: u32,
-    ) -> Descriptor {
-        let (port, probe_port) = self.ports(index);
-        let second = self
-            .second
-            .map(|network| self.within(network, member).into());
-        let hosts = [self.host(member)].into_iter().chain(second);
-        let addresses: Vec<_> = hosts.map(|host| SocketAddr::new(host, port)).collect();
-        let mut descriptor = lanternway_announce::describe(
-            self.role,
-            identity,
-            self.name,
-            &addresses,
-            self.bandwidth,
-        );
-        let (profile, mut lot) = (&mut descriptor.profile, self.lot(member, revision));
-        profile.revision = revision;
-        profile.probe_port = Some(probe_port).filter(|_| self.serves);
-        if self.role == Role::Relay {
-            profile.onion_key = PublicKey(lot.random());
-            profile.policy = policy(self.policy_ports, &mut lot);
+        for member in 0..crowd.count {
+            tokio::spawn(running.clone().live(member));
         }
-        descriptor
+        crowds.push(running);
     }
-
-    /// How the figures of a run fall short of what is expected.
-    pub fn shortfalls(&self, rounds: &BTreeMap<u32, Figures>) -> Vec<String> {
-        let shortfall = |expected: &Expectation| {
-            let Expectation {
-                figure,
-                at_least,
-                at_most,
-                ..
-            } = *expected;
-            let allowed = at_least.unwrap_or(f64::MIN)..=at_most.unwrap_or(f64::MAX);
-            let mut values = (rounds
-                .iter()
-                .filter(|(round, _)| expected.period.contains(**round)))
-            .filter_map(|(round, figures)| Some((round, *figures.get(&figure)?)))
-            .peekable();
-            if values.peek().is_none() {
-                return Some(format!(
-                    "crowd {} has no record of {figure} where one is expected",
-                    self.name
-                ));
-            }
-            let (round, value) = values.find(|(_, value)| !allowed.contains(value))?;
-            Some(format!(
-                "crowd {} has {figure} {value} in period {round}",
-                self.name
-            ))
-        };
-        self.expect.iter().filter_map(shortfall).collect()
+    if !crowds.is_empty() {
+        tasks.spawn(async move { watch(&stage, &crowds).await });
+    }
+    match tasks.join_next().await {
+        Some(ended) => ended?,
+        None => std::future::pending().await,
     }
 }
 
-fn policy(ports: usize, lot: &mut StdRng) -> ExitPolicy {
-    let mut chosen = std::collections::BTreeSet::from([80, 443]);
-    while chosen.len() < ports {
-        chosen.insert(2 * lot.random_range(5000..32_000_u16));
-    }
-    let chosen: Vec<_> = chosen.iter().map(u16::to_string).collect();
-    let text = format!("accept:{}", chosen.join(","));
-    (text.parse().ok().filter(|_| ports > 0)).unwrap_or_else(ExitPolicy::reject_all)
+fn listen(crowd: &Crowd, port: u16) -> anyhow::Result<TcpListener> {
+    let (socket, any): (_, IpAddr) = match crowd.first.is_ipv6() || crowd.second_answers {
+        true => (TcpSocket::new_v6()?, Ipv6Addr::UNSPECIFIED.into()),
+        false => (TcpSocket::new_v4()?, Ipv4Addr::UNSPECIFIED.into()),
+    };
+    socket.bind((any, port).into())?;
+    Ok(socket.listen(BACKLOG)?)
 }
 
-/// The entries of the crowds that the history lists.
-pub fn founders(crowds: &[Crowd]) -> Vec<Entry> {
-    let listed = crowds
+async fn forward(listener: TcpListener, cache: SocketAddr) -> anyhow::Result<()> {
+    loop {
+        let (mut asker, _) = listener.accept().await?;
+        tokio::spawn(async move {
+            tokio::io::copy_bidirectional(&mut asker, &mut TcpStream::connect(cache).await?).await
+        });
+    }
+}
+
+impl Running {
+    fn crowd(&self) -> &Crowd {
+        &self.stage.scenario.crowds[self.index]
+    }
+
+    fn answer(&self, identity: &PublicKey) -> Option<(SecretKey, SocketAddr)> {
+        // Half are down at any time, which costs the most to say and rouses no authority's doubt.
+        let round = self.stage.round_at(Timestamp::now());
+        let is_down = self.crowd().flaps && (round + u32::from(identity.0[31])) % 4 < 2;
+        let members = self.members.read().unwrap_or_else(PoisonError::into_inner);
+        members.get(identity).filter(|_| !is_down).cloned()
+    }
+
+    /// One member's uploads, each until it has a receipt.
+    async fn live(self: Arc<Self>, member: u32) {
+        let crowd = self.crowd();
+        let key = crowd.key(member);
+        let address = SocketAddr::new(crowd.host(member), crowd.ports(self.index).0);
+        (self.members.write().unwrap_or_else(PoisonError::into_inner))
+            .insert(key.public(), (key.clone(), address));
+        let (mut round, mut revision) = (crowd.period, 1);
+        loop {
+            if round > 0 {
+                sleep_until(self.stage.begin(round)).await;
+                self.waiting.fetch_add(1, Relaxed);
+                self.deliver(&key, member, revision).await;
+                self.waiting.fetch_sub(1, Relaxed);
+            }
+            let after = round.max(self.stage.round_at(Timestamp::now()));
+            let changes = |round: &u32| {
+                (crowd.changes.as_ref()).is_some_and(|rounds| rounds.contains(*round))
+            };
+            let Some(next) = (after + 1..=self.stage.scenario.run.periods).find(changes) else {
+                return;
+            };
+            (round, revision) = (next, revision + 1);
+        }
+    }
+
+    async fn deliver(&self, key: &SecretKey, member: u32, revision: u32) {
+        let (crowd, network) = (self.crowd(), &self.stage.network);
+        let authorities = network.founders().members();
+        let mut signed = None;
+        for authority in authorities
+            .iter()
+            .cycle()
+            .skip(member as usize % authorities.len())
+        {
+            let turn = self.open.acquire().await;
+            let descriptor = signed.get_or_insert_with(|| {
+                (crowd.descriptor(self.index, member, key.public(), revision)).sign(network, key)
+            });
+            let sent_ms = Timestamp::now();
+            let outcome =
+                lanternway_announce::upload(&Tcp, &self.trust, authority, descriptor, TIMEOUT)
+                    .await;
+            drop(turn);
+            let refusal = match outcome {
+                Ok(receipt) => {
+                    return self.recorder.record(Event::Receipt {
+                        relay: key.public(),
+                        revision,
+                        origin: receipt.authority.to_string(),
+                        sent_ms,
+                        listed_from: receipt.listed_from,
+                        first: revision == 1,
+                    });
+                }
+                Err(refusal) => refusal,
+            };
+            let mut pause = RETRY.max(network.schedule().length / 4);
+            if let UploadError::Postponed { wait, cause } = refusal {
+                self.postponed.fetch_add(1, Relaxed);
+                *self
+                    .last_refusal
+                    .lock()
+                    .unwrap_or_else(PoisonError::into_inner) = Some(cause);
+                pause = if crowd.patient { wait } else { pause };
+            } else if crowd.patient {
+                pause = RETRY;
+            }
+            sleep(pause).await;
+        }
+    }
+}
+
+/// Follows the first authority's documents, and records what each gives each crowd.
+async fn watch(stage: &Stage, crowds: &[Arc<Running>]) -> anyhow::Result<()> {
+    let authority = stage::addresses(stage.prepared.authorities())?[0].into();
+    let mut gauges: Vec<_> = crowds
         .iter()
-        .enumerate()
-        .filter(|(_, crowd)| crowd.period == 0);
-    let entries = listed.flat_map(|(index, crowd)| {
-        (0..crowd.count).map(move |member| Entry {
-            flags: Flags::RUNNING | Flags::VALID,
-            weight: lanternway_merge::round_weight(crowd.bandwidth),
-            bandwidth: crowd.bandwidth,
-            ..Entry::new(
-                crowd
-                    .descriptor(index, member, crowd.key(member).public(), 1)
-                    .profile,
-            )
-        })
-    });
-    entries.collect()
+        .map(|running| Gauge::new(running.crowd().name))
+        .collect();
+    let mut held: Option<UnverifiedDocument> = None;
+    loop {
+        let request = http::get(&wire::next_path(
+            held.as_ref().map_or(0, |held| held.period().0),
+        ));
+        let reply =
+            http::exchange(&Tcp, &authority, request, wire::MAX_UPDATE_BYTES, TIMEOUT).await;
+        let base: Option<&Body> = held.as_ref().map(|held| &**held.unverified_body());
+        let Some(document) = reply
+            .ok()
+            .and_then(|reply| lanternway_codec::decode(base, reply.body()).ok())
+        else {
+            sleep(RETRY).await;
+            continue;
+        };
+        for (running, gauge) in crowds.iter().zip(&mut gauges) {
+            let mut figures = tokio::task::block_in_place(|| gauge.read(held.as_ref(), &document));
+            figures.insert(Figure::Waiting, running.waiting.load(Relaxed).into());
+            figures.insert(Figure::Postponed, running.postponed.load(Relaxed).into());
+            running.recorder.record(Event::Crowd {
+                name: running.crowd().name,
+                period: document.period(),
+                figures,
+                refusal: running
+                    .last_refusal
+                    .lock()
+                    .unwrap_or_else(PoisonError::into_inner)
+                    .take(),
+            });
+        }
+        held = Some(document);
+    }
 }

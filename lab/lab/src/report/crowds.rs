@@ -7,8 +7,8 @@ use lanternway_format::Nickname;
 use serde::Serialize;
 
 use super::history::History;
-use crate::crowd::{Crowd, Figure, Figures};
 use crate::record::Event;
+use crate::scenario::crowd::{Crowd, Figure, Figures};
 
 #[derive(Serialize)]
 pub struct Outcome {

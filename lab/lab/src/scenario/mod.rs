@@ -1,5 +1,6 @@
 //! The scenario language. `docs/lab.md` is its manual.
 
+pub mod crowd;
 mod fault;
 mod moment;
 
@@ -15,9 +16,9 @@ use lanternway_testnet::swarm::{Churn, Scanner};
 use serde::{Deserialize, Serialize};
 use toml::{Table, Value};
 
+use self::crowd::Crowd;
 pub use self::fault::{Direction, Fault, Kind, Pick};
 pub use self::moment::{Anchor, Length, Moment, Rounds, Step};
-use crate::crowd::{self, Crowd};
 
 const MAX_ROUNDS: u32 = 100_000;
 const MAX_HISTORY: u32 = 1000;
