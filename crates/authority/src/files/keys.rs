@@ -1,6 +1,9 @@
 //! Follows the key folder: gives the protocol all that is in it, and chooses the key for links.
 
-use std::{collections::HashSet, path::PathBuf};
+use std::{
+    collections::{HashMap, HashSet},
+    path::PathBuf,
+};
 
 use lanternway_files::{
     config::FileError,
@@ -17,6 +20,8 @@ pub struct KeyFolder {
     /// All that this run has seen. A key stays usable when its file is deleted.
     signers: Vec<Signer>,
     revocations_given: HashSet<KeyCertificate>,
+    /// By revocation, the key that the document listed when this run first saw it, if it was news.
+    listed_before: HashMap<KeyCertificate, Option<KeyCertificate>>,
     handovers_given: HashSet<(String, u64)>,
 }
 
@@ -26,6 +31,7 @@ impl KeyFolder {
             path,
             signers: Vec::new(),
             revocations_given: HashSet::new(),
+            listed_before: HashMap::new(),
             handovers_given: HashSet::new(),
         }
     }
@@ -126,13 +132,20 @@ impl KeyFolder {
         {
             let others = all.iter().filter(|other| other.identity == *identity);
             let mut known: Vec<_> = others.map(|other| other.certificate).collect();
-            known.extend(listed_key(state, trust, identity));
+            let listed = listed_key(state, trust, identity);
+            known.extend(listed);
+            // A revocation from a clock that was behind is dated before the keys that it missed. Only
+            // the order in which we saw them shows that it came later.
+            let is_news = certificate.revokes() > trust.revoked_below(identity);
+            let before = *self
+                .listed_before
+                .entry(*certificate)
+                .or_insert(listed.filter(|_| is_news));
             let revoked_below = (known.iter().map(KeyCertificate::revokes))
                 .fold(trust.revoked_below(identity), u32::max);
-            if let Some(key) = known
-                .iter()
-                .find(|key| key.serial >= revoked_below && misses(certificate, key))
-            {
+            if let Some(key) = known.iter().find(|key| {
+                key.serial >= revoked_below && misses(certificate, key, before == Some(**key))
+            }) {
                 return Err(self.error(format!("revocation {} has not taken effect on the signing key with serial {}, which still counts; run `lanternway keys revoke` again, with `--document`", certificate.serial, key.serial)));
             }
         }
@@ -158,12 +171,12 @@ impl KeyFolder {
 }
 
 /// Whether `revocation` was meant to revoke `key`, and has too low a serial. A key that is dated
-/// later, and not in the future, is one that the operator made afterwards.
-fn misses(revocation: &KeyCertificate, key: &KeyCertificate) -> bool {
+/// later, and not in the future, is taken for one that the operator made afterwards, unless it `came_first`.
+fn misses(revocation: &KeyCertificate, key: &KeyCertificate, came_first: bool) -> bool {
     revocation.revokes() == revocation.serial
         && key.serial > revocation.serial
         && key.revokes() < revocation.serial
-        && (key.from <= revocation.from || key.from > Timestamp::now().as_secs())
+        && (came_first || key.from <= revocation.from || key.from > Timestamp::now().as_secs())
 }
 
 fn listed_key(state: &State, trust: &Trust, identity: &PublicKey) -> Option<KeyCertificate> {

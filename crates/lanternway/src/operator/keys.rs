@@ -196,7 +196,7 @@ impl Renew {
             )?;
             if earlier.is_empty() {
                 warn!(
-                    "this machine knows of no earlier key. One that was made while a clock was ahead may \
+                    "this machine knows of no earlier key. If its clock is behind, or was once ahead, one may \
                      have a higher serial, and is then NOT revoked. To be sure, run this again with \
                      --network and --document"
                 );

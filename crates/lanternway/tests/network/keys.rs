@@ -129,14 +129,14 @@ fn a_revoked_key_no_longer_counts() {
     let all = net.authorities.clone();
     let stolen = all[0].keyring().signer().unwrap();
     let revoking = certify(&net, "revoke", &all[0], "");
-    let has_floor = |document: &Document| {
+    let is_recorded = |document: &Document| {
         document
             .body()
             .keys
             .iter()
             .any(|key| key.revoked_below == revoking.serial)
     };
-    net.await_document(&all[1], "the revocation", has_floor);
+    net.await_document(&all[1], "the revocation", is_recorded);
 
     net.cluster.kill(&all[6..]);
     let document = net.await_document(&all[1], "six signatures", |_| true);
@@ -336,15 +336,28 @@ fn a_pledge_that_release_0_1_stored_outlasts_a_later_approval() {
 
 /// Adds the key that `keys rotate` makes on a machine whose clock is a year ahead.
 fn rotate_a_year_ahead(node: &Node) {
+    add_key_made_at(node, Timestamp::now() + YEAR, false);
+}
+
+/// Adds the key that a machine makes when its clock reads `then` and it remembers no other.
+fn add_key_made_at(node: &Node, then: Timestamp, revokes: bool) -> u32 {
     let identity = config::read_key(&node.identity_file()).unwrap();
-    let (then, key) = (Timestamp::now() + YEAR, SecretKey::generate());
+    let key = SecretKey::generate();
     let serial = then.as_secs() as u32;
+    let below = if revokes { serial } else { 0 };
     let signer = Signer {
         identity: identity.public(),
-        certificate: KeyCertificate::issue(&identity, key.public(), serial, 0, then..then + YEAR),
+        certificate: KeyCertificate::issue(
+            &identity,
+            key.public(),
+            serial,
+            below,
+            then..then + YEAR,
+        ),
         key,
     };
     node.keyring().add_signer(&signer).unwrap();
+    serial
 }
 
 /// Runs a `keys` command into an empty folder, and copies the file that it names to `server`.
@@ -400,6 +413,32 @@ fn a_usable_key_is_used_though_one_that_is_not_has_a_higher_serial() {
     });
 }
 
+fn await_missed_revocation(node: &Node) {
+    await_some("the alert", || {
+        let reply = request(&node.url, lanternway_net::http::get("/v1/status"))?;
+        String::from_utf8_lossy(reply.body())
+            .contains("has not taken effect")
+            .then_some(())
+    });
+}
+
+#[test]
+fn a_revocation_from_a_clock_that_was_behind_is_reported_though_a_document_records_it() {
+    let net = Net::start(0);
+    let all = &net.authorities;
+    let in_use = certify(&net, "rotate", &all[0], "");
+    net.await_document(&all[1], "the key", |document| {
+        document.body().keys[0].certificate == in_use
+    });
+    net.await_everyone(&all[0]);
+    let serial = add_key_made_at(&all[0], Timestamp::now() - 2 * YEAR, true);
+    net.await_document(&all[0], "the revocation", |document| {
+        document.body().keys[0].revoked_below == serial
+    });
+    net.await_everyone(&all[0]);
+    await_missed_revocation(&all[0]);
+}
+
 #[test]
 fn a_revocation_that_misses_is_reported_and_then_works_without_its_authority() {
     let mut net = Net::start(0);
@@ -413,12 +452,7 @@ fn a_revocation_that_misses_is_reported_and_then_works_without_its_authority() {
 
     forget_serials(&all[0]);
     certify_afresh(&net, "revoke", "signing_file", &all[0]);
-    await_some("the alert", || {
-        let reply = request(&all[0].url, lanternway_net::http::get("/v1/status"))?;
-        String::from_utf8_lossy(reply.body())
-            .contains("has not taken effect")
-            .then_some(())
-    });
+    await_missed_revocation(&all[0]);
 
     net.cluster.kill(&all[..1]);
     certify_afresh(
