@@ -140,7 +140,7 @@ impl Client {
         let Settings { network, clock, .. } = &self.0.settings;
         let held = &mut *self.held();
         held.name_newest();
-        clock.clear_floor();
+        clock.forget_proven_time();
         (held.trust, held.guarded) = (Trust::new(network.clone()), None);
         for place in [&mut held.current, &mut held.next] {
             let forsaken = place.take_if(|document| document.period() > last);

@@ -16,7 +16,7 @@ const DATE_TOLERANCE: Duration = Duration::from_secs(5);
 pub(crate) struct Clock {
     machine: Arc<dyn Fn() -> Timestamp + Send + Sync>,
     /// A time that had been reached at an instant. It advances with the monotonic clock.
-    floor: Arc<Mutex<(Timestamp, Instant)>>,
+    proven: Arc<Mutex<(Timestamp, Instant)>>,
 }
 
 /// Evidence that this machine's clock is wrong.
@@ -34,24 +34,24 @@ impl Clock {
     pub fn new(machine: Arc<dyn Fn() -> Timestamp + Send + Sync>) -> Self {
         Self {
             machine,
-            floor: Arc::new(Mutex::new((Timestamp(0), Instant::now()))),
+            proven: Arc::new(Mutex::new((Timestamp(0), Instant::now()))),
         }
     }
 
     pub fn now(&self) -> Timestamp {
-        (self.machine)().max(self.floor())
+        (self.machine)().max(self.proven())
     }
 
     /// Nobody signs a period's document before its cut, by a clock that is at most the skew fast.
     pub fn handle_verified(&self, schedule: &Schedule, period: Period) {
-        let proven = schedule.cut(period) - schedule.skew();
-        let mut floor = self.floor.lock().unwrap_or_else(PoisonError::into_inner);
-        if proven > floor.0 + floor.1.elapsed() {
-            *floor = (proven, Instant::now());
+        let reached = schedule.cut(period) - schedule.skew();
+        let mut proven = self.proven.lock().unwrap_or_else(PoisonError::into_inner);
+        if reached > proven.0 + proven.1.elapsed() {
+            *proven = (reached, Instant::now());
         }
     }
 
-    /// Judges the machine's clock by the floor, and by what most servers say the time is.
+    /// Judges the machine's clock by the proven time, and by what most servers say the time is.
     ///
     /// One server's word counts only if the `newest` list is current by its clock and not by ours.
     pub fn diagnose(
@@ -60,12 +60,12 @@ impl Clock {
         schedule: &Schedule,
         newest: Option<Period>,
     ) -> Option<WrongClock> {
-        let (machine, floor) = ((self.machine)(), self.floor());
+        let (machine, proven) = ((self.machine)(), self.proven());
 
         let mut times: Vec<_> = said
             .iter()
             .map(brought_forward)
-            .filter(|time| *time + DATE_TOLERANCE >= floor)
+            .filter(|time| *time + DATE_TOLERANCE >= proven)
             .collect();
         times.sort_unstable();
         let is_current = |time| newest == Some(schedule.period_at(time));
@@ -87,8 +87,8 @@ impl Clock {
             (_, Some(&early)) if machine > early + DATE_TOLERANCE => {
                 Some(WrongClock::Ahead(machine.since(early)))
             }
-            _ => (floor.since(machine).as_secs() > 0)
-                .then(|| WrongClock::ProvenBehind(floor.since(machine))),
+            _ => (proven.since(machine).as_secs() > 0)
+                .then(|| WrongClock::ProvenBehind(proven.since(machine))),
         }
     }
 
@@ -105,12 +105,13 @@ impl Clock {
     }
 
     /// Forgets what documents have proved.
-    pub fn clear_floor(&self) {
-        *self.floor.lock().unwrap_or_else(PoisonError::into_inner) = (Timestamp(0), Instant::now());
+    pub fn forget_proven_time(&self) {
+        *self.proven.lock().unwrap_or_else(PoisonError::into_inner) =
+            (Timestamp(0), Instant::now());
     }
 
-    fn floor(&self) -> Timestamp {
-        let (time, at) = *self.floor.lock().unwrap_or_else(PoisonError::into_inner);
+    fn proven(&self) -> Timestamp {
+        let (time, at) = *self.proven.lock().unwrap_or_else(PoisonError::into_inner);
         time + at.elapsed()
     }
 }

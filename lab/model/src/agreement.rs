@@ -81,14 +81,14 @@ pub struct State {
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq, PartialOrd, Ord)]
 struct Node {
-    said: Said,
+    sent: Sent,
     journal: Journal,
     disk_says_entered: bool,
 }
 
 /// Everything that one authority ever sent. Nothing takes it back.
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq, PartialOrd, Ord)]
-struct Said {
+struct Sent {
     prepares: Ballots,
     commits: Ballots,
     /// By view, the lowest lock reported on asking for it: the one that serves a liar best.
@@ -260,18 +260,18 @@ impl Agreement {
 
     fn apply(&self, node: &mut Node, act: Act, time: u8) {
         let Node {
-            said,
+            sent,
             journal,
             disk_says_entered,
         } = node;
         match act {
             Act::Prepare(value) => {
                 journal.prepared = true;
-                said.prepares.insert(journal.view, value);
+                sent.prepares.insert(journal.view, value);
             }
             Act::Commit(view, value) => {
                 journal.lock = journal.lock.max(Some(view));
-                said.commits.insert(view, value);
+                sent.commits.insert(view, value);
             }
             Act::ChangeView(view) => {
                 *journal = Journal {
@@ -279,7 +279,7 @@ impl Agreement {
                     prepared: false,
                     ..*journal
                 };
-                let reported = &mut said.view_changes[usize::from(view)];
+                let reported = &mut sent.view_changes[usize::from(view)];
                 *reported = Some(reported.map_or(journal.lock, |lock| lock.min(journal.lock)));
             }
             Act::Forget => *journal = Journal::default(),
@@ -315,7 +315,7 @@ impl Agreement {
     fn justified(&self, state: &State, view: View, value: Value) -> bool {
         let reports_up_to = |highest: Lock| {
             self.committee.has_quorum(&state.nodes, |node| {
-                node.said.view_changes[usize::from(view)].is_some_and(|lock| lock <= highest)
+                node.sent.view_changes[usize::from(view)].is_some_and(|lock| lock <= highest)
             })
         };
         if view == 0 || reports_up_to(self.breaks(Broken::NoLock).then_some(view)) {
@@ -334,13 +334,13 @@ impl Agreement {
 
     fn prepared(&self, state: &State, view: View, value: Value) -> bool {
         self.committee.has_quorum(&state.nodes, |node| {
-            node.said.prepares.contains(view, value)
+            node.sent.prepares.contains(view, value)
         })
     }
 
     fn committed(&self, state: &State, view: View, value: Value) -> bool {
         self.committee
-            .has_quorum(&state.nodes, |node| node.said.commits.contains(view, value))
+            .has_quorum(&state.nodes, |node| node.sent.commits.contains(view, value))
     }
 
     fn decided(&self, state: &State, value: Value) -> bool {
@@ -351,7 +351,7 @@ impl Agreement {
     /// a record of what it signed before: the worst that a lost disk can do.
     fn published(&self, state: &State, value: Value) -> bool {
         let commits =
-            |node: &Node| (0..self.views).any(|view| node.said.commits.contains(view, value));
+            |node: &Node| (0..self.views).any(|view| node.sent.commits.contains(view, value));
         let early = self.breaks(Broken::CommitIsSignature);
         self.decided(state, value) || early && self.committee.has_quorum(&state.nodes, commits)
     }

@@ -137,7 +137,7 @@ fn signing_key(key: &KeyRecord) -> String {
     let text = format!("seat {} serial {}", key.seat, key.certificate.serial);
     match key.revoked_below {
         0 => text,
-        floor => format!("{text} (revoked below {floor})"),
+        below => format!("{text} (revoked below {below})"),
     }
 }
 
