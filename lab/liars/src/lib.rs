@@ -195,7 +195,10 @@ impl Node for Liar {
         match &input {
             Input::Tick => self.beat(now),
             Input::Message { from, bytes } => self.hear(*from, bytes),
-            Input::Upload { ticket, bytes } => drop(self.uploads.insert(*ticket, bytes.clone())),
+            Input::Upload { ticket, bytes } => {
+                self.uploads.insert(*ticket, bytes.clone());
+                self.let_each(|behaviour, cabal| behaviour.upload(cabal, bytes));
+            }
             Input::NewKey(signer) => self.cabal.take_up(signer.clone()),
             _ => {}
         }

@@ -44,6 +44,7 @@ impl World<'_> {
             judge: Box::new(NoisyJudge {
                 host,
                 relay_stops: plan.relay_stops,
+                is_strict: plan.crowd.is_some(),
             }),
             stored: image.records,
             document: image.document,
@@ -194,13 +195,13 @@ impl World<'_> {
             Fault::NewKey { host, revokes } => {
                 let machine = &mut self.facts.hosts[host];
                 let old = machine.signer.certificate;
-                let floor = if revokes {
+                let revokes_below = if revokes {
                     old.serial + 1
                 } else {
                     old.revokes_below
                 };
-                machine.signer = testing::signer(&machine.identity, old.serial + 1, floor);
-                machine.revocations.push((self.facts.now, floor));
+                machine.signer = testing::signer(&machine.identity, old.serial + 1, revokes_below);
+                machine.revocations.push((self.facts.now, revokes_below));
                 let input = Input::NewKey(machine.signer.clone());
                 self.give(host, Duration::ZERO, input);
             }

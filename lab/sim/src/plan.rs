@@ -61,6 +61,17 @@ pub struct Plan {
     pub uploads: Vec<Upload>,
     /// When relay 0 stops for good.
     pub relay_stops: Option<Duration>,
+    /// With one, the authorities follow the production rules.
+    pub crowd: Option<Crowd>,
+}
+
+/// Many new relays in one /24.
+#[derive(Clone, Copy, Debug)]
+pub struct Crowd {
+    /// The first period that may list one.
+    pub from: Period,
+    /// How many of them keep trying, and are owed a place.
+    pub honest_relays: u32,
 }
 
 /// Something that happens to a host during a span of time.

@@ -1,10 +1,15 @@
 //! The relays, and what honest authorities think of them.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
+use std::{
+    collections::BTreeMap,
+    net::{Ipv4Addr, SocketAddrV4},
+    ops::RangeInclusive,
+    time::Duration,
+};
 
 use lanternway_format::{
     Descriptor, Digest, Flags, Network, Profile, PublicKey, SecretKey, SignedDescriptor, Timestamp,
-    testing,
+    admission::params::PRODUCTION_RULES, testing,
 };
 use lanternway_merge::{Opinion, Settings};
 use lanternway_protocol::{Judge, Now, Subject};
@@ -13,12 +18,15 @@ use crate::plan::ORIGIN;
 
 /// Enough that each founder can be wrong about one of its own.
 pub(crate) const RELAYS: u32 = 9;
+/// Relays from this number on share a /24 of their own.
+pub(crate) const FIRST_OF_CROWD: u32 = 1000;
+const CROWD_RANGE: [u8; 3] = [127, 2, 0];
 /// Every honest opinion of a weight.
 pub(crate) const HONEST_WEIGHTS: RangeInclusive<u32> = 900..=999;
 
 /// Relays upload only when the plan says so, and never retry: a lost upload stays lost.
 pub(crate) struct Relays {
-    keys: Vec<SecretKey>,
+    keys: BTreeMap<u32, SecretKey>,
     /// By identity, the relay's number and its descriptors in order of revision.
     sent: BTreeMap<PublicKey, (u32, Vec<SignedDescriptor>)>,
     stops: Option<Duration>,
@@ -26,11 +34,8 @@ pub(crate) struct Relays {
 
 impl Relays {
     pub fn new(stops: Option<Duration>) -> Self {
-        let keys = (0..RELAYS)
-            .map(|number| testing::key("relay", number.into()))
-            .collect();
         Self {
-            keys,
+            keys: BTreeMap::new(),
             sent: BTreeMap::new(),
             stops,
         }
@@ -43,7 +48,7 @@ impl Relays {
         network: &Network,
         now: Timestamp,
     ) -> SignedDescriptor {
-        let key = &self.keys[relay as usize];
+        let key = (self.keys.entry(relay)).or_insert_with(|| testing::key("relay", relay.into()));
         let (_, sent) = self.sent.entry(key.public()).or_insert((relay, Vec::new()));
         if let Some(last) = sent.last().filter(|_| repeats) {
             return last.clone();
@@ -51,6 +56,11 @@ impl Relays {
         let mut descriptor = testing::descriptor(relay, now);
         descriptor.profile.revision = sent.len() as u32 + 1;
         descriptor.profile.onion_key = PublicKey(Digest::of_value(&(relay, sent.len())).0);
+        if relay >= FIRST_OF_CROWD {
+            let [a, b, c] = CROWD_RANGE;
+            let ip = Ipv4Addr::new(a, b, c, relay as u8);
+            descriptor.profile.ipv4 = Some(SocketAddrV4::new(ip, relay as u16));
+        }
         let signed = descriptor.sign(network, key);
         sent.push(signed.clone());
         signed
@@ -77,6 +87,18 @@ impl Relays {
     }
 }
 
+pub(crate) fn is_in_crowd(profile: &Profile) -> bool {
+    (profile.ipv4).is_some_and(|address| address.ip().octets().starts_with(&CROWD_RANGE))
+}
+
+pub(crate) fn honest_settings(is_strict: bool) -> Settings {
+    let rules = is_strict.then(|| (PRODUCTION_RULES.name.parse().expect("a word"), 1));
+    Settings {
+        params: rules.into_iter().collect(),
+        ..Settings::default()
+    }
+}
+
 fn has_stopped(relay: u32, stops: Option<Duration>, now: Duration) -> bool {
     relay == 0 && stops.is_some_and(|stops| now >= stops)
 }
@@ -86,6 +108,8 @@ fn has_stopped(relay: u32, stops: Option<Duration>, now: Duration) -> bool {
 pub(crate) struct NoisyJudge {
     pub host: usize,
     pub relay_stops: Option<Duration>,
+    /// Whether it votes for the production rules.
+    pub is_strict: bool,
 }
 
 impl Judge for NoisyJudge {
@@ -99,6 +123,12 @@ impl Judge for NoisyJudge {
             let is_down = relay as usize == self.host
                 || has_stopped(relay, self.relay_stops, now.wall.since(ORIGIN));
             let noise = now.wall.0 + u64::from(relay) * 31 + self.host as u64 * 17;
+            // A crowd's weights stand still, so that its bytes are those of its uploads.
+            let noise = if is_in_crowd(subject.profile) {
+                0
+            } else {
+                noise
+            };
             Opinion {
                 known: Flags::all(),
                 set: if is_down {
@@ -114,7 +144,7 @@ impl Judge for NoisyJudge {
     }
 
     fn settings(&mut self) -> Settings {
-        Settings::default()
+        honest_settings(self.is_strict)
     }
 
     fn rejects(&mut self, _: &Profile) -> bool {

@@ -43,6 +43,10 @@ pub enum Counter {
     ForgedReceiptsRefused,
     #[strum(to_string = "receipts excused by the limit on lost disks")]
     ReceiptsExcused,
+    #[strum(to_string = "most bytes that a crowd added to a delta")]
+    MostCrowdBytes,
+    #[strum(to_string = "most relays of a crowd listed")]
+    MostCrowdListed,
     #[strum(to_string = "stopped relays dropped")]
     StoppedRelaysDropped,
     #[strum(to_string = "proofs of equivocation")]

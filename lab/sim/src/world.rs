@@ -20,7 +20,7 @@ use crate::{
     check::{Checks, Facts, Verdict},
     host::Host,
     plan::{HOSTS, ORIGIN, SEATS, cut},
-    relays::Relays,
+    relays::{Relays, is_in_crowd},
     schedule,
 };
 
@@ -195,6 +195,13 @@ impl<'a> World<'a> {
                     self.facts
                         .relays
                         .descriptor(relay, repeats, &self.network, ORIGIN + now);
+                let profile = descriptor.profile();
+                let newest = self.checks.documents.newest();
+                if is_in_crowd(profile)
+                    && newest.is_some_and(|newest| newest.unverified_body().supersedes(profile))
+                {
+                    return Ok(());
+                }
                 let bytes = descriptor.bytes().clone();
                 let ticket = self
                     .checks

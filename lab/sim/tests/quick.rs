@@ -103,3 +103,21 @@ fn no_period_is_missed_while_the_merge_version_moves_up_down_and_up_again() {
         assert_eq!(moves, [2, 1], "seed {seed}");
     }
 }
+
+#[test]
+fn authorities_that_all_reboot_on_slow_clocks_are_on_time_once_those_are_set_right() {
+    let counts = run(Family::Clocks, [7, 11, 15, 19]);
+    assert!(counts.get(Counter::PeriodsOnTime) >= 8);
+}
+
+#[test]
+fn liars_and_restarts_neither_pass_a_budget_nor_keep_an_operator_out() {
+    for (seed, listed) in [(2, 300), (3, 100)] {
+        let counts = run(Family::Budgets, [seed]);
+        assert_every_period_on_time(&counts);
+        assert!(
+            counts.get(Counter::MostCrowdListed) >= listed,
+            "seed {seed}"
+        );
+    }
+}

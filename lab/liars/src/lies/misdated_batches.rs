@@ -39,27 +39,48 @@ pub(crate) struct Withheld {
     revokes: bool,
 }
 
+impl Withheld {
+    pub fn new(batch: Batch, victims: Vec<PublicKey>, due: Period) -> Self {
+        Self {
+            batch,
+            acceptances: BTreeMap::new(),
+            due,
+            victims,
+            is_after_vote: false,
+            revokes: false,
+        }
+    }
+
+    pub fn accept_by_liars(&mut self, cabal: &Cabal) {
+        let header = &self.batch.header;
+        let mask = u64::MAX >> (64 - header.descriptors.len().clamp(1, 64));
+        let statement =
+            Acceptance::statement(cabal.network(), header.period, header.digest(), mask);
+        for (seat, signer) in cabal.seated(header.epoch) {
+            let endorsement = signer.endorse(seat, &statement);
+            (self.acceptances).insert(seat, Acceptance { mask, endorsement });
+        }
+    }
+
+    pub fn keep(self, cabal: &mut Cabal) {
+        let place = cabal.withheld.entry(self.batch.header.digest());
+        place.or_insert(self);
+    }
+}
+
 impl Behaviour for MisdatedBatches {
     fn send(&mut self, cabal: &mut Cabal, mut letter: Letter) -> Option<Letter> {
         if let Message::Admit(batch) = &mut letter.message {
             let withheld = self.misdate(cabal, batch);
             batch.clone_from(&withheld.batch);
-            cabal
-                .withheld
-                .entry(batch.header.digest())
-                .or_insert(withheld);
+            withheld.keep(cabal);
         }
         Some(letter)
     }
 
     fn hear(&mut self, cabal: &mut Cabal, from: PublicKey, message: &Message) -> Vec<Letter> {
+        note_acceptance(cabal, message);
         match message {
-            Message::Accept { batch, acceptance } => {
-                if let Some(withheld) = cabal.withheld.get_mut(batch) {
-                    (withheld.acceptances).insert(acceptance.endorsement.seat, *acceptance);
-                }
-                Vec::new()
-            }
             Message::Vote(_) => deliver(cabal, |_, victim| *victim == from),
             _ => Vec::new(),
         }
@@ -83,12 +104,9 @@ impl MisdatedBatches {
         let mut victims = cabal.victims();
         victims.shuffle(&mut agreed);
         let mut withheld = Withheld {
-            batch: honest.clone(),
-            acceptances: BTreeMap::new(),
-            due: cabal.period.next(),
-            victims,
             is_after_vote: true,
             revokes: true,
+            ..Withheld::new(honest.clone(), victims, cabal.period.next())
         };
         let header = &mut withheld.batch.header;
         if let Self::RevokedAcceptance = self {
@@ -112,21 +130,24 @@ impl MisdatedBatches {
                 .truncate(agreed.random_range(1..=cabal.quorum()));
             (withheld.is_after_vote, withheld.revokes) = (agreed.random(), agreed.random());
         }
-        let mask = u64::MAX >> (64 - honest.descriptors.len().clamp(1, 64));
-        let statement =
-            Acceptance::statement(cabal.network(), header.period, header.digest(), mask);
-        for (seat, signer) in cabal.seated(header.epoch) {
-            let endorsement = signer.endorse(seat, &statement);
-            withheld
-                .acceptances
-                .insert(seat, Acceptance { mask, endorsement });
-        }
+        withheld.accept_by_liars(cabal);
         withheld
     }
 }
 
+pub(super) fn note_acceptance(cabal: &mut Cabal, message: &Message) {
+    if let Message::Accept { batch, acceptance } = message
+        && let Some(withheld) = cabal.withheld.get_mut(batch)
+    {
+        (withheld.acceptances).insert(acceptance.endorsement.seat, *acceptance);
+    }
+}
+
 /// Sends each certificate that is due to those of its victims whose turn it is.
-fn deliver(cabal: &mut Cabal, is_turn: impl Fn(bool, &PublicKey) -> bool) -> Vec<Letter> {
+pub(super) fn deliver(
+    cabal: &mut Cabal,
+    is_turn: impl Fn(bool, &PublicKey) -> bool,
+) -> Vec<Letter> {
     let (period, quorum, mut letters) = (cabal.period, cabal.quorum(), Vec::new());
     let is_due = |each: &&mut Withheld| each.due <= period && each.acceptances.len() >= quorum;
     for withheld in cabal.withheld.values_mut().filter(is_due) {

@@ -23,6 +23,7 @@ mod selective;
 mod shifting_keys;
 mod signs_everything;
 mod silent;
+mod split_acceptances;
 mod split_proposal;
 mod split_signatures;
 mod stale_certificates;
@@ -112,10 +113,16 @@ pub enum Lie {
     LastMoment,
     /// Sends nothing.
     Silent,
+    /// Has each upload accepted by another four honest authorities, to get past their budgets.
+    SplitAcceptances,
+    /// The same, and brings the certificates of eight periods at once.
+    HoardedAcceptances,
+    /// Fills three honest authorities' budgets with uploads that it never has certified.
+    StalledUploads,
 }
 
 impl Lie {
-    /// Every lie.
+    /// Every lie but those against budgets, which need a crowd of relays and the production rules.
     pub const ALL: [Self; 32] = [
         Self::FalseOpinions,
         Self::InventedRelays,
@@ -185,6 +192,9 @@ impl Lie {
             Self::Selective => Box::new(selective::Selective),
             Self::LastMoment => Box::new(last_moment::LastMoment),
             Self::Silent => Box::new(silent::Silent),
+            Self::SplitAcceptances | Self::HoardedAcceptances | Self::StalledUploads => {
+                Box::new(split_acceptances::SplitAcceptances::new(self))
+            }
         }
     }
 }
@@ -193,6 +203,11 @@ impl Lie {
 pub(crate) trait Behaviour: Send {
     /// Answers a message from an honest authority.
     fn hear(&mut self, _: &mut Cabal, _from: PublicKey, _: &Message) -> Vec<Letter> {
+        Vec::new()
+    }
+
+    /// Acts on a relay's upload.
+    fn upload(&mut self, _: &mut Cabal, _: &bytes::Bytes) -> Vec<Letter> {
         Vec::new()
     }
 

@@ -127,6 +127,7 @@ impl Deadline {
             error,
         } = refusal;
         let is_relays_own_doing = matches!(error, UploadError::TooOften)
+            || crate::relays::is_in_crowd(descriptor.profile())
             || facts.relays.has_superseded(descriptor.profile())
             || !facts
                 .relays

@@ -8,11 +8,11 @@ use std::{
 
 use lanternway_format::{Body, Document, Entry, Flags, Network, Period, Trust, UnverifiedDocument};
 
-use super::{Facts, Verdict, ensure};
+use super::{Facts, Verdict, budgets, ensure};
 use crate::{
     Counter, Counts,
     plan::{QUORUM, cut},
-    relays::HONEST_WEIGHTS,
+    relays::{HONEST_WEIGHTS, honest_settings},
 };
 
 /// How many documents list a relay after it stopped.
@@ -25,6 +25,8 @@ pub(crate) struct Documents {
     by_period: BTreeMap<Period, (Document, Duration)>,
     /// The periods in which honest authorities serve different signature lines.
     split: BTreeSet<Period>,
+    /// What a crowd has added to all deltas.
+    crowd_bytes: u64,
 }
 
 impl Documents {
@@ -33,6 +35,7 @@ impl Documents {
             client: Trust::new(network.clone()),
             by_period: BTreeMap::new(),
             split: BTreeSet::new(),
+            crowd_bytes: 0,
         }
     }
 
@@ -119,6 +122,9 @@ impl Documents {
             (document.body().parent != previous).into(),
         );
         self.is_honest_list(facts, document.body(), counts)?;
+        if let Some((parent, _)) = body.parent.and_then(|id| self.by_period.get(&id.period)) {
+            budgets::are_kept(facts, (parent.body(), body), &mut self.crowd_bytes, counts)?;
+        }
         self.by_period.insert(period, (document.clone(), facts.now));
         Ok(true)
     }
@@ -140,7 +146,8 @@ impl Documents {
         counts.add(Counter::MergeMovesUp, (0 < was && was < is).into());
         counts.add(Counter::MergeMovesDown, (is < was).into());
         ensure!(
-            body.params.is_empty() && body.recommended_versions.is_empty(),
+            body.params == honest_settings(facts.plan.crowd.is_some()).params
+                && body.recommended_versions.is_empty(),
             HonestList,
             "period {period} has the liars' settings"
         );

@@ -1,5 +1,6 @@
 //! The judges. They see only what leaves an authority, and the truth about the faults.
 
+mod budgets;
 mod deadline;
 mod documents;
 mod operators;
@@ -61,6 +62,8 @@ pub enum Check {
     Recovers,
     /// An origin among six connected honest authorities gives a receipt.
     UploadSucceeds,
+    /// A /24 adds no more to deltas than is promised, and an honest operator's relays get in.
+    Budgets,
     /// No panic, busy loop, unreadable message, unanswered upload or unbounded storage.
     Robust,
 }

@@ -30,7 +30,8 @@ impl Draw {
         for newcomer in SEATS..self.rng.random_range(SEATS + 1..=HOSTS) {
             period += self.rng.random_range(0..3);
             // Some are installed too late for the period that they state.
-            from = (period + self.pick(&[0, 1, 3, 3, 3])).max(from + 3);
+            let (notice, spacing) = (self.pick(&[0, 1, 2, 3, 3]), self.pick(&[1, 2, 3]));
+            from = (period + notice).max(from + spacing);
             let Some(seat) = founders.iter().choose(&mut self.rng) else {
                 return;
             };

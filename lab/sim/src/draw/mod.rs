@@ -1,5 +1,6 @@
 //! Draws plans from seeds. Faults cluster round the cut, where they do most harm.
 
+mod budgets;
 mod clocks;
 mod membership;
 mod network;
@@ -74,6 +75,8 @@ pub enum Family {
     Expiry,
     /// A next merge version is rolled out, backed out, and ordered down and up.
     Upgrades,
+    /// A crowd in one /24 meets the production budgets, while liars split, hoard and stall uploads.
+    Budgets,
     /// All of it at once.
     Everything,
 }
@@ -85,6 +88,7 @@ impl Family {
         let periods = match self {
             Self::Expiry => 32,
             Self::Upgrades => upgrades::PERIODS,
+            Self::Budgets => budgets::PERIODS,
             Self::Operators => 20,
             Self::Handovers | Self::Replacements | Self::Everything => 14,
             _ => PERIODS,
@@ -97,11 +101,14 @@ impl Family {
             },
             rng,
         };
-        draw.cast(self);
+        draw.choose_liars(self);
         if self == Self::Upgrades {
             draw.upgrades();
         }
         draw.background();
+        if self == Self::Budgets {
+            draw.budgets();
+        }
         if self == Self::ClockJumps {
             draw.clocks_jump_together();
         }
@@ -158,7 +165,7 @@ impl Draw {
     }
 
     /// Decides who lies, how, and who is down.
-    fn cast(&mut self, family: Family) {
+    fn choose_liars(&mut self, family: Family) {
         let (seed, all) = (self.plan.seed as usize, (0..SEATS).collect::<Hosts>());
         let placement = |liars: usize, down: usize| {
             let with_down = |liars: Hosts| {
@@ -189,6 +196,7 @@ impl Draw {
             | Family::Receipts
             | Family::Forks
             | Family::Expiry
+            | Family::Budgets
             | Family::Replacements
             | Family::Operators => (self.some(all, 2), Hosts::default()),
             _ => {
