@@ -13,11 +13,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Equivocation, Lane, Quorum, Signed, View};
 
-/// The largest message: a vote or a snapshot of the largest list.
+/// The largest message: a snapshot of the largest list.
 pub const MAX_MESSAGE_BYTES: usize = MAX_DELTA_BYTES + MAX_SMALL_MESSAGE_BYTES;
 const _: () = assert!(Vote::MAX_BYTES <= MAX_DELTA_BYTES);
 
-/// The largest message of any other kind.
+/// The largest message that is no document, vote or catch-up answer.
 pub const MAX_SMALL_MESSAGE_BYTES: usize = 256 << 10;
 
 /// One message between authorities.
@@ -157,7 +157,9 @@ impl MessageKind {
     /// The largest message of this kind.
     pub fn max_bytes(self) -> usize {
         match self {
-            Self::Vote | Self::Body | Self::Holdings => MAX_MESSAGE_BYTES,
+            Self::Body => MAX_MESSAGE_BYTES,
+            // A vote for a later round is kept unchecked, so it gets no more room than it needs.
+            Self::Vote | Self::Holdings => Vote::MAX_BYTES + MAX_SMALL_MESSAGE_BYTES,
             _ => MAX_SMALL_MESSAGE_BYTES,
         }
     }

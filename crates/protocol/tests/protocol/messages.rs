@@ -42,8 +42,8 @@ pub fn each_kind_of_message_has_a_limit_on_its_size() {
     };
     for (message, limit) in [
         (Message::Ping { nonce: 0 }, small),
-        (Message::Vote(rig.vote(1, |_| {})), MAX_MESSAGE_BYTES),
-        (holdings, MAX_MESSAGE_BYTES),
+        (Message::Vote(rig.vote(1, |_| {})), (24 << 20) + small),
+        (holdings, (24 << 20) + small),
         (body_message(rig.newest()), (96 << 20) + small),
     ] {
         assert_eq!(MessageKind::from(&message).max_bytes(), limit);
