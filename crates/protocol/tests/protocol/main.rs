@@ -20,5 +20,6 @@ mod restarts;
 mod revocations;
 mod rig;
 mod signing;
+mod stale_keys;
 mod views;
 mod votes;

@@ -1,0 +1,234 @@
+//! A key that has expired, or that a document has revoked, gives its holder no say.
+
+use lanternway_format::{
+    Document, EndorsementError, Handover, KeyCertificate, Period, Receipt, ReceiptError, Seat,
+    Signer, Stamp, Timestamp, UnverifiedDocument,
+};
+use lanternway_protocol::{
+    CertificateError, Claim, Input, Message, Offence, Signed, Topic, View, message::Item,
+};
+
+use crate::rig::*;
+
+/// A seat's key, certified for this period and those before it.
+fn key_until(rig: &Rig, seat: u8, last: u64) -> Signer {
+    let signer = rig.net.signers[usize::from(seat)].clone();
+    let span = Timestamp(0)..rig.schedule().valid_until(Period(last));
+    let identity = &rig.net.identities[usize::from(seat)];
+    let certificate = KeyCertificate::issue(identity, signer.key.public(), 1, 0, span);
+    Signer {
+        certificate,
+        ..signer
+    }
+}
+
+/// Seat 1 passes on a confirmation or a release, which is dated in its key's last period.
+fn hear_dated(
+    rig: &mut Rig,
+    topic: Topic,
+    handover: &Handover,
+    seat: u8,
+    last: u64,
+) -> Result<(), Offence> {
+    let claim = Claim {
+        period: Period(last),
+        ..rig.claim(topic, handover.digest())
+    };
+    let signed = vec![rig.sign_with(&key_until(rig, seat, last), seat, claim)];
+    let (confirmations, releases) = if topic == Topic::Release {
+        (vec![], signed)
+    } else {
+        (signed, vec![])
+    };
+    let handover = handover.clone();
+    rig.hear(
+        1,
+        Message::Handover {
+            handover,
+            confirmations,
+            releases,
+        },
+    )
+}
+
+/// The claims on a hand-over that it last passed on.
+fn passed_on(rig: &Rig) -> Vec<Signed> {
+    find!(rig.sent(1).into_iter().rev(), Message::Handover { confirmations, releases, .. } => [confirmations, releases].concat()).unwrap_or_default()
+}
+
+fn expired(seat: u8) -> Result<(), Offence> {
+    let (name, period) = (name(seat), Period(START));
+    Err(EndorsementError::Expired { name, period }.into())
+}
+
+#[test]
+fn two_liars_and_an_expired_key_cannot_bring_back_a_replaced_handover() {
+    let mut rig = Rig::new();
+    let [replaced, wanted] =
+        [(1_000_000, 1), (START + 9, 2)].map(|(from, rank)| rig.handover(from, rank));
+    rig.give(Input::Handover(wanted)).unwrap();
+    for (seat, last, outcome) in [
+        (1, START, Ok(())),
+        (2, START, Ok(())),
+        (3, START - 1, expired(3)),
+    ] {
+        assert_eq!(
+            hear_dated(
+                &mut rig,
+                Topic::Confirmation,
+                &replaced.handover,
+                seat,
+                last
+            ),
+            outcome
+        );
+    }
+    assert_eq!(passed_on(&rig), []);
+}
+
+#[test]
+fn an_expired_key_releases_nothing() {
+    let mut rig = Rig::new();
+    let handover = rig.handover(START - 5, 0).handover;
+    for seat in 1..=5 {
+        hear_dated(&mut rig, Topic::Confirmation, &handover, seat, START).unwrap();
+    }
+    let outcomes =
+        [START - 1, START].map(|last| hear_dated(&mut rig, Topic::Release, &handover, 6, last));
+    assert_eq!(outcomes, [expired(6), Ok(())]);
+}
+
+#[test]
+fn it_confirms_and_releases_again_when_the_key_that_did_expires() {
+    let mut rig = Rig::new();
+    rig.start_as(key_until(&rig, 0, START + 1)).unwrap();
+    let handover = rig.handover(START + 1, 0).handover;
+    for seat in 1..=5 {
+        hear_dated(&mut rig, Topic::Confirmation, &handover, seat, START + 9).unwrap();
+    }
+    let mut next = rig.net.signers[0].clone();
+    let span = rig.schedule().valid_after(Period(START + 2))..Timestamp(u64::MAX);
+    next.certificate = KeyCertificate::issue(&rig.net.identities[0], next.key.public(), 2, 0, span);
+    rig.give(Input::NewKey(next)).unwrap();
+    for serial in [1, 2] {
+        rig.pass(1);
+        rig.wait(PING);
+        let own = passed_on(&rig)
+            .into_iter()
+            .filter(|signed| signed.seat() == Seat(0));
+        let serials: Vec<_> = own
+            .map(|signed| signed.endorsement.certificate.serial)
+            .collect();
+        assert_eq!(serials, [serial; 2]);
+    }
+}
+
+#[test]
+fn a_stamp_dated_more_than_six_periods_before_its_batch_is_in_no_receipt() {
+    for (early, counts) in [(6, true), (7, false)] {
+        let mut rig = Rig::new();
+        rig.script(5..=8, |peer| peer.stamps = false);
+        let relay = rig.relay(1);
+        let ticket = rig.post([&relay])[0];
+        rig.wait(millis(20));
+        let certificate = find!(rig.sent(1), Message::Hold(certificate) => certificate).unwrap();
+        let (id, from) = (id_of(&certificate), Period(START + 1 - early));
+        let stamp = |seat: u8| {
+            let statement = Stamp::statement(&rig.net.network, id, from);
+            let endorsement = key_until(&rig, seat, from.0).endorse(Seat(seat), &statement);
+            Stamp { from, endorsement }
+        };
+        let receipt = Receipt {
+            batch: certificate.batch.header,
+            mask: 1,
+            stamps: (0..6).map(stamp).collect(),
+        };
+        let verdict = if counts {
+            Ok(from)
+        } else {
+            Err(ReceiptError::EarlyStamp(from))
+        };
+        assert_eq!(receipt.verify(&rig.trust, relay.digest()), verdict);
+
+        let (selection, stamp) = (id, receipt.stamps[5]);
+        rig.hear(1, Message::Stamp { selection, stamp }).unwrap();
+        assert_eq!(rig.replies.contains_key(&ticket), counts);
+    }
+}
+
+#[test]
+fn a_batch_dated_more_than_six_periods_below_its_height_is_not_certified() {
+    for (period, refusal) in [
+        (START - 6, None),
+        (START - 7, Some(CertificateError::Backdated.into())),
+    ] {
+        let mut rig = Rig::new();
+        let mut batch = rig.batch(&[rig.relay(1)]);
+        batch.header.period = Period(period);
+        assert_eq!(rig.hold(&rig.certify(batch)).err(), refusal);
+    }
+}
+
+/// An authority that has voted in the round after next, and the document between, which it has yet
+/// to see. That revokes the key of seat 6.
+fn one_document_behind(period: u64) -> (Rig, Document) {
+    let mut rig = Rig::stopped(period - 2, |_| {}).started();
+    let mut body = rig.child(Period(period - 1));
+    (body.keys[6].revoked_below, body.keys[6].revoked_since) = (2, body.height);
+    body.keys[6].certificate = rig.revoking_key(6, 2).certificate;
+    let unseen = rig.trust.verify(rig.net.sign_by(body, 0..6)).unwrap();
+    rig.wait_for_cut();
+    rig.wait_for_cut();
+    (rig, unseen)
+}
+
+#[test]
+fn a_leader_proposes_no_vote_by_a_key_that_its_parent_revokes_even_if_it_saw_the_vote_first() {
+    let (mut rig, unseen) = one_document_behind(27);
+    assert_eq!(rig.leader(0), 0);
+    for seat in 1..=6 {
+        rig.hear_vote(&rig.vote_on(Some(&unseen), seat, |_| {}));
+    }
+    rig.give(Input::Document(UnverifiedDocument::clone(&unseen)))
+        .unwrap();
+    rig.wait(GRACE);
+    let proposal = find!(rig.sent(1), Message::Propose(proposal) => proposal).unwrap();
+    let voters: Vec<_> = proposal.votes.iter().map(|vote| vote.seat().0).collect();
+    assert_eq!(voters, [0, 1, 2, 3, 4, 5]);
+}
+
+#[test]
+fn a_prepare_or_a_request_stops_counting_when_it_learns_that_the_key_is_revoked() {
+    let (mut rig, unseen) = one_document_behind(22);
+    rig.hear_claims(2..=6, PREPARE, digest(1));
+    rig.hear_requests(5..=6, 1);
+    rig.give(Input::Document(UnverifiedDocument::clone(&unseen)))
+        .unwrap();
+    rig.hear_claims(1..=1, PREPARE, digest(1));
+    rig.hear_requests(4..=4, 1);
+    assert_eq!((rig.said(COMMIT), rig.has_asked_for_view(1)), (None, false));
+    rig.hear_claims(7..=7, PREPARE, digest(1));
+    rig.hear_requests(3..=3, 1);
+    assert_eq!(
+        (rig.said(COMMIT), rig.has_asked_for_view(1)),
+        (Some(digest(1)), true)
+    );
+}
+
+#[test]
+fn a_follower_merges_no_vote_by_a_key_that_its_parent_revokes_even_if_that_is_shown_unsigned() {
+    for (last, is_merged) in [(7, true), (6, false)] {
+        let (mut rig, unseen) = one_document_behind(22);
+        let votes = [1, 2, 3, 4, 5, last].map(|seat| rig.vote_on(Some(&unseen), seat, |_| {}));
+        votes.iter().for_each(|vote| rig.hear_vote(vote));
+        let merged = rig.evidence(&votes).recompute(&rig.trust, Some(&unseen));
+        let digest = merged.unwrap().document.digest();
+        rig.hear_proposal(&rig.proposal(0, digest, &votes)).unwrap();
+        rig.wait(GRACE);
+        let asked = |seat: &u8| rig.fetched(*seat).contains(&Item::Body(unseen.digest()));
+        let source = (1..9).find(asked).unwrap();
+        rig.hear(source, body_message(&unseen.with_signatures(Vec::new())))
+            .unwrap();
+        assert_eq!(rig.said(Topic::Prepare(View::FIRST)).is_some(), is_merged);
+    }
+}
