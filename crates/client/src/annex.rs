@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use http::StatusCode;
+use bytes::Bytes;
+use http::{Request, StatusCode};
 use lanternway_format::{Document, LeanDocument, limits::MAX_ANNEX_BYTES};
-use lanternway_net::http::{HttpError, exchange, get};
-use lanternway_net::{Endpoint, wire};
+use lanternway_net::http::{HttpError, exchange, get, post};
+use lanternway_net::seal::{AnswerKind, Ask, MAX_ANSWER_BYTES, Question, ReplyWriter, SealError};
+use lanternway_net::wire;
 
+use crate::download::Server;
 use crate::{Client, Directory};
 
 /// For one server's whole reply: about 330 kB at 8,000 relays.
@@ -27,6 +30,10 @@ enum Fault {
     #[error("it answered {0}")]
     Status(StatusCode),
     #[error(transparent)]
+    Seal(#[from] SealError),
+    #[error("it is busy, or lacks that annex")]
+    Declined,
+    #[error(transparent)]
     Decode(#[from] lanternway_codec::DecodeError),
     #[error(transparent)]
     Verify(#[from] lanternway_format::VerifyError),
@@ -36,7 +43,8 @@ impl Client {
     /// The list joined with its annex, which has what no path needs.
     ///
     /// The annex comes whole, so that no server learns which relay is of interest. With the result of
-    /// an earlier call as `base`, only what has changed is fetched.
+    /// an earlier call as `base`, only what has changed is fetched. The request is sealed as a
+    /// refresh's is. It names the list's period, so none is made for a stale list on one cache's word.
     pub async fn with_annex(
         &self,
         directory: &Directory,
@@ -46,17 +54,28 @@ impl Client {
         if let Some(base) = base.filter(|base| base.id() == document.id()) {
             return Ok(base.clone());
         }
+        if directory.is_stale() && !self.held().memory.base.may_name(document.period()) {
+            let fault = "none was asked, as one cache may have chosen this stale list";
+            let faults = vec![fault.into()];
+            return Err(AnnexError { faults });
+        }
         let caches = self.caches(Some(document));
-        let servers = self.held().memory.directory_guards.servers(
-            &caches,
-            document.period(),
-            &mut crate::random::rng(),
-        );
+        let servers = {
+            // As in a download, guards are stored before they are used.
+            let mut saved = self.0.saved.lock().await;
+            let servers = self.held().memory.directory_guards.servers(
+                &caches,
+                document.period(),
+                &mut crate::random::rng(),
+            );
+            let _ = self.save(&mut saved).await;
+            servers
+        };
         let mut faults = Vec::new();
         for server in servers {
             match self.ask_for_annex(&server, document, base).await {
                 Ok(whole) => return Ok(whole),
-                Err(fault) => faults.push(format!("{server}: {fault}")),
+                Err(fault) => faults.push(format!("{}: {fault}", server.endpoint)),
             }
         }
         Err(AnnexError { faults })
@@ -64,26 +83,48 @@ impl Client {
 
     async fn ask_for_annex(
         &self,
-        server: &Endpoint,
+        server: &Server,
         document: &LeanDocument,
         base: Option<&Document>,
     ) -> Result<Document, Fault> {
         let settings = &self.0.settings;
-        let held = base.map_or(0, |base| base.period().0);
-        let request = get(&wire::annex_update_path(document.period().0, held));
-        let reply = exchange(
-            &*settings.transport,
-            server,
-            request,
-            MAX_ANNEX_BYTES,
-            PATIENCE,
-        )
-        .await?;
-        if reply.status() != StatusCode::OK {
-            return Err(Fault::Status(reply.status()));
-        }
+        let ask = Ask {
+            held: base.map_or(0, |base| base.period().0),
+            annex: document.period().0,
+        };
+        let update = match server.key.filter(|_| settings.policy.sealed) {
+            Some(key) => {
+                let question = Question::new(&key, &ask)?;
+                let request = post(wire::SEALED_PATH, question.bytes().to_vec().into());
+                open(&question, &self.fetch(server, request).await?)?
+            }
+            None => {
+                let request = get(&wire::annex_update_path(ask.annex, ask.held));
+                self.fetch(server, request).await?
+            }
+        };
         let base = base.map(|base| &**base.body());
-        let whole = lanternway_codec::decode_annex(document, base, reply.body())?;
+        let whole = lanternway_codec::decode_annex(document, base, &update)?;
         Ok(lanternway_format::Trust::new(settings.network.clone()).verify(whole)?)
+    }
+
+    async fn fetch(&self, server: &Server, request: Request<Bytes>) -> Result<Bytes, Fault> {
+        let (transport, server) = (&*self.0.settings.transport, &server.endpoint);
+        let limit_bytes = MAX_ANSWER_BYTES + ReplyWriter::sealed_bytes(MAX_ANNEX_BYTES);
+        let reply = exchange(transport, server, request, limit_bytes, PATIENCE).await?;
+        match reply.status() {
+            StatusCode::OK => Ok(reply.into_body()),
+            status => Err(Fault::Status(status)),
+        }
+    }
+}
+
+fn open(question: &Question, reply: &[u8]) -> Result<Bytes, Fault> {
+    let mut reader = question.reader();
+    reader.push(reply)?;
+    match reader.answer().map(|answer| &answer.kind) {
+        _ if !reader.is_complete() => Err(SealError::Forged.into()),
+        Some(AnswerKind::Body { .. }) => Ok(reader.take_body()),
+        _ => Err(Fault::Declined),
     }
 }

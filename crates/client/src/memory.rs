@@ -26,3 +26,13 @@ pub(crate) enum Base {
     /// The one that was named before the stale list came, if there was one.
     Earlier(Option<Period>),
 }
+
+impl Base {
+    /// Whether a request may show that the list of this period is held.
+    pub fn may_name(self, period: Period) -> bool {
+        match self {
+            Self::Newest => true,
+            Self::Earlier(base) => Some(period) <= base,
+        }
+    }
+}

@@ -11,7 +11,7 @@ use lanternway_net::Endpoint;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use super::Caches;
+use super::{Caches, Server};
 
 /// Late lists are polled for at this many guards in turn, so that one stale guard costs one poll.
 const POLLED_GUARDS: usize = 3;
@@ -103,7 +103,7 @@ impl Guards {
         caches: &Caches,
         newest: Period,
         rng: &mut impl RngExt,
-    ) -> Vec<Endpoint> {
+    ) -> Vec<Server> {
         let mut servers = self.active(caches, Some(newest), rng);
         for table in [&caches.fallbacks, &caches.authorities] {
             for _ in 0..3 {
@@ -111,6 +111,9 @@ impl Guards {
             }
         }
         servers
+            .iter()
+            .map(|server| caches.describe(server))
+            .collect()
     }
 
     /// The same without its guards, for a question that only witnesses are asked.

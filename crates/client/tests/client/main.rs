@@ -4,6 +4,7 @@ mod ahead;
 mod choice;
 mod clocks;
 mod cold_starts;
+mod disclosure;
 mod downloads;
 mod embedding;
 mod following;

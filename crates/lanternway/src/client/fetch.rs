@@ -67,12 +67,14 @@ pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
     }
     let refresh = refresh?;
     refresh.log();
+    // The list first, or withholding the annex would keep an old one in the file.
+    let summary = options.deliver(&refresh.directory)?;
     options
         .deliver_annex(&client, &refresh.directory, &mut None)
         .await?;
     let report = &refresh.report;
     let fetched = Fetched {
-        summary: options.deliver(&refresh.directory)?,
+        summary,
         via: refresh.via,
         wire_bytes: report.wire_bytes,
         requests: report.requests,
@@ -100,6 +102,7 @@ pub async fn follow(options: &Options, output: &Output) -> anyhow::Result<()> {
     tokio::select! {
         never = client.clone().follow() => match never {},
         failure = deliver_each(&client, options, output) => failure.map(|never| match never {}),
+        failure = deliver_annexes(&client, options) => failure.map(|never| match never {}),
     }
 }
 
@@ -108,7 +111,7 @@ async fn deliver_each(
     options: &Options,
     output: &Output,
 ) -> anyhow::Result<Infallible> {
-    let (mut period, mut whole) = (None, None);
+    let mut period = None;
     let mut expiry = options.expiry(client);
     loop {
         if options.withdraw_if_expired(client, &mut expiry)? {
@@ -133,6 +136,15 @@ async fn deliver_each(
             Err(_) if directory.document().is_err() => {}
             Err(error) => return Err(error),
         }
+    }
+}
+
+/// Apart from the lists, so that a server that withholds an annex delays none of them.
+async fn deliver_annexes(client: &Client, options: &Options) -> anyhow::Result<Infallible> {
+    let (mut period, mut whole) = (None, None);
+    loop {
+        let directory = client.directory_after(period).await;
+        period = Some(directory.period());
         match options.deliver_annex(client, &directory, &mut whole).await {
             Err(error) if error.is::<AnnexError>() => tracing::warn!("{error}"),
             written => written?,

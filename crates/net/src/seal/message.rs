@@ -4,31 +4,35 @@ use serde::{Deserialize, Serialize};
 
 use super::{Hint, Outline};
 
-/// Every ask has this length, so that it tells nothing. All but 8 bytes are kept for later releases.
+/// Every ask has this length, so that it tells nothing. All but 16 bytes are kept for later releases.
 pub(super) const ASK_BYTES: usize = 32;
 
-/// What a client wants: the sealed form of `GET /v1/update/HELD`.
+/// What a client wants: the sealed form of `GET /v1/update/HELD`, or of `/v1/annex-update/ANNEX/HELD`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Ask {
     /// The period of the document that the client holds, or 0.
     pub held: u64,
+    /// The period whose annex is wanted, or 0 for the list itself.
+    pub annex: u64,
 }
 
 impl Ask {
     /// Asks for the update from period `held`, or from nothing if it is 0.
     pub fn update(held: u64) -> Self {
-        Self { held }
+        Self { held, annex: 0 }
     }
 
     pub(super) fn to_bytes(&self) -> [u8; ASK_BYTES] {
         let mut bytes = [0; ASK_BYTES];
         bytes[..8].copy_from_slice(&self.held.to_be_bytes());
+        bytes[8..16].copy_from_slice(&self.annex.to_be_bytes());
         bytes
     }
 
     pub(super) fn from_bytes(bytes: &[u8; ASK_BYTES]) -> Self {
         Self {
             held: u64::from_be_bytes(bytes.as_chunks().0[0]),
+            annex: u64::from_be_bytes(bytes.as_chunks().0[1]),
         }
     }
 }
@@ -45,7 +49,7 @@ pub struct Answer {
 /// What a server can say to an [`Ask`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AnswerKind {
-    /// It has nothing after the period held.
+    /// It has nothing after the period held, or lacks the annex.
     Unchanged {
         /// The latest period that it holds, or 0.
         newest: u64,

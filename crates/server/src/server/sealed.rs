@@ -90,7 +90,12 @@ async fn offer(downloads: &Downloads, opened: &Opened) -> Offer {
     if !downloads.gate.is_open() {
         return Offer::Word(busy(downloads, downloads.hints()));
     }
-    let Some(item) = downloads.update(Period(opened.ask.held), Timestamp::now()) else {
+    let held = Period(opened.ask.held);
+    let item = match opened.ask.annex {
+        0 => downloads.update(held, Timestamp::now()),
+        target => archive.annex(Period(target), held),
+    };
+    let Some(item) = item else {
         metrics.unchanged.inc();
         let newest = archive.newest_period().unwrap_or_default().0;
         return Offer::Word(AnswerKind::Unchanged { newest });

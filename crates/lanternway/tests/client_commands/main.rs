@@ -1,6 +1,9 @@
 //! `fetch`, `follow` and `show` as processes, against the real cache server.
 
+mod on_the_path;
+#[path = "../support/mod.rs"]
 mod support;
+mod tap;
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -14,17 +17,20 @@ use lanternway_net::seal::SealingKey;
 use lanternway_server::{Archive, Limits, Server, text_reply};
 use serde_json::json;
 use support::{command, fail, succeed};
+use tap::{OnDatagrams, OnStreams, Seen, Tap};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
 const HOUR: Duration = Duration::from_secs(3600);
 const FETCH: &str = "fetch --network network.toml --state state --out list.txt";
 
-/// A network in period 10, with three caches that share an archive. The first two are fallbacks.
+/// A network in period 10, with three caches that share an archive, each behind a middlebox. The
+/// first two are fallbacks.
 struct Site {
     test: TestNetwork,
     archive: Archive,
     caches: Vec<Entry>,
+    taps: [Tap; 3],
     folder: TempDir,
     servers: Option<Runtime>,
 }
@@ -34,6 +40,7 @@ impl Site {
         let (folder, servers) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
         let test = TestNetwork::new(Timestamp::now() - period * 9, period);
         let archive = Archive::open(&folder.path().join("archive"), &test.network).unwrap();
+        let taps = <[Tap; 3]>::default();
         let start = |number: u32| {
             let _runtime = servers.enter();
             let server = Server::bind(
@@ -46,7 +53,8 @@ impl Site {
             cache.profile.onion_key = key.public();
             let server = server.with_key(key);
             cache.profile.role = Role::Cache;
-            cache.profile.ipv4 = Some(server.local_addr().to_string().parse().unwrap());
+            let address = servers.block_on(taps[number as usize].start(server.local_addr()));
+            cache.profile.ipv4 = Some(address.to_string().parse().unwrap());
             server.gate().open();
             servers.spawn(
                 server.serve(|_| async { text_reply(StatusCode::NOT_FOUND, "no such path") }),
@@ -66,6 +74,7 @@ impl Site {
             test,
             archive,
             caches,
+            taps,
             folder,
             servers: Some(servers),
         }
@@ -81,6 +90,26 @@ impl Site {
             .sign(self.test.body(Period(period.into()), None, entries));
         self.archive.insert(document.clone()).unwrap();
         document
+    }
+
+    /// Leaves the client with this list, and the guards that it has.
+    fn hold(&self, document: &Document) {
+        let state = self.folder.path().join("state");
+        fs::create_dir_all(&state).unwrap();
+        let _ = fs::remove_file(state.join(format!("document-{}", document.period().next())));
+        fs::write(
+            state.join(format!("document-{}", document.period())),
+            document.text(),
+        )
+        .unwrap();
+    }
+
+    fn meddle(&self, datagrams: OnDatagrams, streams: OnStreams) {
+        self.taps.iter().for_each(|tap| tap.set(datagrams, streams));
+    }
+
+    fn seen(&self) -> Vec<Seen> {
+        self.taps.iter().flat_map(Tap::take).collect()
     }
 
     fn list(&self) -> Vec<u8> {
@@ -101,6 +130,8 @@ fn fetch_takes_a_snapshot_in_ranges_then_a_delta_then_nothing() {
     assert!(site.list() == stale.text()[..]);
 
     let current = site.publish(10, 4000);
+    // If the cache is held up for a moment the client opens a stream too, and either could win.
+    site.meddle(OnDatagrams::Pass, OnStreams::Hold);
     let second = fetch();
     assert_eq!(
         (&second["via"], &second["period"], &second["signatures"]),
