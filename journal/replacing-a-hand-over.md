@@ -34,6 +34,9 @@ confirmations, and with lost disks it is enough to let any document settle anyth
 | A number in the hand-over's terms | Changes the `handover` line, every verifier, and the stored form in pledges and archives |
 | **A rank, signed beside it** | Chosen (`46ca26a`); the other two were not built. Only operators and gossip need it. A hand-over from 0.1 has rank 0 |
 
+The drafter chooses the rank, so a liar could have had the highest approved for a distant hand-over, and blocked every other
+again. `approve` refuses a rank more than 1,000 years ahead of its clock. A fixed ceiling would only move the problem to that number.
+
 Votes carry no rank. It takes a majority of them to name a hand-over, so liars can't bring a replaced one back when its date comes.
 
 A pledge stored by 0.1 may have been released, so it counts as a confirmation and is never replaced.

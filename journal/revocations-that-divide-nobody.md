@@ -43,6 +43,31 @@ My first guess was that a fork is at most one document deep, as a child needs fo
 two chains can take turns for as long as liars hide each from half of the authorities. A document is safe only once the *very
 next* period has a child of it. The model shows the difference (`ConfirmAfterGap`).
 
+## What was taken before the document came
+
+The rule says "never by when it was first seen", and the round broke it. A claim was checked once, on arrival. An authority
+that was a document behind took a vote by a key which that document revoked, then learned of the document, and proposed the
+vote. Its peers refused the proposal, and auditors the evidence. The invariant had been checked only on votes. Checked on
+proposals and evidence too, it failed in 8 of the first 32 seeds of `operators`.
+
+| Option | Verdict |
+|---|---|
+| Hold a proposal's votes only against final revocations | The document's evidence would still fail an audit, and a leader could use a revoked key for one more round |
+| Mark the vote as bad when it is opened | A liar signs one vote with a revoked key for the followers and a good one for the leader, and no follower can ever merge it |
+| **Forget a round's claims whose key a new document revokes, and drop a copy of a vote whose key its parent revokes** | Chosen (`6d6a009`) |
+
+One case is left. Prepares or commits that were gathered two documents behind can't be forgotten, as the authority has acted on them.
+
+## Keys that have expired
+
+A key is judged by the period that it signs for, and for a stamp, a confirmation or a release the signer chooses that period.
+So a key from an old backup, expired and never revoked, was as good as a third liar. With two liars it could confirm a
+hand-over that had been replaced, or complete a receipt that only three honest authorities held. Found by reading.
+
+Judging by the receiver's clock would bring back "when it was first seen". So a stamp's period is tied to its batch's, a
+batch's to its height, and a confirmation or release is held against the newest document (`f4944d0`). The height falls
+behind the period by one for each period without a document, so four keys that expired within that margin could still certify an upload.
+
 ## A thief's vote
 
 A revocation travelled only in its owner's vote, and each authority keeps one vote a seat. Refusing a vote on an impossible
@@ -54,5 +79,7 @@ could also keep redialling and so displace the owner's link; a link now refuses 
 
 A serial from a clock that was a year ahead outranks a later revocation made into an empty folder. No rule that needs no
 memory can order the two. So the commands use all the memory there is (the folder, a record beside the identity key, and a
-document if given), and the authority, which sees both keys, raises an alert when a revocation has missed. Refusing to revoke
+document if given), and the authority, which sees both keys, raises an alert when a revocation has missed.
+A revocation from a clock that is *behind* looks older than the key that it missed, so the authority also goes by the order in
+which it saw the two. Refusing to revoke
 without a document was rejected: it would fail the operator who has just lost the server and has no clock problem at all.

@@ -42,10 +42,12 @@ impl Behaviour for FalseStamps {
 
     fn send(&mut self, cabal: &mut Cabal, mut letter: Letter) -> Option<Letter> {
         if let Message::Stamp { selection, stamp } = &mut letter.message {
-            let from = match cabal.agreed("stamp").random_range(0..4) {
+            let from = match cabal.agreed("stamp").random_range(0..6) {
                 0 => Period(1),
                 1 => stamp.from.next(),
                 2 => stamp.from.previous(),
+                // On either side of the earliest that a receipt may have.
+                edge @ (3 | 4) => Period(stamp.from.0.saturating_sub(3 + edge)),
                 _ => Period(stamp.from.0 + 1000),
             };
             let statement = Stamp::statement(cabal.network(), *selection, from);

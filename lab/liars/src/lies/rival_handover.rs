@@ -42,9 +42,15 @@ impl Behaviour for RivalHandover {
     fn send(&mut self, cabal: &mut Cabal, letter: Letter) -> Option<Letter> {
         Some(
             cabal.rewrite_vote(letter, (Lie::RivalHandover, 0), |cabal, vote| {
+                // The next period's vote may name what this one's may not yet.
+                let period = if cabal.agreed("early").random_ratio(1, 4) {
+                    cabal.period.next()
+                } else {
+                    cabal.period
+                };
                 let mut known = cabal.handovers.iter().map(|ranked| &ranked.handover);
                 let is_due = |each: &&Handover| {
-                    each.epoch == cabal.epoch().next() && each.may_be_named_in(cabal.period)
+                    each.epoch == cabal.epoch().next() && each.may_be_named_in(period)
                 };
                 vote.next_handover = known.find(is_due).cloned();
             }),
