@@ -251,13 +251,16 @@ impl Policy {
     fn verdicts(&self, case: &Case<'_>) -> Opinion {
         let profile = case.subject.profile;
         let is_relay = profile.role == Role::Relay;
+        // A bad exit that turned into a cache and back would otherwise return unmarked.
+        let listed = case.subject.listed;
+        let is_marked = listed.is_some_and(|entry| entry.flags.contains(Flags::BAD_EXIT));
         let verdicts = [
             (Flags::RUNNING, case.running),
             (Flags::VALID, Some(!names(&self.config.reject, profile))),
             (Flags::EXIT, Some(is_relay && is_exit(&profile.policy))),
             (
                 Flags::BAD_EXIT,
-                Some(is_relay && names(&self.config.bad_exits, profile)),
+                Some((is_relay || is_marked) && names(&self.config.bad_exits, profile)),
             ),
         ];
         let mut opinion = Opinion::default();

@@ -250,3 +250,19 @@ fn a_sanction_on_a_key_holds_for_another_key_with_its_id() {
     court.set(|policy| policy.config.bad_exits = vec![Pattern::Key(twin)]);
     assert_eq!(court.round()[0].on(Flags::BAD_EXIT), Some(true));
 }
+
+#[test]
+fn a_spell_as_a_cache_does_not_lift_bad_exit() {
+    let mut court = Court::new(0);
+    for flags in [Flags::BAD_EXIT, Flags::empty()] {
+        court.add(1, 1, 1000, |entry| {
+            entry.profile.role = Role::Cache;
+            entry.flags |= flags;
+        });
+    }
+    court.set(|policy| policy.config.bad_exits = vec!["127.1.0.0/16".parse().unwrap()]);
+    assert_eq!(
+        on(Flags::BAD_EXIT, &court.round()),
+        [Some(true), Some(false)]
+    );
+}
