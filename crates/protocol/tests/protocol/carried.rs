@@ -178,3 +178,46 @@ fn a_vote_of_the_old_committee_can_not_put_a_handover_into_effect() {
         Err(EvidenceError::Envelope(Seat(1)).into())
     );
 }
+
+/// An authority whose network has moved to a version that writes more lines than readers take.
+fn with_unreadable_merge(period: u64) -> Rig {
+    let mut rig = Rig::stopped(period, |body| body.merge_version = UNKNOWN).started();
+    let merges = Merges::default().with(UNKNOWN, |network, period, parent, ballots, _| {
+        let mut body = lanternway_merge::merge(network, period, parent, ballots, []);
+        body.unknown_annex_lines = vec!["x".into(); 4097];
+        body
+    });
+    rig.rebuild(|authority| authority.with_merges(merges));
+    rig.wait_for_cut();
+    rig
+}
+
+#[test]
+fn a_body_that_readers_would_refuse_is_not_prepared() {
+    let mut rig = with_unreadable_merge(START);
+    let votes = rig.hear_votes(1..=6);
+    let refusal = rig.hear_proposal(&rig.proposal(0, digest(0), &votes));
+    let past = lanternway_format::limits::PastLimit {
+        what: "unknown lines in its annex",
+        count: 4097,
+        limit: 4096,
+    };
+    assert_eq!(refusal, Err(EvidenceError::Unreadable(past).into()));
+    assert_eq!(rig.said(Topic::Prepare(View::FIRST)), None);
+}
+
+#[test]
+fn a_leader_proposes_no_such_body_and_an_order_to_go_back_ends_the_fault() {
+    for is_ordered_back in [false, true] {
+        let mut rig = with_unreadable_merge(8);
+        let back = Some(order(&rig, MERGE_VERSION, (1, 100), 6)).filter(|_| is_ordered_back);
+        rig.hear_vote(&rig.vote(5, |vote| vote.settings.merge.order = back));
+        rig.hear_votes(1..=4);
+        rig.wait(GRACE);
+        let has_prepared = rig.said(Topic::Prepare(View::FIRST)).is_some();
+        assert_eq!(
+            (has_prepared, rig.has_asked_for_view(1)),
+            (is_ordered_back, !is_ordered_back)
+        );
+    }
+}

@@ -322,3 +322,23 @@ fn after_a_reboot_it_gives_up_no_round_on_answers_that_took_over_half_a_skew() {
         assert_eq!(first_round(&rig), first);
     }
 }
+
+#[test]
+fn a_step_forward_of_less_than_a_period_is_followed_in_the_period_after_a_restart() {
+    for (since_restart, steps_ms, ahead_ms) in [
+        (PERIOD - INSTANT, &[59_999][..], 59_999),
+        (PERIOD, &[10_000], 0),
+        (INSTANT, &[60_000], 0),
+        (INSTANT, &[-10_000], 0),
+        (INSTANT, &[40_000, 80_000], 40_000),
+    ] {
+        let mut rig = restarted(0, |_| {});
+        rig.wait(since_restart);
+        let step = |to_ms: &i64| {
+            rig.clock_ahead_ms = *to_ms;
+            told(&mut rig).0
+        };
+        let told: Vec<_> = steps_ms.iter().map(step).collect();
+        assert_eq!(told.last(), Some(&ahead_ms), "{steps_ms:?}");
+    }
+}
