@@ -1,5 +1,6 @@
 //! The command line.
 
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -128,6 +129,9 @@ pub struct What {
     /// In place of the scenario's own
     #[arg(long)]
     seed: Option<u64>,
+    /// Divide the clients and the caches' uplinks by this, for a machine that can't carry them all
+    #[arg(long, value_name = "TIMES", default_value_t = NonZeroU32::MIN)]
+    shrink: NonZeroU32,
     /// For a replay, a Tor consensus for each period
     #[arg(long, value_name = "FILE", num_args = 1..)]
     consensus: Vec<PathBuf>,
@@ -138,6 +142,7 @@ impl What {
         Order {
             scenario_file: &self.scenario,
             seed: self.seed,
+            shrink: self.shrink,
             consensuses: &self.consensus,
         }
     }

@@ -1,6 +1,7 @@
 //! Which host runs which roles, and the folder that every host starts from.
 
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
@@ -57,6 +58,8 @@ pub struct Layout {
     format: u32,
     pub scenario: String,
     pub seed: u64,
+    /// See [`Scenario::shrunk`].
+    pub shrink: NonZeroU32,
     /// Everything is on this machine's loopback.
     pub local: bool,
     pub hosts: Vec<Host>,
@@ -67,6 +70,7 @@ pub struct Layout {
 pub struct Order<'a> {
     pub scenario_file: &'a Path,
     pub seed: Option<u64>,
+    pub shrink: NonZeroU32,
     pub consensuses: &'a [PathBuf],
 }
 
@@ -96,7 +100,7 @@ impl Layout {
 
     /// Writes the keys, the scenario and the layout to `dir`. No time is fixed yet.
     pub fn prepare(dir: &Path, order: &Order, mut deployment: Deployment) -> anyhow::Result<()> {
-        let scenario = Scenario::load(order.scenario_file)?;
+        let scenario = Scenario::load(order.scenario_file)?.shrunk(order.shrink);
         let run = &scenario.run;
         let wanted = if run.replay { run.periods as usize } else { 0 };
         ensure!(
@@ -191,6 +195,7 @@ impl Layout {
             format: FORMAT,
             scenario: name,
             seed,
+            shrink: order.shrink,
             local: matches!(deployment, Deployment::Loopback(_)),
             hosts,
             relay_ports,

@@ -1,6 +1,7 @@
 //! Draws mixes of load that nobody tuned to, runs each, and says how far its waits are from the floor.
 
 use std::fmt::Write as _;
+use std::num::NonZeroU32;
 use std::process::Stdio;
 
 use anyhow::{Context, ensure};
@@ -47,8 +48,11 @@ pub struct Command {
     /// How many to run
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=1000))]
     count: u32,
+    /// Divide the clients and the caches' uplinks by this
+    #[arg(long, value_name = "TIMES", default_value_t = NonZeroU32::MIN)]
+    shrink: NonZeroU32,
     /// Print the mix's scenario, and run nothing
-    #[arg(long, conflicts_with = "count")]
+    #[arg(long, conflicts_with_all = ["count", "shrink"])]
     print: bool,
 }
 
@@ -78,7 +82,7 @@ impl Command {
         for seed in (u64::from(self.seed)..).take(self.count as usize) {
             let mix = draw(seed);
             tracing::info!("mix {seed}: {}", mix.summary);
-            let report = run(&mix.scenario).with_context(|| format!("mix {seed}"))?;
+            let report = run(&mix.scenario, self.shrink).with_context(|| format!("mix {seed}"))?;
             let waits = &report["periods"][0]["waits"];
             let gaps =
                 ALLOWANCES_S.map(|(class, allowance)| Gap::new(class, &waits[class], allowance));
@@ -139,11 +143,12 @@ fn seconds(value: &Value) -> f64 {
 }
 
 /// In a process of its own, since each run needs a new network namespace.
-fn run(scenario: &str) -> anyhow::Result<Value> {
+fn run(scenario: &str, shrink: NonZeroU32) -> anyhow::Result<Value> {
     let file = tempfile::Builder::new().prefix("mix").tempfile()?;
     std::fs::write(&file, scenario)?;
     let mut command = std::process::Command::new(std::env::current_exe()?);
     command.args(["run", "--json"]).arg(file.path());
+    command.args(["--shrink", &shrink.to_string()]);
     let report: Value = serde_json::from_slice(&command.stderr(Stdio::inherit()).output()?.stdout)?;
     ensure!(report["periods"].is_array(), "{}", report["error"]);
     Ok(report)

@@ -48,6 +48,7 @@ impl Stage {
     pub fn new(launch: Launch) -> anyhow::Result<Self> {
         let layout = Layout::load(&launch.prepared)?;
         let scenario = Scenario::load(&launch.prepared.join(layout::SCENARIO_FILE))?;
+        let scenario = scenario.shrunk(layout.shrink);
         let prepared = Testnet::open(&launch.prepared)?
             .ok_or_else(|| FileError::new(&launch.prepared, "has no network file"))?;
         let run = &scenario.run;

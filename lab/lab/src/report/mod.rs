@@ -28,6 +28,7 @@ use crate::record::Event;
 pub struct Report {
     scenario: String,
     seed: u64,
+    shrink: u32,
     /// Whether no verdict is a failure and there are no problems.
     pub passed: bool,
     #[serde(flatten)]
@@ -144,6 +145,7 @@ impl Report {
         Ok(Self {
             scenario: history.stage.layout.scenario.clone(),
             seed: history.stage.layout.seed,
+            shrink: history.stage.layout.shrink.get(),
             passed: problems.is_empty() && verdicts.all().all(|each| each.verdict != "fail"),
             verdicts,
             problems,

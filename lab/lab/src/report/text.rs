@@ -14,7 +14,11 @@ const MIB: f64 = (1 << 20) as f64;
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        writeln!(f, "{}, seed {}\n", self.scenario, self.seed)?;
+        write!(f, "{}, seed {}", self.scenario, self.seed)?;
+        if self.shrink > 1 {
+            write!(f, ", shrunk {} times", self.shrink)?;
+        }
+        writeln!(f, "\n")?;
         self.write_periods(f)?;
         let uploads = &self.uploads;
         for (what, spread) in [

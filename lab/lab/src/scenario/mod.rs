@@ -5,6 +5,7 @@ mod fault;
 mod moment;
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU32;
 use std::path::Path;
 use std::time::Duration;
 
@@ -261,6 +262,17 @@ impl Scenario {
         })
     }
 
+    /// With fewer clients on thinner uplinks, so that each cache is as full as before.
+    pub fn shrunk(mut self, times: NonZeroU32) -> Self {
+        for round in &mut self.rounds {
+            round.clients.count = round.clients.count.div_ceil(times.get().into());
+            for uplink in &mut round.caches.uplinks {
+                *uplink = uplink.div_ceil(times.get());
+            }
+        }
+        self
+    }
+
     pub fn rounds(&self) -> std::ops::RangeInclusive<u32> {
         1..=self.run.periods
     }
@@ -478,6 +490,20 @@ mod tests {
         for file in files {
             Scenario::load(&file).unwrap();
         }
+    }
+
+    #[test]
+    fn shrinking_divides_clients_and_uplinks_alike_in_every_period() {
+        let text = "run.periods = 2\nclients.count = 900\n[[change]]\nperiod = 2\ncaches.uplinks = [300, 600]";
+        let scenario = Scenario::parse(text).unwrap().shrunk(3.try_into().unwrap());
+        let sizes = |round| {
+            let settings = scenario.settings(round);
+            (settings.clients.count, settings.caches.uplinks.clone())
+        };
+        assert_eq!(
+            [1, 2].map(sizes),
+            [(300, vec![4167]), (300, vec![100, 200])]
+        );
     }
 
     #[test]
