@@ -229,6 +229,19 @@ fn a_long_delta_comes_once_from_the_guard_with_the_shortest_queue() {
 }
 
 #[test]
+fn a_long_queue_at_every_cache_is_waited_out_in_one_place_and_shown_to_four_witnesses() {
+    let mut net = Net::of(&[Queued(50 * SECOND); 12]);
+    net.fallbacks = (4..12).collect();
+    let run = net.download(Some(LARGE_BASE), 0);
+    assert_eq!(
+        (run.report.outcome, run.report.wire_bytes, run.seen_by.len()),
+        (Outcome::Current, 130_000, 8)
+    );
+    assert!(run.took < 50 * SECOND + 6 * ROUND_TRIP, "{:?}", run.took);
+    assert!(run.report.requests <= 9, "{}", run.report.requests);
+}
+
+#[test]
 fn an_endless_delta_is_not_read_while_another_cache_may_do_better() {
     let run = Net::of(&[Endless, Endless, Endless, Honest]).warm(0);
     assert_eq!(

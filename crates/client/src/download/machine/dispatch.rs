@@ -165,6 +165,11 @@ impl Plan {
         self.time_left(now) > SLOW
     }
 
+    /// Whether every request is doing what its cache promised.
+    pub fn is_on_time(&self) -> bool {
+        !self.lanes.is_empty() && self.lanes.iter().all(|lane| !lane.late)
+    }
+
     fn add_lane(&mut self, lane: Lane, session: &mut Session) -> &mut Lane {
         let worst = self
             .lanes_of(lane.piece)

@@ -9,7 +9,7 @@ use super::session::Session;
 use crate::download::Offence;
 
 /// The longest that a cache's promise to start a body later is believed.
-const MAX_PROMISE: Duration = Duration::from_secs(20);
+const MAX_PROMISE: Duration = Duration::from_secs(60);
 /// What TCP sends before it first waits. Each round trip doubles it.
 const FIRST_WINDOW_BYTES: u64 = 14_480;
 /// A body's time, past its round trips, is reckoned at this rate, up to a limit. It is fixed when

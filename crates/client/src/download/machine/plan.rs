@@ -19,6 +19,9 @@ use crate::download::{Offence, Way};
 
 /// A cache refuses a long body only when it has many seconds of them queued.
 const PAUSES: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(6)];
+/// A body up to this long goes in a cache's short queue, which is full one moment and not the next.
+const SHORT_QUEUE_BYTES: u64 = 16 * 1024;
+const SHORT_PAUSES: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(2)];
 /// After so many refusals in a row, about two minutes of them, a cache is given up.
 const MAX_REFUSALS: u32 = 20;
 
@@ -155,11 +158,15 @@ impl Plan {
     pub fn progress_bytes(&self) -> u64 {
         let progress = |(index, piece): (usize, &Piece)| match &piece.done {
             Some((bytes, ..)) => bytes.len() as u64,
-            None => self
-                .lanes_of(index)
-                .map(|lane| lane.body.received_bytes)
-                .max()
-                .unwrap_or(0),
+            None => {
+                let start = piece.range.as_ref().map_or(0, |range| range.start);
+                let received = self.lanes_of(index).map(|lane| lane.body.received_bytes);
+                // The last range ends with signatures, which are dropped for the outline's.
+                received
+                    .max()
+                    .unwrap_or(0)
+                    .min(self.length.unwrap_or(u64::MAX) - start)
+            }
         };
         self.pieces.iter().enumerate().map(progress).sum()
     }
@@ -355,12 +362,19 @@ impl Plan {
         session: &mut Session,
     ) -> Result<(), Offence> {
         self.close_lanes(session, |lane| lane.id == id);
+        let is_short = self
+            .length
+            .is_some_and(|length| length <= SHORT_QUEUE_BYTES);
         let holder = self
             .holder(source)
             .filter(|holder| holder.refusals < MAX_REFUSALS)
             .ok_or(Offence::Busy)?;
         if holder.paused_until <= session.now {
-            holder.paused_until = session.now + session.pause(PAUSES, holder.refusals);
+            holder.paused_until = session.now
+                + session.pause(
+                    if is_short { SHORT_PAUSES } else { PAUSES },
+                    holder.refusals,
+                );
             holder.refusals += 1;
         }
         session.record(source, Offence::Busy);

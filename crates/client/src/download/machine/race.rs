@@ -25,6 +25,8 @@ const HEAD_START: Duration = Duration::from_millis(1500);
 const OPINION_INTERVALS: [Duration; 2] = [Duration::from_millis(700), Duration::from_secs(4)];
 /// A queue longer than this is worth comparing with the other guards'.
 const LONG_QUEUE: Duration = Duration::from_millis(300);
+/// Once this many witnesses offer the same update, no more are asked while it keeps its times.
+const WITNESSES_OF_A_QUEUE: usize = 4;
 /// Past [`MAX_SEEN_BY`] servers, only a plan that needs longer than this is worth showing more.
 const VERY_SLOW: Duration = Duration::from_secs(10);
 /// An update that one source offers, and all others deny, is given this long.
@@ -231,12 +233,21 @@ impl Race {
         if has_guard && is_queued {
             return true;
         }
+        // When the queues are long, they are for every client, and all would end up at the authorities.
+        let agreeing = (plan.holders.iter())
+            .filter(|holder| holder.vouches && session.roster[holder.source].is_witness());
+        if plan.is_on_time() && !plan.pace.is_starved && agreeing.count() >= WITNESSES_OF_A_QUEUE {
+            return false;
+        }
         let [first, most] = OPINION_INTERVALS;
         let due = match plan.pace.is_starved {
             true => {
                 let interval = Backoff::new(session.patience(), session.patience() * 16);
                 self.last_opinion + interval.after(self.opinions / 4).current()
             }
+            // The intervals double for as long as the caches keep their word.
+            false if plan.is_on_time() => (plan.pace.started + HEAD_START)
+                .max(self.last_opinion + first * (1 << self.opinions.min(8))),
             false => (plan.pace.started + HEAD_START)
                 .max(self.last_opinion + (first * (1 + self.opinions)).min(most)),
         };

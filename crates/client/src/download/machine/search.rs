@@ -25,8 +25,9 @@ const MAX_BODIES: usize = 3;
 /// Once others have denied the list, a short body that is late has this many times the patience.
 /// That is enough on the slowest link, and a cache that dribbles one can't hold up the next poll.
 const BODY_GRACE: u32 = 8;
-/// A little over the usual delta: this much, and then this much for each period that it spans.
-const EXPECTED_DELTA_BYTES: [usize; 2] = [2000, 1450];
+/// A delta in a time of much churn: this much, and then this much for each period that it spans.
+/// Too little padding costs a round trip, and too much only a datagram or two.
+const EXPECTED_DELTA_BYTES: [usize; 2] = [1500, 2000];
 /// Refusals that are followed at once. Later ones mean general overload, which haste would worsen.
 const FREE_REFUSALS: u32 = 3;
 const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(2)];
@@ -232,7 +233,7 @@ impl Search {
         self.add(id, source, Way::Datagram, Stage::OnTime, session);
         if session.datagrams == Datagrams::Doubtful && !session.links.datagram_answered {
             self.fall_back_on_stream(source, Stage::OnTime, session);
-        } else if expected_bytes > MAX_REPLY_BYTES * 7 / 6 {
+        } else if expected_bytes > MAX_REPLY_BYTES {
             session.prepare(source);
         }
     }
