@@ -2,7 +2,7 @@
 # Repeats the herd's comparisons on this machine: bench/herd.sh FOLDER [NAME...]
 #
 # NAME is a scenario in scenarios/herd/. By default those of about a minute or less are run. FOLDER gets each report
-# as JSON, and herd.svg. SEED replaces the scenarios' own, and SHRINK divides their clients and uplinks.
+# as JSON. SEED replaces the scenarios' own, and SHRINK divides their clients and uplinks.
 # Needs 32 idle cores, iproute2 and nginx; no root.
 set -euo pipefail
 
@@ -22,9 +22,4 @@ for name in "$@"; do
         >"$out/$name.json" 2>"$out/$name.log" || status=1
     python3 bench/herd_summary.py "$out/$name.json"
 done
-
-drawn=("$out"/{default,nginx,tor-sizes}.json)
-if ls "${drawn[@]}" &>/dev/null; then
-    "$lab" plot "${drawn[@]}" --out "$out/herd.svg"
-fi
 exit "$status"

@@ -14,7 +14,7 @@ use crate::host::Host;
 use crate::layout::{Deployment, Layout, Order};
 use crate::output::Output;
 use crate::record::Recorder;
-use crate::report::{Report, plot};
+use crate::report::Report;
 use crate::scenario::{Scenario, Servers};
 use crate::stage::{Launch, Stage};
 use crate::{files, mixes, plan, roles};
@@ -102,18 +102,6 @@ pub enum Command {
     Codec(lanternway_tor::codec::Command),
     TorSizes(lanternway_tor::sizes::Command),
     Mixes(mixes::Command),
-    /// Draw the clients' waits in several runs
-    #[command(
-        after_help = "Example:\n  lanternway-lab plot default.json nginx.json --out herd.svg"
-    )]
-    Plot {
-        /// What `run --json` printed
-        #[arg(required = true)]
-        reports: Vec<PathBuf>,
-        /// The SVG image to write
-        #[arg(long, value_name = "FILE")]
-        out: PathBuf,
-    },
     /// One process of a run
     #[command(hide = true)]
     Role {
@@ -239,13 +227,6 @@ impl Command {
             Self::TorSizes(command) => lanternway_tor::sizes::run(&command)
                 .and_then(|report| output.report(&report, &report)),
             Self::Mixes(command) => command.run(output),
-            Self::Plot { reports, out } => {
-                plot::draw(&reports, &out)?;
-                output.report(
-                    &json!({ "out": out }),
-                    format_args!("wrote {}", out.display()),
-                )
-            }
             Self::Role { launch, role } => roles::run(&launch, serde_json::from_str(&role)?),
         }
     }

@@ -4,7 +4,6 @@ mod clients;
 mod crowds;
 mod figures;
 mod history;
-pub mod plot;
 mod replay;
 mod rounds;
 mod text;
@@ -51,8 +50,6 @@ pub struct Report {
     replay: Vec<replay::Comparison>,
     crowds: Vec<crowds::Outcome>,
     periods: Vec<Round>,
-    #[serde(flatten)]
-    drawn: plot::Drawn,
 }
 
 /// What the clients' link carried from the caches, and how far it fell behind.
@@ -154,11 +151,6 @@ impl Report {
             fan_out_s: Spread::of(periods.iter().filter_map(|round| round.fan_out_s)),
             waits: Waits::by_class(&wave, None),
             link,
-            drawn: plot::Drawn {
-                servers: history.stage.scenario.run.servers,
-                warm_waits: wave.warm.waits.clone(),
-                cold_waits: wave.cold.waits.clone(),
-            },
             wave,
             uploads: Uploads::of(&history, Timestamp(0)..history.stage.end()),
             usage: Usage::by_role(&history),
