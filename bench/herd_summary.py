@@ -21,7 +21,9 @@ def describe(name: str, waits: dict[str, Any]) -> str:
 def summarise(report: dict[str, Any]) -> None:
     link_late = seconds(report["link"]["lateness"]["p99"]) if report["link"] else "0"
     shrunk = f", shrunk {report['shrink']} times" if report["shrink"] > 1 else ""
-    print(f"== {report['scenario']}, seed {report['seed']}{shrunk}: {'passed' if report['passed'] else 'FAILED'}")
+    print(
+        f"== {report['scenario']}, seed {report['seed']}{shrunk}: {'passed' if report['passed'] else 'FAILED'}"
+    )
     for problem in report["problems"]:
         print(problem)
     for period in report["periods"]:
