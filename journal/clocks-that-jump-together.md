@@ -17,7 +17,7 @@ reaches only the protocol, and so can't show what the download server and the pe
 | **A peer has jumped if it moved and says that its clock was set meanwhile** | Chosen (a936eb3). Each answer to a ping carries a number that changes at a start and at a confirmed jump |
 | That, or any five peers, since the network runs on their time anyway | Built in d17527a, and removed in a936eb3 |
 
-The last row was a wrong guess: when five had rebooted on a wrong time, the other four would follow them, and nobody would be left to confirm the
+The first three were not built. The last row was a wrong guess: when five had rebooted on a wrong time, the other four would follow them, and nobody would be left to confirm the
 correction. With it, 13 of 60 seeds of the `clocks` family missed a deadline. Removing it was right, but did not mend those seeds, in which nearly every
 authority reboots on the wrong time.
 
@@ -46,7 +46,7 @@ There is one system clock to a process, so the stand-in for it is process-wide t
 | Move genesis | Another network: every signature covers it |
 | **Void periods in the network file** | Chosen (3265c4e). One check in `Trust::verify` serves authorities, caches and clients |
 
-The cost is that stuck clients need a new file, and that void periods have no list when they come. To keep those clients few, a cache takes no
+The other four were not built. The cost is that stuck clients need a new file, and that void periods have no list when they come. To keep those clients few, a cache takes no
 document that is far ahead of its own clock. Voiding digests in place of periods would avoid the gap, but clients with the old file
 could then hold two documents for one period.
 

@@ -26,4 +26,4 @@ These were reasoned through, and only the chosen ones were built.
 A cache's test download is a client's own request, decoded and verified. The same bytes from another cache are known by their
 digest, so 400 caches cost a few decodings. It can't catch a cache that serves only the authorities.
 
-`docs/admission.md` has what each crowd gets now.
+`docs/performance.md` has what each crowd gets now.
