@@ -197,6 +197,13 @@ pub enum UploadError {
     Budget { budget: OverBudget, wait: Duration },
     #[error("the relay did not answer a probe at {0}")]
     Unreachable(SocketAddr),
+    #[error(
+        "the agent did not answer a probe at its port, {probe_port}, or the relay takes no connection at {address}; both ports must be open"
+    )]
+    EitherUnreachable {
+        address: SocketAddr,
+        probe_port: u16,
+    },
     #[error("the relay has too many revisions waiting to be listed; try again next period")]
     TooOften,
     #[error("this authority has too many uploads waiting to be listed; try another")]
@@ -215,7 +222,7 @@ impl UploadError {
             Self::Descriptor(_) | Self::Admission(_) => 400,
             Self::Rejected => 403,
             Self::Revision { .. } => 409,
-            Self::Unreachable(_) => 422,
+            Self::Unreachable(_) | Self::EitherUnreachable { .. } => 422,
             Self::Retired => 410,
             Self::TooOften | Self::Budget { .. } => 429,
             Self::Full | Self::NotReady | Self::NoQuorum => 503,

@@ -73,6 +73,13 @@ fn it_runs_beside_a_server_that_owns_the_relays_port() {
     let taken = relay_command("other").replace("127.0.0.1:0", &address.to_string());
     fail(net.dir(), &taken, 1, "add --probe-port");
 
+    let closed = ports.free().unwrap().port();
+    let shut_out = format!(
+        "{} --once --address {address} --probe-port {closed}",
+        relay_command("other")
+    );
+    fail(net.dir(), &shut_out, 1, &format!("at its port, {closed}"));
+
     let options = format!(
         "--address {address} --probe-port --identity-key ed25519_master_id_secret_key \
          --onion-key onion.pub.pem --relay-version 0.4.8.1 --contact <admin@example.org>"

@@ -84,7 +84,15 @@ impl Origin {
             if reachable {
                 self.admit(cx, effects, ledger, upload, true);
             } else {
-                refuse(effects, upload.ticket, UploadError::Unreachable(target.1));
+                let address = target.1;
+                let error = match upload.descriptor.profile().probe_port {
+                    Some(probe_port) => UploadError::EitherUnreachable {
+                        address,
+                        probe_port,
+                    },
+                    None => UploadError::Unreachable(address),
+                };
+                refuse(effects, upload.ticket, error);
             }
         }
     }
