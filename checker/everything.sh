@@ -2,16 +2,16 @@
 # The whole fault campaign, and the tests from outside. Usage: everything.sh NEW_FOLDER [SEED [JOBS]]
 # Needs the release build of lanternway, lanternway-lab and lanternway-ffi, and by default 32 idle cores.
 set -uo pipefail
-out=$(realpath -m "${1:?name a new folder for the results}") seed=${2:-200} jobs=${3:-24}
+out=$(realpath -m "${1:?name a new folder for the results}") seed=${2:-200} jobs=${3:-28}
 cd "$(dirname "$0")/.." && mkdir "$out" || exit 2
 
 faults=(checker/scenarios/*.toml scenarios/{all-stopped,bad-caches,bad-follower,bad-leaders,bandwidth-files,crashes}.toml
     scenarios/{empty-disk,five-cut-off,frozen-caches,hand-overs,holding-back,key-renewal,late-vote,liars,partitions}.toml
     scenarios/{restored-backup,revoked-acceptance,second-list,slow-authority,slow-links,two-faced}.toml
-    scenarios/{upgrade,upgrade-liars,upload-storm,wrong-clocks}.toml)
+    scenarios/{upgrade,upgrade-liars,upload-storm,wrong-clocks}.toml
+    scenarios/admission/{full-list,honest-operators,squatters,unmeasured-weight}.toml)
 # These are busy throughout, and would starve the others.
-loads=(scenarios/flood.toml scenarios/admission/{bought-bytes,bought-capacity,full-list,honest-operators}.toml
-    scenarios/admission/{oversized-list,squatters,unmeasured-weight}.toml)
+loads=(scenarios/flood.toml scenarios/admission/{bought-bytes,bought-capacity,oversized-list}.toml)
 
 failed=0
 step() { "${@:2}" >"$out/$1.txt" 2>&1; }
@@ -21,9 +21,9 @@ step faults python3 checker/campaign.py --out "$out/faults" --jobs "$jobs" --see
 first=$!
 step leaders python3 checker/campaign.py --out "$out/leaders" --jobs 1 --seed $((seed + 10000)) --draw 6 &
 await $first $!
-step loads python3 checker/campaign.py --out "$out/loads" --jobs $((jobs / 3 + 1)) "${loads[@]}" &
+step loads python3 checker/campaign.py --out "$out/loads" --jobs $((jobs / 8 + 1)) "${loads[@]}" &
 first=$!
-step outside python3 -m pytest checker/outside -q -ra -n $((jobs / 3 + 1)) --basetemp "$out/outside" &
+step outside python3 -m pytest checker/outside -q -ra -n $((jobs / 2 + 1)) --basetemp "$out/outside" &
 await $first $!
 
 grep -hE '^FAILED |^ERROR |^SKIPPED |: FAIL|^    ! ' "$out"/*.txt
