@@ -33,6 +33,11 @@ const GROWTH: f64 = 1.5;
 const MAX_STEP: f64 = 0.5;
 /// A rate is proven by this many rounds in a row without a sign, since signs come late.
 const CLEAN_ROUNDS: usize = 5;
+/// A longer round takes as many steps up as would fit in it at this length, but only so many.
+const STEP_TIME: Duration = Duration::from_millis(300);
+const MAX_STEPS_A_ROUND: u32 = 8;
+/// A few clients next door say nothing of the rest. The usual trip with no queue leaves out one in this many.
+const NEIGHBOURS_ONE_IN: usize = 8;
 /// How long the signs are ignored once they have proved false.
 const DISTRUST: Duration = Duration::from_secs(30);
 
@@ -49,16 +54,30 @@ pub(super) struct Sample {
 pub(super) struct Round {
     /// The rate sent meanwhile, as a share of the stated capacity.
     sent_share: f64,
-    shortest_trip: Duration,
-    median_trip: Duration,
+    length: Duration,
+    /// `None` if only older connections were served.
+    trips: Option<Trips>,
     /// The share of segments lost that the downloads' own queues don't explain, on average. It is
     /// zero unless many lost some, so that one bad path counts for nothing.
     loss: f64,
 }
 
+/// The round trips of new connections.
+#[derive(Clone, Copy, Default)]
+struct Trips {
+    shortest: Duration,
+    /// The shortest but for those of neighbours.
+    near: Duration,
+    median: Duration,
+}
+
 impl Round {
-    /// `trips` are those of new connections, of which there is at least one.
-    pub(super) fn of(mut trips: Vec<Duration>, samples: &[Sample], sent_share: f64) -> Self {
+    pub(super) fn of(
+        mut trips: Vec<Duration>,
+        samples: &[Sample],
+        sent_share: f64,
+        length: Duration,
+    ) -> Self {
         trips.sort_unstable();
         let losses: Vec<f64> = samples
             .iter()
@@ -71,8 +90,12 @@ impl Round {
         let is_common = losses.len() * 3 > samples.len();
         Self {
             sent_share,
-            shortest_trip: trips[0],
-            median_trip: trips[trips.len() / 2],
+            length,
+            trips: trips.first().map(|&shortest| Trips {
+                shortest,
+                near: trips[trips.len() / NEIGHBOURS_ONE_IN],
+                median: trips[trips.len() / 2],
+            }),
             loss: match is_common {
                 true => losses.iter().sum::<f64>() / samples.len() as f64,
                 false => 0.0,
@@ -133,11 +156,14 @@ impl Estimate {
     }
 
     pub(super) fn judge(&mut self, round: &Round, now: Instant) {
-        let trip = round.shortest_trip;
+        if let Some(trips) = round.trips {
+            self.empty_trip = self.empty_trip.min(trips.near);
+        }
+        let trips = round.trips.unwrap_or_default();
+        let trip = trips.shortest;
         let last_trip = std::mem::replace(&mut self.last_trip, trip);
-        self.empty_trip = self.empty_trip.min(trip);
         // One round may happen to hold only distant clients, so it takes two.
-        let margin = QUEUE + (round.median_trip - trip).mul_f64(CHANCE);
+        let margin = QUEUE + (trips.median - trip).mul_f64(CHANCE);
         let rise = trip.min(last_trip).saturating_sub(self.empty_trip);
         let is_clean = rise <= QUEUE && round.loss <= HEAVY_LOSS;
         self.clean_shares.rotate_left(1);
@@ -159,7 +185,7 @@ impl Estimate {
         let is_draining = was_cut && trip + QUEUE / 2 < last_trip;
         if self.cuts == MAX_CUTS_IN_A_ROW || was_cut && self.share == MIN_SHARE {
             self.share = self.share_before_cuts.take().unwrap_or(self.share);
-            (self.cuts, self.empty_trip) = (0, trip);
+            (self.cuts, self.empty_trip) = (0, self.empty_trip.max(trip));
             // Unless the link has changed, and the cuts stopped short at what it once carried.
             self.proven_share /= 2.0;
             self.distrusted_until = Some(now + DISTRUST);
@@ -181,6 +207,8 @@ impl Estimate {
         self.share = (kept * (1.0 + 2.0 * CUT)).min(1.0);
         (self.cuts, self.last_trip) = (0, Duration::ZERO);
         self.clean_shares = [0.0; CLEAN_ROUNDS];
+        // Nor may one herd with a crowd of neighbours make all later ones look delayed.
+        self.empty_trip = self.empty_trip.saturating_add(QUEUE / 4);
     }
 
     /// Whether the pace is what held replies up.
@@ -223,9 +251,14 @@ impl Estimate {
                 self.empty_trip += QUEUE / 4;
             }
         } else if self.is_tested_by(round) {
-            self.share = (self.share * (1.0 + self.step)).min(1.0);
-            if self.share > self.ceiling * WELL_PAST {
-                self.step = (self.step * GROWTH).min(MAX_STEP);
+            // A slow link has few downloads and so long rounds, but must recover as soon.
+            let steps = round.length.div_duration_f64(STEP_TIME) as u32;
+            let most = (self.share * (1.0 + MAX_STEP)).min(1.0);
+            for _ in 0..steps.clamp(1, MAX_STEPS_A_ROUND) {
+                self.share = (self.share * (1.0 + self.step)).min(most);
+                if self.share > self.ceiling * WELL_PAST {
+                    self.step = (self.step * GROWTH).min(MAX_STEP);
+                }
             }
         }
     }
@@ -256,7 +289,12 @@ mod tests {
             samples.iter().map(|sample| sample.shortest_trip).collect(),
             samples,
             sent_share,
+            STEP_TIME,
         )
+    }
+
+    fn handshakes(trips: Vec<Duration>, sent_share: f64) -> Round {
+        Round::of(trips, &[], sent_share, STEP_TIME)
     }
 
     /// A saturated server behind a link with a buffer. Gives each round's share and queue.
@@ -321,10 +359,7 @@ mod tests {
             let (mut estimate, mut total) = (Estimate::default(), 0.0);
             for _ in 0..10_000 {
                 let trips = [(); 16].map(|()| MS * (30 + random.random_range(0..kinds) * step_ms));
-                estimate.judge(
-                    &Round::of(trips.into(), &[], estimate.share()),
-                    Instant::now(),
-                );
+                estimate.judge(&handshakes(trips.into(), estimate.share()), Instant::now());
                 total += estimate.share();
             }
             assert!(total > 9980.0, "{kinds} kinds of client: {total}");
@@ -351,7 +386,7 @@ mod tests {
         let mut estimate = Estimate::default();
         for _wave in 0..3 {
             for (sent, nearest_ms) in [(0.9, 30), (0.9, 30), (0.6, 177), (0.4, 250), (0.2, 250)] {
-                estimate.judge(&Round::of(vec![MS * nearest_ms], &[], sent), Instant::now());
+                estimate.judge(&handshakes(vec![MS * nearest_ms], sent), Instant::now());
                 assert_eq!(estimate.share(), 1.0);
             }
             estimate.rest();
@@ -363,9 +398,33 @@ mod tests {
         let mut estimate = Estimate::default();
         // The kernel's buffers take the first burst.
         for (sent, nearest_ms) in [(0.9, 1), (0.25, 200), (0.25, 200), (0.25, 200)] {
-            estimate.judge(&Round::of(vec![MS * nearest_ms], &[], sent), Instant::now());
+            estimate.judge(&handshakes(vec![MS * nearest_ms], sent), Instant::now());
         }
         assert!(estimate.share() < 0.25);
+    }
+
+    #[test]
+    fn one_client_next_door_does_not_make_the_others_look_delayed() {
+        let mut estimate = Estimate::default();
+        let mut trips = vec![MS * 50; 16];
+        trips[0] = Duration::ZERO;
+        estimate.judge(&handshakes(trips, 1.0), Instant::now());
+        for _ in 0..10 {
+            estimate.judge(&handshakes(vec![MS * 50; 16], 1.0), Instant::now());
+            assert_eq!(estimate.share(), 1.0);
+        }
+    }
+
+    #[test]
+    fn the_pace_returns_within_ten_seconds_of_long_rounds_that_have_no_new_connections() {
+        let mut estimate = Estimate::default();
+        run(&mut estimate, 0.5, 0.1);
+        for _ in 0..4 {
+            let (samples, length) = (samples(MS, MS, 0.0), MS * 2500);
+            let round = Round::of(Vec::new(), &samples, estimate.share(), length);
+            estimate.judge(&round, Instant::now());
+        }
+        assert_eq!(estimate.share(), 1.0);
     }
 
     #[test]

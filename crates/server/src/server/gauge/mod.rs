@@ -30,6 +30,8 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(50);
 const WATCH_TIME: Duration = Duration::from_millis(500);
 /// About a round trip, before which a change of pace can't show.
 const MIN_ROUND: Duration = Duration::from_millis(200);
+/// A long queue is served for many seconds with no new connection. After this, losses alone make a round.
+const HANDSHAKE_WAIT: Duration = Duration::from_secs(2);
 /// Downloads that are further apart than this say nothing about one queue.
 const MAX_ROUND: Duration = Duration::from_secs(10);
 
@@ -84,6 +86,7 @@ impl Gauge {
         let watched = &mut self.seen().watched;
         if watched.len() < MAX_WATCHED {
             watched.extend(self.first_look(socket));
+            self.started.notify_one();
         }
     }
 
@@ -131,7 +134,7 @@ impl Gauge {
 
     /// `None` if the round says nothing about the pace.
     async fn round(&self, uplink: &Uplink) -> Option<Round> {
-        while self.seen().trips.is_empty() {
+        while self.seen().is_empty() {
             self.started.notified().await;
         }
         let start = Instant::now();
@@ -140,14 +143,20 @@ impl Gauge {
             sleep(LOOK_INTERVAL).await;
             let mut seen = self.seen();
             seen.look(self.kernel.as_ref()?);
-            if seen.trips.len() >= ENOUGH_SAMPLES && start.elapsed() >= MIN_ROUND {
-                let trips = std::mem::take(&mut seen.trips);
+            let (length, count) = (start.elapsed(), seen.trips.len());
+            let lacks_handshakes = length >= HANDSHAKE_WAIT && count < ENOUGH_SAMPLES / 2;
+            if length >= MIN_ROUND
+                && (count >= ENOUGH_SAMPLES
+                    || lacks_handshakes && seen.downloads.len() >= ENOUGH_SAMPLES)
+            {
+                let mut trips = std::mem::take(&mut seen.trips);
+                trips.retain(|_| !lacks_handshakes);
                 let downloads = match seen.downloads.len() >= ENOUGH_SAMPLES {
                     true => std::mem::take(&mut seen.downloads),
                     false => Vec::new(),
                 };
-                let sent_share = uplink.take_usage()? / start.elapsed().as_secs_f64();
-                return Some(Round::of(trips, &downloads, sent_share));
+                let sent_share = uplink.take_usage()? / length.as_secs_f64();
+                return Some(Round::of(trips, &downloads, sent_share, length));
             }
         }
     }
@@ -158,6 +167,10 @@ impl Gauge {
 }
 
 impl Seen {
+    fn is_empty(&self) -> bool {
+        self.trips.is_empty() && self.watched.is_empty()
+    }
+
     /// Moves the connections that have ended, or been watched for long enough, to `downloads`.
     fn look(&mut self, kernel: &Kernel) {
         let has_ended = |watched: &mut Watched| {
