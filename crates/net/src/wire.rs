@@ -64,6 +64,9 @@ pub const MAX_UPDATE_BYTES: usize = lanternway_codec::MAX_DELTA_BYTES;
 pub const FIRST_RANGE_BYTES: u64 = 12 * 1024;
 /// The longest that a server holds a request for [`NEXT_PREFIX`] before it answers 204.
 pub const LONG_POLL: Duration = Duration::from_secs(20);
+/// The longest wait that a server promises a large reply, and that a client believes. A client
+/// that is refused keeps asking and keeps no place, so a queue is better even at this length.
+pub const MAX_PROMISE: Duration = Duration::from_secs(60);
 
 /// The path that asks for an update from period `held`, or from nothing if it is 0.
 pub fn update_path(held: u64) -> String {

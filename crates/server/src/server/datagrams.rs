@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use super::downloads::Downloads;
 use super::port::{Batch, DatagramPort, DatagramSocket, Peer};
 use super::sealed;
-use super::uplink::{Size, datagram_cost};
+use super::uplink::{Advice, Size, datagram_cost};
 
 /// After this many key agreements without the socket running dry, the rest are turned away until
 /// it does. They take about as long as a small reply may wait for the link.
@@ -86,7 +86,7 @@ impl<'a> Datagrams<'a> {
                 let (question, part) = match Incoming::parse(bytes) {
                     Some(Incoming::Question { question, part }) => (question, part),
                     Some(Incoming::Probe(id)) => {
-                        self.send_hint(peer, &datagram::wait(id, self.large_wait()));
+                        self.advise(peer, Advice::Wait, &datagram::wait(id, self.large_wait()));
                         continue;
                     }
                     None => continue,
@@ -97,7 +97,7 @@ impl<'a> Datagrams<'a> {
                 };
                 match admitted {
                     Ok(exchange) => waiting.push(self.send_part(peer, exchange, part)),
-                    Err(hint) => self.send_hint(peer, &hint),
+                    Err(refusal) => self.advise(peer, Advice::Refusal, &refusal),
                 }
                 // It goes, or joins the backlog, before the next question is judged by that.
                 while let Some(Some(())) = waiting.next().now_or_never() {}
@@ -109,7 +109,7 @@ impl<'a> Datagrams<'a> {
         }
     }
 
-    /// The exchange that a question belongs to, or the hint that turns it away.
+    /// The exchange that a question belongs to, or the datagram that turns it away.
     fn admit(
         &self,
         question: &Question,
@@ -159,7 +159,7 @@ impl<'a> Datagrams<'a> {
         let reply = exchange.reply.get_or_init(seal).await;
         let datagrams = datagram::reply_part(&exchange.question, reply, part);
         if !datagrams.is_empty() {
-            let mut transfer = self.downloads.uplink.join_small();
+            let mut transfer = self.downloads.uplink.join_datagrams();
             poll_fn(|context| transfer.poll_turn(context, datagram_cost(datagrams.len()))).await;
             self.port.send(peer, &datagrams);
             let sent_bytes = &self.downloads.metrics.sent_bytes;
@@ -167,9 +167,10 @@ impl<'a> Datagrams<'a> {
         }
     }
 
-    fn send_hint(&self, peer: Peer, hint: &[u8]) {
-        if self.downloads.uplink.charge_hint(datagram_cost(hint.len())) {
-            self.port.send(peer, hint);
+    fn advise(&self, peer: Peer, advice: Advice, datagram: &[u8]) {
+        let cost_bytes = datagram_cost(datagram.len());
+        if self.downloads.uplink.charge_advice(advice, cost_bytes) {
+            self.port.send(peer, datagram);
         }
     }
 

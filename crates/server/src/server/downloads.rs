@@ -29,9 +29,11 @@ const MAX_OLD_TEXTS: usize = 4;
 const OLD_TEXT_WAIT: Duration = Duration::from_secs(5);
 /// How many times the usual backlog of small replies may wait before a follower is refused.
 const FOLLOWERS_ROOM: f64 = 16.0;
+/// A follower's delta counts as small up to this length, which holds a third more relays.
+const MAX_FOLLOWERS_DELTA_BYTES: usize = 384 * 1024;
 const LOST: &str = "a stored document was lost; ask again";
 const FOR_EVER: HeaderValue = HeaderValue::from_static("max-age=31536000, immutable");
-/// A longer range of a snapshot queues as a large reply, so that cold clients can't crowd out deltas.
+/// More of a snapshot or a text queues as a large reply, so that cold clients can't crowd out deltas.
 const MAX_SMALL_RANGE_BYTES: usize = 12 * 1024;
 
 pub(super) struct Downloads {
@@ -320,17 +322,21 @@ impl Downloads {
         } else {
             bytes.len()
         };
-        let size = match is_cold && sent_bytes > MAX_SMALL_RANGE_BYTES {
-            true => Size::Large,
-            false => Size::of(sent_bytes),
+        let is_delta = matches!(
+            item.form,
+            Form::DeltaFrom(_) | Form::WholeFrom(Some(_)) | Form::AnnexFrom(Some(_))
+        );
+        let size = match is_delta || sent_bytes <= MAX_SMALL_RANGE_BYTES {
+            true => Size::of_delta(sent_bytes),
+            false => Size::Large,
         };
         // Thousands of clients wait behind each follower, and all followers ask at the same moment.
-        let is_for_follower = request.uri.path().starts_with(wire::NEXT_PREFIX);
-        let admitted = match size {
-            Size::Small if is_for_follower && self.uplink.has_small_room(FOLLOWERS_ROOM) => {
-                Some(self.uplink.join_small())
-            }
-            _ => self.uplink.admit(size),
+        let is_for_follower = request.uri.path().starts_with(wire::NEXT_PREFIX)
+            && size != Size::Large
+            && sent_bytes <= MAX_FOLLOWERS_DELTA_BYTES;
+        let admitted = match is_for_follower && self.uplink.has_small_room(FOLLOWERS_ROOM) {
+            true => Some(self.uplink.join_small()),
+            false => self.uplink.admit(size),
         };
         let Some(mut transfer) = admitted else {
             return self.shed("busy", is_cold);

@@ -43,13 +43,15 @@ use gauge::Gauge;
 use port::DatagramSocket;
 use progress::Progress;
 use socket::Socket;
-use uplink::{SMALL_BYTES, Size, Uplink};
+use uplink::{Size, Uplink};
 
 /// The longest request line and headers.
 pub const MAX_HEAD_BYTES: usize = 16 * 1024;
 
 const PLAIN_TEXT: HeaderValue = HeaderValue::from_static("text/plain; charset=utf-8");
 const NO_STORE: HeaderValue = HeaderValue::from_static("no-store");
+/// A longer reply of the host's queues as a large one.
+const MAX_UNQUEUED_BYTES: usize = 48 * 1024;
 /// The kernel lowers this to `net.core.somaxconn`.
 const BACKLOG: i32 = 65_535;
 /// The status line, and the date and length that hyper adds.
@@ -304,7 +306,7 @@ where
         let mut reply = (self.routes)(Request::from_parts(head, body)).await;
         // Some proxies keep a reply that doesn't say otherwise, such as a page of health, for minutes.
         reply.headers_mut().entry(CACHE_CONTROL).or_insert(NO_STORE);
-        if reply.body().len() <= SMALL_BYTES {
+        if reply.body().len() <= MAX_UNQUEUED_BYTES {
             return reply.map(Paced::at_once);
         }
         let sent_bytes = self.downloads.metrics.sent_bytes.clone();
@@ -343,12 +345,12 @@ where
         } = &self.downloads;
         let newest = archive.newest_period().unwrap_or_default();
         let current = archive.schedule().period_at(Timestamp::now());
-        let (small, large) = uplink.backlog_bytes();
+        let backlog_bytes: usize = uplink.backlog_bytes().iter().sum();
         metrics.connections.set(connections as i64);
         metrics
             .followers
             .set((self.limits.max_followers() - followers.available_permits()) as i64);
-        metrics.backlog_bytes.set((small + large) as i64);
+        metrics.backlog_bytes.set(backlog_bytes as i64);
         metrics.pace_kb_s.set(uplink.pace_kb_s().round() as i64);
         metrics.reply_bytes.set(archive.reply_bytes() as i64);
         metrics.documents.set(archive.periods().len() as i64);

@@ -44,11 +44,11 @@ pub(super) async fn reply(
     };
     let sent_bytes = downloads.metrics.sent_bytes.clone();
     let reply = match offer(downloads, &opened).await {
-        Offer::Delta { period, bytes } if Size::of(bytes.len()) == Size::Small => {
+        Offer::Delta { period, bytes } if Size::of_delta(bytes.len()) == Size::Small => {
             downloads.metrics.deltas.inc();
             opened.reply(&delta(period, &bytes, Duration::ZERO), &bytes)
         }
-        Offer::Delta { period, bytes } => match downloads.uplink.admit(Size::Large) {
+        Offer::Delta { period, bytes } => match downloads.uplink.admit(Size::Medium) {
             Some(transfer) => {
                 downloads.metrics.deltas.inc();
                 let start = opened.begin_reply(&delta(period, &bytes, transfer.expected_wait));
@@ -71,7 +71,7 @@ pub(super) async fn reply_for_datagrams(downloads: &Downloads, opened: &Opened) 
             return opened.reply(&delta(period, &bytes, Duration::ZERO), &bytes);
         }
         Offer::Delta { period, bytes } => {
-            let wait = downloads.uplink.expected_wait(Size::of(bytes.len()));
+            let wait = downloads.uplink.expected_wait(Size::of_delta(bytes.len()));
             AnswerKind::TooLarge {
                 period: period.0,
                 length: bytes.len() as u32,

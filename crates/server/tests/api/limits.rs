@@ -149,7 +149,7 @@ async fn replies_go_no_faster_than_the_capacity() {
 #[tokio::test]
 async fn a_swamped_server_passes_cold_clients_on_and_still_serves_warm_ones() {
     let (host, documents) = host(Limits {
-        capacity_kb_s: 200,
+        capacity_kb_s: 50,
         ..Limits::default()
     });
     let mut queued = Vec::new();

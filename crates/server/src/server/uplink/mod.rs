@@ -1,4 +1,4 @@
-//! Shares the server's outgoing link: small replies first, large ones in order of arrival.
+//! Shares the server's outgoing link: small replies first, then long deltas, then the rest.
 //!
 //! Bytes are released at just under the link's rate, so the queue forms here, where it can be
 //! reordered and measured, and not in the kernel or a router. A reply whose reader is slow isn't
@@ -13,19 +13,18 @@ use std::time::Duration;
 
 use lanternway_net::datagram::DATAGRAM_BYTES;
 use lanternway_net::seal::RECORD_BYTES;
+use lanternway_net::wire::MAX_PROMISE;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-/// The longest reply that counts as small: a delta across a day or two.
-pub(super) const SMALL_BYTES: usize = 48 * 1024;
+/// The longest reply that counts as small. About this much arrives before TCP first waits.
+const SMALL_BYTES: usize = 16 * 1024;
 /// A queue that stays full refuses as many as a short one does, and only makes the rest wait.
 const MAX_SMALL_WAIT: Duration = Duration::from_millis(30);
-/// Clients see the wait and choose for themselves; this only bounds it under lasting overload.
-const MAX_LARGE_WAIT: Duration = Duration::from_secs(15);
-/// Bursts pass: a wait is reckoned as if small replies kept their present rate for only this long.
+/// Bursts pass: a wait is reckoned as if the replies that go first kept their present rate for only this long.
 const EXPECTED_BURST_S: f64 = 1.5;
-/// The part of the link that large replies keep when small ones would fill it.
-const LARGE_SHARE: f64 = 0.125;
+/// The part of the link that a queue keeps when those ahead of it would fill it.
+const KEPT_SHARE: f64 = 0.125;
 /// Left unused, so that the link's own queue drains.
 const HEADROOM: f64 = 0.03;
 /// Ethernet, IP and TCP headers on each full segment.
@@ -42,11 +41,12 @@ const OVERDRAFT_S: f64 = 0.005;
 /// Heads, refusals and receipts are never held back. They count for at most this part of the link,
 /// or a flood of them would leave nothing for the replies that were admitted.
 const UNPACED_SHARE: f64 = 0.5;
-/// The most of the link that goes to refusing datagrams and answering probes. Past it they get
-/// nothing, and their clients move on by the clock.
-const HINT_SHARE: f64 = 0.05;
-const HINT_BURST_BYTES: f64 = 64.0 * 1024.0;
-/// The times over which the rate of small replies is averaged, for promises and for shedding.
+/// The most of the link that goes to each kind of [`Advice`]. Past it a datagram gets nothing.
+/// A client that hears no refusal waits, and then opens a stream, which costs nine times as much
+/// to refuse. So refusals have more, and probes, which are cheap to send, can't use it up.
+const ADVICE_SHARES: [f64; 2] = [0.25, 0.05];
+const ADVICE_BURST_BYTES: f64 = 64.0 * 1024.0;
+/// The times over which the rate of replies that go first is averaged, for promises and for shedding.
 const RECENT_S: f64 = 0.25;
 const LASTING_S: f64 = 10.0;
 
@@ -68,42 +68,57 @@ struct State {
     credit_bytes: f64,
     /// What is left of [`UNPACED_SHARE`].
     unpaced_credit_bytes: f64,
-    /// What is left of [`HINT_SHARE`].
-    hint_credit_bytes: f64,
+    /// What is left of [`ADVICE_SHARES`].
+    advice_credit_bytes: [f64; 2],
     updated: Instant,
-    /// Everything but large replies, decaying over [`RECENT_S`] and over [`LASTING_S`].
-    recent_small_bytes: f64,
-    lasting_small_bytes: f64,
-    /// What large replies are owed of [`LARGE_SHARE`].
-    large_owed_bytes: f64,
-    small: Queue,
-    large: Queue,
+    /// One for each [`Size`], each in order of arrival.
+    queues: [Queue; 3],
 }
 
 #[derive(Default)]
 struct Queue {
     waiters: BTreeMap<u64, Waiter>,
     bytes: usize,
+    /// How many of those go in datagrams, and their bytes.
+    datagram_waiters: usize,
+    datagram_bytes: usize,
+    /// What was sent ahead of it, decaying over [`RECENT_S`] and over [`LASTING_S`].
+    recently_passed_bytes: f64,
+    lastingly_passed_bytes: f64,
+    /// What it is owed of [`KEPT_SHARE`].
+    owed_bytes: f64,
 }
 
 struct Waiter {
+    in_datagrams: bool,
     left_bytes: usize,
     waker: Waker,
 }
 
-/// The queue that a reply waits in.
+/// The queue that a reply waits in. An earlier one goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Size {
     Small,
+    /// A longer delta. It is still a fraction of a snapshot, and its client expects to wait less.
+    Medium,
     Large,
 }
 
+/// A short datagram that isn't sealed, and doesn't queue.
+#[derive(Clone, Copy)]
+pub(super) enum Advice {
+    Refusal,
+    Wait,
+}
+
 impl Size {
-    pub(super) fn of(bytes: usize) -> Self {
+    const ALL: [Self; 3] = [Self::Small, Self::Medium, Self::Large];
+
+    pub(super) fn of_delta(bytes: usize) -> Self {
         if bytes <= SMALL_BYTES {
             Self::Small
         } else {
-            Self::Large
+            Self::Medium
         }
     }
 }
@@ -117,7 +132,8 @@ pub(super) fn datagram_cost(bytes: usize) -> usize {
 pub(super) struct Transfer {
     uplink: Arc<Uplink>,
     place: u64,
-    small: bool,
+    size: Size,
+    in_datagrams: bool,
     waiting: bool,
     /// How long the link will be busy with earlier replies.
     pub(super) expected_wait: Duration,
@@ -138,13 +154,9 @@ impl Uplink {
                 has_overflowed: false,
                 credit_bytes: bytes_per_s * BURST_S,
                 unpaced_credit_bytes: bytes_per_s * UNPACED_SHARE * BURST_S,
-                hint_credit_bytes: HINT_BURST_BYTES,
+                advice_credit_bytes: [ADVICE_BURST_BYTES; 2],
                 updated: Instant::now(),
-                recent_small_bytes: 0.0,
-                lasting_small_bytes: 0.0,
-                large_owed_bytes: 0.0,
-                small: Queue::default(),
-                large: Queue::default(),
+                queues: Default::default(),
             }),
             queued: Notify::new(),
             next_place: AtomicU64::new(0),
@@ -162,24 +174,26 @@ impl Uplink {
         let counted = ((bytes + EXCHANGE_BYTES) as f64).min(state.unpaced_credit_bytes);
         state.has_overflowed |= counted < EXCHANGE_BYTES as f64;
         state.unpaced_credit_bytes -= counted;
-        state.spend_small(counted);
+        state.spend(Size::Small, counted);
     }
 
     /// Accounts for a datagram that goes out at once, and says whether it may.
-    pub(super) fn charge_hint(&self, bytes: usize) -> bool {
+    pub(super) fn charge_advice(&self, advice: Advice, bytes: usize) -> bool {
         let mut state = self.current();
-        let has_room = state.hint_credit_bytes > 0.0;
+        let credit_bytes = &mut state.advice_credit_bytes[advice as usize];
+        let has_room = *credit_bytes > 0.0;
         if has_room {
-            state.hint_credit_bytes -= bytes as f64;
-            state.spend_small(bytes as f64);
+            *credit_bytes -= bytes as f64;
+            state.spend(Size::Small, bytes as f64);
         }
         has_room
     }
 
     /// Whether fewer small replies wait than this multiple of what [`Self::admit`] allows.
     pub(super) fn has_small_room(&self, multiple: f64) -> bool {
-        let state = self.current();
-        state.small.bytes as f64 <= state.bytes_per_s * MAX_SMALL_WAIT.as_secs_f64() * multiple
+        let mut state = self.current();
+        let most_bytes = state.bytes_per_s * MAX_SMALL_WAIT.as_secs_f64() * multiple;
+        state.queue(Size::Small).bytes as f64 <= most_bytes
     }
 
     /// A place for a reply, unless it would wait too long.
@@ -193,38 +207,52 @@ impl Uplink {
         self.join(Size::Small, Duration::ZERO)
     }
 
+    /// The same for a reply in datagrams.
+    pub(super) fn join_datagrams(self: &Arc<Self>) -> Transfer {
+        let mut transfer = self.join_small();
+        transfer.in_datagrams = true;
+        transfer
+    }
+
     fn join(self: &Arc<Self>, size: Size, expected_wait: Duration) -> Transfer {
         Transfer {
             uplink: self.clone(),
             place: self.next_place.fetch_add(1, Ordering::Relaxed),
-            small: size == Size::Small,
+            size,
+            in_datagrams: false,
             waiting: false,
             expected_wait,
         }
     }
 
-    /// How long a reply would wait for the link. `None` if that is too long.
+    /// How long a reply on a stream would wait for the link. `None` if that is too long.
+    ///
+    /// Datagrams don't count towards a refusal. One recorded question, sent over and over from
+    /// forged addresses, keeps their backlog full, and a stream is then the only way in.
     pub(super) fn expected_wait(&self, size: Size) -> Option<Duration> {
-        let mut state = self.current();
-        let (small, bytes_per_s) = (size == Size::Small, state.bytes_per_s);
-        let spare = |small_bytes_per_s: f64| {
-            (bytes_per_s - small_bytes_per_s).max(bytes_per_s * LARGE_SHARE)
-        };
-        let backlog = state.queue(small).bytes as f64;
-        let (wait_s, most_bytes) = if small {
+        let state = self.current();
+        let (queue, bytes_per_s) = (&state.queues[size as usize], state.bytes_per_s);
+        let kept = bytes_per_s * KEPT_SHARE;
+        let spare = |passing_bytes_per_s: f64| (bytes_per_s - passing_bytes_per_s).max(kept);
+        let backlog = queue.bytes as f64;
+        let (wait_s, most_bytes) = if size == Size::Small {
             (
                 backlog / bytes_per_s,
                 bytes_per_s * MAX_SMALL_WAIT.as_secs_f64(),
             )
         } else {
-            let spare_now = spare(state.recent_small_bytes / RECENT_S);
+            let spare_now = spare(queue.recently_passed_bytes / RECENT_S);
             let during_burst = backlog.min(spare_now * EXPECTED_BURST_S);
+            let ahead: usize = state.ahead_of(size).iter().map(|queue| queue.bytes).sum();
+            let after_burst = backlog - during_burst + ahead as f64;
             (
-                during_burst / spare_now + (backlog - during_burst) / bytes_per_s,
-                spare(state.lasting_small_bytes / LASTING_S) * MAX_LARGE_WAIT.as_secs_f64(),
+                (during_burst / spare_now + after_burst / bytes_per_s).min(backlog / kept),
+                spare(queue.lastingly_passed_bytes / LASTING_S) * MAX_PROMISE.as_secs_f64(),
             )
         };
-        if backlog > most_bytes || state.queue(small).waiters.len() >= self.max_waiters {
+        if (queue.bytes - queue.datagram_bytes) as f64 > most_bytes
+            || queue.waiters.len() - queue.datagram_waiters >= self.max_waiters
+        {
             return None;
         }
         Some(Duration::from_secs_f64(wait_s))
@@ -248,10 +276,9 @@ impl Uplink {
         (!std::mem::take(&mut state.has_overflowed)).then_some(used_s)
     }
 
-    /// The bytes of small and of large replies that wait for the link.
-    pub(super) fn backlog_bytes(&self) -> (usize, usize) {
-        let state = self.current();
-        (state.small.bytes, state.large.bytes)
+    /// The bytes of each [`Size`] that wait for the link.
+    pub(super) fn backlog_bytes(&self) -> [usize; 3] {
+        self.current().queues.each_ref().map(|queue| queue.bytes)
     }
 
     /// Releases waiting replies as the link has room, for ever.
@@ -267,19 +294,21 @@ impl Uplink {
     /// Returns whether any reply still waits.
     fn release(&self) -> bool {
         let mut state = self.current();
-        while state.credit_bytes > 0.0 {
-            let large_is_due = state.large_owed_bytes > 0.0 || state.small.waiters.is_empty();
-            if large_is_due && let Some(waiter) = state.large.pop() {
-                state.spend_large(waiter.left_bytes.min(self.chunk_bytes) as f64);
-                waiter.waker.wake();
-            } else if let Some(waiter) = state.small.pop() {
-                state.spend_small(waiter.left_bytes as f64);
-                waiter.waker.wake();
-            } else {
-                break;
-            }
+        while state.credit_bytes > 0.0
+            && let Some(size) = state.next_due()
+            && let Some(waiter) = state.queue(size).pop()
+        {
+            state.spend(size, self.turn_bytes(size, waiter.left_bytes) as f64);
+            waiter.waker.wake();
         }
-        !(state.small.waiters.is_empty() && state.large.waiters.is_empty())
+        state.next_due().is_some()
+    }
+
+    fn turn_bytes(&self, size: Size, left_bytes: usize) -> usize {
+        match size {
+            Size::Small => left_bytes,
+            _ => left_bytes.min(self.chunk_bytes),
+        }
     }
 
     fn current(&self) -> MutexGuard<'_, State> {
@@ -292,53 +321,79 @@ impl Uplink {
         state.credit_bytes = refill(state.credit_bytes, bytes_per_s);
         state.unpaced_credit_bytes =
             refill(state.unpaced_credit_bytes, bytes_per_s * UNPACED_SHARE);
-        let hint_rate = bytes_per_s * HINT_SHARE;
-        state.hint_credit_bytes =
-            (state.hint_credit_bytes + elapsed_s * hint_rate).min(HINT_BURST_BYTES);
-        state.recent_small_bytes *= (-elapsed_s / RECENT_S).exp();
-        state.lasting_small_bytes *= (-elapsed_s / LASTING_S).exp();
+        for (credit, share) in state.advice_credit_bytes.iter_mut().zip(ADVICE_SHARES) {
+            *credit = (*credit + elapsed_s * bytes_per_s * share).min(ADVICE_BURST_BYTES);
+        }
+        let decays = [RECENT_S, LASTING_S].map(|time_s| (-elapsed_s / time_s).exp());
+        for queue in &mut state.queues {
+            queue.recently_passed_bytes *= decays[0];
+            queue.lastingly_passed_bytes *= decays[1];
+        }
         state
     }
 }
 
 impl State {
-    fn spend_small(&mut self, bytes: f64) {
+    fn spend(&mut self, size: Size, bytes: f64) {
         self.credit_bytes -= bytes;
         self.used_bytes += bytes;
-        self.recent_small_bytes += bytes;
-        self.lasting_small_bytes += bytes;
-        if !self.large.waiters.is_empty() {
-            self.large_owed_bytes += bytes * LARGE_SHARE;
+        // Having had an idle link to itself doesn't count against a queue later.
+        let owed_bytes = &mut self.queue(size).owed_bytes;
+        *owed_bytes = (*owed_bytes - bytes * (1.0 - KEPT_SHARE)).max(-bytes);
+        for queue in &mut self.queues[size as usize + 1..] {
+            queue.recently_passed_bytes += bytes;
+            queue.lastingly_passed_bytes += bytes;
+            if !queue.waiters.is_empty() {
+                queue.owed_bytes += bytes * KEPT_SHARE;
+            }
         }
     }
 
-    fn spend_large(&mut self, bytes: f64) {
-        self.credit_bytes -= bytes;
-        self.used_bytes += bytes;
-        // Having had an idle link to themselves doesn't count against them later.
-        self.large_owed_bytes = (self.large_owed_bytes - bytes * (1.0 - LARGE_SHARE)).max(-bytes);
+    /// A queue that is owed its share, or else the first that isn't empty.
+    fn next_due(&self) -> Option<Size> {
+        let mut waiting = (Size::ALL.into_iter().zip(&self.queues))
+            .filter(|(_, queue)| !queue.waiters.is_empty());
+        let owed = waiting.clone().find(|(_, queue)| queue.owed_bytes > 0.0);
+        Some(owed.or_else(|| waiting.next())?.0)
     }
 
-    fn queue(&mut self, small: bool) -> &mut Queue {
-        if small {
-            &mut self.small
-        } else {
-            &mut self.large
-        }
+    fn ahead_of(&self, size: Size) -> &[Queue] {
+        &self.queues[..size as usize]
+    }
+
+    fn queue(&mut self, size: Size) -> &mut Queue {
+        &mut self.queues[size as usize]
     }
 }
 
 impl Queue {
-    fn pop(&mut self) -> Option<Waiter> {
-        let (_, waiter) = self.waiters.pop_first()?;
+    fn insert(&mut self, place: u64, waiter: Waiter) {
+        self.bytes += waiter.left_bytes;
+        if waiter.in_datagrams {
+            self.datagram_waiters += 1;
+            self.datagram_bytes += waiter.left_bytes;
+        }
+        self.waiters.insert(place, waiter);
+    }
+
+    fn remove(&mut self, place: u64) -> Option<Waiter> {
+        let waiter = self.waiters.remove(&place)?;
         self.bytes -= waiter.left_bytes;
+        if waiter.in_datagrams {
+            self.datagram_waiters -= 1;
+            self.datagram_bytes -= waiter.left_bytes;
+        }
         Some(waiter)
+    }
+
+    fn pop(&mut self) -> Option<Waiter> {
+        self.remove(*self.waiters.first_key_value()?.0)
     }
 }
 
 impl Transfer {
     pub(super) fn is_small(&self) -> bool {
-        self.small
+        self.size == Size::Small
     }
 
     /// Leaves the queue until it next asks for a turn, and keeps its place. Says if it was waiting.
@@ -347,26 +402,18 @@ impl Transfer {
             return false;
         }
         let mut state = self.uplink.current();
-        let queue = state.queue(self.small);
-        let Some(waiter) = queue.waiters.remove(&self.place) else {
-            return false;
-        };
-        queue.bytes -= waiter.left_bytes;
-        self.waiting = false;
-        true
+        let was_queued = state.queue(self.size).remove(self.place).is_some();
+        self.waiting = !was_queued;
+        was_queued
     }
 
     /// Waits until some of `left_bytes` may be sent, and says how many: all, if the reply is small.
     pub(super) fn poll_turn(&mut self, context: &Context<'_>, left_bytes: usize) -> Poll<usize> {
         let uplink = &self.uplink;
-        let turn_bytes = if self.small {
-            left_bytes
-        } else {
-            left_bytes.min(uplink.chunk_bytes)
-        };
+        let turn_bytes = uplink.turn_bytes(self.size, left_bytes);
         let mut state = uplink.current();
         if self.waiting {
-            if let Some(waiter) = state.queue(self.small).waiters.get_mut(&self.place) {
+            if let Some(waiter) = state.queue(self.size).waiters.get_mut(&self.place) {
                 waiter.waker.clone_from(context.waker());
                 return Poll::Pending;
             }
@@ -374,28 +421,28 @@ impl Transfer {
             return Poll::Ready(turn_bytes);
         }
 
-        let first = state.small.waiters.is_empty();
-        if self.small {
-            let overdraft = state.bytes_per_s * OVERDRAFT_S + uplink.chunk_bytes as f64;
-            let owes_large = state.large_owed_bytes > overdraft && !state.large.waiters.is_empty();
-            if first && !owes_large && state.credit_bytes > -overdraft {
-                state.spend_small(turn_bytes as f64);
-                return Poll::Ready(turn_bytes);
-            }
-        } else if first && state.credit_bytes > 0.0 {
-            let oldest = state.large.waiters.first_key_value();
-            if oldest.is_none_or(|(place, _)| self.place < *place) {
-                state.spend_large(turn_bytes as f64);
-                return Poll::Ready(turn_bytes);
-            }
+        // A small reply may run a little ahead of the link, and of what other queues are owed.
+        let overdraft = match self.size {
+            Size::Small => state.bytes_per_s * OVERDRAFT_S + uplink.chunk_bytes as f64,
+            _ => 0.0,
+        };
+        let oldest = state.queue(self.size).waiters.first_key_value();
+        let is_first = oldest.is_none_or(|(place, _)| self.place < *place)
+            && (state.ahead_of(self.size).iter()).all(|queue| queue.waiters.is_empty());
+        let owes_others = state.queues[self.size as usize + 1..]
+            .iter()
+            .any(|queue| queue.owed_bytes > overdraft && !queue.waiters.is_empty());
+        if is_first && !owes_others && state.credit_bytes > -overdraft {
+            state.spend(self.size, turn_bytes as f64);
+            return Poll::Ready(turn_bytes);
         }
 
-        let queue = state.queue(self.small);
-        let waker = context.waker().clone();
-        queue
-            .waiters
-            .insert(self.place, Waiter { left_bytes, waker });
-        queue.bytes += left_bytes;
+        let waiter = Waiter {
+            in_datagrams: self.in_datagrams,
+            left_bytes,
+            waker: context.waker().clone(),
+        };
+        state.queue(self.size).insert(self.place, waiter);
         self.waiting = true;
         uplink.queued.notify_one();
         Poll::Pending
