@@ -43,6 +43,8 @@ pub struct Try {
     pub wanted: Period,
     /// Whom to ask besides the guards.
     pub witnesses: Witnesses,
+    /// How soon that period starts, unless it has.
+    pub time_to_top: Option<Duration>,
 }
 
 /// What a download that ended without the wanted list found out.
@@ -88,6 +90,7 @@ impl Retries {
         let count = step.min(Witnesses::ALL.count.saturating_sub(skip));
         Try {
             wanted,
+            time_to_top: time_to_top(schedule, wanted, now),
             witnesses: if is_due && count > 0 {
                 Witnesses { skip, count }
             } else {
@@ -130,7 +133,11 @@ impl Retries {
         let poll_interval = (schedule.length / 15).clamp(MIN_PAUSE, MAX_POLL_INTERVAL);
         let wait = match self.unanswered.checked_sub(1) {
             None if (1..Witnesses::ALL.count).contains(&asked) => {
-                (poll_interval / 2).min(MAX_WITNESS_INTERVAL)
+                // The rest must be heard before the top, if that is still ahead.
+                let soon = time_to_top(schedule, last.wanted, now).map(|time| time / 4);
+                (poll_interval / 2)
+                    .min(soon.unwrap_or(Duration::MAX))
+                    .min(MAX_WITNESS_INTERVAL)
             }
             // A poll costs one guard one short reply.
             None if has_usable => poll_interval,
@@ -158,6 +165,10 @@ impl Retries {
             .filter(|(began, _)| (*began..*began + schedule.length).contains(&now));
         recent.map_or(0, |(_, asked)| asked)
     }
+}
+
+fn time_to_top(schedule: &Schedule, period: Period, now: Timestamp) -> Option<Duration> {
+    Some(schedule.valid_after(period).since(now)).filter(|time| !time.is_zero())
 }
 
 fn window_closes(schedule: &Schedule, period: Period) -> Timestamp {

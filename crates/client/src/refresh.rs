@@ -63,6 +63,7 @@ impl Client {
         self.download(Try {
             wanted,
             witnesses: Witnesses::ALL,
+            time_to_top: None,
         })
         .await
         .0
@@ -102,6 +103,7 @@ impl Client {
         let job = Job {
             newest,
             witnesses: attempt.witnesses,
+            time_to_top: attempt.time_to_top,
             policy: &settings.policy,
             ..Job::new(
                 &caches,

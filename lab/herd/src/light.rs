@@ -44,6 +44,7 @@ pub(crate) async fn run(assignment: &Assignment, library: &Library, effort: &mut
             newest: newest.as_deref().map(Held::period),
             wanted: attempt.wanted,
             witnesses: attempt.witnesses,
+            time_to_top: attempt.time_to_top,
             policy: &policy,
             seed: rng.random(),
         };

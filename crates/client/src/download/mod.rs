@@ -18,6 +18,8 @@ pub mod machine;
 mod policy;
 mod report;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use lanternway_format::Period;
 
@@ -41,6 +43,8 @@ pub struct Job<'a> {
     /// Which of the client's witnesses to ask before doing without `wanted`, by their places in its
     /// stored order. With none, the first "nothing newer" ends the download.
     pub witnesses: Witnesses,
+    /// How soon the wanted list comes into use, if it is being fetched ahead.
+    pub time_to_top: Option<Duration>,
     /// Patience and limits.
     pub policy: &'a Policy,
     /// Seeds the choice of caches, and the pauses.
@@ -73,6 +77,7 @@ impl<'a> Job<'a> {
             newest: held,
             wanted,
             witnesses: Witnesses::ALL,
+            time_to_top: None,
             policy: &Policy::DIRECT,
             seed: crate::random::random(),
         }

@@ -3,23 +3,12 @@
 use std::collections::HashSet;
 
 use lanternway_client::Client;
-use lanternway_format::testing::{TestNetwork, entry};
-use lanternway_format::{Document, Period, PublicKey, Role, Timestamp};
+use lanternway_format::Timestamp;
+use lanternway_format::testing::TestNetwork;
 
 use crate::mock::Conduct::*;
 use crate::mock::{Cache, Links, address};
-use crate::world::{PERIOD, World};
-
-/// It lists the caches with these numbers, which have no keys.
-fn listing(test: &TestNetwork, period: u64, caches: std::ops::Range<u16>) -> Document {
-    let listed = |number: u16| {
-        let mut cache = entry(number.into());
-        (cache.profile.role, cache.profile.onion_key) = (Role::Cache, PublicKey([0; 32]));
-        cache.profile.ipv4 = Some(address(number).to_string().parse().unwrap());
-        cache
-    };
-    test.sign(test.body(Period(period), None, caches.map(listed).collect()))
-}
+use crate::world::{PERIOD, World, listing};
 
 #[tokio::test(start_paused = true)]
 async fn only_a_test_network_dials_private_addresses_on_a_caches_word() {

@@ -3,14 +3,18 @@
 use std::time::Duration;
 
 use lanternway_client::{Client, Via};
-use lanternway_format::Period;
+use lanternway_format::{Document, Period};
 use tokio::time::Instant;
 
-use crate::mock::{Cache, Conduct::Honest, Links, address};
-use crate::world::World;
+use crate::mock::Conduct::{Busy, Dawdling, Honest, Silent, Stalling, Trickling};
+use crate::mock::{Cache, Links, address};
+use crate::world::{World, listing};
 
 fn followers(world: &World, links: &Links, count: usize) -> Vec<Client> {
-    let held = world.document(100);
+    followers_of(world.document(100), world, links, count)
+}
+
+fn followers_of(held: Document, world: &World, links: &Links, count: usize) -> Vec<Client> {
     let start = |_| {
         let client = world
             .client()
@@ -114,4 +118,29 @@ async fn a_single_refresh_leaves_the_next_document_for_later() {
     assert_eq!(client.refresh().await.unwrap().via, Via::Unchanged);
     world.sleep_until(world.top_of(101)).await;
     assert_eq!(client.refresh().await.unwrap().via, Via::Delta);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_honest_fallback_of_eight_brings_the_list_by_its_top_whatever_the_others_do() {
+    for conduct in [Trickling, Dawdling, Stalling, Silent, Busy] {
+        for first_guard_denies in [false, true] {
+            let (world, links) = (World::new((10..18).map(address)), Links::default());
+            // Too long to be read at once, and too short to be left unread.
+            let next = world.only(&listing(&world.test, 101, 1000..3000));
+            for number in (0..4).chain(10..17) {
+                links.put(number, Cache::new(&next, conduct));
+            }
+            if first_guard_denies {
+                links.put(0, Cache::new(&world.up_to(100), Honest));
+            }
+            let short = world.only(&world.document(101));
+            links.put(17, Cache::new(&short, Honest));
+            let clients = followers_of(listing(&world.test, 100, 0..4), &world, &links, 100);
+            world.sleep_until(world.top_of(101)).await;
+            let is_late = |client: &&Client| client.newest_period() < Some(Period(101));
+            let late = clients.iter().filter(is_late).count();
+            assert_eq!(late, 0, "{conduct:?}, {first_guard_denies}");
+            clients.iter().for_each(|client| client.set_dormant(true));
+        }
+    }
 }

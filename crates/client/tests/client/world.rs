@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use lanternway_client::{Builder, Client};
 use lanternway_format::testing::{TestNetwork, entry};
-use lanternway_format::{Document, Period, Timestamp, UnverifiedDocument};
+use lanternway_format::{Document, Period, PublicKey, Role, Timestamp, UnverifiedDocument};
 use tokio::time::Instant;
 
-use crate::mock::Content;
+use crate::mock::{Content, address};
 
 pub const PERIOD: Duration = Duration::from_secs(60);
 
@@ -94,4 +94,15 @@ impl World {
             (target, update)
         })
     }
+}
+
+/// A list of the caches with these numbers, which have no keys.
+pub fn listing(test: &TestNetwork, period: u64, caches: std::ops::Range<u16>) -> Document {
+    let listed = |number: u16| {
+        let mut cache = entry(number.into());
+        (cache.profile.role, cache.profile.onion_key) = (Role::Cache, PublicKey([0; 32]));
+        cache.profile.ipv4 = Some(address(number).to_string().parse().unwrap());
+        cache
+    };
+    test.sign(test.body(Period(period), None, caches.map(listed).collect()))
 }

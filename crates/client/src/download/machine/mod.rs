@@ -30,6 +30,9 @@ use self::session::{Delivery, Session};
 use super::guards::Datagrams;
 use super::{Guards, Job, Offence, Outcome, Receiver, Report, ServerTime};
 
+/// The last call is this many times the patience before the top.
+const LAST_CALL: u32 = 5;
+
 /// One download. Every time is counted from its start.
 ///
 /// Perform each [`poll_action`](Self::poll_action). Then wait for something to happen on a link, or
@@ -161,6 +164,11 @@ impl<'a> Download<'a> {
             return;
         }
         self.search.handle_time(session);
+        if is_last_call(session) {
+            while let Some(source) = session.roster.next_unasked(session.now) {
+                self.search.visit(source, session);
+            }
+        }
         self.race.advance(false, session);
         if self.race.is_running() {
             while self.race.wants_opinion(session) {
@@ -281,4 +289,12 @@ impl<'a> Download<'a> {
                 .handle_betrayal(job.caches, newest, &mut roster.rng);
         }
     }
+}
+
+/// Whether to ask all remaining sources at once. In turn, bad ones could use up the time that a
+/// running client has left. Few downloads are still under way then, so it seldom costs anything.
+fn is_last_call(session: &mut Session) -> bool {
+    let patience = session.patience();
+    let top = session.job.time_to_top.filter(|top| session.now < *top);
+    top.is_some_and(|top| session.is_past(top.saturating_sub(patience * LAST_CALL).max(patience)))
 }

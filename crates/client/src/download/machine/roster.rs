@@ -140,6 +140,16 @@ impl<'a> Roster<'a> {
         Some(self.mark_asked(id, now))
     }
 
+    /// The next guard or witness that hasn't been asked, as far as a client ever goes for one list.
+    pub fn next_unasked(&mut self, now: Duration) -> Option<SourceId> {
+        let id = self.next_guard().or_else(|| {
+            let asked = |source: &&Source| source.is_witness() && source.asked_at.is_some();
+            let has_more = self.sources.iter().filter(asked).count() < Witnesses::ALL.count;
+            has_more.then(|| self.next_witness(Witnesses::ALL))?
+        })?;
+        Some(self.mark_asked(id, now))
+    }
+
     /// The guard that [`next`](Self::next) will give.
     pub fn next_guard(&mut self) -> Option<SourceId> {
         self.find(|source| source.is_guard && source.standing == Standing::Unasked)

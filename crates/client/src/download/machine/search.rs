@@ -190,7 +190,7 @@ impl Search {
         }
     }
 
-    fn visit(&mut self, source: SourceId, session: &mut Session) {
+    pub fn visit(&mut self, source: SourceId, session: &mut Session) {
         self.leave(source, session);
         session.report.hedges += u32::from(
             self.visits
