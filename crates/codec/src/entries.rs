@@ -101,20 +101,28 @@ fn apply(
     total: usize,
 ) -> Vec<LeanEntry> {
     let mut entries = Vec::with_capacity(total);
-    let (mut changed, mut joined) = (
-        changed.into_iter().peekable(),
-        joined.into_iter().peekable(),
-    );
-    for (index, entry) in old.iter().enumerate() {
-        while let Some(next) = joined.next_if(|next| next.id < entry.id) {
-            entries.push(next);
+    // An entry is large, and `Peekable` would move the next one for each of the base's.
+    let (mut changed, mut next) = (changed.into_iter(), 0);
+    let mut advance_to = |end: usize, entries: &mut Vec<LeanEntry>| {
+        while changed.as_slice().first().is_some_and(|(at, _)| *at < end)
+            && let Some((at, successor)) = changed.next()
+        {
+            entries.extend_from_slice(&old[next..at]);
+            entries.extend(successor);
+            next = at + 1;
         }
-        match changed.next_if(|(at, _)| *at == index) {
-            Some((_, successor)) => entries.extend(successor),
-            None => entries.push(entry.clone()),
-        }
+        let end = end.max(next);
+        entries.extend_from_slice(&old[next..end]);
+        next = end;
+    };
+    for newcomer in joined {
+        advance_to(
+            old.partition_point(|old| old.id <= newcomer.id),
+            &mut entries,
+        );
+        entries.push(newcomer);
     }
-    entries.extend(joined);
+    advance_to(old.len(), &mut entries);
     entries
 }
 

@@ -33,15 +33,14 @@ pub(crate) struct Newcomers<'a> {
 impl<'a> Newcomers<'a> {
     pub(crate) fn new(base: &'a [LeanEntry], count: usize) -> Self {
         let base = if count == 0 { &[] } else { base };
-        let mut by_place: Vec<u64> = base
+        let by_place = base
             .iter()
             .zip(0..)
             .map(|(entry, index)| place(entry.ipv4) << 31 | index)
             .collect();
-        by_place.sort_unstable();
         Self {
             base,
-            by_place,
+            by_place: sort_by_place(by_place),
             passed: 0,
             coded: Vec::with_capacity(count),
             blank: blank(),
@@ -189,6 +188,29 @@ impl Model {
             extension,
         })
     }
+}
+
+/// A radix sort, which takes a third of the time of the standard one. It is stable, so the indices
+/// stay in order.
+fn sort_by_place(mut placed: Vec<u64>) -> Vec<u64> {
+    const DIGIT_BITS: usize = 11;
+    let mut sorted = vec![0; placed.len()];
+    for shift in (31..64).step_by(DIGIT_BITS) {
+        let digit = |key: u64| (key >> shift) as usize % (1 << DIGIT_BITS);
+        let mut ends = [0u32; 1 << DIGIT_BITS];
+        placed.iter().for_each(|key| ends[digit(*key)] += 1);
+        let mut sum = 0;
+        for end in &mut ends {
+            sum += *end;
+            *end = sum;
+        }
+        for key in placed.iter().rev() {
+            ends[digit(*key)] -= 1;
+            sorted[ends[digit(*key)] as usize] = *key;
+        }
+        std::mem::swap(&mut placed, &mut sorted);
+    }
+    placed
 }
 
 fn entry_at(base: &[LeanEntry], placed: u64) -> &LeanEntry {

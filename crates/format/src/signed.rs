@@ -8,7 +8,7 @@ use std::{fmt, ops::Deref, sync::Arc};
 use bytes::Bytes;
 
 use crate::{
-    Body, Digest, DocumentId, Endorsement, Format, LeanBody, LeanEntry, ParseError, Period,
+    Body, Digest, DocumentId, Endorsement, Format, LeanBody, ParseError, Period,
     limits::{self, MAX_ANNEX_BYTES, PastLimit},
     text,
 };
@@ -226,15 +226,17 @@ impl UnverifiedLean {
         like: Option<&Self>,
     ) -> Self {
         let mut text = text::render_header(&body, Some(annex));
-        let known = like.into_iter().flat_map(Self::lines);
+        let known = like.map(Self::lines).unwrap_or_default();
         let line_bounds = text::render_entries(&body.entries, known, &mut text);
         Self::finish(body, Some(annex), text, line_bounds, signatures)
     }
 
-    fn lines(&self) -> impl Iterator<Item = (&LeanEntry, &[u8])> {
-        let bounds = self.line_bounds.windows(2);
-        let lines = bounds.map(|pair| &self.text[pair[0]..pair[1]]);
-        self.body.entries.iter().zip(lines)
+    fn lines(&self) -> text::Lines<'_> {
+        text::Lines {
+            entries: &self.body.entries[..self.line_bounds.len().saturating_sub(1)],
+            bounds: &self.line_bounds,
+            text: &self.text,
+        }
     }
 
     fn finish(

@@ -8,7 +8,7 @@ mod header;
 pub(crate) mod v1;
 
 use std::{
-    iter::{Peekable, once},
+    iter::Peekable,
     str::{FromStr, Split},
     sync::Arc,
 };
@@ -47,11 +47,20 @@ pub enum ParseError {
     OtherAnnex,
 }
 
-/// Writes the entries' lines, and returns where each starts and the last ends. A line that is
-/// among `known`, in order of id, is copied: that takes a fraction of the time.
-pub(crate) fn render_entries<'a>(
+/// The entries' lines in a text that is already written.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Lines<'a> {
+    pub(crate) entries: &'a [LeanEntry],
+    /// Where each starts in `text`, then where the last ends.
+    pub(crate) bounds: &'a [usize],
+    pub(crate) text: &'a [u8],
+}
+
+/// Writes the entries' lines, and returns where each starts and the last ends. Each run of lines
+/// that is among `known` is copied: that takes a fraction of the time.
+pub(crate) fn render_entries(
     entries: &[LeanEntry],
-    known: impl Iterator<Item = (&'a LeanEntry, &'a [u8])>,
+    known: Lines<'_>,
     out: &mut Vec<u8>,
 ) -> Arc<[usize]> {
     // Room for usual lines and the signatures, since growing would copy the text and double its memory.
@@ -60,16 +69,31 @@ pub(crate) fn render_entries<'a>(
         146 + ipv6 + family + entry.policy.as_str().len()
     };
     out.reserve_exact(entries.iter().map(usual_bytes).sum::<usize>() + 8192);
-    let (start, mut known) = (out.len(), known.peekable());
-    let write = |entry: &LeanEntry| {
-        while known.next_if(|(old, _)| old.id < entry.id).is_some() {}
-        match known.next_if(|(old, _)| *old == entry) {
-            Some((_, line)) => out.extend_from_slice(line),
-            None => entry_line::write(entry, out),
+    let mut bounds = Vec::with_capacity(entries.len() + 1);
+    bounds.push(out.len());
+    let (mut rest, mut at) = (entries, 0);
+    while let Some(entry) = rest.first() {
+        at += known.entries[at..]
+            .iter()
+            .take_while(|old| old.id < entry.id)
+            .count();
+        let pairs = known.entries[at..].iter().zip(rest);
+        let run = pairs.take_while(|(old, new)| old == new).count();
+        if run == 0 {
+            entry_line::write(entry, out);
+            bounds.push(out.len());
+        } else {
+            let (from, ends, to) = (
+                known.bounds[at],
+                &known.bounds[at + 1..=at + run],
+                out.len(),
+            );
+            out.extend_from_slice(&known.text[from..ends[run - 1]]);
+            bounds.extend(ends.iter().map(|end| to + (end - from)));
         }
-        out.len()
-    };
-    once(start).chain(entries.iter().map(write)).collect()
+        (rest, at) = (&rest[run.max(1)..], at + run);
+    }
+    bounds.into()
 }
 
 /// Checks a document's size, and reads its first line.

@@ -114,6 +114,19 @@ fn the_shortest_queues_are_joined_and_no_byte_is_wasted() {
 }
 
 #[test]
+fn when_a_long_promise_is_broken_the_other_queues_are_looked_at_again() {
+    let mut net = net(Queued(30 * SECOND), &[Queued(30 * SECOND)]);
+    net.conducts[0] = Overdue(8 * SECOND);
+    net.change = Some((5 * SECOND, 3, Honest));
+    let run = net.cold(0);
+    assert_eq!(
+        (run.report.outcome, run.report.wire_bytes),
+        (Outcome::Current, BYTES)
+    );
+    assert!(run.took < 15 * SECOND, "{:?}", run.took);
+}
+
+#[test]
 fn a_minute_of_refusals_costs_few_requests_and_no_range_twice() {
     let mut net = Net::without_guards(&[Full; 4]);
     net.change = Some((60 * SECOND, 0, Honest));

@@ -55,6 +55,8 @@ pub enum Conduct {
     Endless,
     /// Promises this wait for a long body, and keeps to it.
     Queued(Duration),
+    /// Promises this wait for a long body, and never starts on it.
+    Overdue(Duration),
     /// Gives outlines, and refuses long bodies.
     Full,
     /// Honest, but drops datagrams, as behind nginx.
@@ -265,7 +267,9 @@ impl<'a> Wire<'a> {
             },
             Action::Probe { id, server } => match self.open(id, &server) {
                 None | Some(Conduct::Silent | Conduct::StreamsOnly | Conduct::Mirror) => {}
-                Some(Conduct::Queued(wait)) => self.tell(reply_at, id, Event::Queue(wait)),
+                Some(Conduct::Queued(wait) | Conduct::Overdue(wait)) => {
+                    self.tell(reply_at, id, Event::Queue(wait))
+                }
                 Some(_) => self.tell(reply_at, id, Event::Queue(Duration::ZERO)),
             },
             Action::Datagram {
@@ -332,7 +336,9 @@ impl<'a> Wire<'a> {
             _ => update(held, period),
         };
         let wait = match conduct {
-            Conduct::Queued(wait) if body.len() > FIRST_WINDOW_BYTES => wait,
+            Conduct::Queued(wait) | Conduct::Overdue(wait) if body.len() > FIRST_WINDOW_BYTES => {
+                wait
+            }
             _ => Duration::ZERO,
         };
         let head = Head {
@@ -367,7 +373,7 @@ impl<'a> Wire<'a> {
         if conduct == Conduct::Corrupt {
             body = body.iter().map(|byte| byte ^ 1).collect();
         }
-        if has_body && conduct != Conduct::Stalling {
+        if has_body && !matches!(conduct, Conduct::Stalling | Conduct::Overdue(_)) {
             self.schedule(at + wait, id, Step::Send(body, FIRST_WINDOW_BYTES, conduct));
         }
     }
