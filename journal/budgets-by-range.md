@@ -42,7 +42,33 @@ At first every change was to draw on it. But a real relay uploads about nine tim
 its 64 bytes before the day it needs a new key. So only a new key or address draws on it, and it is 68 bytes, to hold two keys.
 
 A move paid by the allowance can't be free of the size budget of the range that it enters: a party with two /48s would admit
-relays in one and move them to the other without end. Movers get a thirtieth more than newcomers, and then are refused too.
+relays in one and move them to the other without end. Movers get a thirtieth more than newcomers, and then are refused too,
+unless they stay in their wide range, whose size they don't change (04e5f52). Charging a mover to the range that it left would
+refuse nobody. It wasn't built: a party could fill a provider's range, move out, and keep it closed for good with no address there.
+
+## Liars and restarts
+
+The factor of 1.75 was arithmetic until the simulator's `budgets` family (86004a1) had two liars show each upload to four of
+seven. An accomplice that paces itself does get it: 26 relays a period where one budget holds 15. In the codec's bytes that is
+1,350 B a period, and 2,866 B at most when saved up. The family also found two faults, both fixed in d95fcc6:
+
+| Liars | Before | Fix | After |
+|---|---|---|---|
+| Hoard certificates while honest authorities restart | 5,548 B in one delta | Charges are stored before the acceptance leaves | 2,724 B |
+| Show an operator's uploads to one of three authorities each, and certify none | Its 300 relays aren't listed in 24 periods | An origin's uncertified uploads take a sixth of the burst | They are |
+
+Starting every budget empty after a restart would have needed no disk, but would refuse all newcomers for a period after each upgrade.
+
+## A party that adapts
+
+Reading the prices as an attacker would found three ways to pay a few bytes for many, none of which needed a liar (04e5f52):
+
+- Change role with each new key. Admission charged the allowance, and the merge didn't record it.
+- Stay down for 23 documents, and upload just as the entry is dropped. It came back whole for the price of a change.
+- Give up a long policy, and take it again before the document that drops it. It was spelled anew for 4 bytes.
+
+Charging each range for every policy that it takes up would close the last even against liars. It wasn't built, since an operator
+with a long policy of its own would add 7 relays a period in place of 15.
 
 ## What Tor's data corrected
 

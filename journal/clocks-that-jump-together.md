@@ -21,12 +21,17 @@ The first three were not built. The last row was a wrong guess: when five had re
 correction. With it, 13 of 60 seeds of the `clocks` family missed a deadline. Removing it was right, but did not mend those seeds, in which nearly every
 authority reboots on the wrong time.
 
-If seven or more start on a wrong time, its correction is a jump of almost every clock, which nothing can tell from the fault. That takes the
-operator. A restart is the confirmation, since a new process has no other time to go by. A separate command would have
+If seven or more start on a wrong time, its correction is a jump of almost every clock, which nothing can tell from the fault. At first I had
+the simulated operators restart them (123cbd6), which only hid that 0.1 recovered unaided and this didn't. But the two mistakes aren't alike: a
+network that stays 10 s slow misses every deadline, and one that is a little fast breaks no promise. So for one period after a restart an authority
+follows steps forward, up to a period in all (d95fcc6). With the first workload back, 13 of 60 seeds failed before that and none of 240 after.
+Storing the jump was no alternative, since a machine that reboots at the step never sees it.
+
+A larger or later correction takes the operator. A restart is the confirmation, since a new process has no other time to go by. A separate command would have
 needed the clock's anchor in the journal, and would still not have covered a reboot.
 
 The first version followed steps of up to one skew unasked, counted from the start or the last confirmation. The simulator's `clock-jumps` family broke it
-(seed 69) with 50 steps of 1.2 s: each authority followed the first, which made it a witness for the others' second, and all nine ratcheted ahead. Now no step is
+(seed 69) with 50 steps of 1.2 s: each authority followed the first, which made it a witness for the others' second, and all nine ratcheted ahead. Now no other step is
 followed unconfirmed, and a witness must disagree with the old time too (e282746). Honest clocks within a skew of each other then never move one another.
 
 The monotonic clock is the one that counts time

@@ -26,4 +26,8 @@ These were reasoned through, and only the chosen ones were built.
 A cache's test download is a client's own request, decoded and verified. The same bytes from another cache are known by their
 digest, so 400 caches cost a few decodings. It can't catch a cache that serves only the authorities.
 
+Two ways round it were found later (6c3e4c8). Only listed addresses are tested, and an untested cache kept its capacity, so one that
+changed its port before every vote kept it for ever. And a crowd that stopped serving together outnumbered the rest, which an
+authority took for its own failure. A cache now has no capacity at an untested address, and failures are counted by weight.
+
 `docs/performance.md` has what each crowd gets now.

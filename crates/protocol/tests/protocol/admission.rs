@@ -10,7 +10,7 @@ use lanternway_format::{
     Body, DescriptorError, Flags, SignedDescriptor, Standing, admission::AdmissionError, testing,
 };
 use lanternway_merge::budget::OverBudget;
-use lanternway_protocol::{Input, UploadError};
+use lanternway_protocol::{Input, StoragePlace, UploadError};
 
 use crate::rig::*;
 
@@ -350,5 +350,66 @@ fn each_refusal_has_a_status_that_says_whether_to_try_again() {
         (UploadError::NoQuorum, 503),
     ] {
         assert_eq!(error.status(), status);
+    }
+}
+
+/// Seat 1 offers these relays one by one. Returns how many are accepted.
+fn accepted(rig: &mut Rig, relays: std::ops::RangeInclusive<u32>, are_certified: bool) -> usize {
+    let offer = |relay: &u32| {
+        let relay = rig.relay(*relay);
+        let is_accepted = rig.accepts(&relay);
+        if is_accepted && are_certified {
+            rig.hold(&rig.certificate(relay)).unwrap();
+        }
+        is_accepted
+    };
+    relays.filter(offer).count()
+}
+
+#[test]
+fn an_origins_uncertified_uploads_take_a_sixth_of_a_burst_even_after_a_restart() {
+    let mut rig = with_burst(18);
+    assert_eq!(accepted(&mut rig, 1..=5, true), 5);
+    assert_eq!(accepted(&mut rig, 6..=9, false), 3);
+    rig.restart();
+    assert_eq!(accepted(&mut rig, 9..=9, false), 0);
+    assert_eq!(upload!(rig.relay(9)), None, "other origins are unaffected");
+}
+
+#[test]
+fn a_certificate_that_comes_before_our_own_acceptance_counts_all_the_same() {
+    let mut rig = with_burst(6);
+    let first = rig.relay(1);
+    rig.hold(&rig.certificate(first.clone())).unwrap();
+    assert!(rig.accepts(&first));
+    assert_eq!(accepted(&mut rig, 2..=3, false), 1);
+}
+
+#[test]
+fn a_restart_refills_no_budget_and_charges_are_forgotten_with_their_certificates() {
+    let mut rig = Rig::with(|body| {
+        list(body, [0]);
+        set(body, "narrow-burst-bytes", 6 * NEWCOMER_BYTES);
+        set(body, "narrow-rate-bytes", NEWCOMER_BYTES);
+    });
+    assert_eq!(accepted(&mut rig, 1..=7, true), 6);
+    rig.publish(|body| list(body, 0..=6));
+    rig.pass(1);
+    rig.restart();
+    assert_eq!(accepted(&mut rig, 7..=12, true), 2);
+    for (documents, charges) in [(13, 8), (1, 2), (2, 0)] {
+        rig.pass(documents);
+        assert_eq!(rig.records(StoragePlace::Disk, "charge-"), charges);
+    }
+}
+
+#[test]
+fn a_repeat_is_free_for_three_documents_and_later_needs_room_again() {
+    for (documents, is_free) in [(3, true), (4, false)] {
+        let mut rig = with_burst(1);
+        let relay = rig.relay(1);
+        assert!(rig.accepts(&relay));
+        rig.pass(documents);
+        assert_eq!(rig.accepts(&relay), is_free);
     }
 }
