@@ -190,6 +190,12 @@ impl Plan {
                 .iter_mut()
                 .filter(|holder| holder.source == lane.source);
             holders.for_each(|holder| holder.lates += u32::from(lane.late));
+            if lane.late && lane.has_long_promise() && !lane.is_flowing() {
+                // What the others said of their queues is as old, and would send everyone to the
+                // few that were never asked.
+                self.holders.iter_mut().for_each(|it| it.wait = None);
+                self.pieces[lane.piece].moves = 0;
+            }
         }
         // On a full link, a second request that is late and no further than the first only takes from it.
         let trails = |lane: &&Lane| {
@@ -247,8 +253,10 @@ impl Plan {
             .or(self.length)
             .unwrap_or(0);
         let Some(cost) = inflow.time_for(piece_bytes) else {
-            // Nothing is known of the link yet, but a head is too short to be held up by it.
-            return self.lanes_of(piece).all(|lane| lane.promised.is_none());
+            // Nothing is known of the link yet. But it can't be what holds up a head, or a body
+            // whose cache has had it in a queue for long.
+            let mut lanes = self.lanes_of(piece);
+            return lanes.all(|lane| lane.promised.is_none() || lane.has_long_promise());
         };
         if cost <= CHEAP {
             return self.has_room(inflow, session);
@@ -342,8 +350,10 @@ impl Plan {
 
     fn expected_delay(&self, holder: &Holder, session: &Session) -> Duration {
         let (round_trip, patience) = (session.round_trip(), session.patience());
-        // A holder that hasn't told its queue is taken to have none, so it gets a try.
-        let wait = holder.wait.unwrap_or_default();
+        // A holder that hasn't told its queue is taken to have none, so it gets a try. One that
+        // hasn't even answered is more likely to be the fullest.
+        let longest = self.holders.iter().filter_map(|other| other.wait).max();
+        let wait = (holder.wait.or(longest.filter(|_| !holder.heard))).unwrap_or_default();
         let lanes = self
             .lanes
             .iter()

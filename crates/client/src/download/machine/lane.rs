@@ -10,6 +10,8 @@ use crate::download::Offence;
 
 /// The longest that a cache's promise to start a body later is believed.
 const MAX_PROMISE: Duration = Duration::from_secs(60);
+/// Queues change beyond recognition in this time.
+const LONG_PROMISE: Duration = Duration::from_secs(2);
 /// What TCP sends before it first waits. Each round trip doubles it.
 const FIRST_WINDOW_BYTES: u64 = 14_480;
 /// A body's time, past its round trips, is reckoned at this rate, up to a limit. It is fixed when
@@ -95,6 +97,10 @@ impl Lane {
         let left = (self.body.length.unwrap_or(u64::MAX) as f64 - received).max(1.0);
         let start = self.promised.unwrap_or(self.started);
         start + limit.mul_f64((received / left).clamp(0.5, 100.0))
+    }
+
+    pub fn has_long_promise(&self) -> bool {
+        self.promised > Some(self.started + LONG_PROMISE)
     }
 
     pub fn is_flowing(&self) -> bool {
