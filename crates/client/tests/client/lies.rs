@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
-use lanternway_client::download::{Outcome, Witnesses};
+use lanternway_client::download::machine::{MAX_SEEN_BY, Request};
+use lanternway_client::download::{Guards, Outcome, Witnesses};
 use lanternway_format::Period;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 
 use crate::sim::Conduct::*;
-use crate::sim::Net;
+use crate::sim::{LARGE_BASE, Net};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -59,4 +63,68 @@ fn an_old_snapshot_in_place_of_a_plain_range_is_not_the_servers_word_on_absence(
     net.fallbacks = (0..3).collect();
     let report = net.cold(0).report;
     assert_eq!((report.corroborated, report.stale_answers()), (false, 0));
+}
+
+/// Every listed cache and seven fallbacks of eight do something bad, and hint at anyone.
+#[test]
+fn no_mix_of_lies_hides_the_list_or_shows_the_client_to_more_than_the_bounds() {
+    const LISTED: usize = 40;
+    let (old, queued) = (Frozen(97), Queued(15 * SECOND));
+    let bad = [
+        Busy,
+        Silent,
+        old,
+        Frozen(99),
+        Corrupt,
+        Truncated,
+        Stalling,
+        Trickling(600),
+        Dripping,
+        DrippingAs(99),
+        DrippingAs(101),
+        Dribbling,
+        Endless,
+        queued,
+        Full,
+        ForgedRanges(97),
+    ];
+    for seed in 0..300 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let kinds: Vec<_> = bad.sample(&mut rng, 1 + seed as usize % 4).collect();
+        let mut conducts: Vec<_> = (1..LISTED + 8)
+            .map(|_| **kinds.choose(&mut rng).unwrap())
+            .collect();
+        conducts.push(Honest);
+        let mut net = Net::without_guards(&conducts);
+        net.fallbacks = net.listed.split_off(LISTED);
+        for cache in 0..LISTED + 7 {
+            let hints = (0..12).map(|_| rng.random_range(0..LISTED + 8));
+            net.hints.insert(cache, hints.collect());
+        }
+        net.policy.datagrams = rng.random();
+        let held = *[None, Some(99), Some(98), Some(LARGE_BASE)]
+            .choose(&mut rng)
+            .unwrap();
+        let run = net.download(held, seed);
+        let case = format!("seed {seed}, {kinds:?} from {held:?}: {:?}", run.took);
+        assert_eq!(run.report.outcome, Outcome::Current, "{case}");
+        assert!(run.took < 75 * SECOND, "{case}");
+        let listed = run.seen_by.iter().filter(|cache| **cache < LISTED).count();
+        assert!(
+            listed <= held.map_or(MAX_SEEN_BY - 1, |_| Guards::ACTIVE),
+            "{case}"
+        );
+        // The authorities have no keys here.
+        for (_, _, request) in run
+            .requests
+            .into_iter()
+            .filter(|(_, to, _)| *to < LISTED + 8)
+        {
+            match request {
+                Request::Sealed(named, _) => assert_eq!(named, held.unwrap_or(0), "{case}"),
+                Request::Plain(named) => assert_eq!(named, 0, "{case}"),
+                Request::Outline | Request::Range(_) => assert_eq!(held, None, "{case}"),
+            }
+        }
+    }
 }

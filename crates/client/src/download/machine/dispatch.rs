@@ -151,7 +151,8 @@ impl Plan {
         }
     }
 
-    /// How long the rest will take at the rate so far.
+    /// How long the rest will take at the rate so far, but at least half as long as it has run.
+    /// Otherwise a cache could send most at once, and then be nearly done for minutes.
     pub fn time_left(&self, now: Duration) -> Duration {
         let gained = self
             .progress_bytes()
@@ -159,6 +160,7 @@ impl Plan {
         (now - self.pace.flowing_since.unwrap_or(self.pace.started))
             .max(MIN_MEASURED_TIME)
             .mul_f64(self.remaining_bytes() as f64 / gained.max(1) as f64)
+            .max((now - self.pace.started) / 2)
     }
 
     pub fn is_slow(&self, now: Duration) -> bool {

@@ -20,7 +20,7 @@ use crate::download::{Offence, Way, Witnesses};
 
 /// A body up to this long comes with its head, so nothing is saved by leaving it unread.
 const SHORT_BYTES: u64 = 16 * 1024;
-/// How many short bodies may trickle in at once.
+/// How many short bodies that are late may trickle in at once.
 const MAX_BODIES: usize = 3;
 /// Once others have denied the list, a short body that is late has this many times the patience.
 /// That is enough on the slowest link, and a cache that dribbles one can't hold up the next poll.
@@ -466,7 +466,8 @@ impl Search {
             .visits
             .iter()
             .enumerate()
-            .filter(|(_, other)| other.id != id);
+            // One that is on time may have only just begun, and must not give way to those that dribble.
+            .filter(|(_, other)| other.id != id && other.stage == Stage::Late);
         let others: Vec<_> = others
             .filter_map(|(index, other)| Some((other.body.as_ref()?.received_bytes, index)))
             .collect();
