@@ -18,7 +18,7 @@ use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 use super::downloads::Downloads;
-use super::port::{Batch, DatagramPort, DatagramSocket, Peer};
+use super::port::{Batch, DatagramPort, DatagramSockets, Peer};
 use super::sealed;
 use super::uplink::{Advice, Size, datagram_cost};
 
@@ -61,12 +61,12 @@ struct Run {
 
 impl<'a> Datagrams<'a> {
     pub(super) fn new(
-        socket: DatagramSocket,
+        sockets: DatagramSockets,
         downloads: &'a Downloads,
         key: &'a SealingKey,
     ) -> Self {
         Self {
-            port: DatagramPort::new(socket),
+            port: DatagramPort::new(sockets),
             downloads,
             key,
         }

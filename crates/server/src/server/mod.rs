@@ -40,7 +40,7 @@ use body::Paced;
 use datagrams::Datagrams;
 use downloads::{Download, Downloads};
 use gauge::Gauge;
-use port::DatagramSocket;
+use port::DatagramSockets;
 use progress::Progress;
 use socket::Socket;
 use uplink::{Size, Uplink};
@@ -112,7 +112,7 @@ pub fn text_reply(status: StatusCode, text: impl Display) -> Response<Bytes> {
 /// A listening port that serves an archive's documents, and its host's own routes.
 pub struct Server {
     listener: socket2::Socket,
-    datagrams: DatagramSocket,
+    datagrams: DatagramSockets,
     address: SocketAddr,
     key: SealingKey,
     downloads: Downloads,

@@ -1,7 +1,9 @@
 //! Binds one port number for both TCP and UDP, and moves datagrams in batches.
 
+use std::future::poll_fn;
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
+use std::task::{Context, Poll};
 
 use lanternway_files::take_over;
 use lanternway_net::datagram::DATAGRAM_BYTES;
@@ -10,8 +12,10 @@ use socket2::{Domain, Socket, Type};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
 
-/// Holds a burst of a few thousand questions. The kernel lowers it to `net.core.rmem_max`.
-const KERNEL_BUFFER_BYTES: usize = 4 << 20;
+/// The usual `net.core.rmem_max`, which only root can raise. It holds about 180 questions.
+const KERNEL_BUFFER_BYTES: usize = 212_992;
+/// So the port has this many sockets, and the kernel spreads senders over them.
+const SOCKETS: usize = 16;
 /// Few enough that opening them all keeps streams waiting for about a millisecond.
 const BATCH: usize = 16;
 /// The kernel may join one sender's datagrams, up to this length.
@@ -19,8 +23,8 @@ const SLOT_BYTES: usize = 64 * 1024;
 /// When the system picks the TCP port, its UDP twin may be taken.
 const MAX_PORT_DRAWS: usize = 32;
 
-/// A TCP socket that isn't listening yet, and the UDP socket of the same address.
-pub(super) fn bind(address: SocketAddr) -> io::Result<(Socket, DatagramSocket)> {
+/// A TCP socket that isn't listening yet, and the UDP sockets of the same address.
+pub(super) fn bind(address: SocketAddr) -> io::Result<(Socket, DatagramSockets)> {
     let is_taken = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
     if address.port() != 0 {
         return take_over(|| bind_both(address), is_taken);
@@ -31,7 +35,7 @@ pub(super) fn bind(address: SocketAddr) -> io::Result<(Socket, DatagramSocket)> 
         .unwrap_or_else(|| Err(io::ErrorKind::AddrInUse.into()))
 }
 
-fn bind_both(address: SocketAddr) -> io::Result<(Socket, DatagramSocket)> {
+fn bind_both(address: SocketAddr) -> io::Result<(Socket, DatagramSockets)> {
     let open = |kind: Type| {
         let socket = Socket::new(Domain::for_address(address), kind.nonblocking(), None)?;
         if address.is_ipv6() {
@@ -40,67 +44,107 @@ fn bind_both(address: SocketAddr) -> io::Result<(Socket, DatagramSocket)> {
         }
         io::Result::Ok(socket)
     };
-    let (stream, socket) = (open(Type::STREAM)?, open(Type::DGRAM)?);
+    let stream = open(Type::STREAM)?;
     stream.set_reuse_address(true)?;
     stream.bind(&address.into())?;
-    socket.bind(&stream.local_addr()?)?;
-    socket.set_recv_buffer_size(KERNEL_BUFFER_BYTES)?;
-    socket.set_send_buffer_size(KERNEL_BUFFER_BYTES)?;
-    let state = UdpSocketState::new((&socket).into())?;
-    Ok((stream, DatagramSocket { socket, state }))
+    let bind_datagrams = |index| {
+        let socket = open(Type::DGRAM)?;
+        // The first is shared only once it is bound, so that it fails if another server has the port.
+        socket.set_reuse_port(index > 0)?;
+        socket.bind(&stream.local_addr()?)?;
+        socket.set_reuse_port(true)?;
+        socket.set_recv_buffer_size(KERNEL_BUFFER_BYTES)?;
+        socket.set_send_buffer_size(KERNEL_BUFFER_BYTES)?;
+        let state = UdpSocketState::new((&socket).into())?;
+        Ok((socket, state))
+    };
+    let sockets = (0..SOCKETS)
+        .map(bind_datagrams)
+        .collect::<io::Result<_>>()?;
+    Ok((stream, DatagramSockets(sockets)))
 }
 
-/// A bound UDP socket that no runtime knows of yet.
-pub(super) struct DatagramSocket {
-    socket: Socket,
-    state: UdpSocketState,
-}
+/// Bound UDP sockets that no runtime knows of yet.
+pub(super) struct DatagramSockets(Vec<(Socket, UdpSocketState)>);
 
-/// A UDP socket in use.
-pub(super) struct DatagramPort {
-    socket: UdpSocket,
-    state: UdpSocketState,
-}
+/// A UDP port in use.
+pub(super) struct DatagramPort(Vec<(UdpSocket, UdpSocketState)>);
 
 /// Where a datagram came from, and which of the host's addresses it was sent to.
 #[derive(Clone, Copy)]
 pub(super) struct Peer {
     address: SocketAddr,
     asked: Option<IpAddr>,
+    socket: usize,
 }
 
 /// The datagrams of one read.
 pub(super) struct Batch {
     buffer: Vec<u8>,
     slots: [RecvMeta; BATCH],
+    /// Which socket filled each slot.
+    sockets: [usize; BATCH],
     count: usize,
+    /// Sockets are read in turn, so that a flooded one doesn't hold up the rest.
+    next_socket: usize,
 }
 
 impl DatagramPort {
-    pub(super) fn new(DatagramSocket { socket, state }: DatagramSocket) -> Self {
-        let socket = UdpSocket::from_std(socket.into()).expect("the runtime takes a socket");
-        Self { socket, state }
+    pub(super) fn new(sockets: DatagramSockets) -> Self {
+        let register = |(socket, state): (Socket, _)| {
+            let socket = UdpSocket::from_std(socket.into()).expect("the runtime takes a socket");
+            (socket, state)
+        };
+        Self(sockets.0.into_iter().map(register).collect())
     }
 
     /// Waits for datagrams. Cancelling it loses none.
     pub(super) async fn receive(&self, batch: &mut Batch) {
-        let read = || {
-            let mut slots = batch.buffer.chunks_mut(SLOT_BYTES).map(IoSliceMut::new);
-            let mut slots: [_; BATCH] = std::array::from_fn(|_| slots.next().expect("a slot each"));
-            let socket = (&self.socket).into();
-            self.state.recv(socket, &mut slots, &mut batch.slots)
-        };
-        // An error is about one datagram, and the next read goes on.
-        batch.count = self
-            .socket
-            .async_io(Interest::READABLE, read)
-            .await
-            .unwrap_or(0);
+        let read = poll_fn(|context| {
+            batch.count = 0;
+            for _ in 0..SOCKETS {
+                if batch.count < BATCH {
+                    self.read_next_socket(context, batch);
+                }
+            }
+            match batch.count {
+                0 => Poll::Pending,
+                _ => Poll::Ready(()),
+            }
+        });
+        // Tokio would otherwise pass a socket off as dry when the task has run for long.
+        tokio::task::unconstrained(read).await;
+    }
+
+    /// Reads until the batch is full, or the socket is dry and will wake the task.
+    fn read_next_socket(&self, context: &mut Context<'_>, batch: &mut Batch) {
+        let index = batch.next_socket;
+        batch.next_socket = (index + 1) % SOCKETS;
+        let (socket, state) = &self.0[index];
+        while batch.count < BATCH
+            && let Poll::Ready(Ok(())) = socket.poll_recv_ready(context)
+        {
+            let mut buffers = batch.buffer.chunks_mut(SLOT_BYTES).map(IoSliceMut::new);
+            let mut buffers: [_; BATCH] =
+                std::array::from_fn(|_| buffers.next().expect("a slot each"));
+            let free = batch.count..;
+            let read = || {
+                state.recv(
+                    socket.into(),
+                    &mut buffers[free.clone()],
+                    &mut batch.slots[free.clone()],
+                )
+            };
+            // An error is about one datagram, and the next read goes on.
+            batch.count += socket.try_io(Interest::READABLE, read).unwrap_or(0);
+            batch.sockets[free].fill(index);
+        }
     }
 
     /// Sends datagrams that lie end to end. One that the kernel won't take is lost, as any may be.
     pub(super) fn send(&self, peer: Peer, datagrams: &[u8]) {
-        for contents in datagrams.chunks(self.state.max_gso_segments() * DATAGRAM_BYTES) {
+        let (socket, state) = &self.0[peer.socket];
+        for contents in datagrams.chunks(state.max_gso_segments() * DATAGRAM_BYTES) {
             let transmit = Transmit {
                 destination: peer.address,
                 ecn: None,
@@ -109,7 +153,7 @@ impl DatagramPort {
                 // A client, and any firewall before it, takes replies only from the address asked.
                 src_ip: peer.asked,
             };
-            let _lost = self.state.try_send((&self.socket).into(), &transmit);
+            let _lost = state.try_send(socket.into(), &transmit);
         }
     }
 }
@@ -119,7 +163,9 @@ impl Batch {
         Self {
             buffer: vec![0; BATCH * SLOT_BYTES],
             slots: [RecvMeta::default(); BATCH],
+            sockets: [0; BATCH],
             count: 0,
+            next_socket: 0,
         }
     }
 
@@ -129,16 +175,50 @@ impl Batch {
     }
 
     pub(super) fn datagrams(&self) -> impl Iterator<Item = (Peer, &[u8])> {
-        let slots = self.slots[..self.count].iter();
+        let slots = self.slots[..self.count].iter().zip(self.sockets);
         slots
             .zip(self.buffer.chunks(SLOT_BYTES))
-            .flat_map(|(slot, bytes)| {
+            .flat_map(|((slot, socket), bytes)| {
                 let peer = Peer {
                     address: slot.addr,
                     asked: slot.dst_ip,
+                    socket,
                 };
                 let datagrams = bytes[..slot.len].chunks(slot.stride.max(1));
                 datagrams.map(move |datagram| (peer, datagram))
             })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_burst_of_five_times_what_one_socket_holds_is_all_read() {
+        const BURST: usize = 900;
+        let (stream, sockets) = bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let address = stream.local_addr().unwrap().as_socket().unwrap();
+        for _ in 0..BURST {
+            let sender = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+            sender.send_to(&[0; DATAGRAM_BYTES], address).unwrap();
+        }
+        let (port, mut batch, mut count) = (DatagramPort::new(sockets), Batch::new(), 0);
+        while count < BURST {
+            let received = tokio::time::timeout(Duration::from_secs(30), port.receive(&mut batch));
+            assert!(received.await.is_ok(), "only {count} came");
+            count += batch.datagrams().count();
+        }
+    }
+
+    #[test]
+    fn a_second_server_cannot_share_the_datagrams() {
+        let (stream, _sockets) = bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let address = stream.local_addr().unwrap().as_socket().unwrap();
+        drop(stream);
+        let refusal = bind_both(address).err().map(|error| error.kind());
+        assert_eq!(refusal, Some(io::ErrorKind::AddrInUse));
     }
 }
