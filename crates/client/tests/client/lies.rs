@@ -50,6 +50,17 @@ fn a_stale_update_that_never_ends_does_not_keep_a_cold_client_from_the_true_stal
 }
 
 #[test]
+fn a_long_wait_that_is_promised_before_there_is_a_list_does_not_hide_the_true_one() {
+    for published in [8, 14, 25, 40].map(|seconds| seconds * SECOND) {
+        let mut net = Net::of(&[Queued(60 * SECOND), Frozen(LARGE_BASE)]);
+        (net.witnesses, net.change) = (Witnesses::NONE, Some((published, 1, Honest)));
+        let run = net.download(Some(LARGE_BASE), 0);
+        assert_eq!(run.report.outcome, Outcome::Current);
+        assert!(run.took < published + 6 * SECOND, "{:?}", run.took);
+    }
+}
+
+#[test]
 fn a_short_reply_that_is_dribbled_does_not_hold_up_the_next_poll() {
     let mut net = Net::of(&[Dribbling, Frozen(99)]);
     net.witnesses = Witnesses::NONE;

@@ -14,5 +14,6 @@ mod lies;
 mod mock;
 mod refreshing;
 mod sim;
+mod thrift;
 mod transports;
 mod world;

@@ -236,7 +236,10 @@ impl Race {
         // When the queues are long, they are for every client, and all would end up at the authorities.
         let agreeing = (plan.holders.iter())
             .filter(|holder| holder.vouches && session.roster[holder.source].is_witness());
-        if plan.is_on_time() && !plan.pace.is_starved && agreeing.count() >= WITNESSES_OF_A_QUEUE {
+        // If another source lacks the list, the queue may be a story to keep the client waiting.
+        let is_denied = session.roster.independent().any(Source::is_absent);
+        let is_believed = plan.is_on_time() && !is_denied;
+        if is_believed && !plan.pace.is_starved && agreeing.count() >= WITNESSES_OF_A_QUEUE {
             return false;
         }
         let [first, most] = OPINION_INTERVALS;
@@ -246,7 +249,7 @@ impl Race {
                 self.last_opinion + interval.after(self.opinions / 4).current()
             }
             // The intervals double for as long as the caches keep their word.
-            false if plan.is_on_time() => (plan.pace.started + HEAD_START)
+            false if is_believed => (plan.pace.started + HEAD_START)
                 .max(self.last_opinion + first * (1 << self.opinions.min(8))),
             false => (plan.pace.started + HEAD_START)
                 .max(self.last_opinion + (first * (1 + self.opinions)).min(most)),

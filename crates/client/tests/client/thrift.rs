@@ -1,0 +1,63 @@
+//! How few requests a download makes, when more would not help. In virtual time.
+
+use std::time::Duration;
+
+use lanternway_client::download::{Guards, Outcome, Witnesses};
+
+use crate::mock::ROUND_TRIP;
+use crate::sim::Conduct::*;
+use crate::sim::{Net, SNAPSHOT_BYTES};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn the_guards_and_eight_fallbacks_without_the_period_end_the_search() {
+    let mut net = Net::of(&[Frozen(99); 50]);
+    net.fallbacks = (10..50).collect();
+    let report = net.warm(0).report;
+    assert_eq!(
+        (report.outcome, report.requests as usize),
+        (Outcome::Exhausted, Guards::ACTIVE + Witnesses::ALL.count)
+    );
+}
+
+#[test]
+fn a_spare_connection_is_dropped_unasked_when_the_first_guard_answers() {
+    let mut net = Net::of(&[Honest; 2]);
+    net.policy.datagrams = false;
+    let run = net.warm(0);
+    let asked: Vec<_> = run.requests.iter().map(|(_, cache, _)| *cache).collect();
+    assert_eq!(
+        (asked, run.seen_by, run.took),
+        (vec![0], [0, 1].into(), 2 * ROUND_TRIP)
+    );
+}
+
+#[test]
+fn a_long_queue_everywhere_brings_at_most_one_more_request_a_range() {
+    let mut net = Net::without_guards(&[Queued(4 * SECOND); 17]);
+    let run = net.cold(0);
+    let ranges = SNAPSHOT_BYTES.div_ceil(net.policy.range_bytes as usize);
+    assert_eq!(
+        (run.report.outcome, run.report.wire_bytes),
+        (Outcome::Current, SNAPSHOT_BYTES as u64)
+    );
+    assert!(run.requests.len() <= 1 + 2 * ranges, "{:?}", run.requests);
+    assert!(run.took < 4 * SECOND + 7 * ROUND_TRIP, "{:?}", run.took);
+}
+
+#[test]
+fn second_requests_slow_down_only_while_bytes_keep_coming() {
+    let requests_in_three_seconds = |conduct, downlink| {
+        let mut net = Net::without_guards(&[conduct; 17]);
+        (net.conducts[16], net.downlink) = (Honest, downlink);
+        net.policy.time_limit = 3 * SECOND;
+        net.cold(0).report.hedges
+    };
+    let on_a_slow_link = requests_in_three_seconds(Honest, 12_500);
+    let in_silence = requests_in_three_seconds(Stalling, u32::MAX);
+    assert!(
+        on_a_slow_link <= 1 && in_silence >= 3,
+        "{on_a_slow_link}, {in_silence}"
+    );
+}
