@@ -19,3 +19,30 @@ their alternatives were never committed.
 - **Files are named by period.** Two files `current` and `next` need a lock, or a slower client in the same folder could write
   an older document over a newer one. With `document-N`, the newest good file wins. The older file is removed at the switch,
   so a clock that is set back finds nothing to go back to.
+
+## Lists that come before their time
+
+Holding a list shuts out all earlier ones, so a true list is a weapon if it comes early. Mock caches showed three uses, all closed in
+ba34248 (`crates/client/tests/client/ahead.rs`).
+
+| A guard gave | The client | Now |
+|---|---|---|
+| The next list, to a client that lacked the one in use | Stayed on its old list, or had none, until the top | Sets it aside if its parent shows a gap, and asks on |
+| A list that fast clocks had signed, and its own true time | Refused it, and stopped asking | Asks on |
+| The same list, and a time to match | Held it, and had no usable list for a day | Asks the witnesses the time |
+
+A client whose own clock was ahead with the authorities' holds such a list in good faith, and the floor then outlived the correction.
+Void periods cure that, but only with a new network file. So the witnesses' clocks may now undo it. That is the one exception to
+"`Date` headers only explain", and it is a rollback, so silent witnesses count against it: otherwise someone who sets the clock and cuts
+off the honest ones would need only two fallbacks. In a network file without keys, the path can forge those clocks.
+
+## Running out of time before the top
+
+The window for fetching ahead closes `P/15` before the top, and each bad source costs a fixed time. With four bad guards and one honest
+fallback of eight, up to 57 of 100 running clients missed the top, at a period of a minute in virtual time.
+
+| Option | Verdict |
+|---|---|
+| Close the window earlier | Not built. Getting past them took up to 10 s, which would halve the window for every client, and a guard that says "nothing newer" moves a client to the window's end anyway |
+| Ask others sooner about any long delta | Not built. In a period of much churn every client would ask every witness |
+| Ask all that remain, shortly before the top (f11b92a) | None of 100 missed it, with any of five kinds of bad server. Only a client that is about to miss the top pays |
