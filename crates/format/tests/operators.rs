@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use lanternway_format::{
     Body, Digest, Document, DocumentId, Endorsement, EndorsementError, Epoch, Format, Handover,
-    HandoverError, Height, KeyCertificate, MergeOrder, MergeOrderError, Period, Purpose, Rank,
-    RankedHandover, Revoked, Seat, SecretKey, Timestamp, Trust, VerifyError,
+    HandoverError, Height, KeyCertificate, MergeOrder, MergeOrderError, Period, PublicKey, Purpose,
+    Rank, RankedHandover, Revoked, Seat, SecretKey, Signature, Timestamp, Trust, VerifyError,
     testing::{self, TestNetwork},
 };
 
@@ -195,6 +195,37 @@ fn a_document_of_format_1_needs_good_signatures_too() {
             .is_err()
     );
     assert!(test.trust().verify(good).is_ok());
+}
+
+#[test]
+fn a_key_of_small_order_signs_only_in_format_1() {
+    let test = network();
+    // The neutral point, under which that point and a zero are a signature on anything.
+    let (mut key, mut signature) = (PublicKey([0; 32]), Signature([0; 64]));
+    (key.0[0], signature.0[0]) = (1, 1);
+    let certificate = KeyCertificate::issue(
+        &test.identities[5],
+        key,
+        1,
+        0,
+        Timestamp(0)..Timestamp(u64::MAX),
+    );
+    for format in [Format::V1, Format::V2] {
+        let short = test.sign_by(
+            Body {
+                format,
+                ..test.body(Period(1), None, Vec::new())
+            },
+            0..5,
+        );
+        let odd = Endorsement {
+            seat: Seat(5),
+            certificate,
+            signature,
+        };
+        let document = short.with_signatures([short.signatures(), &[odd]].concat());
+        assert_eq!(test.trust().verify(document).is_ok(), format == Format::V1);
+    }
 }
 
 #[test]

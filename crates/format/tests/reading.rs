@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use lanternway_format::{
-    Body, DescriptorError, Digest, DocumentId, Entry, Epoch, Fingerprint, Format, Handover,
-    MergePlan, NextHandover, ParseError, Period, PublicKey, Receipt, ReceiptError, Revocation,
-    Seat, SignedDescriptor, Standing, Timestamp, UnverifiedDocument, UnverifiedLean, binary,
+    BatchHeader, Body, DescriptorError, Digest, DocumentId, Entry, Epoch, Fingerprint, Format,
+    Handover, Height, MergePlan, NextHandover, ParseError, Period, PublicKey, Receipt,
+    ReceiptError, Revocation, Seat, SignedDescriptor, Stamp, Standing, Timestamp,
+    UnverifiedDocument, UnverifiedLean, binary,
     limits::{
         MAX_ANNEX_BYTES, MAX_DELTA_BYTES, MAX_DOCUMENT_BYTES, MAX_ENTRIES, MAX_LINE_BYTES,
-        MAX_OTHER_LINES, MAX_RETIRED,
+        MAX_OTHER_LINES, MAX_RETIRED, MAX_SIGNATURES_BYTES,
     },
     testing::{self, TestNetwork},
 };
@@ -308,7 +309,7 @@ fn a_descriptor_is_read_up_to_2048_bytes_and_a_receipt_up_to_16_kib() {
 #[test]
 fn a_receipt_covers_each_descriptor_that_its_mask_selects() {
     let descriptors = Vec::from_iter((0..3).map(|number| Digest::of(&[number])));
-    let batch = lanternway_format::BatchHeader {
+    let batch = BatchHeader {
         epoch: Epoch(0),
         origin: Seat(0),
         period: Period(1),
@@ -329,4 +330,39 @@ fn a_receipt_covers_each_descriptor_that_its_mask_selects() {
 #[test]
 fn the_start_of_a_sealed_value_can_be_read_alone() {
     assert_eq!(binary::peek(&binary::seal(&(7_u8, "rest"))), Some(7_u8));
+}
+
+#[test]
+fn a_batch_and_a_stamp_are_dated_at_most_six_periods_early() {
+    let endorsement = network().sign_by(body(0), [0]).signatures()[0];
+    let batch = |period| BatchHeader {
+        epoch: Epoch(0),
+        origin: Seat(0),
+        period: Period(period),
+        height: Height(20),
+        descriptors: Vec::new(),
+    };
+    for (period, is_backdated) in [(13, true), (14, false), (21, false)] {
+        let stamp = Stamp {
+            from: Period(period),
+            endorsement,
+        };
+        assert_eq!(
+            [batch(period).is_backdated(), stamp.is_backdated(&batch(20))],
+            [is_backdated; 2]
+        );
+    }
+}
+
+#[test]
+fn the_longest_signature_lines_of_the_largest_committee_have_room() {
+    let (document, mut longest) = (
+        unsigned(body(0)),
+        network().sign_by(body(0), [0]).signatures()[0],
+    );
+    let key = &mut longest.certificate;
+    (key.serial, key.revokes_below, key.from, key.until) = (u32::MAX, u32::MAX, u64::MAX, u64::MAX);
+    longest.seat = Seat(31);
+    let signed = document.with_signatures(vec![longest; 32]);
+    assert!(signed.text().len() - document.text().len() <= MAX_SIGNATURES_BYTES);
 }

@@ -2,7 +2,12 @@
 
 mod world;
 
-use lanternway_format::{Body, Entry, Profile, PublicKey, Standing, admission::Prefix, testing};
+use lanternway_format::{
+    Body, Entry, Profile, PublicKey, Standing,
+    admission::Prefix,
+    limits::{MAX_ANNEX_BYTES, MAX_ENTRIES, entry_bytes},
+    testing,
+};
 use lanternway_merge::budget::{Budgets, Charge, Footprint, OverBudget, Part};
 use world::World;
 
@@ -128,4 +133,67 @@ fn an_origin_stops_a_hundredth_short_of_a_prefixs_room_in_the_list() {
             "{limit} {part:?}"
         );
     }
+}
+
+#[test]
+fn what_a_prefix_had_spent_is_recalled_less_what_it_has_earned_since() {
+    let prefix = Prefix::budgeted(testing::entry(0).profile.address().unwrap().ip())[0];
+    let mut budgets = budgets(|_| {});
+    for (spent_bytes, documents, owed) in [(2000, 3, 0), (2000, 1, 1050), (500, 0, 1050)] {
+        budgets.recall(prefix, spent_bytes, documents);
+        assert_eq!(budgets.spent(prefix), owed);
+    }
+}
+
+/// This many entries with one profile, each under a key of its own.
+fn crowd(count: usize, profile: &Profile) -> Vec<Entry> {
+    let keyed = |number: usize| {
+        let mut entry = Entry::new(profile.clone());
+        entry.profile.identity.0[..8].copy_from_slice(&(number as u64).to_be_bytes());
+        entry
+    };
+    (0..count).map(keyed).collect()
+}
+
+/// With this length, an annex that is full of such entries still has room for a plain one.
+fn with_contact(profile: &mut Profile) {
+    profile.contact = "x".repeat(253).parse().ok();
+}
+
+#[test]
+fn admission_stops_at_half_the_entries_and_half_the_annex_that_readers_take() {
+    let (plain, wordy) = (edited(1, |_| {}), edited(1, with_contact));
+    for (profile, most) in [
+        (&plain, MAX_ENTRIES / 2),
+        (&wordy, MAX_ANNEX_BYTES / 2 / entry_bytes(&wordy).1),
+    ] {
+        let mut budgets = budgets(|body| body.entries = crowd(most - 1, profile));
+        let newcomer = Profile {
+            ipv4: "127.2.0.1:1".parse().ok(),
+            ..profile.clone()
+        };
+        let change = budgets.price(None, &[], &newcomer);
+        assert_eq!(budgets.check(change, Part::Peer), Ok(()));
+        budgets.spend(change);
+        assert_eq!(budgets.check(change, Part::Peer), Err(OverBudget::List));
+    }
+}
+
+#[test]
+fn the_merge_stops_at_seven_eighths_of_an_annex_and_still_takes_what_fits() {
+    let wordy = edited(1, with_contact);
+    let world = World::new(crowd(
+        MAX_ANNEX_BYTES / 8 * 7 / entry_bytes(&wordy).1 - 1,
+        &wordy,
+    ));
+    let mut relays = [2, 3, 4];
+    relays.sort_by_key(|relay| testing::entry(*relay).id());
+    let edits: [fn(&mut Profile); 3] = [with_contact, with_contact, |_| {}];
+    let uploads = [0, 1, 2].map(|index| world.upload(relays[index], edits[index]));
+    let body = world.merge(
+        &[world.vote(Vec::new())],
+        &uploads.each_ref().map(|upload| (1, upload)),
+    );
+    let is_listed = uploads.map(|upload| body.entry(&upload.profile().identity).is_some());
+    assert_eq!(is_listed, [true, false, true]);
 }

@@ -69,6 +69,8 @@ fn hops_get_equal_weight_and_a_scarce_end_all_that_it_can() {
         ([700, 50, 50, 100], [400, 400, 100]),
         ([50, 700, 50, 100], [100, 400, 400]),
         ([50, 50, 100, 700], [100, 700, 100]),
+        ([2, 1, 0, 2], [1, 3, 1]),
+        ([1, 2, 0, 2], [1, 3, 1]),
     ] {
         assert_eq!(position_totals(kinds(weights)), totals);
     }

@@ -26,7 +26,7 @@ macro_rules! upload {
     }};
 }
 
-fn set(body: &mut Body, param: &str, value: u32) {
+pub fn set(body: &mut Body, param: &str, value: u32) {
     body.params.insert(param.parse().unwrap(), value);
 }
 
@@ -232,7 +232,7 @@ fn running_relays_and_accepted_newcomers_fill_an_address() {
 }
 
 /// What a relay like the listed ones costs in a delta.
-const NEWCOMER_BYTES: u32 = 62;
+pub const NEWCOMER_BYTES: u32 = 62;
 
 /// An authority whose /24 of relays may add this many newcomers to a delta.
 fn with_burst(newcomers: u32) -> Rig {

@@ -40,6 +40,7 @@ fn until_it_has_caught_up_it_neither_votes_nor_accepts_nor_stamps() {
     let mut rig = answered_by(4);
     let relay = rig.relay(1);
     assert_eq!(rig.upload(&relay), Err(UploadError::NotReady));
+    assert_eq!(rig.probes(), 0);
     assert!(!rig.accepts(&relay));
     assert_eq!(rig.hold(&rig.certificate(relay)), Ok(None));
     rig.wait_for_cut();

@@ -140,6 +140,8 @@ fn a_certificate_that_adds_nothing_is_stamped_and_not_stored() {
         assert!(rig.hold(&rig.certificate(descriptor)).unwrap().is_some());
         assert_eq!(stored(&rig), 1);
     }
+    let needless = id_of(&rig.certificate(retired(&rig, 2)));
+    assert_eq!(rig.fetch([Item::Certificate(needless)]), Ok(vec![]));
 }
 
 #[test]

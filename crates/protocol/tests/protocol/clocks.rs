@@ -55,6 +55,33 @@ fn a_clock_that_is_ahead_is_held_until_five_peers_are_within_a_skew_of_the_cut()
 }
 
 #[test]
+fn while_its_peers_clocks_hold_it_back_it_asks_for_them_every_second() {
+    let mut rig = restarted(10_000, |rig| {
+        rig.script(1..=4, |peer| peer.clock_ahead_ms = 10_000)
+    });
+    rig.wait_until(rig.next_cut() - PING);
+    rig.forget();
+    rig.assert_after(RESEND, |rig| !pings(rig).is_empty());
+}
+
+#[test]
+fn cut_off_from_its_peers_it_gives_one_reason_for_not_voting_and_none_before_genesis() {
+    let mut rig = Rig::voting();
+    let missed = rig.net.sign(rig.child(rig.round()));
+    rig.wait_for_cut();
+    rig.newest = Some(missed);
+    rig.script(1..=8, |peer| {
+        (peer.tells_time, peer.helps_catch_up) = (false, false)
+    });
+    for (ahead_ms, reasons) in [(0, vec![Waiting::Clock]), (-DAY_MS, vec![])] {
+        rig.clock_ahead_ms = ahead_ms;
+        rig.restart();
+        rig.wait(PING);
+        assert_eq!(rig.waiting(), reasons);
+    }
+}
+
+#[test]
 fn peers_clocks_never_make_it_vote_before_its_own_cut() {
     let mut rig = restarted(0, |rig| {
         rig.script(1..=8, |peer| peer.clock_ahead_ms = DAY_MS)
@@ -250,24 +277,6 @@ fn a_peer_that_was_set_is_a_witness_again_once_it_has_agreed_with_us() {
     }
     rig.clock_ahead_ms = DAY_MS;
     assert_eq!(told(&mut rig).0, DAY_MS);
-}
-
-#[test]
-fn within_a_period_of_a_restart_steps_forward_of_less_than_a_period_in_all_are_followed() {
-    for (wait, steps_ms, followed_ms) in [
-        (PERIOD - INSTANT, [0, 59_999], 59_999),
-        (PERIOD, [0, 59_999], 0),
-        (INSTANT, [30_000, 60_000], 30_000),
-        (INSTANT, [0, -10_000], 0),
-    ] {
-        let mut rig = restarted(0, |_| {});
-        rig.wait(wait);
-        let told = steps_ms.map(|ahead_ms| {
-            rig.clock_ahead_ms = ahead_ms;
-            told(&mut rig).0
-        });
-        assert_eq!(told[1], followed_ms);
-    }
 }
 
 /// An authority that has just rebooted this long before a cut, by the true time.

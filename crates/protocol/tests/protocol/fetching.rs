@@ -175,6 +175,25 @@ fn a_vote_has_1024_certificates_fetched_at_a_time_and_512_in_a_request() {
 }
 
 #[test]
+fn one_peer_is_asked_for_4096_things_at_once() {
+    let mut rig = Rig::voting();
+    let votes = Vec::from_iter((1..=6).map(|seat| {
+        let mut uploads =
+            Vec::from_iter((0..700).map(|number| digest(1000 * usize::from(seat) + number)));
+        uploads.sort();
+        rig.vote(seat, |vote| vote.uploads = uploads)
+    }));
+    let proposal = Message::Propose(rig.proposal(0, digest(0), &votes));
+    let messages = [proposal]
+        .into_iter()
+        .chain(votes.into_iter().map(Message::Vote));
+    rig.give_all(Vec::from_iter(
+        messages.map(|message| rig.message(3, &message)),
+    ));
+    assert_eq!(rig.fetched(3).len(), 4096);
+}
+
+#[test]
 fn a_certificate_too_far_ahead_to_hold_still_completes_a_vote_and_is_served() {
     let mut rig = Rig::voting();
     let certificate = rig.certificate_at(START + 4, rig.relay(1));

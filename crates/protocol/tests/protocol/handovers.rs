@@ -7,7 +7,7 @@ use lanternway_format::{
     testing,
 };
 use lanternway_protocol::{
-    Action, Claim, Event, Input, Message, Offence, Signed,
+    Action, Claim, Event, EvidenceError, Input, Message, Offence, Signed,
     StoragePlace::{Disk, Journal, Keys},
     Topic::{self, Confirmation, Release},
     Waiting,
@@ -217,6 +217,18 @@ fn it_confirms_a_handover_only_once_the_document_that_names_it_is_final() {
 }
 
 #[test]
+fn it_confirms_at_once_when_it_publishes_that_document_itself() {
+    let mut rig = Rig::new();
+    let handover = rig.handover(ROUND + 2, 0).handover;
+    publish_naming(&mut rig, &handover);
+    rig.wait_for_cut();
+    let child = rig.hear_good_proposal().digest();
+    rig.hear(1, rig.decided(child)).unwrap();
+    rig.hear_claims(1..=5, Topic::Document, child);
+    rig.assert_after(3 * GRACE, |rig| own(rig, Confirmation).is_some());
+}
+
+#[test]
 fn it_follows_three_confirmations_and_releases_on_six() {
     let mut rig = Rig::new();
     let handover = rig.handover(ROUND + 1, 0).handover;
@@ -225,6 +237,7 @@ fn it_follows_three_confirmations_and_releases_on_six() {
         assert_eq!(own(&rig, Confirmation).is_some(), seat >= 3);
         assert_eq!(released(&rig), (seat == 5).then_some(ROUND + 1));
     }
+    rig.give_all([]);
     assert_eq!(count!(rig.sent(1), Message::Handover { .. }), 2);
     assert_eq!(count!(rig.events(), Event::Handover { .. }), 1);
     let last_store = rig
@@ -396,6 +409,33 @@ fn the_new_committee_acts_once_six_have_released_the_period() {
 }
 
 #[test]
+fn one_message_can_seat_the_new_committee_whose_votes_carry_that_handover_and_no_rival() {
+    let mut rig = Rig::new();
+    let [handover, rival] = [0, 1].map(|rank| rig.handover(ROUND, rank).handover);
+    let [confirmations, releases] =
+        [Confirmation, Release].map(|topic| claims(&rig, topic, &handover, 1..=6, ROUND));
+    hear(&mut rig, &handover, confirmations, releases).unwrap();
+    rig.wait_for_cut();
+    assert_eq!(rig.own_vote().unwrap().signed.claim.epoch, Epoch(1));
+    for (seat, carried, is_taken) in [
+        (1, Some(handover), true),
+        (2, Some(rival), false),
+        (3, None, false),
+    ] {
+        let mut vote = rig.vote(seat, |vote| vote.handover = carried);
+        vote.signed = rig.sign(
+            seat,
+            Claim {
+                epoch: Epoch(1),
+                ..vote.signed.claim
+            },
+        );
+        let refusal = (!is_taken).then_some(EvidenceError::Envelope(Seat(seat)).into());
+        assert_eq!(rig.hear(seat, Message::Vote(vote)).err(), refusal);
+    }
+}
+
+#[test]
 fn releases_start_no_committee_before_its_period() {
     let mut rig = Rig::new();
     let handover = rig.handover(ROUND + 1, 0).handover;
@@ -437,7 +477,7 @@ fn a_newcomer_catches_up_once_it_is_seated_and_waits_for_slow_clocks() {
                 0,
             )
             .handover;
-        rig.script([8], |peer| peer.helps_catch_up = is_all_heard);
+        rig.script(7..=8, |peer| peer.helps_catch_up = is_all_heard);
         rig.start_as(testing::signer(&identity, 1, 0)).unwrap();
         hear_confirmations(&mut rig, &handover, 1..=6);
         hear_releases(&mut rig, &handover, 1..=6, ROUND);
@@ -445,6 +485,17 @@ fn a_newcomer_catches_up_once_it_is_seated_and_waits_for_slow_clocks() {
         assert_eq!(count!(rig.sent(1), Message::CatchUp { .. }), 0);
         rig.wait_for_cut();
         if !is_all_heard {
+            let nonce = find!(rig.sent(7), Message::CatchUp { nonce } => nonce).unwrap();
+            let (newest, certificates) = (None, vec![digest(1)]);
+            rig.hear(
+                7,
+                Message::Holdings {
+                    nonce,
+                    newest,
+                    certificates,
+                },
+            )
+            .unwrap();
             rig.assert_after(wait, Rig::has_voted);
         }
         assert_eq!(rig.own_vote().unwrap().signed.claim.epoch, Epoch(1));

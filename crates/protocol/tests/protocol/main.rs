@@ -8,6 +8,7 @@ mod agreement;
 mod carried;
 mod catch_up;
 mod certificates;
+mod charges;
 mod clocks;
 mod evidence;
 mod fetching;

@@ -284,6 +284,11 @@ pub fn a_view_certificates_requests_are_all_for_one_view() {
         hear_new_view(&mut rig, mixed),
         Err(Offence::MixedViews(View(2), View(1)))
     );
+    assert!(
+        Offence::MixedViews(View(2), View(1))
+            .to_string()
+            .ends_with("views 2 and 1")
+    );
 }
 
 #[test]
