@@ -82,14 +82,15 @@ impl Caches {
         }
     }
 
-    /// The network file's word on a server comes first: a listed cache can't change it.
+    /// The network file's key for a server comes first: a listed cache can't change it. Without one
+    /// the list's will do, since a cache is listed as running only if it answers at its address.
     pub(super) fn describe(&self, endpoint: &Endpoint) -> Server {
         let tables = [&self.fallbacks, &self.authorities, &self.listed];
         let known = || tables.iter().filter_map(|table| table.get(endpoint));
         Server {
             endpoint: endpoint.clone(),
             second: known().find_map(|server| server.second),
-            key: known().next().and_then(|server| server.key),
+            key: known().find_map(|server| server.key),
         }
     }
 

@@ -3,8 +3,9 @@
 use std::collections::HashSet;
 
 use lanternway_client::Client;
-use lanternway_format::Timestamp;
 use lanternway_format::testing::TestNetwork;
+use lanternway_format::{Body, Timestamp};
+use lanternway_net::seal::SealingKey;
 
 use crate::mock::Conduct::*;
 use crate::mock::{Cache, Links, address};
@@ -83,4 +84,18 @@ async fn guards_that_are_first_asked_for_an_annex_outlast_a_restart() {
         ));
     }
     assert_eq!(seen[0], seen[1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fallback_that_the_network_file_has_no_key_for_is_asked_under_the_lists() {
+    let (world, links) = (World::new([address(0)]), Links::default());
+    // It answers only plain requests.
+    let cache = links.put(0, Cache::new(&world.up_to(100), Honest));
+    let mut body = Body::clone(listing(&world.test, 99, 0..1).body());
+    body.entries[0].profile.onion_key = SealingKey::generate().public();
+    let client = world.client().holding(world.test.sign(body));
+    let client = client.transport(links.clone()).build().unwrap();
+    client.refresh().await.unwrap();
+    assert!(links.dialled.lock().unwrap().contains(&address(0).into()));
+    assert_eq!(cache.request_count(), 0);
 }
