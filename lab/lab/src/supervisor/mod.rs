@@ -148,6 +148,10 @@ impl Supervisor {
         if self.surroundings.is_none() || self.stage.scenario.run.quick {
             self.child.record_usage(0);
         }
+        // A task that is still busy when the runtime ends would panic at its next timer.
+        if let Some(surroundings) = &mut self.surroundings {
+            surroundings.tasks.shutdown().await;
+        }
         self.recorder.record(Event::Finished);
         Ok(())
     }
