@@ -113,7 +113,7 @@ def draw(seed: int) -> str:
         ("[relays]", relays),
         ("[clients]", {"count": 1000, "window": "3s", "real": 0.02}),
     ]
-    # The run's first period is number history + 2, and period p is led by seat p mod 9.
+    # The run's first period is number history + 2 mod 9, and period p is led by seat p mod 9.
     seats = lot.sample([(history + 2 + view) % 9 + 1 for view in range(3)], 3) if seed >= WORST_SEEDS else []
     # The last period is calm, so that the uploads of the one before fall due.
     for period in range(1, periods):

@@ -8,10 +8,7 @@ use lanternway_testnet::swarm::{Churn, Population, Relay};
 use lanternway_tor::{Addresses, Consensus, Importer, Microdescriptors};
 
 use crate::layout;
-use crate::stage::Stage;
-
-/// Steps before a history, so that its first list already has its share of stopped relays.
-const STEPS_BEFORE_HISTORY: u32 = 30;
+use crate::stage::{STEPS_BEFORE_HISTORY, Stage};
 
 pub struct RelayModel<'a> {
     stage: &'a Stage,

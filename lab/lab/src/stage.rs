@@ -11,10 +11,19 @@ use lanternway_testnet::{Node, Testnet};
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{self, Layout, Role};
-use crate::scenario::{Anchor, Length, Moment, Scenario, Servers};
+use crate::scenario::{Anchor, Length, Moment, Run, Scenario, Servers};
 
 pub const LAUNCH_FILE: &str = "launch.json";
 const GENERATOR_GRACE: Duration = Duration::from_secs(10);
+
+/// Steps before a history, so that its first list already has its share of stopped relays.
+pub const STEPS_BEFORE_HISTORY: u32 = 30;
+
+/// Those steps count towards a document's height, and authorities refuse uploads whose height is
+/// above their period. Whole turns of the seats are added, so that the same ones lead.
+fn periods_unseen(run: &Run) -> u32 {
+    STEPS_BEFORE_HISTORY.next_multiple_of(run.authorities as u32) * run.history.min(1)
+}
 
 /// What a host is told when it starts. It passes the same on to its processes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,7 +63,7 @@ impl Stage {
         let run = &scenario.run;
         // Period 1, whose cut is unlike any other, is always over before the start.
         let warm_up_periods = run.warm_up.as_secs().div_ceil(run.period.as_secs()) as u32;
-        let periods_before = run.history.max(warm_up_periods + 1) + 1;
+        let periods_before = run.history.max(warm_up_periods + 1) + 1 + periods_unseen(run);
         let warm_up_ends = launch.start + Duration::from_secs(run.warm_up.as_secs());
         let mut file = NetworkFile {
             genesis: warm_up_ends - run.period * (periods_before - 1 + run.last_prebuilt()),
