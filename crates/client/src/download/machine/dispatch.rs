@@ -18,6 +18,8 @@ use crate::download::guards::Datagrams;
 const MAX_LANES_PER_PIECE: usize = 3;
 /// A second request that takes the link no longer than this is made as soon as there is room.
 const CHEAP: Duration = Duration::from_millis(700);
+/// A queue longer than this is worth comparing with the other guards'.
+const LONG_QUEUE: Duration = Duration::from_millis(150);
 /// After the first holder answers, the others have this long before the ranges are shared out.
 const SURVEY_GRACE: Duration = Duration::from_millis(25);
 /// What one more range is taken to add to a holder's queue. It spreads ranges over equal holders.
@@ -72,10 +74,17 @@ impl Plan {
             next_trial: now + TRIAL_INTERVALS[0],
             ..Pace::default()
         };
-        if !surveys
-            || self.holders.iter().all(|holder| holder.vouches)
-            || !session.job.policy.spare_connections
-        {
+        if !surveys || !session.job.policy.spare_connections {
+            return;
+        }
+        if self.holders.iter().all(|holder| holder.vouches) {
+            // The other guards tell their queues in the time that a handshake takes anyway.
+            let is_connected = (self.holders.iter()).any(|it| session.links.has_spare(it.source));
+            if session.links.datagram_answered && !is_connected && self.awaits_other_guards(session)
+            {
+                self.pace.survey_until = now + session.patience();
+                (self.holders.iter()).for_each(|holder| session.prepare(holder.source));
+            }
             return;
         }
         self.pace.survey_until = now + session.patience();
@@ -91,6 +100,14 @@ impl Plan {
                 session.prepare(source);
             }
         }
+    }
+
+    /// Whether a delta has a long queue wherever it is known, and a guard is yet to be asked.
+    pub fn awaits_other_guards(&self, session: &Session) -> bool {
+        let is_queued = |holder: &Holder| holder.wait > Some(LONG_QUEUE) || holder.refusals > 0;
+        self.outline.is_none()
+            && session.roster.has_unasked_guard()
+            && self.holders.iter().all(is_queued)
     }
 
     /// A probe was answered, or a connection opened.

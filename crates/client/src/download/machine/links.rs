@@ -87,6 +87,10 @@ impl Links {
         }
     }
 
+    pub fn has_spare(&self, source: SourceId) -> bool {
+        self.spares(source).next().is_some()
+    }
+
     pub fn has_open_spare(&self, source: SourceId) -> bool {
         self.spares(source).any(|link| link.heard)
     }

@@ -23,8 +23,6 @@ const SOURCES_BEFORE_OUTSIZED: usize = Guards::ACTIVE + Witnesses::ALL.count;
 /// How long a plan leads before anyone else is asked, and the first and longest time between opinions.
 const HEAD_START: Duration = Duration::from_millis(1500);
 const OPINION_INTERVALS: [Duration; 2] = [Duration::from_millis(700), Duration::from_secs(4)];
-/// A queue longer than this is worth comparing with the other guards'.
-const LONG_QUEUE: Duration = Duration::from_millis(300);
 /// Once this many witnesses offer the same update, no more are asked while it keeps its times.
 const WITNESSES_OF_A_QUEUE: usize = 4;
 /// Past [`MAX_SEEN_BY`] servers, only a plan that needs longer than this is worth showing more.
@@ -225,12 +223,7 @@ impl Race {
             return false;
         };
         let has_guard = session.roster.has_unasked_guard();
-        let is_queued = plan.outline.is_none()
-            && plan
-                .holders
-                .iter()
-                .all(|holder| holder.wait > Some(LONG_QUEUE) || holder.refusals > 0);
-        if has_guard && is_queued {
+        if plan.awaits_other_guards(session) {
             return true;
         }
         // When the queues are long, they are for every client, and all would end up at the authorities.

@@ -158,6 +158,11 @@ impl Search {
             .next_opinion(session.report.held, session.now)
         {
             self.visit(source, session);
+            // If its queue is the shortest, the request for the body then needn't wait for a handshake.
+            let by_datagram = |visit: &Visit| visit.way == Way::Datagram;
+            if session.roster[source].is_guard && self.visits.last().is_some_and(by_datagram) {
+                session.prepare(source);
+            }
         }
     }
 

@@ -105,7 +105,7 @@ impl<'a> Session<'a> {
     }
 
     pub fn prepare(&mut self, source: SourceId) {
-        if self.job.policy.spare_connections {
+        if self.job.policy.spare_connections && !self.links.has_spare(source) {
             self.links
                 .prepare(source, &self.roster[source].server, self.now);
         }
