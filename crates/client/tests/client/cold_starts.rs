@@ -71,12 +71,22 @@ fn a_failed_or_false_range_alone_is_fetched_again_and_no_honest_cache_is_blamed(
         net.conducts[7] = conduct;
         let run = net.cold(0);
         assert_eq!(run.report.outcome, Outcome::Current, "{conduct:?}");
+        // A false range shows only when it is whole, and a trickle is at first taken for a slow link.
+        let (most_waste, most_ms) = match conduct {
+            Corrupt => (u64::from(Policy::DIRECT.range_bytes), 2100),
+            Trickling(_) | Dripping => (100_000, 2600),
+            _ => (100_000, 2000),
+        };
         assert!(
-            run.report.wire_bytes < BYTES + 175_000,
-            "{conduct:?}: {}",
-            run.report.wire_bytes
+            run.report.wire_bytes <= BYTES + most_waste && run.report.requests <= 5,
+            "{conduct:?}: {:?}",
+            run.report
         );
-        assert!(run.took < 3 * SECOND, "{conduct:?} took {:?}", run.took);
+        assert!(
+            run.took.as_millis() < most_ms,
+            "{conduct:?} took {:?}",
+            run.took
+        );
         let faults = &run.report.faults;
         assert!(
             faults.iter().all(|fault| fault.cache == address(7).into()),
@@ -155,8 +165,14 @@ fn whatever_the_hinted_caches_and_three_fallbacks_do_an_honest_fallback_gives_it
         for seed in 0..8 {
             let run = net(bad, &[bad, bad, bad, Honest]).cold(seed);
             assert_eq!(run.report.outcome, Outcome::Current, "{bad:?}, seed {seed}");
+            // A cache that has sent a head may be behind the client's own slow link, so it gets longer.
+            let most_s = match bad {
+                Silent | Busy | Endless | Frozen(_) => 5,
+                Stalling | Trickling(_) => 12,
+                _ => 9,
+            };
             assert!(
-                run.took < 12 * SECOND,
+                run.took < most_s * SECOND,
                 "{bad:?}, seed {seed}, took {:?}",
                 run.took
             );

@@ -186,7 +186,7 @@ fn tries_are_bounded_when_every_cache_is_bad() {
             let run = Net::without_guards(&[conduct; 100]).download(held, 0);
             assert_eq!(run.report.outcome, Outcome::Exhausted, "{conduct:?}");
             assert!(
-                run.report.requests <= 28 + 12 * u32::from(held.is_none()),
+                run.report.requests <= 17,
                 "{conduct:?}: {} requests",
                 run.report.requests
             );
@@ -226,6 +226,19 @@ fn a_long_delta_comes_once_from_the_guard_with_the_shortest_queue() {
         );
         assert!(run.took < 2 * SECOND + 8 * ROUND_TRIP, "{:?}", run.took);
     }
+}
+
+#[test]
+fn the_other_guards_tell_their_queues_while_the_first_is_connected_to() {
+    let mut net = Net::of(&[Queued(4 * SECOND), Queued(SECOND), Honest, Queued(SECOND)]);
+    // One period behind, so the delta's size comes as a surprise.
+    net.wanted = LARGE_BASE + 1;
+    let run = net.warm(0);
+    assert_eq!(
+        (run.report.source, run.report.requests),
+        (Some(address(2).into()), 5)
+    );
+    assert!(run.took < ROUND_TRIP * 13 / 2, "{:?}", run.took);
 }
 
 #[test]

@@ -94,7 +94,7 @@ async fn an_outage_brings_polls_and_one_check_a_period_and_ends_within_five_seco
     world.sleep_until(world.top_of(114)).await;
     assert!(clients.iter().all(|client| client.directory().is_err()));
     assert!(
-        links.dialled.lock().unwrap().len() <= 20 * 10 * 28,
+        links.dialled.lock().unwrap().len() <= 20 * 10 * 23,
         "a poll every three seconds, and eight witnesses a period"
     );
     publish(114);
