@@ -26,6 +26,11 @@ Over 1,000 periods of 2 s at 2,000 relays, the largest authority held 47 MiB aft
 34 MiB once the history was full and 37 at the end, as the list grew by 9%. One of those periods was 0.16 s late, while a
 second network was starting on the same eight cores.
 
+Format 2 costs memory: a document is held as its text, its lean entries and its whole ones. In `steady` the peak went from 65 MiB
+(05360cc) to 91 (5188f27), with the same CPU time. A heap profile after three bursts had 87 MiB alive, of which certified uploads were
+32 and documents 24, some of it spare capacity. Trimming that (bdffe42) changed nothing that could be measured, since untouched pages
+aren't resident: 89 MiB against 91 in `steady`, 506 against 482 in `ten-times`, and 206 against 208 in `upload-burst`, one run each. It was taken out.
+
 ## Deltas that nobody asks for
 
 An authority serves through the same archive as a cache, and at first built the same twelve deltas ahead of need. Each

@@ -39,12 +39,9 @@ pub(crate) fn merge<'a>(
     };
     let vocabulary = Vocabulary::of(&old.entries);
     let mut size = Size::of(&old.entries);
-    // Documents are kept, and one entry past its capacity would double a list's memory.
-    let newcomers = uploads.keys().filter(|id| old.find(**id).is_none());
-    let mut entries = Vec::with_capacity(old.entries.len() + newcomers.count());
     let mut uploads = uploads.into_iter().peekable();
     let mut listed = old.entries.iter().enumerate().peekable();
-    let mut claims = Vec::new();
+    let (mut entries, mut claims) = (Vec::with_capacity(old.entries.len()), Vec::new());
     loop {
         let next_listed = listed.peek().map(|(_, entry)| entry.id());
         let next_upload = uploads.peek().map(|(id, _)| *id);

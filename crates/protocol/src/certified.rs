@@ -97,19 +97,14 @@ impl Certified {
         if mask == 0 {
             return Err(CertificateError::Empty);
         }
-        // It is kept for twelve documents, so neither list has spare capacity.
-        let mut parsed = Vec::with_capacity(mask.count_ones() as usize);
-        for index in bits(mask) {
-            parsed.push(parse(index)?);
-        }
         Ok(Self {
             id: BatchHeader::selection(batch, mask),
             batch,
             mask,
             epoch: header.epoch,
             height: header.height,
-            descriptors: parsed,
-            sealed: Bytes::copy_from_slice(&binary::seal(certificate)),
+            descriptors: bits(mask).map(parse).collect::<Result<_, _>>()?,
+            sealed: binary::seal(certificate).into(),
             keys: (certificate.acceptances.iter())
                 .map(|each| (each.endorsement.seat, each.endorsement.certificate))
                 .collect(),
