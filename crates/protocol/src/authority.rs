@@ -17,10 +17,10 @@ use crate::{
     context::Context,
     effects::Effects,
     fetch::Fetcher,
-    message::Item,
+    message::{Item, SignedVote},
     nonces::Nonces,
     proofs::Proofs,
-    records::{self, ENTERED, FIRST_ROUND, SIGNED, StartError},
+    records::{self, ENTERED, FIRST_ROUND, SIGNED, StartError, VOTE},
     revocations::Revocations,
     round::{Carried, Round},
     uploads::{Acceptor, Holdings, Ledger, Origin},
@@ -110,6 +110,10 @@ impl Authority {
         let round = Round::restore(&cx, &mut effects, &stored)?;
         let entered = records::read(&stored, ENTERED)?;
         let (is_restart, entered) = (entered.is_some(), entered.unwrap_or(Period(0)));
+        // The disk may have come back older than the journal, so we take the later of the two. The
+        // journal's last vote counts even if a hand-over has since started its round again.
+        let last_vote = records::read::<SignedVote>(&stored, VOTE)?;
+        let entered = last_vote.map_or(entered, |vote| entered.max(vote.signed.claim.period));
         let held = Holdings::restore(&cx, &mut effects, &stored)?;
         let ledger = Ledger::restore(&cx, &mut effects, &stored, &held)?;
         let mut nonces = Nonces::new(seed);
@@ -121,12 +125,7 @@ impl Authority {
             fallbacks_checked: false,
             has_told_first_round: false,
             first_round: records::read(&stored, FIRST_ROUND)?,
-            // The disk may have come back older than the journal, so we take the later of the two.
-            entered: if round.has_voted() {
-                entered.max(round.period())
-            } else {
-                entered
-            },
+            entered,
             signed: records::read(&stored, SIGNED)?,
             round,
             reported: None,

@@ -501,3 +501,23 @@ fn a_newcomer_catches_up_once_it_is_seated_and_waits_for_slow_clocks() {
         assert_eq!(rig.own_vote().unwrap().signed.claim.epoch, Epoch(1));
     }
 }
+
+#[test]
+fn its_journal_keeps_it_from_releasing_a_round_that_it_voted_in_before_the_committee_changed() {
+    let mut rig = Rig::voting();
+    let handover = rig.handover(ROUND, 0).handover;
+    // Without catching up it casts no second vote, and the journal's round is the new committee's.
+    rig.script(1..=8, |peer| peer.helps_catch_up = false);
+    rig.restart();
+    hear_confirmations(&mut rig, &handover, 1..=5);
+    hear_releases(&mut rig, &handover, 1..=6, ROUND);
+    let commit = Claim {
+        epoch: Epoch(1),
+        ..rig.claim(COMMIT, digest(1))
+    };
+    rig.hear(1, Message::Decided(rig.quorum(1..=6, commit)))
+        .unwrap();
+    rig.restart_without(&[Disk]);
+    hear_releases(&mut rig, &handover, 1..=6, ROUND);
+    assert_eq!(released(&rig), Some(ROUND + 1));
+}
