@@ -136,8 +136,14 @@ impl Clocks {
         let (skew, members) = (millis(cx.network().schedule().skew()), cx.peers());
         let (old, new) = (offset(now), offset(now) + self.steady.jump());
         let clocks = members.iter().filter_map(|peer| self.peers.get(peer));
+        // Two liars and a peer that booted on a wrong clock can lead us astray. When the clocks are
+        // put right, every peer seems to jump, and we would stay wrong for good. So for a return to a
+        // time that we went by before, any three peers will do.
+        let is_return = self.steady.has_returned(skew);
         let witnesses = clocks.filter(|clock| {
-            !clock.has_jumped && clock.offset.is_near(new, skew) && !clock.offset.is_near(old, skew)
+            (is_return || !clock.has_jumped)
+                && clock.offset.is_near(new, skew)
+                && !clock.offset.is_near(old, skew)
         });
         witnesses.count() > cx.committee.liars()
     }

@@ -5,11 +5,14 @@
 //! authority goes on by its monotonic clock, until the system clock returns or the jump is confirmed.
 //! Its operator confirms it by a restart.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use lanternway_format::Timestamp;
 
 use crate::Now;
+
+/// How many of the times that it has gone by and left an authority remembers.
+const FORMER_ANCHORS: usize = 8;
 
 /// Each `i128` is a time of day less the monotonic clock, in milliseconds.
 pub(crate) struct SteadyClock {
@@ -17,6 +20,8 @@ pub(crate) struct SteadyClock {
     /// followed, however small, or many could add up.
     anchor: i128,
     system: i128,
+    /// Newest first.
+    former_anchors: VecDeque<i128>,
     /// Changes with the anchor, so that peers can tell when this clock was set.
     setting: u64,
 }
@@ -27,6 +32,7 @@ impl SteadyClock {
         Self {
             anchor: system,
             system,
+            former_anchors: VecDeque::new(),
             setting,
         }
     }
@@ -42,8 +48,17 @@ impl SteadyClock {
         self.system - self.anchor
     }
 
+    /// Whether the system clock is back at a time that this one went by before.
+    pub fn has_returned(&self, tolerance_ms: i128) -> bool {
+        self.former_anchors
+            .iter()
+            .any(|former| (self.system - former).abs() <= tolerance_ms)
+    }
+
     /// Goes by the system clock from now on, and returns the new time.
     pub fn confirm(&mut self, monotonic: Duration) -> Now {
+        self.former_anchors.push_front(self.anchor);
+        self.former_anchors.truncate(FORMER_ANCHORS);
         self.anchor = self.system;
         self.setting = self.setting.wrapping_add(1);
         self.at(monotonic)

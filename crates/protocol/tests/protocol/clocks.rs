@@ -279,6 +279,24 @@ fn a_peer_that_was_set_is_a_witness_again_once_it_has_agreed_with_us() {
     assert_eq!(told(&mut rig).0, DAY_MS);
 }
 
+#[test]
+fn having_followed_a_wrong_jump_it_returns_with_any_three_peers() {
+    for (back_ms, peers, told_ms) in [(0, 3, 0), (0, 2, -DAY_MS), (DAY_MS, 8, -DAY_MS)] {
+        let mut rig = Rig::new();
+        rig.script(1..=8, |peer| peer.clock_ahead_ms = -DAY_MS);
+        rig.wait(PING);
+        rig.clock_ahead_ms = -DAY_MS;
+        assert_eq!(told(&mut rig).0, -DAY_MS);
+        rig.wait(PING);
+        rig.script(1..=peers, |peer| {
+            (peer.clock_ahead_ms, peer.clock_setting) = (back_ms, 1)
+        });
+        rig.wait(PING);
+        rig.clock_ahead_ms = back_ms;
+        assert_eq!(told(&mut rig).0, told_ms, "{back_ms} {peers}");
+    }
+}
+
 /// An authority that has just rebooted this long before a cut, by the true time.
 fn rebooted(early_ms: u64, own_ms: i64, script: impl FnOnce(&mut Rig)) -> Rig {
     let mut rig = Rig::new();
