@@ -41,6 +41,15 @@ The rest of the process needs the same time: with the system's, a jumped authori
 clock handle through the archive, the server, the links and the prober would be forgotten by the next caller of `Timestamp::now`.
 There is one system clock to a process, so the stand-in for it is process-wide too.
 
+## Led astray, and no way back
+
+A witness is honest, but its clock needn't be right: a peer that was down while the others started, and then booted on the wrong
+time, is never seen to jump. With two liars it can confirm a wrong time. When all clocks are then put right, every peer is seen
+to jump, and the misled authority has no witnesses left. In `clocks` seed 100415 two stayed 30 s behind.
+
+Following any five peers would also follow two liars and three that restarted a day ahead, and those six would sign the future.
+So only a return to a time that the authority went by before takes any three peers (e5da56e). The other was not built.
+
 ## When it has happened anyway
 
 | Option | Verdict |
