@@ -30,7 +30,8 @@ fn accepts_relay(rig: &mut Rig, origin: u8, relay: u32) -> bool {
 
 #[test]
 fn only_the_certificate_of_that_very_upload_frees_its_origins_share() {
-    let mut rig = limited(6, 1);
+    // A sixth of this is just short of two newcomers.
+    let mut rig = limited(11, 1);
     let (relay, twin) = (
         rig.relay(1),
         rig.profile(1, |profile| profile.probe_port = Some(1)),
