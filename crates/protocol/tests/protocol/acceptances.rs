@@ -63,6 +63,13 @@ fn a_batch_of_another_epoch_is_dropped() {
 }
 
 #[test]
+fn relays_that_need_no_probe_are_accepted_wherever_they_stand_in_a_batch() {
+    let mut rig = Rig::with(|body| list(body, 1..=2));
+    rig.reachable = None;
+    assert_eq!(rig.offer(&rig.batch(&rig.relays(0..=2))), Ok(0b110));
+}
+
+#[test]
 fn one_bad_descriptor_does_not_spoil_its_batch() {
     let mut rig = Rig::new();
     let mut relays = rig.relays(0..6);

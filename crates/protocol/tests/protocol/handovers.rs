@@ -383,6 +383,14 @@ fn it_keeps_its_pledge_even_after_losing_its_disk() {
 }
 
 #[test]
+fn after_a_restart_it_releases_the_period_that_it_pledged_though_that_has_passed() {
+    let (mut rig, _) = pledged(PERIOD / 4);
+    rig.stop_for(2 * PERIOD);
+    rig.restart_without(&[Journal]);
+    assert_eq!(released(&rig), Some(ROUND));
+}
+
+#[test]
 fn the_new_committee_acts_once_six_have_released_the_period() {
     let (mut rig, handover) = pledged(PERIOD / 4);
     hear_releases(&mut rig, &handover, 1..=4, ROUND);
@@ -460,7 +468,7 @@ fn releases_of_one_handover_do_not_start_the_next() {
 
 #[test]
 fn a_newcomer_catches_up_once_it_is_seated_and_waits_for_slow_clocks() {
-    for (is_all_heard, wait) in [(false, SKEW + RESEND + GRACE), (true, millis(0))] {
+    for (is_all_heard, is_one_partial) in [(true, false), (false, false), (false, true)] {
         let mut rig = Rig::stopped(START, |_| {});
         let identity = testing::key("newcomer", 0);
         let handover = Handover {
@@ -484,7 +492,7 @@ fn a_newcomer_catches_up_once_it_is_seated_and_waits_for_slow_clocks() {
         rig.give(Input::Connected(rig.identity(1))).unwrap();
         assert_eq!(count!(rig.sent(1), Message::CatchUp { .. }), 0);
         rig.wait_for_cut();
-        if !is_all_heard {
+        if is_one_partial {
             let nonce = find!(rig.sent(7), Message::CatchUp { nonce } => nonce).unwrap();
             let (newest, certificates) = (None, vec![digest(1)]);
             rig.hear(
@@ -496,7 +504,9 @@ fn a_newcomer_catches_up_once_it_is_seated_and_waits_for_slow_clocks() {
                 },
             )
             .unwrap();
-            rig.assert_after(wait, Rig::has_voted);
+        }
+        if !is_all_heard {
+            rig.assert_after(SKEW + RESEND + GRACE, Rig::has_voted);
         }
         assert_eq!(rig.own_vote().unwrap().signed.claim.epoch, Epoch(1));
     }

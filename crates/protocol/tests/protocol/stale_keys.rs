@@ -232,3 +232,16 @@ fn a_follower_merges_no_vote_by_a_key_that_its_parent_revokes_even_if_that_is_sh
         assert_eq!(rig.said(Topic::Prepare(View::FIRST)).is_some(), is_merged);
     }
 }
+
+#[test]
+fn a_revocation_takes_away_no_other_seats_request_and_no_vote_by_the_key_that_made_it() {
+    let (mut rig, unseen) = one_document_behind(22);
+    rig.hear_requests(4..=5, 1);
+    rig.give(Input::Document(UnverifiedDocument::clone(&unseen)))
+        .unwrap();
+    rig.hear_requests(3..=3, 1);
+    assert!(rig.has_asked_for_view(1));
+    rig.net.signers[6] = rig.revoking_key(6, 2);
+    rig.hear_votes(6..=6);
+    assert!(crate::votes::has_opened(&rig, 6));
+}
