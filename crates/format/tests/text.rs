@@ -211,3 +211,19 @@ fn a_release_is_recommended_or_not_and_then_too_old_from_the_time_named() {
         assert_eq!(read.unwrap().unverified_body().advice(&own), advice);
     }
 }
+
+#[test]
+fn a_document_whose_lines_were_copied_can_be_copied_from_in_turn() {
+    let mut like = UnverifiedLean::clone(&written((0..6).map(testing::entry).collect()));
+    for changed in [4, 1, 5] {
+        let mut entries = Vec::from_iter((0..8).map(testing::entry));
+        entries[changed].weight = 7;
+        let fresh = written(entries);
+        let (body, annex) = (
+            fresh.unverified_body().lean(),
+            fresh.annex_digest().unwrap(),
+        );
+        like = UnverifiedLean::new(body, annex, Vec::new(), Some(&like));
+        assert_eq!(like.text(), fresh.text());
+    }
+}

@@ -369,3 +369,22 @@ fn a_step_forward_of_less_than_a_period_is_followed_in_the_period_after_a_restar
         assert_eq!(told.last(), Some(&ahead_ms), "{steps_ms:?}");
     }
 }
+
+#[test]
+fn a_return_is_to_within_a_skew_of_one_of_the_last_eight_times_that_it_left() {
+    for (jumps, back_ms, is_return) in [(8, 2000, true), (8, 2001, false), (9, 0, false)] {
+        let mut rig = Rig::new();
+        for ahead_ms in (1..=jumps).map(|jump| -jump * DAY_MS) {
+            rig.script(1..=8, |peer| peer.clock_ahead_ms = ahead_ms);
+            rig.wait(PING);
+            rig.clock_ahead_ms = ahead_ms;
+            assert_eq!(told(&mut rig).0, ahead_ms);
+        }
+        rig.script(1..=8, |peer| {
+            (peer.clock_ahead_ms, peer.clock_setting) = (back_ms, 1)
+        });
+        rig.wait(PING);
+        rig.clock_ahead_ms = back_ms;
+        assert_eq!(told(&mut rig).0 == back_ms, is_return);
+    }
+}
