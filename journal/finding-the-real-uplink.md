@@ -37,3 +37,18 @@ pace. It now means below the last round (675614d). The slow link is then found i
 on a busy machine).
 
 The price is that a cache that really is slow starts each herd too fast, and finds its rate again.
+
+## Slow links recover slowly
+
+All of that was tuned at 100 Mbit/s. In an overloaded herd on thinner links, a trace of the rounds showed two more faults (8a12a4f).
+
+- One peer on the same machine set the round trip of an empty link to 9 µs, for good. Every later round then looked a little
+  queued, and a cache that had been cut once only went lower. The nearest eighth of a round no longer counts for that.
+- The pace rose by 1.5% for each 16 new connections, which on 10 Mbit/s is 2 s. While a long queue drained there were none, and a sound
+  cache stayed at a third of its rate. Steps now go by time, and losses alone can make a round.
+
+The first version of that also sped up at every step. On a link that really was slow it overshot to twice the rate, and deltas waited
+200 ms again in two windows of 16. It now speeds up once a round, past the rate that the link is known to carry (4559dc8): 78 to 113% of
+the link. The pace still saws, since testing for more means filling the queue. A delta's median wait over 3 s is between 1 and 104 ms.
+
+A false lead: nine warnings of a link at about a tenth came from the authorities, which share one link in the lab. They were right.
