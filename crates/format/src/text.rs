@@ -126,10 +126,14 @@ pub(crate) fn parse(bytes: &[u8]) -> Result<UnverifiedLean, ParseError> {
         annex: Digest::default(),
         signatures: Vec::new(),
     };
-    for numbered in numbered_lines(bytes) {
+    let mut lines = numbered_lines(bytes).peekable();
+    while let Some(numbered) = lines.next() {
         let (line, text) = numbered?;
         Fields::whole(text, |fields| reader.read(line, text, fields))
             .map_err(|cause| ParseError::Field { line, cause })?;
+        if let Some(entry) = reader.body.entries.last_mut() {
+            read_lines_after(entry, &mut lines)?;
+        }
         let entries = &reader.body.entries;
         if let [.., before, last] = &entries[..]
             && before.id >= last.id
@@ -151,6 +155,27 @@ pub(crate) fn parse(bytes: &[u8]) -> Result<UnverifiedLean, ParseError> {
     Ok(document)
 }
 
+/// Adds the unknown lines that come next to an entry's extension. It is parsed once, with all of
+/// them: parsing it anew for each would let a few kilobytes cost a reader millions of steps.
+fn read_lines_after<'a>(
+    entry: &mut LeanEntry,
+    lines: &mut Peekable<impl Iterator<Item = Result<(usize, &'a str), ParseError>>>,
+) -> Result<(), ParseError> {
+    let (mut following, mut last) = (String::new(), None);
+    while following.len() <= MAX_LINE_BYTES
+        && let Some(Ok((line, text))) =
+            lines.next_if(|next| matches!(next, Ok((_, text)) if is_unknown_line(text)))
+    {
+        following.extend(["\n", text]);
+        last = Some(line);
+    }
+    if let Some(line) = last {
+        let whole = entry.extension.as_str().to_owned() + &following;
+        entry.extension = (whole.parse()).map_err(|cause| ParseError::Field { line, cause })?;
+    }
+    Ok(())
+}
+
 struct Reader {
     body: LeanBody,
     annex: Digest,
@@ -160,14 +185,10 @@ struct Reader {
 impl Reader {
     fn read(&mut self, line: usize, text: &str, fields: &mut Fields<'_>) -> Result<(), FieldError> {
         let body = &mut self.body;
-        match (fields.word(), body.entries.last_mut()) {
+        match (fields.word(), body.entries.last()) {
             ("relay", _) => body.entries.push(entry_line::read(Role::Relay, fields)?),
             ("cache", _) => body.entries.push(entry_line::read(Role::Cache, fields)?),
             ("signature", _) => self.signatures.push(read_signature(fields)?),
-            (_, Some(entry)) if is_unknown_line(text) => {
-                fields.rest();
-                entry.extension = format!("{}\n{text}", entry.extension.as_str()).parse()?;
-            }
             (_, None) if is_unknown_line(text) => {
                 fields.rest();
                 let after = line - 1 - body.unknown_lines.len();

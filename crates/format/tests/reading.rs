@@ -235,6 +235,22 @@ fn a_line_after_an_entry_is_unknown_or_refused_by_its_number() {
     );
 }
 
+/// Any server can send such lines in a delta's header. A parser that went over an entry's earlier
+/// lines again for each new one would need many minutes for these.
+#[test]
+fn an_entry_is_followed_by_up_to_4096_bytes_of_lines_and_each_is_read_once() {
+    let mut body = body(1000);
+    let lines = "\nx".repeat(MAX_LINE_BYTES / 2);
+    let extension: lanternway_format::Extension = lines.parse().unwrap();
+    (body.entries.iter_mut()).for_each(|entry| entry.extension = extension.clone());
+    assert!(read_back(&body).unwrap() == body);
+
+    let text = String::from_utf8(unsigned(body).text().to_vec()).unwrap();
+    let longer = text.replacen("\nx\nrelay", "\nxx\nrelay", 1);
+    let refusal = UnverifiedLean::parse(longer.as_bytes());
+    assert!(matches!(refusal, Err(ParseError::Field { .. })));
+}
+
 #[test]
 fn the_largest_list_has_250_000_entries() {
     for format in [Format::V1, Format::V2] {
