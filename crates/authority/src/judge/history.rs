@@ -27,7 +27,8 @@ pub struct History {
     last: Period,
     periods: u32,
     relays: HashMap<PublicKey, Uptime>,
-    /// Documents don't show what a relay says of its bandwidth, and its descriptor is soon dropped.
+    /// What each relay says of its bandwidth. No entry shows that for an upload that has yet to be
+    /// listed, nor for a relay that format 1 listed.
     own_figures: HashMap<PublicKey, OwnFigure>,
     /// Which measurements the listed weights have taken in.
     pub quiet: QuietVotes,

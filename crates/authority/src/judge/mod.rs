@@ -356,7 +356,12 @@ impl Case<'_> {
         let Subject { profile, listed } = *self.subject;
         let listed_weight = self.listed_weight().unwrap_or(0);
         let is_exit = is_exit(&profile.policy);
-        let second = profile.second_address().map(SocketAddr::V6);
+        // An upload that names another second address has yet to answer there.
+        let has_answered = |second: &_| {
+            listed
+                .is_some_and(|entry| entry.second_confirmed && entry.profile.ipv6 == Some(*second))
+        };
+        let second = profile.second_address().filter(has_answered);
         let in_use = match listed {
             Some(entry) => entry.is_usable().then_some(entry.flags),
             None if is_exit => rules.is_founding().then_some(Flags::EXIT),
@@ -370,10 +375,7 @@ impl Case<'_> {
                 true => Basis::Old,
                 false => Basis::Young,
             },
-            addresses: [
-                profile.address(),
-                second.filter(|_| listed.is_some_and(|entry| entry.second_confirmed)),
-            ],
+            addresses: [profile.address(), second.map(SocketAddr::V6)],
             in_use,
             positions: [self.age >= rules.get(GUARD_AGE), true, is_exit],
         }

@@ -162,6 +162,32 @@ fn a_prefix_has_a_twentieth_of_any_position_while_young_and_15_percent_ever() {
 }
 
 #[test]
+fn a_second_address_that_has_not_answered_takes_nothing_from_its_prefixs_share() {
+    let mut court = Court::founded(200);
+    let squatters = court.add(50, 201, 10_000, |entry| {
+        entry.profile.ipv6 = "[2001:db8::1]:1".parse().ok();
+        entry.second_confirmed = true;
+    });
+    let owner = court.add(1, 0, 1000, |entry| {
+        (entry.profile.ipv4, entry.profile.ipv6) = (None, "[2001:db9::1]:1".parse().ok());
+    });
+    court.round();
+    let mut uploads = court.entries.clone();
+    for squatter in &mut uploads[squatters] {
+        squatter.profile.ipv6 = "[2001:db9::2]:1".parse().ok();
+    }
+    let subjects = uploads
+        .iter()
+        .zip(&court.entries)
+        .map(|(new, old)| Subject {
+            profile: &new.profile,
+            listed: Some(old),
+        });
+    let opinions = (court.judge).opinions(&subjects.collect::<Vec<_>>(), Now::default());
+    assert_eq!(opinions[owner.start].weight, Some(1000));
+}
+
+#[test]
 fn a_capped_weight_stays_when_the_others_change_a_little() {
     let mut court = Court::founded(200);
     let party = court.add(50, 201, 900_000, aged(500));
