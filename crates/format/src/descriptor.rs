@@ -1,5 +1,7 @@
 //! What a relay or cache uploads.
 
+use std::cmp::Reverse;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -151,6 +153,11 @@ impl SignedDescriptor {
         &self.descriptor.profile
     }
 
+    /// Whether it is of version 1, the only one that release 0.1 took.
+    pub fn is_version_1(&self) -> bool {
+        self.bytes[0] == 1
+    }
+
     /// The body of an upload.
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
@@ -159,6 +166,12 @@ impl SignedDescriptor {
     /// The SHA-256 of all but the signature.
     pub fn digest(&self) -> Digest {
         self.digest
+    }
+
+    /// Of one key's descriptors, the merge lists the greatest by this: the highest
+    /// [rank](Profile::rank), and then the smallest digest.
+    pub fn precedence(&self) -> (u64, Reverse<Digest>) {
+        (self.profile().rank(), Reverse(self.digest))
     }
 }
 

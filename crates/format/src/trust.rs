@@ -185,6 +185,16 @@ impl Trust {
         revoked: Revoked,
         signed: impl IntoIterator<Item = (Statement, &'a Endorsement)> + Clone,
     ) -> Result<(), EndorsementError> {
+        self.check_as(Format::V2, epoch, revoked, signed)
+    }
+
+    fn check_as<'a>(
+        &self,
+        format: Format,
+        epoch: Epoch,
+        revoked: Revoked,
+        signed: impl IntoIterator<Item = (Statement, &'a Endorsement)> + Clone,
+    ) -> Result<(), EndorsementError> {
         let committee = self
             .committee_at(epoch)
             .ok_or(EndorsementError::UnknownEpoch(epoch))?;
@@ -202,12 +212,23 @@ impl Trust {
                 return Err(EndorsementError::Revoked(member.name.clone()));
             }
         }
-        self.check_signatures(committee, Format::V2, signed)
+        self.check_signatures(committee, format, signed)
     }
 
     /// As [`check`](Self::check), and the signatures must be a quorum's, in order of seat.
     pub fn check_quorum<'a>(
         &self,
+        epoch: Epoch,
+        revoked: Revoked,
+        signed: impl IntoIterator<Item = (Statement, &'a Endorsement)> + Clone,
+    ) -> Result<(), EndorsementError> {
+        self.check_quorum_as(Format::V2, epoch, revoked, signed)
+    }
+
+    /// As [`check_quorum`](Self::check_quorum), by the rule for signatures of this format's time.
+    pub fn check_quorum_as<'a>(
+        &self,
+        format: Format,
         epoch: Epoch,
         revoked: Revoked,
         signed: impl IntoIterator<Item = (Statement, &'a Endorsement)> + Clone,
@@ -221,7 +242,7 @@ impl Trust {
         if seats.len() < quorum || !seats.is_sorted_by(|a, b| a < b) {
             return Err(EndorsementError::NoQuorum(quorum));
         }
-        self.check(epoch, revoked, signed)
+        self.check_as(format, epoch, revoked, signed)
     }
 
     /// Whether the documents have revoked this key of this authority.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use lanternway_format::{
-    BatchHeader, DescriptorError, Digest, EndorsementError, Epoch, Height, KeyCertificate,
+    BatchHeader, DescriptorError, Digest, EndorsementError, Epoch, Format, Height, KeyCertificate,
     MAX_BATCH_DESCRIPTORS, MAX_DESCRIPTOR_BYTES, Revoked, Seat, SignedDescriptor, Trust, binary,
 };
 use lanternway_merge::Upload;
@@ -62,9 +62,16 @@ impl Certified {
                 &acceptance.endorsement,
             )
         });
+        // Release 0.1 checked acceptances by a looser rule. If four authorities had stamped one with
+        // a liar's odd signature and the others now refused it, no six votes could be merged again.
+        let format = if self.descriptors.iter().all(SignedDescriptor::is_version_1) {
+            Format::V1
+        } else {
+            Format::V2
+        };
         // Six acceptances include four honest authorities that each checked the relay themselves.
         // So liars can't list a relay that doesn't exist, or that admission would refuse.
-        trust.check_quorum(self.epoch, self.revocations(), signed)?;
+        trust.check_quorum_as(format, self.epoch, self.revocations(), signed)?;
         Ok(self)
     }
 
