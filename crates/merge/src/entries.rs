@@ -1,6 +1,6 @@
 //! Merges the list. Listing is not an opinion: it is the parent's entries plus every upload.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::collections::BTreeMap;
 
 use lanternway_format::{
     Body, Descriptor, Entry, Fingerprint, Flags, Network, Profile, SignedDescriptor, Standing,
@@ -90,13 +90,12 @@ fn winners<'a>(
     old: &Body,
     uploads: impl IntoIterator<Item = Upload<'a>>,
 ) -> BTreeMap<Fingerprint, &'a SignedDescriptor> {
-    let rank = |upload: &SignedDescriptor| (upload.profile().rank(), Reverse(upload.digest()));
     let mut winners = BTreeMap::new();
     for Upload { height, descriptor } in uploads {
         let profile = descriptor.profile();
         if !old.supersedes(profile) && !is_expired(height, old.height) {
             let winner = winners.entry(profile.identity.id()).or_insert(descriptor);
-            if rank(descriptor) > rank(winner) {
+            if descriptor.precedence() > winner.precedence() {
                 *winner = descriptor;
             }
         }

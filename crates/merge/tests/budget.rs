@@ -176,6 +176,23 @@ fn relays_admitted_elsewhere_cannot_move_in_past_64_kilobytes() {
 }
 
 #[test]
+fn a_relay_leaves_for_nothing_only_once() {
+    let (desk, active) = (Desk::new([relay(0, 5, 5)]), relay(0, 5, 5));
+    let leaving = Profile {
+        standing: Standing::Leaving,
+        ..active.clone()
+    };
+    let price_after = |earlier| {
+        let (listed, earlier) = (
+            desk.body.entry(&active.identity),
+            [(earlier, Charge::default())],
+        );
+        (desk.budgets.price(listed, &earlier, &leaving).charge).prefix_bytes
+    };
+    assert_eq!([&active, &leaving].map(price_after), [0, 3]);
+}
+
+#[test]
 fn waiting_revisions_share_one_allowance() {
     let old = relay(0, 5, 5);
     let (desk, new) = (Desk::new([old.clone()]), rekeyed(old.clone()));

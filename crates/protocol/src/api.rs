@@ -204,7 +204,9 @@ pub enum UploadError {
         address: SocketAddr,
         probe_port: u16,
     },
-    #[error("the relay has too many revisions waiting to be listed; try again next period")]
+    #[error(
+        "the relay has too many revisions waiting to be listed, or has repeated one too often; try again next period"
+    )]
     TooOften,
     #[error("this authority has too many uploads waiting to be listed; try another")]
     Full,

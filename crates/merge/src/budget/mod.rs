@@ -183,7 +183,9 @@ impl Budgets {
         let is_own = lasting.is_some_and(|entry| {
             cost::draw_allowance(&self.rules, entry, profile, drawn + bytes).is_some()
         });
-        let only_leaves = old.is_some_and(|old| {
+        // Leaving is free once. Otherwise a crowd could fill every origin's quota with its farewells.
+        let has_left = (earlier.iter()).any(|(earlier, _)| earlier.standing == Standing::Leaving);
+        let only_leaves = old.filter(|_| !has_left).is_some_and(|old| {
             (old.standing, profile.standing) == (Standing::Active, Standing::Leaving)
                 && bytes == self.vocabulary.delta_bytes(Some(old), old)
         });

@@ -4,11 +4,11 @@
 //! An upload is kept until its certificate expires, even once it is listed. The document that lists
 //! it may be passed over, and our next vote must then name it again.
 //!
-//! It goes sooner only when another certificate *covers* it, by holding the same descriptor or a
-//! later one for at least as long. Even then it stays until the next document, because the vote
+//! It goes sooner only when another certificate *covers* it, by holding the same descriptor, or one that
+//! the merge prefers, for at least as long. Even then it stays until the next document, because the vote
 //! that we have already sent may name it, and peers may fetch it from us.
 
-use std::{cmp::Reverse, collections::BTreeMap, mem, sync::Arc};
+use std::{collections::BTreeMap, mem, sync::Arc};
 
 use lanternway_format::{
     Body, Digest, Fingerprint, SignedDescriptor, Standing, binary::BinaryError,
@@ -47,17 +47,13 @@ impl HeldUpload {
         &self.certified.descriptors[self.index]
     }
 
-    fn rank(&self) -> u64 {
-        self.descriptor().profile().rank()
-    }
-
     /// Whether holding this makes it needless to hold the other. It must expire no sooner, or a
     /// liar could push out a stamped upload with a later revision whose certificate is about to
-    /// lapse.
+    /// lapse. Equal ranks are settled too, or a relay could have us hold one revision under any
+    /// number of dates.
     fn covers(&self, other: &Self) -> bool {
-        (self.rank() > other.rank()
-            || self.descriptor().profile().standing == Standing::Retired
-            || self.descriptor().digest() == other.descriptor().digest())
+        (self.descriptor().precedence() >= other.descriptor().precedence()
+            || self.descriptor().profile().standing == Standing::Retired)
             && self.certified.height >= other.certified.height
             && self.certified.epoch >= other.certified.epoch
     }
@@ -173,10 +169,9 @@ impl Holdings {
         parent: Option<&'a Body>,
     ) -> impl Iterator<Item = (&'a Arc<Certified>, &'a SignedDescriptor)> {
         self.relays.values().filter_map(move |uploads| {
-            // Equal ranks are settled as the merge settles them, by the smaller digest.
             let best = uploads
                 .iter()
-                .max_by_key(|upload| (upload.rank(), Reverse(upload.descriptor().digest())))?;
+                .max_by_key(|upload| upload.descriptor().precedence())?;
             parent
                 .is_none_or(|parent| !parent.supersedes(best.descriptor().profile()))
                 .then(|| (&best.certified, best.descriptor()))

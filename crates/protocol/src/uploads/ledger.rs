@@ -34,6 +34,12 @@ const MAX_UNLISTED_RETIREMENTS: usize = 64;
 const LEAST_QUOTA: usize = 32_768;
 const QUOTA_PER_ENTRY: usize = 2;
 
+/// Uploads that change nothing, which an origin passes on between two documents: of one key, and in
+/// all. No budget pays for them, and a key can sign one profile under any number of dates. Without
+/// these limits one relay could use up every origin's quota, and nobody else would get a receipt.
+const MAX_RESTATEMENTS_OF_A_KEY: usize = 16;
+const MAX_RESTATEMENTS: usize = LEAST_QUOTA / 4;
+
 /// One origin's uncertified uploads may take this part of a prefix's burst. That is more than an honest
 /// origin has under way, and two liars leave two thirds.
 const UNCERTIFIED_SHARES: u32 = 6;
@@ -45,6 +51,8 @@ pub(crate) struct Ledger {
     waiting: WaitingList,
     unlisted_retirements: usize,
     charged: BTreeMap<Seat, usize>,
+    /// The uploads that change nothing, which we have taken as the origin since the newest document.
+    restatements: BTreeSet<(Fingerprint, Digest)>,
     /// Running entries and accepted newcomers.
     crowding: Crowding,
     budgets: Budgets,
@@ -107,6 +115,7 @@ impl Ledger {
             waiting: WaitingList::restore(stored, &mut budgets)?,
             unlisted_retirements: 0,
             charged: BTreeMap::new(),
+            restatements: BTreeSet::new(),
             crowding: Crowding::new(budgets.rules()),
             budgets,
             under_way: BTreeMap::new(),
@@ -129,11 +138,11 @@ impl Ledger {
         let (profile, part) = (descriptor.profile(), source.part());
         let id = profile.identity.id();
         admission::check(descriptor.descriptor(), cx.network(), cx.now.wall)?;
-        if profile.standing == Standing::Retired {
-            return self.retire(cx, descriptor);
-        }
-        if self.is_retired(cx, id) {
-            return Err(UploadError::Retired);
+        match (self.is_retired(cx, id), profile.standing) {
+            (false, Standing::Retired) => return self.retire(cx, descriptor),
+            (true, Standing::Retired) => return self.restate(descriptor, part),
+            (true, _) => return Err(UploadError::Retired),
+            (false, _) => {}
         }
         if effects.judge.rejects(profile) {
             return Err(UploadError::Rejected);
@@ -141,7 +150,10 @@ impl Ledger {
         let listed = listed(cx, profile);
         let earlier: Vec<_> = self.waiting.of(id).collect();
         if is_repeat(descriptor, listed, &earlier, cx.height().0)? {
-            return self.repeat(cx, effects, descriptor, source);
+            return match self.waiting.get(profile) {
+                Some(_) => self.repeat(cx, effects, descriptor, source),
+                None => self.restate(descriptor, part),
+            };
         }
         if earlier.len() >= MAX_WAITING_REVISIONS {
             return Err(UploadError::TooOften);
@@ -174,7 +186,29 @@ impl Ledger {
         Ok(Admitted::Now)
     }
 
-    /// Accepts a descriptor again. A relay that got no answer sends the same bytes, and that must
+    /// Accepts a descriptor that says what is listed already, or retires a key again.
+    fn restate(
+        &mut self,
+        descriptor: &SignedDescriptor,
+        part: Part,
+    ) -> Result<Admitted, UploadError> {
+        let (id, digest) = (descriptor.profile().identity.id(), descriptor.digest());
+        // A lying origin uses up only its own quota.
+        if part == Part::Peer || self.restatements.contains(&(id, digest)) {
+            return Ok(Admitted::Now);
+        }
+        let of_key = (id, Digest::default())..=(id, Digest([u8::MAX; 32]));
+        if self.restatements.range(of_key).count() >= MAX_RESTATEMENTS_OF_A_KEY {
+            return Err(UploadError::TooOften);
+        }
+        if self.restatements.len() >= MAX_RESTATEMENTS {
+            return Err(UploadError::Full);
+        }
+        self.restatements.insert((id, digest));
+        Ok(Admitted::Now)
+    }
+
+    /// Accepts a waiting descriptor again. A relay that got no answer sends the same bytes, and that must
     /// cost it nothing. But a later batch gives a certificate that lives longer, and if that were
     /// free for ever, a liar could save up many budgets' worth of them.
     fn repeat(
@@ -267,9 +301,6 @@ impl Ledger {
         descriptor: &SignedDescriptor,
     ) -> Result<Admitted, UploadError> {
         let profile = descriptor.profile();
-        if self.is_retired(cx, profile.identity.id()) {
-            return Ok(Admitted::Now);
-        }
         if listed(cx, profile).is_none() {
             if self.unlisted_retirements >= MAX_UNLISTED_RETIREMENTS {
                 return Err(UploadError::Full);
@@ -347,6 +378,7 @@ impl Ledger {
     pub fn handle_document(&mut self, cx: &Context, effects: &mut Effects, held: &Holdings) {
         let Some(body) = cx.newest_body() else { return };
         self.charged.clear();
+        self.restatements.clear();
         self.waiting.handle_document(effects, body);
         // What others certified takes room too.
         for (certified, descriptor) in held.unlisted(Some(body)) {
@@ -425,7 +457,7 @@ fn is_repeat(
     let is_same = match listed.filter(|entry| entry.profile.revision >= profile.revision) {
         // If the entry could be dropped while a new certificate for it still lived, a liar could
         // keep that certificate and list the relay again.
-        Some(entry) => entry.profile == *profile && outlasts_a_certificate(entry, height),
+        Some(entry) => shows(entry, descriptor) && outlasts_a_certificate(entry, height),
         None => match earlier
             .iter()
             .find(|waiting| waiting.profile.revision == profile.revision)
@@ -442,4 +474,12 @@ fn is_repeat(
     is_same
         .then_some(true)
         .ok_or(UploadError::Revision { known })
+}
+
+/// Whether an entry has all that the merge would take from a descriptor. With another bandwidth, a
+/// receipt would promise what no document will show, and the relay could move its weight unpaid.
+fn shows(entry: &Entry, descriptor: &SignedDescriptor) -> bool {
+    let is_from_format_1 = (entry.listed_since, entry.bandwidth) == (0, 0);
+    entry.profile == *descriptor.profile()
+        && (entry.bandwidth == descriptor.descriptor().bandwidth || is_from_format_1)
 }

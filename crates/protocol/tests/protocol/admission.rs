@@ -119,6 +119,24 @@ fn a_listed_revision_can_be_repeated_but_not_changed_or_gone_back_on() {
 }
 
 #[test]
+fn a_listed_revision_with_another_bandwidth_gets_no_receipt_since_it_would_never_be_listed() {
+    let taken = Some(UploadError::Revision { known: 1 });
+    // The last is an entry of format 1, which showed no bandwidth.
+    for (listed_since, bandwidth, expected) in [
+        (1, 1000, None),
+        (1, 0, taken.clone()),
+        (0, 999, taken),
+        (0, 0, None),
+    ] {
+        let mut rig = Rig::with(|body| {
+            list(body, [1]);
+            (body.entries[0].listed_since, body.entries[0].bandwidth) = (listed_since, bandwidth);
+        });
+        assert_eq!(upload!(rig.relay(1)), expected);
+    }
+}
+
+#[test]
 fn a_revision_that_waits_is_taken_until_its_last_certificate_expires() {
     let mut rig = Rig::new();
     let (first, other) = (rig.relay(1), beside(&rig, 1, 1, 9));

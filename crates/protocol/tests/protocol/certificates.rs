@@ -1,6 +1,9 @@
 //! Holding and stamping certified uploads, and how long each is kept.
 
-use lanternway_format::{DescriptorError, EndorsementError, Period, Standing};
+use lanternway_format::{
+    DescriptorError, EndorsementError, KeyCertificate, Period, PublicKey, Signature,
+    SignedDescriptor, Standing, Timestamp,
+};
 use lanternway_protocol::{
     Action, CertificateError, Certified, Input, Message, StoragePlace,
     message::{Certificate, Item},
@@ -101,15 +104,10 @@ fn a_listed_upload_is_named_again_if_its_document_is_passed_over() {
 #[test]
 fn a_certificate_goes_only_for_one_as_young_with_the_same_descriptor_or_a_higher_rank() {
     type Edit = fn(&mut lanternway_format::Profile);
-    let cases: [(Edit, u64, usize); 6] = [
+    let cases: [(Edit, u64, usize); 5] = [
         (|profile| profile.revision = 3, START, 1),
         (|profile| profile.revision = 3, START - 1, 2),
         (|profile| profile.revision = 2, START + 1, 1),
-        (
-            |profile| (profile.revision, profile.probe_port) = (2, Some(1)),
-            START + 1,
-            2,
-        ),
         (|profile| profile.revision = 1, START + 1, 2),
         (|profile| profile.standing = Standing::Retired, START, 1),
     ];
@@ -187,6 +185,25 @@ fn of_two_descriptors_with_one_revision_its_vote_names_the_smaller_digest() {
 }
 
 #[test]
+fn of_two_descriptors_with_one_revision_only_the_larger_digest_goes_and_only_if_it_is_no_younger() {
+    for (heights, kept) in [([0, 0], 1), ([1, 0], 1), ([0, 1], 2)] {
+        let mut rig = Rig::new();
+        let mut twins = [
+            rig.relay(1),
+            rig.profile(1, |profile| profile.probe_port = Some(1)),
+        ];
+        twins.sort_by_key(|twin| twin.digest());
+        let [smaller, larger] =
+            [0, 1].map(|at| rig.certificate_at(START + heights[at], twins[at].clone()));
+        rig.hold(&larger).unwrap();
+        rig.hold(&smaller).unwrap();
+        rig.pass(1);
+        assert_eq!(stored(&rig), kept);
+        assert_eq!(named(&mut rig, [&smaller, &larger]), [true, false]);
+    }
+}
+
+#[test]
 fn a_certificate_is_stamped_in_its_own_epoch_and_held_for_two_more() {
     let mut rig = Rig::new();
     let certificate = rig.certificate(rig.relay(1));
@@ -251,4 +268,46 @@ fn each_descriptor_needs_its_own_six_acceptances() {
         (certified.mask, certified.descriptors),
         (0b101, rig.relays([0, 2]))
     );
+}
+
+#[test]
+fn of_any_number_of_descriptors_with_one_revision_it_keeps_the_one_that_the_merge_would_list() {
+    let mut rig = Rig::new();
+    let redated = |early| rig.descriptor(1, |it| it.published = it.published - millis(early));
+    let descriptors: Vec<_> = (0..20).map(redated).collect();
+    let winner = descriptors.iter().min_by_key(|each| each.digest()).unwrap();
+    let winner = rig.certificate(winner.clone());
+    for descriptor in descriptors {
+        assert!(rig.hold(&rig.certificate(descriptor)).unwrap().is_some());
+    }
+    rig.pass(1);
+    assert_eq!((stored(&rig), named(&mut rig, [&winner])), (1, [true]));
+}
+
+/// Release 0.1 took such an acceptance, and those who stamped it then must still name it.
+#[test]
+fn an_acceptance_that_is_good_only_by_zip_215_counts_only_for_descriptors_of_version_1() {
+    let mut rig = Rig::new();
+    let old = include_str!("../../../format/tests/vectors/descriptor-v1.hex");
+    let old: String = old.split_whitespace().collect();
+    let byte = |at| u8::from_str_radix(&old[at..at + 2], 16).unwrap();
+    let old = SignedDescriptor::parse((0..old.len()).step_by(2).map(byte).collect()).unwrap();
+
+    // With the neutral point as both key and R, a zero scalar signs anything.
+    let mut neutral = [0; 64];
+    neutral[0] = 1;
+    let key = PublicKey(*neutral.first_chunk().unwrap());
+    let always = Timestamp(0)..Timestamp::from_secs(u32::MAX.into());
+    let odd_key = KeyCertificate::issue(&rig.net.identities[1], key, 2, 0, always);
+    let cases = [
+        (vec![old.clone(), rig.relay(2)], false),
+        (vec![rig.relay(2)], false),
+        (vec![old], true),
+    ];
+    for (descriptors, counts) in cases {
+        let mut certificate = rig.certify(rig.batch(&descriptors));
+        let liar = &mut certificate.acceptances[0].endorsement;
+        (liar.certificate, liar.signature) = (odd_key, Signature(neutral));
+        assert_eq!(rig.hold(&certificate).is_ok(), counts);
+    }
 }

@@ -1,7 +1,7 @@
 //! The bounds that take thousands of uploads to reach.
 
 use bytes::Bytes;
-use lanternway_format::{Body, PublicKey, Seat, SignedDescriptor, testing};
+use lanternway_format::{Body, PublicKey, Seat, SignedDescriptor, Standing, testing};
 use lanternway_protocol::{Offence, UploadError, message::Batch};
 
 use crate::rig::*;
@@ -96,4 +96,40 @@ fn an_origin_has_48_batches_under_way_and_the_rest_wait_ten_seconds() {
         count!(rig.replies.values(), Err(UploadError::NoQuorum)),
         49 * 64
     );
+}
+
+/// The same profile under another date, and so with another digest.
+fn redated(rig: &Rig, relay: u32, standing: Standing, early_ms: u64) -> SignedDescriptor {
+    rig.descriptor(relay, |it| {
+        (it.published, it.profile.standing) = (it.published - millis(early_ms), standing)
+    })
+}
+
+#[test]
+fn a_key_says_again_what_is_listed_in_16_descriptors_between_documents() {
+    for standing in [Standing::Active, Standing::Retired] {
+        let mut rig = Rig::with(|body| {
+            list(body, [1]);
+            if standing == Standing::Retired {
+                body.retired.insert(body.entries[0].id(), 1);
+            }
+        });
+        let all: Vec<_> = (0..17).map(|ms| redated(&rig, 1, standing, ms)).collect();
+        assert!(all[..16].iter().all(|each| rig.upload(each).is_ok()));
+        assert_eq!(rig.upload(&all[16]).err(), Some(UploadError::TooOften));
+        assert!(rig.upload(&all[0]).is_ok(), "the same bytes count once");
+        rig.pass(1);
+        assert!(rig.upload(&all[16]).is_ok());
+    }
+}
+
+#[test]
+fn uploads_that_change_nothing_take_a_quarter_of_an_origins_quota() {
+    let mut rig = Rig::with(|body| list(body, 0..=512));
+    rig.script(1..=8, |peer| peer.accepts = false);
+    let flood = (0..8192).map(|at| redated(&rig, at / 16, Standing::Active, (at % 16).into()));
+    rig.post(&flood.collect::<Vec<_>>());
+    let tickets = rig.post(&[rig.relay(512), rig.revision(512, 2)]);
+    let refusals: Vec<_> = rig.replies.iter().collect();
+    assert_eq!(refusals, [(&tickets[0], &Err(UploadError::Full))]);
 }
