@@ -255,6 +255,16 @@ fn a_long_queue_at_every_cache_is_waited_out_in_one_place_and_shown_to_four_witn
 }
 
 #[test]
+fn while_every_cache_is_full_a_witness_is_asked_again_far_less_often_than_a_guard() {
+    let mut net = Net::of(&[Full; 5]);
+    net.change = Some((60 * SECOND, 0, Honest));
+    let run = net.download(Some(LARGE_BASE), 0);
+    assert_eq!(run.report.outcome, Outcome::Current);
+    let asked = |cache| run.requests.iter().filter(|to| to.1 == cache).count();
+    assert!(asked(4) <= 5 && asked(1) >= 10, "{:?}", [1, 4].map(asked));
+}
+
+#[test]
 fn an_endless_delta_is_not_read_while_another_cache_may_do_better() {
     let run = Net::of(&[Endless, Endless, Endless, Honest]).warm(0);
     assert_eq!(

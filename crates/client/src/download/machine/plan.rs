@@ -19,6 +19,9 @@ use crate::download::{Offence, Way};
 
 /// A cache refuses a long body only when it has many seconds of them queued.
 const PAUSES: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(6)];
+/// Every client whose guards are full comes to the same few witnesses, and at the guards' pace
+/// refusals alone would fill their links.
+const WITNESS_PAUSES: [Duration; 2] = [Duration::from_secs(20), Duration::from_secs(30)];
 /// A body up to this long goes in a cache's short queue, which is full one moment and not the next.
 const SHORT_QUEUE_BYTES: u64 = 16 * 1024;
 const SHORT_PAUSES: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(2)];
@@ -362,22 +365,30 @@ impl Plan {
         session: &mut Session,
     ) -> Result<(), Offence> {
         self.close_lanes(session, |lane| lane.id == id);
-        let is_short = self
-            .length
-            .is_some_and(|length| length <= SHORT_QUEUE_BYTES);
+        self.pause(source, session)?;
+        session.record(source, Offence::Busy);
+        Ok(())
+    }
+
+    /// Leaves a full cache alone for a while, or gives it up.
+    pub fn pause(&mut self, source: SourceId, session: &mut Session) -> Result<(), Offence> {
+        let is_short = (self.length).is_some_and(|length| length <= SHORT_QUEUE_BYTES);
+        let is_guard = |holder: &Holder| session.roster[holder.source].is_guard;
+        let pauses = match is_short {
+            true => SHORT_PAUSES,
+            false if !session.roster[source].is_guard && self.holders.iter().any(is_guard) => {
+                WITNESS_PAUSES
+            }
+            false => PAUSES,
+        };
         let holder = self
             .holder(source)
             .filter(|holder| holder.refusals < MAX_REFUSALS)
             .ok_or(Offence::Busy)?;
         if holder.paused_until <= session.now {
-            holder.paused_until = session.now
-                + session.pause(
-                    if is_short { SHORT_PAUSES } else { PAUSES },
-                    holder.refusals,
-                );
+            holder.paused_until = session.now + session.pause(pauses, holder.refusals);
             holder.refusals += 1;
         }
-        session.record(source, Offence::Busy);
         Ok(())
     }
 

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use lanternway_net::Backoff;
+use lanternway_net::datagram::NEVER;
 use lanternway_net::seal::Outline;
 
 use super::inflow::Inflow;
@@ -109,6 +110,10 @@ impl Race {
         let holder = plan.add_holder(source);
         (holder.vouches, holder.heard) = (true, true);
         holder.wait = own.is_none().then_some(head.wait);
+        if link.is_none() && head.wait >= NEVER {
+            // It has said that it would refuse. If it is given up, the request will find that out.
+            let _ = plan.pause(source, session);
+        }
         if let Some((tail, hints)) = own {
             plan.tails.push((source, way, tail.into()));
             plan.hints
