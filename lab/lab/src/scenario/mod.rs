@@ -32,6 +32,7 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     pub crowds: Vec<Crowd>,
     rounds: Vec<Settings>,
+    generators: usize,
 }
 
 /// What stays the same throughout.
@@ -248,7 +249,9 @@ impl Scenario {
         };
         let rounds = (1..=run.periods)
             .map(|round| settings(round).with_context(|| format!("in period {round}")));
-        let rounds = rounds.collect::<anyhow::Result<_>>()?;
+        let rounds: Vec<_> = rounds.collect::<anyhow::Result<_>>()?;
+        let waves = rounds.iter().filter(|round| round.clients.count > 0);
+        let generators = waves.map(|round| round.clients.shards()).max().unwrap_or(0);
         for (number, fault) in (1..).zip(&faults) {
             fault
                 .check(&run)
@@ -259,10 +262,12 @@ impl Scenario {
             faults,
             crowds,
             rounds,
+            generators,
         })
     }
 
-    /// With fewer clients on thinner uplinks, so that each cache is as full as before.
+    /// With fewer clients on thinner uplinks, so that each cache is as full as before. It keeps
+    /// all its generators, so that each has less to do.
     pub fn shrunk(mut self, times: NonZeroU32) -> Self {
         for round in &mut self.rounds {
             round.clients.count = round.clients.count.div_ceil(times.get().into());
@@ -289,8 +294,7 @@ impl Scenario {
 
     /// How many load generators the largest wave needs.
     pub fn generators(&self) -> usize {
-        let waves = self.rounds.iter().filter(|round| round.clients.count > 0);
-        waves.map(|round| round.clients.shards()).max().unwrap_or(0)
+        self.generators
     }
 }
 
