@@ -141,3 +141,8 @@ fn the_middle_gets_what_a_relay_does_not_give_to_the_ends_and_a_bad_exit_is_no_e
         );
     }
 }
+
+#[test]
+fn naming_a_flag_twice_does_not_clear_it() {
+    assert_eq!("Fast,Fast".parse(), Ok(Flags::FAST));
+}
