@@ -52,3 +52,7 @@ The first version of that also sped up at every step. On a link that really was 
 the link. The pace still saws, since testing for more means filling the queue. A delta's median wait over 3 s is between 1 and 104 ms.
 
 A false lead: nine warnings of a link at about a tenth came from the authorities, which share one link in the lab. They were right.
+
+A herd of 5 s is about as long as the search. In `overstated.toml`, halved, only 6, 1 and 1 of 40 caches had logged a finding by its end,
+and the links dropped 5 to 8% as many bytes as they carried (6c65837). The warm p99 was 0.69 to 0.90 s. One such cache through three herds gave 0.36 s,
+and then 0.26 s twice.

@@ -8,13 +8,14 @@ a queue drained. From second 48 to 60 the links were a quarter full, and at 60 t
 
 ## What was tried
 
-The first two rows ran on a busy machine, without the clients that fetch ahead. Each row is one run, with seed 1.
+The first two rows ran on a busy machine, without the clients that fetch ahead. The first three are one run each, with seed 1.
 
 | `largest.toml` | Cold p99 | Requests |
 |---|---|---|
 | Promises of up to 60 s, and more refusals by datagram | 85 s | 38 |
 | Also no more outlines asked for while ranges wait, and more room for streams | 58 s | 22 |
 | Promises, fewer outlines, and [a gauge that recovers](finding-the-real-uplink.md) (646c799, d9a894f, 8a12a4f in first drafts) | 53 s | 29 |
+| As kept (6c65837), on three fresh seeds | 51 to 53 s | 31 to 32 |
 
 I expected the longer promise to be enough, and alone it was worse. A waiting client asked another fallback for an outline every
 4 s. Those small replies went ahead of the ranges that the fallbacks had promised, which is the likely reason that promises failed.
@@ -38,6 +39,9 @@ also tried judging datagrams by theirs alone. It was not kept:
 |---|---|---|---|
 | Datagrams count all small replies (5ce3608) | 87, 87, 85% | 3.2, 2.6, 3.7 s | 32 to 34% |
 | They count only datagrams | 86, 87, 87% | 4.0, 3.0, 3.8 s | 27 to 31% |
+
+As kept, fresh seeds gave 84, 89 and 85% (6c65837), short of the 90% aimed at. The loss is in the first eight seconds, when deltas alone
+exceed the links and goodput is about three quarters of them. Handshakes and refusals take the rest.
 
 ## The kernel's buffer
 

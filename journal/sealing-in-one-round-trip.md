@@ -27,6 +27,9 @@ of a core (70abcd2), and sealing was 27% of all CPU in a herd. `orion` works out
 question, by the slow ladder, and hashes without the processor's help. Servers now use `hpke` and RustCrypto through a feature, and
 an app that embeds only the client keeps `orion` (86ab225). Two sets of libraries for one job is a cost; a test makes each read the other.
 
+A full link then took from 0.32 to 0.74 of a core, on machines of one model with different neighbours (4559dc8, 6c65837). The curve is
+three fifths of that, and the kernel a quarter. So half a core everywhere needs a faster X25519, which `hpke` can't be given.
+
 Not built: composing HPKE from its primitives would save one more fixed-base multiplication, 13 µs, but the key schedule
 would then be ours. Multiplying on the Edwards curve with AVX2 gained nothing over the ladder: 37 against 38 µs.
 
