@@ -62,3 +62,4 @@ names it. Peers accept that vote, and the merge ignores the certificate.
 
 Wrong guess: that a full set of tests stays full. Between the second run and the third, a rewrite of how lines are copied
 brought four survivors that wrote wrong text, though only from a copy of a copy.
+Later changes, up to 87c2323, were tried with `--in-diff`: 43 mutants that compiled, and six new survivors, which got tests.

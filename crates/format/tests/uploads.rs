@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use lanternway_format::{
     BatchHeader, DescriptorError, Digest, EndorsementError, Epoch, Height, MAX_DESCRIPTOR_BYTES,
-    Period, Receipt, ReceiptError, Seat, SignedDescriptor, Stamp, Timestamp,
+    Period, Receipt, ReceiptError, Revoked, Seat, SignedDescriptor, Stamp, Timestamp,
     admission::{self, AdmissionError, MAX_DATE_ERROR},
     testing::{self, TestNetwork},
 };
@@ -189,4 +189,33 @@ fn a_tunnel_is_admitted_as_a_second_address_only_and_is_never_dialled() {
         check(Some("100.128.0.1:1"), "[2002::1]:1") && check(Some("100.128.0.1:1"), "[2001::1]:1")
     );
     assert!(!check(None, "[2002::1]:1") && !check(Some("100.128.0.1:1"), "[fd00::1]:1"));
+}
+
+#[test]
+fn one_stamp_counts_only_in_its_signers_seat() {
+    let test = network();
+    let statement = Stamp::statement(&test.network, Digest::default(), Period(1));
+    let counts = |seat| {
+        let signed = test.signers[0].endorse(Seat(seat), &statement);
+        (test
+            .trust()
+            .check(Epoch(0), Revoked::ByNow, [(statement, &signed)]))
+        .is_ok()
+    };
+    assert_eq!([0, 1].map(counts), [true, false]);
+}
+
+#[test]
+fn a_descriptor_knows_its_version_and_goes_by_revision_and_then_by_the_smaller_digest() {
+    let old = SignedDescriptor::parse(read(include_str!("vectors/descriptor-v1.hex")).into());
+    let new = descriptor(&network());
+    assert_eq!(
+        [old.unwrap().is_version_1(), new.is_version_1()],
+        [true, false]
+    );
+    let revision = new.profile().revision.into();
+    assert_eq!(
+        new.precedence(),
+        (revision, std::cmp::Reverse(new.digest()))
+    );
 }
