@@ -77,6 +77,12 @@ pub(crate) fn is_public(ip: IpAddr) -> bool {
 }
 
 impl Profile {
+    /// The ranges that pay for it: those of the address on which it is admitted.
+    pub fn prefixes(&self) -> impl Iterator<Item = Prefix> + use<> {
+        let address = self.address().into_iter();
+        address.flat_map(|address| Prefix::budgeted(address.ip()))
+    }
+
     /// Of one key's descriptors, the one of the highest rank wins. A retirement outranks every
     /// revision, or a thief could take the last one first.
     pub fn rank(&self) -> u64 {

@@ -71,18 +71,18 @@ impl Committee {
         &self,
         statement: &Statement,
         approvals: &[(Seat, Signature)],
-    ) -> Result<(), HandoverError> {
+    ) -> Result<(), ApprovalError> {
         if !approvals.is_sorted_by(|a, b| a.0 < b.0) {
-            return Err(HandoverError::Order);
+            return Err(ApprovalError::Order);
         }
         for (seat, signature) in approvals {
-            let member = self.member(*seat).ok_or(HandoverError::NoSuchSeat(*seat))?;
+            let member = self.member(*seat).ok_or(ApprovalError::NoSuchSeat(*seat))?;
             if !member.identity.verify(statement, signature) {
-                return Err(HandoverError::BadApproval(member.name.clone()));
+                return Err(ApprovalError::BadApproval(member.name.clone()));
             }
         }
         if approvals.len() < self.quorum {
-            return Err(HandoverError::TooFewApprovals {
+            return Err(ApprovalError::TooFewApprovals {
                 got: approvals.len(),
                 quorum: self.quorum,
             });
@@ -246,10 +246,8 @@ impl Handover {
 
     /// Adds the approval of the authority in `seat`.
     pub fn approve(&mut self, network: Digest, seat: Seat, identity: &SecretKey) {
-        self.approvals.retain(|(other, _)| *other != seat);
-        self.approvals
-            .push((seat, identity.sign(&self.statement(network))));
-        self.approvals.sort();
+        let signature = identity.sign(&self.statement(network));
+        add_approval(&mut self.approvals, seat, signature);
     }
 
     /// What an approval signs.
@@ -312,6 +310,17 @@ impl FromStr for Handover {
     fn from_str(text: &str) -> Result<Self, FieldError> {
         Fields::whole(text, Self::read)
     }
+}
+
+/// Adds a seat's approval, in place of any that it gave before, and keeps the order of seats.
+pub(crate) fn add_approval(
+    approvals: &mut Vec<(Seat, Signature)>,
+    seat: Seat,
+    signature: Signature,
+) {
+    approvals.retain(|(other, _)| *other != seat);
+    approvals.push((seat, signature));
+    approvals.sort();
 }
 
 /// The hand-over that a document names as the next. No descendant of it names another.
@@ -403,16 +412,26 @@ pub enum HandoverError {
     TooEarly { from: Period, previous: Period },
     #[error("there is no seat {0}")]
     NoSuchSeat(Seat),
-    #[error("its approvals are repeated or not in order of seat")]
-    Order,
-    #[error("the approval of {0} is not a good signature")]
-    BadApproval(Word),
-    #[error("it has {got} approvals and needs {quorum}")]
-    TooFewApprovals { got: usize, quorum: usize },
+    #[error(transparent)]
+    Approvals(#[from] ApprovalError),
     #[error("it contradicts the hand-over already known for epoch {0}")]
     Contradicts(Epoch),
     #[error("a network has at most {} hand-overs", Handover::MAX_EPOCH)]
     TooMany,
     #[error(transparent)]
     Committee(#[from] CommitteeError),
+}
+
+/// Why the operators' approvals of a hand-over or a merge order don't count.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message names its fields")]
+pub enum ApprovalError {
+    #[error("there is no seat {0}")]
+    NoSuchSeat(Seat),
+    #[error("its approvals are repeated or not in order of seat")]
+    Order,
+    #[error("the approval of {0} is not a good signature")]
+    BadApproval(Word),
+    #[error("it has {got} approvals and needs {quorum}")]
+    TooFewApprovals { got: usize, quorum: usize },
 }

@@ -39,7 +39,7 @@ pub use advice::{Advice, RequiredVersion};
 pub use annex::AnnexEntry;
 pub use certificate::{Endorsement, KeyCertificate, KeyRecord, Signer};
 pub use committee::{
-    Committee, CommitteeError, Handover, HandoverError, Member, NextHandover, Seat,
+    ApprovalError, Committee, CommitteeError, Handover, HandoverError, Member, NextHandover, Seat,
 };
 pub use counts::{Epoch, Height};
 pub use descriptor::{Descriptor, DescriptorError, SignedDescriptor};
@@ -50,7 +50,7 @@ pub use field::{Contact, ExitPolicy, FieldError, Nickname, Word};
 pub use keys::{Digest, Fingerprint, PublicKey, Purpose, SecretKey, Signature, Statement};
 pub use lean::{LeanBody, LeanEntry, Listed};
 pub use limits::{MAX_DESCRIPTOR_BYTES, MAX_DOCUMENT_BYTES, MAX_ENTRIES};
-pub use merge_order::{MergeOrder, MergeOrderError, MergePlan};
+pub use merge_order::{MergeOrder, MergePlan};
 pub use network::{Network, NetworkError, NetworkFile, VoidPeriods};
 pub use rank::{Rank, RankedHandover};
 pub use receipt::{BatchHeader, MAX_BATCH_DESCRIPTORS, Receipt, ReceiptError, Stamp};

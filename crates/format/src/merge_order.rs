@@ -5,8 +5,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Committee, Digest, FieldError, Period, Purpose, Seat, SecretKey, Signature, Statement, Word,
-    text::Fields,
+    ApprovalError, Committee, Digest, FieldError, Period, Purpose, Seat, SecretKey, Signature,
+    Statement, committee::add_approval, text::Fields,
 };
 
 /// What a document records once its network has changed merge versions, or is about to.
@@ -60,10 +60,8 @@ impl MergeOrder {
 
     /// Adds the approval of the authority in `seat`.
     pub fn approve(&mut self, network: Digest, seat: Seat, identity: &SecretKey) {
-        self.approvals.retain(|(other, _)| *other != seat);
-        self.approvals
-            .push((seat, identity.sign(&self.statement(network))));
-        self.approvals.sort();
+        let signature = identity.sign(&self.statement(network));
+        add_approval(&mut self.approvals, seat, signature);
     }
 
     /// Whether a vote for this period may carry it.
@@ -72,24 +70,8 @@ impl MergeOrder {
     }
 
     /// Checks that a quorum of this committee approved it.
-    pub fn check(&self, committee: &Committee, network: Digest) -> Result<(), MergeOrderError> {
-        if !self.approvals.is_sorted_by(|a, b| a.0 < b.0) {
-            return Err(MergeOrderError::Unsorted);
-        }
-        let statement = self.statement(network);
-        for (seat, signature) in &self.approvals {
-            let member = committee
-                .member(*seat)
-                .ok_or(MergeOrderError::NoSuchSeat(*seat))?;
-            if !member.identity.verify(&statement, signature) {
-                return Err(MergeOrderError::BadApproval(member.name.clone()));
-            }
-        }
-        let (got, quorum) = (self.approvals.len(), committee.quorum());
-        if got < quorum {
-            return Err(MergeOrderError::TooFewApprovals { got, quorum });
-        }
-        Ok(())
+    pub fn check(&self, committee: &Committee, network: Digest) -> Result<(), ApprovalError> {
+        committee.check_approvals(&self.statement(network), &self.approvals)
     }
 
     fn statement(&self, network: Digest) -> Statement {
@@ -100,18 +82,4 @@ impl MergeOrder {
             subject: self.digest(),
         }
     }
-}
-
-/// Why an order doesn't count.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "each message names its fields")]
-pub enum MergeOrderError {
-    #[error("its approvals are repeated or out of order")]
-    Unsorted,
-    #[error("there is no seat {0}")]
-    NoSuchSeat(Seat),
-    #[error("the approval in the seat of {0} is not that authority's")]
-    BadApproval(Word),
-    #[error("it has {got} of the {quorum} approvals needed")]
-    TooFewApprovals { got: usize, quorum: usize },
 }

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Committee, Digest, Handover, HandoverError, Purpose, Seat, SecretKey, Signature, Statement,
+    committee::add_approval,
 };
 
 /// A hand-over as operators pass it round, until a document names it. Documents don't need the rank.
@@ -45,9 +46,7 @@ impl RankedHandover {
     pub fn approve(&mut self, network: Digest, seat: Seat, identity: &SecretKey) {
         self.handover.approve(network, seat, identity);
         let signature = identity.sign(&self.statement(network));
-        self.rank.approvals.retain(|(other, _)| *other != seat);
-        self.rank.approvals.push((seat, signature));
-        self.rank.approvals.sort();
+        add_approval(&mut self.rank.approvals, seat, signature);
     }
 
     /// Checks that a quorum of the committee before it approved both.
@@ -55,7 +54,7 @@ impl RankedHandover {
         before.after(&self.handover, network)?;
         match self.rank.number {
             0 => Ok(()),
-            _ => before.check_approvals(&self.statement(network), &self.rank.approvals),
+            _ => Ok(before.check_approvals(&self.statement(network), &self.rank.approvals)?),
         }
     }
 

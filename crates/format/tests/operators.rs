@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use lanternway_format::{
-    Body, Digest, Document, DocumentId, Endorsement, EndorsementError, Epoch, Format, Handover,
-    HandoverError, Height, KeyCertificate, MergeOrder, MergeOrderError, Period, PublicKey, Purpose,
-    Rank, RankedHandover, Revoked, Seat, SecretKey, Signature, Timestamp, Trust, VerifyError,
+    ApprovalError, Body, Digest, Document, DocumentId, Endorsement, EndorsementError, Epoch,
+    Format, Handover, HandoverError, Height, KeyCertificate, MergeOrder, Period, PublicKey,
+    Purpose, Rank, RankedHandover, Revoked, Seat, SecretKey, Signature, Timestamp, Trust,
+    VerifyError,
     testing::{self, TestNetwork},
 };
 
@@ -237,10 +238,15 @@ fn an_approval_counts_once_and_for_one_handover() {
     moved.member.peer = "127.0.0.1:3".into();
     late.epoch = Epoch(2);
     let fault = |handover| founders.after(handover, test.network.id()).err();
-    assert_eq!(fault(&repeated), Some(HandoverError::Order));
+    assert_eq!(
+        fault(&repeated),
+        Some(HandoverError::Approvals(ApprovalError::Order))
+    );
     assert_eq!(
         fault(&moved),
-        Some(HandoverError::BadApproval("authority0".parse().unwrap()))
+        Some(HandoverError::Approvals(ApprovalError::BadApproval(
+            "authority0".parse().unwrap()
+        )))
     );
     assert_eq!(founders.check_draft(&moved), Ok(()));
     let cause = founders.check_draft(&late).unwrap_err().to_string();
@@ -334,14 +340,19 @@ fn a_rank_above_the_lowest_needs_six_approvals_of_its_own() {
         };
         ranked.check(test.network.founders(), test.network.id())
     };
-    let bad = Err(HandoverError::BadApproval("authority0".parse().unwrap()));
+    let bad = Err(HandoverError::Approvals(ApprovalError::BadApproval(
+        "authority0".parse().unwrap(),
+    )));
     assert_eq!(
         [check(0, &[]), check(1, &good.rank.approvals)],
         [Ok(()), Ok(())]
     );
     assert_eq!(
         check(1, &good.rank.approvals[1..]),
-        Err(HandoverError::TooFewApprovals { got: 5, quorum: 6 })
+        Err(HandoverError::Approvals(ApprovalError::TooFewApprovals {
+            got: 5,
+            quorum: 6
+        }))
     );
     assert_eq!(check(2, &good.rank.approvals), bad);
     let subject = Digest::of(format!("{} 1", good.handover.digest()).as_bytes());
@@ -382,7 +393,7 @@ fn a_merge_order_needs_six_different_approvals_of_its_terms_and_holds_for_its_pe
         );
         assert_eq!(
             check(&order).err(),
-            (got < 6).then_some(MergeOrderError::TooFewApprovals { got, quorum: 6 })
+            (got < 6).then_some(ApprovalError::TooFewApprovals { got, quorum: 6 })
         );
     }
     assert_eq!(
@@ -395,8 +406,8 @@ fn a_merge_order_needs_six_different_approvals_of_its_terms_and_holds_for_its_pe
     };
     assert_eq!(
         check(&other),
-        Err(MergeOrderError::BadApproval("authority0".parse().unwrap()))
+        Err(ApprovalError::BadApproval("authority0".parse().unwrap()))
     );
     order.approvals[1] = order.approvals[0];
-    assert_eq!(check(&order), Err(MergeOrderError::Unsorted));
+    assert_eq!(check(&order), Err(ApprovalError::Order));
 }

@@ -1,9 +1,9 @@
 use std::time::Duration;
 
 use lanternway_format::{
-    AgeError, Body, Committee, CommitteeError, EndorsementError, Epoch, Handover, HandoverError,
-    KeyCertificate, ParseError, Period, Purpose, Seat, Signer, Timestamp, UnverifiedLean,
-    VerifyError,
+    AgeError, ApprovalError, Body, Committee, CommitteeError, EndorsementError, Epoch, Handover,
+    HandoverError, KeyCertificate, ParseError, Period, Purpose, Seat, Signer, Timestamp,
+    UnverifiedLean, VerifyError,
     testing::{self, TestNetwork},
 };
 
@@ -223,7 +223,7 @@ fn a_hand_over_needs_a_quorum_and_retires_the_old_committee() {
         )
     };
     let mut trust = old.trust();
-    let too_few = HandoverError::TooFewApprovals { got: 5, quorum: 6 };
+    let too_few = HandoverError::Approvals(ApprovalError::TooFewApprovals { got: 5, quorum: 6 });
     assert_eq!(
         trust.verify(document(&handover(&old, 5).0, 5)),
         Err(too_few.into())

@@ -68,13 +68,13 @@ fn confirm(rules: &Rules, mut crowding: Crowding, entries: &mut [Entry], claims:
             footprint.bytes(*prefix) + cost::IPV6_BYTES <= rules.get(Limits::of(*prefix).snapshot)
         };
         let prefixes = Prefix::budgeted(address.ip());
-        if cost::prefixes(&entry.profile).all(has_turn)
+        if entry.profile.prefixes().all(has_turn)
             && prefixes.iter().all(has_room)
             && crowding.add(Some(address)).is_ok()
         {
             entry.second_confirmed = true;
             footprint.add_second(prefixes);
-            for prefix in cost::prefixes(&entry.profile) {
+            for prefix in entry.profile.prefixes() {
                 *confirmed.entry(prefix).or_default() += 1;
             }
         }

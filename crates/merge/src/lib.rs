@@ -19,7 +19,8 @@ mod vote;
 mod weight;
 
 use lanternway_format::{
-    Body, Digest, Entry, Network, Period, Seat, SignedDescriptor, UnverifiedDocument,
+    Body, Digest, Entry, MAX_BATCH_LEAD, Network, Period, Seat, SignedDescriptor,
+    UnverifiedDocument,
 };
 
 pub use position::{position_totals, position_weights};
@@ -41,9 +42,10 @@ pub fn is_expired(certified_at: u64, parent_height: u64) -> bool {
 }
 
 /// Whether an entry of the document of this height is sure to be listed for as long as an upload
-/// that is certified now can be merged. The certificate's height may be a few documents off.
+/// that is certified now can be merged. Its batch may be dated [`MAX_BATCH_LEAD`] ahead, and the
+/// last document that can list it is the child of the last parent that allows it.
 pub fn outlasts_a_certificate(entry: &Entry, height: u64) -> bool {
-    let most = Entry::IDLE_DOCUMENTS - CERTIFICATE_DOCUMENTS - 4;
+    let most = Entry::IDLE_DOCUMENTS - (MAX_BATCH_LEAD + CERTIFICATE_DOCUMENTS + 1);
     (entry.idle_since).is_none_or(|since| height.saturating_sub(since) < most)
 }
 

@@ -217,8 +217,6 @@ impl Clocks {
         let offset = narrowed
             .filter(|offset| offset.least <= offset.most)
             .unwrap_or(fresh);
-        // If it seems to have moved without being set, it is our monotonic clock that stood still,
-        // as in a paused virtual machine.
         let skew = millis(cx.network().schedule().skew());
         // A peer has jumped only if its clock moved and it says that it was set. If it seems to
         // have moved without that, our own monotonic clock stood still, as in a paused virtual

@@ -90,7 +90,7 @@ impl Evidence {
         let certificates = self.check_signatures(trust, parent)?;
         let mut votes = Vec::new();
         for vote in &self.votes {
-            votes.push((vote.signed.seat(), open(vote, trust, parent)?));
+            votes.push((vote.signed.seat(), vote.open(trust, parent)?));
         }
         let opened: Vec<_> = self
             .votes
@@ -106,17 +106,6 @@ impl Evidence {
             votes,
             certificates,
         })
-    }
-}
-
-impl SignedVote {
-    /// Decodes it on its parent, and checks all that it carries but the uploads that it names.
-    pub fn open(
-        &self,
-        trust: &Trust,
-        parent: Option<&UnverifiedDocument>,
-    ) -> Result<Vote, EvidenceError> {
-        open(self, trust, parent)
     }
 }
 
@@ -140,56 +129,55 @@ pub(crate) fn check_envelope(
         .ok_or(EvidenceError::Envelope(vote.signed.seat()))
 }
 
-/// Decodes a vote on its parent, and checks the key and hand-over that it would put in the document.
-pub(crate) fn open(
-    signed: &SignedVote,
-    trust: &Trust,
-    parent: Option<&UnverifiedDocument>,
-) -> Result<Vote, EvidenceError> {
-    let (seat, epoch) = (signed.signed.seat(), signed.signed.claim.epoch);
-    if signed.parent != parent.map(UnverifiedDocument::id) {
-        return Err(EvidenceError::Parent(seat));
-    }
-    let parent = parent.map(|parent| parent.unverified_body());
-    let vote = Vote::decode(
-        &signed.content,
-        parent.map_or(&[], |parent| &parent.entries),
-    )?;
-    let parent_epoch = parent.map_or(Epoch::FOUNDING, |parent| parent.epoch());
-    // The first votes of a new committee carry the hand-over that seated it, which the document
-    // then shows to clients. It must be the one that we confirmed, with a quorum's approvals.
-    let known = trust
-        .handovers()
-        .get(parent_epoch.index())
-        .map(Handover::digest);
-    let follows = match (&vote.handover, trust.committee_at(parent_epoch)) {
-        (None, _) => parent_epoch == epoch,
-        (Some(handover), Some(before)) if known == Some(handover.digest()) => {
-            Committee::after(before, handover, trust.network().id())?.epoch() == epoch
+impl SignedVote {
+    /// Decodes it on its parent, and checks all that it carries but the uploads that it names.
+    pub fn open(
+        &self,
+        trust: &Trust,
+        parent: Option<&UnverifiedDocument>,
+    ) -> Result<Vote, EvidenceError> {
+        let (seat, epoch) = (self.signed.seat(), self.signed.claim.epoch);
+        if self.parent != parent.map(UnverifiedDocument::id) {
+            return Err(EvidenceError::Parent(seat));
         }
-        _ => false,
-    };
-    // The key that a vote lists must be the voter's, but needn't be the one that signed it. A liar
-    // can sign one vote with two keys, and peers that got different copies must judge them alike.
-    let voter = trust
-        .committee_at(epoch)
-        .and_then(|committee| committee.member(seat));
-    let is_own_key = vote.certificate == signed.signed.endorsement.certificate
-        || voter.is_some_and(|voter| vote.certificate.is_from(&voter.identity));
-    if !follows || !is_own_key {
-        return Err(EvidenceError::Envelope(seat));
-    }
-    check_carried(&vote, signed, trust)?;
-    if let Some(order) = &vote.settings.merge.order {
-        let committee = trust
+        let parent = parent.map(|parent| parent.unverified_body());
+        let vote = Vote::decode(&self.content, parent.map_or(&[], |parent| &parent.entries))?;
+        let parent_epoch = parent.map_or(Epoch::FOUNDING, |parent| parent.epoch());
+        // The first votes of a new committee carry the hand-over that seated it, which the document
+        // then shows to clients. It must be the one that we confirmed, with a quorum's approvals.
+        let known = trust
+            .handovers()
+            .get(parent_epoch.index())
+            .map(Handover::digest);
+        let follows = match (&vote.handover, trust.committee_at(parent_epoch)) {
+            (None, _) => parent_epoch == epoch,
+            (Some(handover), Some(before)) if known == Some(handover.digest()) => {
+                Committee::after(before, handover, trust.network().id())?.epoch() == epoch
+            }
+            _ => false,
+        };
+        // The key that a vote lists must be the voter's, but needn't be the one that signed it. A liar
+        // can sign one vote with two keys, and peers that got different copies must judge them alike.
+        let voter = trust
             .committee_at(epoch)
-            .filter(|_| order.covers(signed.signed.claim.period));
-        order.check(
-            committee.ok_or(EvidenceError::LapsedOrder(seat))?,
-            trust.network().id(),
-        )?;
+            .and_then(|committee| committee.member(seat));
+        let is_own_key = vote.certificate == self.signed.endorsement.certificate
+            || voter.is_some_and(|voter| vote.certificate.is_from(&voter.identity));
+        if !follows || !is_own_key {
+            return Err(EvidenceError::Envelope(seat));
+        }
+        check_carried(&vote, self, trust)?;
+        if let Some(order) = &vote.settings.merge.order {
+            let committee = trust
+                .committee_at(epoch)
+                .filter(|_| order.covers(self.signed.claim.period));
+            order.check(
+                committee.ok_or(EvidenceError::LapsedOrder(seat))?,
+                trust.network().id(),
+            )?;
+        }
+        Ok(vote)
     }
-    Ok(vote)
 }
 
 /// Checks the revocations and the next hand-over in a vote. The merge takes them on trust.
@@ -269,7 +257,7 @@ pub enum EvidenceError {
     #[error("the votes' signatures are not good: {0}")]
     Signature(#[from] EndorsementError),
     #[error("a vote's merge order is not valid: {0}")]
-    MergeOrder(#[from] lanternway_format::MergeOrderError),
+    MergeOrder(#[from] lanternway_format::ApprovalError),
     #[error("the vote of seat {0} carries a merge order for other periods")]
     LapsedOrder(Seat),
     #[error(transparent)]

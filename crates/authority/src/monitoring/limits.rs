@@ -2,11 +2,8 @@
 
 use lanternway_format::{
     Body, Entry, Network, Role,
-    admission::{
-        Prefix,
-        params::{
-            ALLOWANCE_BYTES, ALLOWANCE_DOCUMENTS, FULL_WEIGHT_AGE, GUARD_AGE, Rules, UNLIMITED,
-        },
+    admission::params::{
+        ALLOWANCE_BYTES, ALLOWANCE_DOCUMENTS, FULL_WEIGHT_AGE, GUARD_AGE, Rules, UNLIMITED,
     },
 };
 use lanternway_merge::budget::{self, Footprint, Limits};
@@ -34,11 +31,7 @@ pub fn of(network: &Network, body: &Body, entry: &Entry) -> Vec<String> {
         ));
     }
     let footprint = Footprint::of(&body.entries);
-    let address = entry.profile.address();
-    for prefix in address
-        .into_iter()
-        .flat_map(|address| Prefix::budgeted(address.ip()))
-    {
+    for prefix in entry.profile.prefixes() {
         let Limits { snapshot, rate, .. } = Limits::of(prefix);
         if rules.get(snapshot) != UNLIMITED {
             limits.push(format!(

@@ -32,7 +32,7 @@ fn six_approvals_order_a_merge_version_once() {
             keys.display()
         )
     };
-    fail(dir, &install(&approvals[1..]), 1, "5 of the 6 approvals");
+    fail(dir, &install(&approvals[1..]), 1, "5 approvals and needs 6");
     succeed(dir, &install(&approvals));
 
     let after = net.await_document(&net.authorities[8], "the order", |document| {

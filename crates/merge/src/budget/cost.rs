@@ -117,12 +117,6 @@ fn entry_bytes(profile: &Profile) -> u32 {
     ENTRY_BYTES + address_bytes(profile)
 }
 
-/// The prefixes that pay for a profile: those of the address on which it is admitted.
-pub(crate) fn prefixes(profile: &Profile) -> impl Iterator<Item = Prefix> + use<> {
-    let address = profile.address().into_iter();
-    address.flat_map(|address| Prefix::budgeted(address.ip()))
-}
-
 /// An entry's allowance once it has paid `bytes` for a new profile, if it may and can. It is kept
 /// for new keys and addresses, so that routine uploads never use it up.
 pub(crate) fn draw_allowance(
@@ -205,7 +199,7 @@ impl Footprint {
         let whole = |profile: &Profile| {
             entry_bytes(profile) + profile.second_address().map_or(0, |_| IPV6_BYTES)
         };
-        let stays = old.filter(|old| prefixes(old).any(|had| had == prefix));
+        let stays = old.filter(|old| old.prefixes().any(|had| had == prefix));
         let spelling = match self.0.get(&prefix) {
             Some((_, vocabulary)) => vocabulary.spelling_bytes(new),
             None => Vocabulary::default().spelling_bytes(new),
@@ -214,7 +208,7 @@ impl Footprint {
     }
 
     pub(crate) fn add(&mut self, old: Option<&Profile>, new: &Profile) {
-        for prefix in prefixes(new) {
+        for prefix in new.prefixes() {
             let growth = self.growth(prefix, old, new);
             let (bytes, vocabulary) = self.0.entry(prefix).or_default();
             *bytes += growth;

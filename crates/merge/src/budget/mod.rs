@@ -71,7 +71,7 @@ pub struct Change<'a> {
 impl Change<'_> {
     /// The prefixes that pay for it.
     pub fn prefixes(&self) -> impl Iterator<Item = Prefix> + use<> {
-        cost::prefixes(self.profile)
+        self.profile.prefixes()
     }
 
     fn old(&self) -> Option<&Profile> {
@@ -227,7 +227,7 @@ impl Budgets {
         let bytes = self.footprint.growth(prefix, change.old(), change.profile);
         let is_own = change.charge.allowance_bytes > 0;
         // A move inside a wide prefix adds nothing to it, so no neighbour may prevent one.
-        let mut had = change.old().into_iter().flat_map(cost::prefixes);
+        let mut had = change.old().into_iter().flat_map(Profile::prefixes);
         let stays = had.any(|had| change.prefixes().any(|has| has == had));
         // A thirtieth more is kept for listed relays from other wide prefixes, so that newcomers can't
         // keep them out. It has an end, or relays admitted elsewhere could fill any prefix.

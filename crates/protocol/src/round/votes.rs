@@ -282,7 +282,7 @@ impl Votes {
                         self.held.remove(&signed.claim.subject);
                         continue;
                     }
-                    Ok(parent) => evidence::open(&held.signed, &cx.trust, parent.as_ref()),
+                    Ok(parent) => held.signed.open(&cx.trust, parent.as_ref()),
                     Err(digest) => {
                         fetcher.want(cx, effects, Item::Body(digest), source);
                         continue;

@@ -54,11 +54,6 @@ impl Waiting {
     fn key(&self) -> (Fingerprint, u64) {
         (self.profile.identity.id(), self.profile.rank())
     }
-
-    fn prefixes(&self) -> impl Iterator<Item = Prefix> + use<> {
-        let address = self.profile.address().into_iter();
-        address.flat_map(|address| Prefix::budgeted(address.ip()))
-    }
 }
 
 impl WaitingList {
@@ -67,7 +62,7 @@ impl WaitingList {
         let mut list = Self::default();
         for (_, charge) in records::read_all::<StoredCharge>(stored, CHARGE)? {
             let documents = budgets.rules().height().saturating_sub(charge.paid_at);
-            for (prefix, spent) in charge.upload.prefixes().zip(charge.spent_bytes) {
+            for (prefix, spent) in charge.upload.profile.prefixes().zip(charge.spent_bytes) {
                 budgets.recall(prefix, spent, documents);
             }
             (list.stored).insert(charge.upload.digest, charge.upload.height);
@@ -106,7 +101,11 @@ impl WaitingList {
     pub fn add_paid(&mut self, effects: &mut Effects, budgets: &Budgets, upload: Waiting) {
         let charge = StoredCharge {
             paid_at: budgets.rules().height(),
-            spent_bytes: upload.prefixes().map(|each| budgets.spent(each)).collect(),
+            spent_bytes: upload
+                .profile
+                .prefixes()
+                .map(|each| budgets.spent(each))
+                .collect(),
             upload,
         };
         let upload = &charge.upload;
@@ -141,7 +140,7 @@ impl WaitingList {
 
     fn count(&mut self, upload: &Waiting, change: fn(u32, u32) -> u32) {
         let Some(origin) = upload.origin else { return };
-        for prefix in upload.prefixes() {
+        for prefix in upload.profile.prefixes() {
             let bytes = self.uncertified.entry((origin, prefix)).or_default();
             *bytes = change(*bytes, upload.charge.prefix_bytes);
         }

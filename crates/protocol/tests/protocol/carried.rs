@@ -1,6 +1,6 @@
 //! What votes carry for the operators: merge orders and hand-overs.
 
-use lanternway_format::{HandoverError, MergeOrder, MergeOrderError, MergePlan, Period, Seat};
+use lanternway_format::{ApprovalError, HandoverError, MergeOrder, MergePlan, Period, Seat};
 use lanternway_merge::{MERGE_VERSION, Merges, UnknownVersion};
 use lanternway_protocol::{Event, EvidenceError, Input, Message, Topic, View, message::SignedVote};
 
@@ -51,11 +51,11 @@ fn a_merge_order_needs_six_approvals() {
     let (got, quorum) = (5, 6);
     assert_eq!(
         carrying(5, |_| {}),
-        refusal(MergeOrderError::TooFewApprovals { got, quorum })
+        refusal(ApprovalError::TooFewApprovals { got, quorum })
     );
     assert_eq!(
         carrying(5, |order| order.approvals.push(order.approvals[4])),
-        refusal(MergeOrderError::Unsorted)
+        refusal(ApprovalError::Order)
     );
     let edits: [fn(&mut MergeOrder); 3] = [
         |order| order.version += 1,
@@ -65,7 +65,7 @@ fn a_merge_order_needs_six_approvals() {
     for edit in edits {
         assert_eq!(
             carrying(6, edit),
-            refusal(MergeOrderError::BadApproval(name(0)))
+            refusal(ApprovalError::BadApproval(name(0)))
         );
     }
     assert_eq!(carrying(6, |_| {}), Ok(()));
@@ -166,7 +166,7 @@ fn a_vote_names_only_a_handover_with_six_approvals() {
             handover.approvals.truncate(approvals);
         })
     };
-    let too_few = HandoverError::TooFewApprovals { got: 5, quorum: 6 };
+    let too_few = HandoverError::Approvals(ApprovalError::TooFewApprovals { got: 5, quorum: 6 });
     assert_eq!(naming(5), Err(EvidenceError::Handover(too_few).into()));
     assert_eq!(naming(6), Ok(()));
 }

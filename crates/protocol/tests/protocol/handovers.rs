@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use lanternway_format::{
-    EndorsementError, Epoch, Handover, HandoverError, NextHandover, Period, RankedHandover, Seat,
-    testing,
+    ApprovalError, EndorsementError, Epoch, Handover, HandoverError, NextHandover, Period,
+    RankedHandover, Seat, testing,
 };
 use lanternway_protocol::{
     Action, Claim, Event, EvidenceError, Input, Message, Offence, Signed,
@@ -105,11 +105,14 @@ pub fn a_handover_and_its_rank_each_need_six_approvals() {
     unapproved.handover.approvals.pop();
     unranked.rank.approvals.pop();
     promoted.rank.number += 1;
-    let too_few = HandoverError::TooFewApprovals { got: 5, quorum: 6 };
+    let too_few = HandoverError::Approvals(ApprovalError::TooFewApprovals { got: 5, quorum: 6 });
     for (bad, cause) in [
         (unapproved, too_few.clone()),
         (unranked, too_few),
-        (promoted, HandoverError::BadApproval(name(1))),
+        (
+            promoted,
+            HandoverError::Approvals(ApprovalError::BadApproval(name(1))),
+        ),
     ] {
         assert_eq!(install(&mut rig, &bad), Err(cause.clone().into()));
         assert_eq!(rig.hear(1, Message::Approved(bad)), Err(cause.into()));
@@ -254,7 +257,7 @@ fn confirmations_do_not_stand_in_for_approvals() {
     let mut handover = rig.handover(ROUND, 0).handover;
     handover.approvals.clear();
     let confirmations = claims(&rig, Confirmation, &handover, 1..=3, ROUND);
-    let too_few = HandoverError::TooFewApprovals { got: 0, quorum: 6 };
+    let too_few = HandoverError::Approvals(ApprovalError::TooFewApprovals { got: 0, quorum: 6 });
     assert_eq!(
         hear(&mut rig, &handover, confirmations, vec![]),
         Err(too_few.into())
