@@ -27,8 +27,6 @@ use crate::{Archive, Metrics};
 /// Each is megabytes, and stays in memory for as long as its reader takes.
 const MAX_OLD_TEXTS: usize = 4;
 const OLD_TEXT_WAIT: Duration = Duration::from_secs(5);
-/// How many times the usual backlog of small replies may wait before a follower is refused.
-const FOLLOWERS_ROOM: f64 = 16.0;
 /// A follower's delta counts as small up to this length, which holds a third more relays.
 const MAX_FOLLOWERS_DELTA_BYTES: usize = 384 * 1024;
 const LOST: &str = "a stored document was lost; ask again";
@@ -56,6 +54,15 @@ pub(super) enum Download {
     Next { held: Period, wait: bool },
     Before(Period),
     NoPeriod,
+}
+
+#[derive(Clone, Copy)]
+enum Asker {
+    Client,
+    /// One that asks for the next document, and may have waited for it to be published.
+    Follower {
+        has_waited: bool,
+    },
 }
 
 impl Download {
@@ -120,7 +127,7 @@ impl Downloads {
             // Caches ask each other while they are all catching up.
             Download::Next { held, wait } => self.next(held, wait, request, progress).await,
             Download::Before(child) => match self.archive.before(child) {
-                Some(item) => self.send(item, FOR_EVER, request).await,
+                Some(item) => self.send(item, FOR_EVER, request, Asker::Client).await,
                 None => self.refuse(
                     StatusCode::NOT_FOUND,
                     "that document or its parent is not held",
@@ -129,7 +136,7 @@ impl Downloads {
             _ if !self.gate.is_open() => self.shed("catching up", true),
             Download::Update(held) => match self.update(held, Timestamp::now()) {
                 Some(item) => {
-                    self.send(item, self.while_in_use(item.target), request)
+                    self.send(item, self.while_in_use(item.target), request, Asker::Client)
                         .await
                 }
                 None => self.unchanged(),
@@ -153,7 +160,7 @@ impl Downloads {
                 self.text(period, Form::AnnexText, FOR_EVER, request).await
             }
             Download::AnnexUpdate { target, held } => match self.archive.annex(target, held) {
-                Some(item) => self.send(item, FOR_EVER, request).await,
+                Some(item) => self.send(item, FOR_EVER, request, Asker::Client).await,
                 None => self.refuse(
                     StatusCode::NOT_FOUND,
                     "only the annexes of the newest two documents are sent as deltas",
@@ -214,7 +221,8 @@ impl Downloads {
         request: &Parts,
         progress: &Progress,
     ) -> Response<Paced> {
-        if wait && self.archive.after(held).is_none() {
+        let has_waited = wait && self.archive.after(held).is_none();
+        if has_waited {
             let Ok(_place) = self.followers.try_acquire() else {
                 return self.shed("too many followers", false);
             };
@@ -232,7 +240,10 @@ impl Downloads {
             }
         }
         match self.archive.after(held) {
-            Some(item) => self.send(item, NO_STORE, request).await,
+            Some(item) => {
+                self.send(item, NO_STORE, request, Asker::Follower { has_waited })
+                    .await
+            }
             None if self.gate.is_open() => self.unchanged(),
             None => self.shed("catching up", false),
         }
@@ -250,7 +261,7 @@ impl Downloads {
             form,
         };
         if self.archive.is_in_memory(period) {
-            return self.send(item, lifetime, request).await;
+            return self.send(item, lifetime, request, Asker::Client).await;
         }
         let missing = || self.refuse(StatusCode::NOT_FOUND, "no document of that period is held");
         if !self.archive.holds(period) {
@@ -275,14 +286,26 @@ impl Downloads {
             ))
         };
         match self.archive.work(load).await {
-            Some(finished) => self.send_finished(item, &finished, lifetime, request).await,
+            Some(finished) => {
+                self.send_finished(item, &finished, lifetime, request, Asker::Client)
+                    .await
+            }
             None => missing(),
         }
     }
 
-    async fn send(&self, item: Item, lifetime: HeaderValue, request: &Parts) -> Response<Paced> {
+    async fn send(
+        &self,
+        item: Item,
+        lifetime: HeaderValue,
+        request: &Parts,
+        asker: Asker,
+    ) -> Response<Paced> {
         match self.archive.finished(item).await {
-            Some(finished) => self.send_finished(item, &finished, lifetime, request).await,
+            Some(finished) => {
+                self.send_finished(item, &finished, lifetime, request, asker)
+                    .await
+            }
             None => self.shed(LOST, false),
         }
     }
@@ -293,6 +316,7 @@ impl Downloads {
         finished: &Arc<Finished>,
         lifetime: HeaderValue,
         request: &Parts,
+        asker: Asker,
     ) -> Response<Paced> {
         let total = finished.bytes.len();
         let mut headers = HeaderMap::with_capacity(8);
@@ -330,14 +354,15 @@ impl Downloads {
             true => Size::of_delta(sent_bytes),
             false => Size::Large,
         };
-        // Thousands of clients wait behind each follower, and all followers ask at the same moment.
-        let is_for_follower = request.uri.path().starts_with(wire::NEXT_PREFIX)
-            && size != Size::Large
-            && sent_bytes <= MAX_FOLLOWERS_DELTA_BYTES;
-        let admitted = match is_for_follower && self.uplink.has_small_room(FOLLOWERS_ROOM) {
-            true => Some(self.uplink.join_small()),
-            false => self.uplink.admit(size),
+        let ahead_of_clients = match asker {
+            Asker::Follower { has_waited }
+                if size != Size::Large && sent_bytes <= MAX_FOLLOWERS_DELTA_BYTES =>
+            {
+                self.uplink.admit_follower(sent_bytes, has_waited)
+            }
+            _ => None,
         };
+        let admitted = ahead_of_clients.or_else(|| self.uplink.admit(size));
         let Some(mut transfer) = admitted else {
             return self.shed("busy", is_cold);
         };

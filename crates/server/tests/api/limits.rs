@@ -273,3 +273,29 @@ async fn followers_are_served_when_clients_are_refused() {
         assert_eq!(fetch(address, "/v1/next/1").await.status(), StatusCode::OK);
     }
 }
+
+#[tokio::test]
+async fn a_peer_that_keeps_asking_as_a_follower_does_not_shut_clients_out() {
+    let (host, _) = host(Limits {
+        capacity_kb_s: 20,
+        ..Limits::default()
+    });
+    let (address, mut crowd) = (host.address, JoinSet::new());
+    for _ in 0..8 {
+        crowd.spawn(async move {
+            while try_ask(address, get("/v1/next/1")).await.is_some() {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        });
+    }
+    eventually("the link is full", async || {
+        host.metric("downloads_total{result=\"delta\"}") > 50
+    })
+    .await;
+    for _ in 0..5 {
+        eventually("a client is served", async || {
+            fetch(address, "/v1/update/1").await.status() == StatusCode::OK
+        })
+        .await;
+    }
+}

@@ -21,6 +21,11 @@ use tokio::time::Instant;
 const SMALL_BYTES: usize = 16 * 1024;
 /// A queue that stays full refuses as many as a short one does, and only makes the rest wait.
 const MAX_SMALL_WAIT: Duration = Duration::from_millis(30);
+/// How many times the usual backlog of small replies may wait before a follower is refused.
+const FOLLOWERS_ROOM: f64 = 16.0;
+/// The part of the link on which followers that didn't wait for a document go ahead of clients.
+/// Anyone can ask as one, over and over, and would otherwise have every client refused.
+const LATE_FOLLOWERS_SHARE: f64 = 0.125;
 /// Bursts pass: a wait is reckoned as if the replies that go first kept their present rate for only this long.
 const EXPECTED_BURST_S: f64 = 1.5;
 /// The part of the link that a queue keeps when those ahead of it would fill it.
@@ -70,6 +75,8 @@ struct State {
     unpaced_credit_bytes: f64,
     /// What is left of [`ADVICE_SHARES`].
     advice_credit_bytes: [f64; 2],
+    /// What has gone to late followers, less what [`LATE_FOLLOWERS_SHARE`] has made up for since.
+    late_followers_bytes: f64,
     updated: Instant,
     /// One for each [`Size`], each in order of arrival.
     queues: [Queue; 3],
@@ -155,6 +162,7 @@ impl Uplink {
                 credit_bytes: bytes_per_s * BURST_S,
                 unpaced_credit_bytes: bytes_per_s * UNPACED_SHARE * BURST_S,
                 advice_credit_bytes: [ADVICE_BURST_BYTES; 2],
+                late_followers_bytes: 0.0,
                 updated: Instant::now(),
                 queues: Default::default(),
             }),
@@ -200,6 +208,28 @@ impl Uplink {
     pub(super) fn admit(self: &Arc<Self>, size: Size) -> Option<Transfer> {
         let expected_wait = self.expected_wait(size)?;
         Some(self.join(size, expected_wait))
+    }
+
+    /// A place among the small replies for a follower's delta, even while clients are refused.
+    ///
+    /// Thousands of clients wait behind each follower, and all followers ask at the same moment.
+    pub(super) fn admit_follower(
+        self: &Arc<Self>,
+        bytes: usize,
+        has_waited: bool,
+    ) -> Option<Transfer> {
+        if !self.has_small_room(FOLLOWERS_ROOM) {
+            return None;
+        }
+        if !has_waited {
+            let mut state = self.current();
+            let burst_bytes = state.bytes_per_s * MAX_SMALL_WAIT.as_secs_f64() * FOLLOWERS_ROOM;
+            if state.late_followers_bytes > burst_bytes {
+                return None;
+            }
+            state.late_followers_bytes += bytes as f64;
+        }
+        Some(self.join_small())
     }
 
     /// A place for a small reply that has been admitted already.
@@ -324,6 +354,8 @@ impl Uplink {
         for (credit, share) in state.advice_credit_bytes.iter_mut().zip(ADVICE_SHARES) {
             *credit = (*credit + elapsed_s * bytes_per_s * share).min(ADVICE_BURST_BYTES);
         }
+        let made_up_bytes = elapsed_s * bytes_per_s * LATE_FOLLOWERS_SHARE;
+        state.late_followers_bytes = (state.late_followers_bytes - made_up_bytes).max(0.0);
         let decays = [RECENT_S, LASTING_S].map(|time_s| (-elapsed_s / time_s).exp());
         for queue in &mut state.queues {
             queue.recently_passed_bytes *= decays[0];

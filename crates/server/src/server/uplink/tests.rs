@@ -178,3 +178,15 @@ async fn long_deltas_pass_snapshots_which_keep_their_share_and_all_finish_when_p
     let (promised_s, took_s) = last_snapshot.await.unwrap();
     assert!((took_s - promised_s).abs() < 0.2, "{promised_s} {took_s}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn late_followers_go_first_on_an_eighth_of_the_link_and_take_nothing_from_those_that_waited()
+{
+    let uplink = Uplink::new(CAPACITY_KB_S, 1024);
+    while uplink.admit_follower(DELTA_BYTES, false).is_some() {}
+    assert!(uplink.admit_follower(DELTA_BYTES, true).is_some());
+    tokio::time::advance(Duration::from_secs(1)).await;
+    let admitted = std::iter::from_fn(|| uplink.admit_follower(DELTA_BYTES, false)).count();
+    let share = (admitted * DELTA_BYTES) as f64 / uplink.stated_bytes_per_s;
+    assert!((0.12..0.13).contains(&share), "{share}");
+}
