@@ -6,6 +6,7 @@ use bytes::{Bytes, BytesMut};
 use lanternway_net::http::HttpError;
 use lanternway_net::wire::MAX_UPDATE_BYTES;
 
+use super::message::Head;
 use crate::download::Offence;
 
 /// A body slower than this counts as silence.
@@ -16,6 +17,11 @@ const MAX_RESERVED_BYTES: u64 = 256 * 1024;
 pub(super) const TOO_LARGE: Offence = Offence::Http(HttpError::TooLarge {
     limit_bytes: MAX_UPDATE_BYTES,
 });
+
+/// Every stated length is checked first, since times are reckoned from it, and would overflow.
+pub(super) fn is_too_large(head: &Head) -> bool {
+    head.length > Some(MAX_UPDATE_BYTES as u64)
+}
 
 pub(super) struct Body {
     pub length: Option<u64>,

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use lanternway_format::Period;
 use lanternway_net::seal::{Hint, Outline};
 
+use super::body::{TOO_LARGE, is_too_large};
 use super::lane::Lane;
 use super::message::{Answer, Event, Head, LinkId, Request};
 use super::roster::{SourceId, Standing};
@@ -220,6 +221,7 @@ impl Plan {
                 self.lanes[index].expect_at(session.now, session);
                 Ok(())
             }
+            Event::Answer(Answer::Body(head)) if is_too_large(&head) => Err(TOO_LARGE),
             Event::Answer(Answer::Body(head))
                 if self.outline.is_some()
                     && self.holder(source).is_some_and(|holder| holder.vouches) =>

@@ -8,9 +8,8 @@ use std::time::Duration;
 use lanternway_format::Period;
 use lanternway_net::datagram::MAX_REPLY_BYTES;
 use lanternway_net::http::HttpError;
-use lanternway_net::wire::MAX_UPDATE_BYTES;
 
-use super::body::{Body, TOO_LARGE, time_earned};
+use super::body::{Body, TOO_LARGE, is_too_large, time_earned};
 use super::message::{Action, Answer, Event, Head, LinkId, Request};
 use super::race::{Offer, Shape};
 use super::roster::{SourceId, Standing};
@@ -431,10 +430,7 @@ impl Search {
             self.leave(source, session);
             return Ok(Some(Finding::Unchanged));
         };
-        if head
-            .length
-            .is_some_and(|length| length > MAX_UPDATE_BYTES as u64)
-        {
+        if is_too_large(&head) {
             return Err(TOO_LARGE);
         }
         if matches!(shape, Shape::Whole(Some(_))) {
