@@ -76,6 +76,37 @@ fn an_old_snapshot_in_place_of_a_plain_range_is_not_the_servers_word_on_absence(
     assert_eq!((report.corroborated, report.stale_answers()), (false, 0));
 }
 
+#[test]
+fn an_absurd_length_in_place_of_a_range_is_refused() {
+    let mut net = Net::without_guards(&[ForgedLength(u64::MAX - 2)]);
+    let report = net.cold(0).report;
+    assert_eq!(report.outcome, Outcome::Exhausted);
+    let fault = report.faults[0].to_string();
+    assert!(fault.contains("longer than the limit"), "{fault}");
+}
+
+#[test]
+fn caches_that_hide_their_queues_until_asked_do_not_keep_a_client_from_an_honest_one() {
+    // Each promises a little less than the last, whichever way round they are asked.
+    for waits in [[60, 59, 58, 57], [57, 58, 59, 60], [60; 4]] {
+        let mut conducts = waits.map(|wait| Luring(wait * SECOND)).to_vec();
+        conducts.push(Queued(SECOND / 10));
+        for held in [None, Some(LARGE_BASE)] {
+            let mut net = match held {
+                Some(_) => Net::of(&conducts),
+                None => Net::without_guards(&conducts),
+            };
+            let run = net.download(held, 0);
+            assert_eq!(run.report.outcome, Outcome::Current);
+            assert!(
+                run.took < 8 * SECOND,
+                "{waits:?} from {held:?}: {:?}",
+                run.took
+            );
+        }
+    }
+}
+
 /// Every listed cache and seven fallbacks of eight do something bad, and hint at anyone.
 #[test]
 fn no_mix_of_lies_hides_the_list_or_shows_the_client_to_more_than_the_bounds() {

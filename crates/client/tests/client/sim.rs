@@ -51,12 +51,16 @@ pub enum Conduct {
     Dribbling,
     /// Honest, but the path answers each plain range with the whole snapshot of this period.
     ForgedRanges(u64),
+    /// Honest, but the path answers each plain range with a head of this length, and no body.
+    ForgedLength(u64),
     /// Sends a body with no length and no end.
     Endless,
     /// Promises this wait for a long body, and keeps to it.
     Queued(Duration),
     /// Promises this wait for a long body, and never starts on it.
     Overdue(Duration),
+    /// The same, but says by datagram that it has no queue.
+    Luring(Duration),
     /// Gives outlines, and refuses long bodies.
     Full,
     /// Honest, but drops datagrams, as behind nginx.
@@ -339,6 +343,7 @@ impl<'a> Wire<'a> {
             Conduct::Queued(wait) | Conduct::Overdue(wait) if body.len() > FIRST_WINDOW_BYTES => {
                 wait
             }
+            Conduct::Luring(wait) if !by_datagram => wait,
             _ => Duration::ZERO,
         };
         let head = Head {
@@ -358,6 +363,10 @@ impl<'a> Wire<'a> {
             _ if by_datagram && body.len() > FIRST_WINDOW_BYTES => Answer::TooLarge(head),
             _ if conduct == Conduct::Full => Answer::Busy(Vec::new()),
             Request::Range(_) if matches!(conduct, Conduct::ForgedRanges(_)) => Answer::Body(head),
+            Request::Range(_) if let Conduct::ForgedLength(length) = conduct => {
+                let length = Some(length);
+                return self.tell(at, id, Event::Answer(Answer::Body(Head { length, ..head })));
+            }
             Request::Range(range) if range.start >= body.len() as u64 => {
                 return self.tell(at, id, Event::Failed(Offence::Status(416)));
             }
@@ -373,7 +382,12 @@ impl<'a> Wire<'a> {
         if conduct == Conduct::Corrupt {
             body = body.iter().map(|byte| byte ^ 1).collect();
         }
-        if has_body && !matches!(conduct, Conduct::Stalling | Conduct::Overdue(_)) {
+        if has_body
+            && !matches!(
+                conduct,
+                Conduct::Stalling | Conduct::Overdue(_) | Conduct::Luring(_)
+            )
+        {
             self.schedule(at + wait, id, Step::Send(body, FIRST_WINDOW_BYTES, conduct));
         }
     }

@@ -301,9 +301,17 @@ impl Plan {
             .filter(|_| on_time.next().is_none())?;
         drop(on_time);
         let worth_until = promised.checked_sub(session.round_trip() + MOVE_MARGIN)?;
-        if self.pieces[piece].moves >= MAX_MOVES || worth_until <= session.now {
-            return None;
-        }
+        // Caches that hide their queues until they are asked can use the moves up. So a long wait
+        // is still left, but only for a far shorter one at a holder that hasn't refused.
+        let (has_moves, left) = (
+            self.pieces[piece].moves < MAX_MOVES,
+            worth_until.saturating_sub(session.now),
+        );
+        let most_delay = match has_moves {
+            true if !left.is_zero() => left,
+            false if left > SLOW => left / 4,
+            _ => return None,
+        };
 
         // One request finds out a queue that isn't known, and doesn't count as a move.
         let awaited: Vec<_> = self
@@ -313,10 +321,11 @@ impl Plan {
             .map(|lane| lane.source)
             .collect();
         let best = self.best_holder(piece, session, |holder| {
-            holder.wait.is_some() || !awaited.contains(&holder.source)
+            (holder.wait.is_some() || !awaited.contains(&holder.source))
+                && (has_moves || holder.refusals == 0)
         });
 
-        let (holder, _) = best.filter(|(_, delay)| session.now + *delay < worth_until)?;
+        let (holder, _) = best.filter(|(_, delay)| *delay < most_delay)?;
         self.pieces[piece].moves += u32::from(self.holders[holder].wait.is_some());
         Some(holder)
     }
