@@ -1,16 +1,17 @@
 //! Lies that could keep a client from an honest server, or pass for its word. In virtual time.
 
-use std::time::Duration;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use lanternway_client::download::machine::{MAX_SEEN_BY, Request};
-use lanternway_client::download::{Guards, Outcome, Witnesses};
+use lanternway_client::download::machine::{Action, Answer, Download, Event, MAX_SEEN_BY, Request};
+use lanternway_client::download::{Guards, Job, Outcome, Policy, Witnesses};
 use lanternway_format::Period;
+use lanternway_net::seal::Outline;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::sim::Conduct::*;
-use crate::sim::{LARGE_BASE, Net};
+use crate::sim::{Comparer, LARGE_BASE, Net, WANTED, update};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -105,6 +106,31 @@ fn caches_that_hide_their_queues_until_asked_do_not_keep_a_client_from_an_honest
             );
         }
     }
+}
+
+#[test]
+fn only_the_answer_that_describes_an_update_tells_the_time() {
+    let caches = Net::without_guards(&[Honest]).caches(false);
+    let job = Job {
+        policy: &Policy::TUNNELLED,
+        ..Job::new(&caches, None, Period(WANTED))
+    };
+    let mut guards = Guards::default();
+    let mut download = Download::new(job, &mut guards);
+    let next_request = |download: &mut Download| loop {
+        if let Action::Ask { id, .. } = download.poll_action().unwrap() {
+            break id;
+        }
+    };
+    let (sealed, told) = (next_request(&mut download), UNIX_EPOCH + SECOND);
+    download.handle_server_time(sealed, told, Instant::now());
+    let outline = Answer::Outline(Outline::of(WANTED, &update(0, WANTED)));
+    download.handle_event(SECOND, sealed, Event::Answer(outline), &mut Comparer(0));
+    download.handle_timeout(SECOND);
+    // The snapshot itself comes in plain text, where the path can write any date.
+    let plain = next_request(&mut download);
+    download.handle_server_time(plain, UNIX_EPOCH, Instant::now());
+    assert_eq!(download.finish().times[0].time, told);
 }
 
 /// Every listed cache and seven fallbacks of eight do something bad, and hint at anyone.

@@ -463,7 +463,7 @@ pub fn update(held: u64, period: u64) -> Bytes {
 }
 
 /// Accepts the updates from this period.
-struct Comparer(u64);
+pub struct Comparer(pub u64);
 
 impl Receiver for Comparer {
     fn check(&mut self, parts: &[Bytes]) -> Result<Period, Rejection> {

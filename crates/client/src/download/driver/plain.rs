@@ -31,10 +31,7 @@ pub(super) async fn exchange(
     }
     let (reply, mut body) = client::send_on(stream, server, get).await?.into_parts();
     portal::check_head(reply.status, &reply.headers)?;
-    // A server with a key is asked for ranges in plain text, but only its sealed word on the time counts.
-    if let Some(time) =
-        server_time(&reply.headers).filter(|_| !matches!(request, Request::Range(_)))
-    {
+    if let Some(time) = server_time(&reply.headers) {
         outbox.post(News::Time(time));
     }
     let head = Head {

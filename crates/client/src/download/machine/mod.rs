@@ -137,6 +137,10 @@ impl<'a> Download<'a> {
             report,
             ..
         } = &mut self.session;
+        // A snapshot comes in plain text even from a server with a key, whose sealed word stands.
+        if !self.search.owns(id) {
+            return;
+        }
         // A chain of hints is one source, and each source has one say.
         if let Some(source) = links
             .source(id)
