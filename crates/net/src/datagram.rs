@@ -2,7 +2,7 @@
 //!
 //! A source address can be forged, so no datagram may earn more than three times its own length.
 //! A request is therefore padded, and names one *part* of the reply: three *fragments*. A client
-//! that expects a longer reply sends up to four parts at once, and asks again for any that it lacks.
+//! that expects a longer reply sends up to four parts at once, and the rest once it knows of them.
 //!
 //! A client drives an [`Exchange`]. A server reads each datagram as an [`Incoming`].
 
@@ -112,11 +112,6 @@ impl Exchange {
     /// What [`reply_id`] gives for its replies.
     pub fn id(&self) -> Id {
         question_id(self.question.bytes())
-    }
-
-    /// Its question, which may also be sent to the same server over a stream.
-    pub fn question(&self) -> &Question {
-        &self.question
     }
 
     /// The datagram that asks for a part, counted from 0.

@@ -60,8 +60,8 @@ pub const PROBER: HeaderName = HeaderName::from_static("lanternway-prober");
 pub const MAX_HINTS: usize = 16;
 /// The longest delta or snapshot that a client reads.
 pub const MAX_UPDATE_BYTES: usize = lanternway_codec::MAX_DELTA_BYTES;
-/// What a cold client asks for first. With its head, it fits TCP's initial window.
-pub const FIRST_RANGE_BYTES: u64 = 12 * 1024;
+/// More of a snapshot or a text queues as a large reply, so that cold clients can't crowd out deltas.
+pub const MAX_SMALL_RANGE_BYTES: usize = 12 * 1024;
 /// The longest that a server holds a request for [`NEXT_PREFIX`] before it answers 204.
 pub const LONG_POLL: Duration = Duration::from_secs(20);
 /// The longest wait that a server promises a large reply, and that a client believes. A client

@@ -31,8 +31,6 @@ const OLD_TEXT_WAIT: Duration = Duration::from_secs(5);
 const MAX_FOLLOWERS_DELTA_BYTES: usize = 384 * 1024;
 const LOST: &str = "a stored document was lost; ask again";
 const FOR_EVER: HeaderValue = HeaderValue::from_static("max-age=31536000, immutable");
-/// More of a snapshot or a text queues as a large reply, so that cold clients can't crowd out deltas.
-const MAX_SMALL_RANGE_BYTES: usize = 12 * 1024;
 
 pub(super) struct Downloads {
     pub(super) archive: Archive,
@@ -350,7 +348,7 @@ impl Downloads {
             item.form,
             Form::DeltaFrom(_) | Form::WholeFrom(Some(_)) | Form::AnnexFrom(Some(_))
         );
-        let size = match is_delta || sent_bytes <= MAX_SMALL_RANGE_BYTES {
+        let size = match is_delta || sent_bytes <= wire::MAX_SMALL_RANGE_BYTES {
             true => Size::of_delta(sent_bytes),
             false => Size::Large,
         };

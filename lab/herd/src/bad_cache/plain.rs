@@ -52,7 +52,7 @@ pub(super) async fn reply(
         return Ok(Response::from_parts(head, body::whole(bytes)));
     }
     let is_long_range =
-        held == Some(0) && range.is_some() && bytes.len() as u64 > wire::FIRST_RANGE_BYTES;
+        held == Some(0) && range.is_some() && bytes.len() > wire::MAX_SMALL_RANGE_BYTES;
     match how {
         BadCache::Corrupt => bytes = body::corrupt(&bytes),
         BadCache::FalseRange if is_long_range && upstream.takes_false_range(client).await => {

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
+use lanternway_net::wire::MAX_PROMISE;
+
 use super::body::{Body, time_earned};
 use super::message::LinkId;
 use super::roster::SourceId;
 use super::session::Session;
 use crate::download::Offence;
 
-/// The longest that a cache's promise to start a body later is believed.
-const MAX_PROMISE: Duration = Duration::from_secs(60);
 /// Queues change beyond recognition in this time.
 const LONG_PROMISE: Duration = Duration::from_secs(2);
 /// What TCP sends before it first waits. Each round trip doubles it.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanternway_format::Period;
+use lanternway_net::Backoff;
 use rand::RngExt;
 
 use super::links::Links;
@@ -76,7 +77,7 @@ impl<'a> Session<'a> {
 
     /// A pause that doubles from `first` to `most`, and differs from client to client.
     pub fn pause(&mut self, [first, most]: [Duration; 2], doublings: u32) -> Duration {
-        let pause = (first * (1 << doublings.min(16))).min(most);
+        let pause = Backoff::new(first, most).after(doublings).current();
         pause.mul_f64(self.roster.rng.random_range(0.5..1.5))
     }
 
