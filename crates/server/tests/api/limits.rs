@@ -187,7 +187,6 @@ async fn slow_readers_take_no_turns_from_others() {
         patience: PATIENCE,
         ..Limits::default()
     });
-    // Together they ask for far more than the backlog that is allowed.
     let mut readers = Vec::new();
     for _ in 0..60 {
         let mut reader = stall(host.address, TEXT_REQUEST).await;
@@ -197,6 +196,10 @@ async fn slow_readers_take_no_turns_from_others() {
         readers.push(reader);
         tokio::time::sleep(Duration::from_millis(30)).await;
     }
+    eventually("what they haven't read is no backlog", async || {
+        host.metric("connections") == 60 && host.metric("backlog_bytes") == 0
+    })
+    .await;
     assert_eq!(
         fetch(host.address, "/v1/document").await.body(),
         documents[1].text()
