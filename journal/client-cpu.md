@@ -36,3 +36,18 @@ Hashing the text without keeping it would look better in the benchmark. But the 
 write it twice.
 
 What remains of a cold start is mostly the range coder, at a division a symbol, then the text and its hash.
+
+## After signatures were checked singly
+
+That took the warm step from 3.2 to 3.5 ms (`one-rule-for-signatures.md`). By `perf`, 1.1 ms of it is the hash and about 0.6 the
+signatures, and neither can shrink. Callgrind showed the rest, and 14b3f97 has the first three changes.
+
+| Change | Warm, on a busy machine |
+|---|---|
+| Before | 3.43 ms |
+| Copy unchanged entries in runs, since `Peekable` moved a whole entry at each step; sort places by radix | 3.08 |
+| Copy unchanged lines in runs | 2.96 |
+| Size the text from its base's, to spare a pass | 2.96, so not kept |
+
+Each is the median of 12 runs, beside 3.15 for 0.1. A quiet machine didn't bear that lead out: in five runs each, 5ef83ed took 3.14 to
+3.34 ms (median 3.22) and 0.1 took 3.19 to 3.28 (3.24). So the two are level. Cold, they took 6.5 and 8.1 ms.

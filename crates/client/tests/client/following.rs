@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use lanternway_client::{Client, Via};
+use lanternway_format::testing::entry;
 use lanternway_format::{Document, Period};
 use tokio::time::Instant;
 
@@ -143,4 +144,20 @@ async fn one_honest_fallback_of_eight_brings_the_list_by_its_top_whatever_the_ot
             clients.iter().for_each(|client| client.set_dormant(true));
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_huge_update_that_two_guards_offer_is_fetched_ahead_without_hearing_the_witnesses() {
+    let (world, links) = (World::new((10..18).map(address)), Links::default());
+    let relays = (0..25_000).map(entry).collect();
+    let next = world.only(&world.test.sign(world.test.body(Period(101), None, relays)));
+    assert!(next(0).1.unwrap().len() > 1 << 20);
+    for number in (0..4).chain(10..18) {
+        links.put(number, Cache::new(&next, Honest));
+    }
+    let clients = followers_of(listing(&world.test, 100, 0..4), &world, &links, 1);
+    world.sleep_until(world.top_of(101)).await;
+    assert!(all_use(&clients, 101));
+    let dialled = links.dialled.lock().unwrap();
+    assert!(dialled.iter().all(|server| server.port < address(4).port()));
 }

@@ -349,9 +349,12 @@ impl Race {
             let is_usual = plan
                 .length
                 .is_some_and(|length| length <= USUAL_BYTES || plan.outline.is_some());
+            // Hearing all the witnesses out would use up the time before the top.
+            let is_urgent = session.job.time_to_top.is_some()
+                && plan.holders.iter().filter(|holder| holder.vouches).count() >= 2;
             as_last_resort
                 || !session.is_stale(plan.period)
-                    && (is_usual || answered >= SOURCES_BEFORE_OUTSIZED)
+                    && (is_usual || is_urgent || answered >= SOURCES_BEFORE_OUTSIZED)
         };
         let candidates = self
             .entries
