@@ -90,13 +90,16 @@ impl Keyring {
         Ok(path)
     }
 
-    /// The hand-overs, in order of epoch. Their approvals are not checked.
-    pub fn handovers(&self, network: &Network) -> Result<Vec<RankedHandover>, FileError> {
+    /// Every hand-over, or why it can't be read, in order of epoch. Approvals are not checked.
+    pub fn handovers(
+        &self,
+        network: &Network,
+    ) -> Result<Vec<Result<RankedHandover, FileError>>, FileError> {
         let paths = self.numbered("handover-", ".toml")?;
-        paths
+        Ok(paths
             .iter()
             .map(|path| read_handover(path, network))
-            .collect()
+            .collect())
     }
 
     /// Adds a hand-over, in place of one of a lower rank, and returns its file.

@@ -155,14 +155,20 @@ impl KeyFolder {
     fn poll_handovers(&mut self, state: &State) -> Result<(), FileError> {
         // The protocol takes a hand-over only when it knows the one before.
         let epoch = (state.list.borrow().as_ref()).map_or(0, |body| body.handovers.len());
-        for ranked in Keyring::new(&self.path).handovers(&state.network)? {
-            if ranked.handover.epoch.index() == epoch + 1
-                && (self.handovers_given).insert((ranked.handover.to_string(), ranked.rank.number))
-            {
-                give(state, Input::Handover(ranked));
+        let mut outcome = Ok(());
+        for file in Keyring::new(&self.path).handovers(&state.network)? {
+            match file {
+                Err(error) => outcome = Err(error),
+                Ok(ranked) if ranked.handover.epoch.index() == epoch + 1 => {
+                    let name = (ranked.handover.to_string(), ranked.rank.number);
+                    if self.handovers_given.insert(name) {
+                        give(state, Input::Handover(ranked));
+                    }
+                }
+                Ok(_) => {}
             }
         }
-        Ok(())
+        outcome
     }
 
     fn error(&self, cause: impl std::fmt::Display) -> FileError {
@@ -188,4 +194,53 @@ fn listed_key(state: &State, trust: &Trust, identity: &PublicKey) -> Option<KeyC
 
 fn give(state: &State, input: Input) {
     state.inbox.push(Source::Local, vec![input], None);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use lanternway_format::{Epoch, Handover, Seat, testing};
+
+    use super::*;
+    use crate::Config;
+
+    #[test]
+    fn a_damaged_handover_is_reported_and_holds_up_no_other() {
+        let net = testing::TestNetwork::new(Timestamp::now(), Duration::from_secs(60));
+        let (dir, port) = (tempfile::tempdir().unwrap(), "127.0.0.1:9".parse().unwrap());
+        let config = Config::new(
+            "network".into(),
+            dir.path().into(),
+            "data".into(),
+            port,
+            port,
+        );
+        let state = State::new(net.network.clone(), net.signers[0].clone(), config);
+        let handover = Handover {
+            epoch: Epoch(1),
+            from: Period(9),
+            seat: Seat(2),
+            member: testing::member(9, &testing::key("newcomer", 9)),
+            approvals: Vec::new(),
+        };
+        Keyring::new(dir.path())
+            .add_past_handover(&net.network, &handover)
+            .unwrap();
+        std::fs::write(dir.path().join("handover-2.toml"), "form").unwrap();
+
+        let error = KeyFolder::new(dir.path().into())
+            .poll_handovers(&state)
+            .unwrap_err();
+        assert!(error.path.ends_with("handover-2.toml"));
+        let given = state
+            .inbox
+            .pop(Duration::ZERO)
+            .ok()
+            .flatten()
+            .expect("an input");
+        assert!(
+            matches!(&given.inputs[..], [Input::Handover(ranked)] if ranked.handover == handover)
+        );
+    }
 }

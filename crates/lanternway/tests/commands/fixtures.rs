@@ -32,7 +32,7 @@ fn an_operators_files_of_format_1_open() {
     assert_eq!(keyring.signer().unwrap().identity, member.identity);
     let handovers = keyring.handovers(&network).unwrap();
     let trust = Trust::new(network)
-        .extended(&[handovers[0].handover.clone()])
+        .extended(&[handovers[0].as_ref().unwrap().handover.clone()])
         .unwrap();
     assert_eq!(trust.committee().members()[0].peer, "127.0.0.1:9041");
     assert_eq!(

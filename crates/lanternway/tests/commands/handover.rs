@@ -84,7 +84,7 @@ fn six_approvals_make_a_handover() {
         .handovers(&network)
         .unwrap();
     let trust = Trust::new(network)
-        .extended(&[installed[0].handover.clone()])
+        .extended(&[installed[0].as_ref().unwrap().handover.clone()])
         .unwrap();
     assert_eq!(trust.committee().members()[2].name.as_str(), "j");
     assert_eq!(trust.committee().from(), Period(25));

@@ -470,7 +470,7 @@ fn a_revocation_that_misses_is_reported_and_then_works_without_its_authority() {
 fn hand_over(net: &Net, seat: usize, newcomer: &Node) {
     hand_over_in(net, seat, newcomer, 2);
     let installed = Keyring::new(newcomer.keys_dir()).handovers(net.testnet.network());
-    assert_eq!(installed.unwrap().len(), seat + 1);
+    assert_eq!(installed.unwrap().iter().flatten().count(), seat + 1);
 }
 
 fn hand_over_in(net: &Net, seat: usize, newcomer: &Node, periods: u64) {
