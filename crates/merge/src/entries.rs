@@ -159,20 +159,15 @@ fn apply(
         return entry;
     }
     let allowance = cost::allowance_after(rules, vocabulary, before, profile);
+    let flags = carried_flags(before, profile);
     if before.profile.role != profile.role {
-        // Sanctions belong to the key, or a spell as a cache would lift them.
         return Entry {
-            flags: before.flags & (Flags::BAD_EXIT | Flags::VALID),
+            flags,
             allowance,
             ..fresh
         };
     }
     let keeps_second = before.profile.second_address() == profile.second_address();
-    let mut flags = before.flags;
-    // `Running` belongs to a key at an address.
-    if !continues(&before.profile, profile) {
-        flags -= Flags::RUNNING;
-    }
     Entry {
         flags,
         weight: before.weight,
@@ -180,6 +175,19 @@ fn apply(
         allowance,
         second_confirmed: fresh.second_confirmed || keeps_second && before.second_confirmed,
         ..fresh
+    }
+}
+
+/// The flags that the votes start from, when the entry `before` now has `profile`.
+pub fn carried_flags(before: &Entry, profile: &Profile) -> Flags {
+    if before.profile.role != profile.role {
+        // Sanctions belong to the key, or a spell as a cache would lift them.
+        before.flags & (Flags::BAD_EXIT | Flags::VALID)
+    } else if continues(&before.profile, profile) {
+        before.flags
+    } else {
+        // `Running` belongs to a key at an address.
+        before.flags - Flags::RUNNING
     }
 }
 

@@ -23,6 +23,7 @@ use lanternway_format::{
     UnverifiedDocument,
 };
 
+pub use entries::carried_flags;
 pub use position::{position_totals, position_weights};
 pub use quiet::QuietVotes;
 pub use versions::{

@@ -4,7 +4,7 @@ use lanternway_format::{
     Document, Entry, Flags, Member, Nickname, Period, Profile, PublicKey, Seat, Standing, Trust,
     Word,
 };
-use lanternway_merge::{Opinion, continues};
+use lanternway_merge::{Opinion, carried_flags, continues};
 use lanternway_protocol::Recomputed;
 use serde::Serialize;
 
@@ -159,7 +159,7 @@ impl<'a> Trace<'a> {
         both.is_some_and(|(before, after)| !continues(&before.profile, &after.profile))
     }
 
-    /// The entry whose flags and weight the votes start from.
+    /// The entry whose weight the votes start from.
     fn start(&self, after: &Entry) -> Option<&Entry> {
         self.before
             .filter(|before| before.profile.role == after.profile.role)
@@ -244,11 +244,10 @@ impl<'a> Trace<'a> {
         name: &'static str,
         opinions: &[Opinion],
     ) -> FlagTally {
-        let is_reset = flag == Flags::RUNNING && self.has_moved();
-        let before = !is_reset
-            && self
-                .start(after)
-                .is_some_and(|before| before.flags.contains(flag));
+        let parent = self
+            .before
+            .map(|before| carried_flags(before, &after.profile));
+        let before = parent.is_some_and(|flags| flags.contains(flag));
         let set = after.flags.contains(flag);
         let count = |value| {
             opinions
@@ -256,7 +255,6 @@ impl<'a> Trace<'a> {
                 .filter(|opinion| opinion.on(flag) == Some(value))
                 .count()
         };
-        let parent = self.before.map(|entry| entry.flags);
         let needed =
             Opinion::needed_to_change(self.merged.trust.network(), parent, flag, opinions.len());
         let dissent = count(!before);

@@ -43,7 +43,7 @@ use evidence::EvidenceFolder;
 pub use explanation::{Ballot, Explanation, FlagTally, Merged, WeightTally};
 pub use outlook::Outlook;
 pub use participation::{Reboot, SittingOut};
-pub use search::{Match, search};
+pub use search::{Match, named_key, search};
 pub use status::*;
 
 /// The most evidence that is kept, in all, and so the most for one period.

@@ -3,7 +3,7 @@
 use lanternway_format::{Body, Entry, PublicKey};
 use maud::{Markup, html};
 
-use super::{Explanation, Merged, RefusedUpload, search, search::as_key};
+use super::{Explanation, Merged, RefusedUpload, named_key, search};
 
 const MAX_RESULTS: usize = 20;
 
@@ -28,7 +28,7 @@ pub fn render(
             h2 { "Relays that match “" (query) "”" }
             @if found.is_empty() {
                 p { "None in the newest list." }
-                @if let Ok(identity) = as_key(query).parse() { (why(identity, false)) }
+                @if let Some(identity) = named_key(query) { (why(identity, false)) }
             }
             @for (index, (_, entry)) in found.iter().take(MAX_RESULTS).enumerate() {
                 article { (facts(entry)) (why(entry.profile.identity, index == 0)) }
@@ -72,5 +72,58 @@ fn reasons(explanation: &Explanation, is_open: bool) -> Markup {
                 @for limit in &explanation.limits { p { (limit) "." } }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use lanternway_format::{Flags, Period, Role, Seat, Timestamp, testing};
+    use lanternway_merge::Vote;
+    use lanternway_protocol::Recomputed;
+
+    use super::*;
+
+    /// What a search finds when one vote, which has no opinions, led from `before` to `after`.
+    fn page(before: Vec<Entry>, after: Vec<Entry>, query: &str) -> String {
+        let net = testing::TestNetwork::new(Timestamp::now(), Duration::from_secs(60));
+        let parent = net.sign(net.body(Period(1), None, before));
+        let document = net.sign(net.body(Period(2), Some(&parent), after));
+        let merged = Merged {
+            recomputed: Recomputed {
+                document: (*document).clone(),
+                votes: vec![(Seat(0), Vote::new(net.signers[0].certificate))],
+                certificates: Default::default(),
+            },
+            document,
+            parent: Some(parent),
+            trust: net.trust(),
+        };
+        render(Some(merged.document.body()), Some(&merged), query, |_| None).into_string()
+    }
+
+    #[test]
+    fn an_unlisted_relay_is_explained_by_its_id_as_by_its_key() {
+        let (entry, key) = (testing::entry(0), testing::entry(0).profile.identity);
+        for query in [key.to_string(), key.id().to_string()] {
+            let page = page(vec![entry.clone()], Vec::new(), &query);
+            assert!(page.contains("it was dropped with this document"), "{page}");
+        }
+    }
+
+    #[test]
+    fn flags_that_outlast_a_change_of_role_are_unchanged() {
+        let mut cache = testing::entry(0);
+        (cache.profile.role, cache.flags) = (Role::Cache, Flags::VALID | Flags::BAD_EXIT);
+        let mut relay = testing::entry(0);
+        relay.flags = cache.flags;
+        let id = relay.id().to_string();
+        let page = page(vec![cache], vec![relay], &id);
+        assert_eq!(
+            page.matches("unchanged").count(),
+            Flags::NAMES.len(),
+            "{page}"
+        );
     }
 }

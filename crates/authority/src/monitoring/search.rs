@@ -1,6 +1,6 @@
 //! Finds relays and caches in a list.
 
-use lanternway_format::{Body, Entry};
+use lanternway_format::{Body, Entry, Fingerprint, PublicKey};
 
 /// How well an entry answers a query, the best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,6 +22,15 @@ pub fn search<'a>(list: &'a Body, query: &str) -> Vec<(Match, &'a Entry)> {
     let mut found: Vec<_> = list.entries.iter().filter_map(judge).collect();
     found.sort_by_key(|(how, _)| *how);
     found
+}
+
+/// The relay that a whole key or id names, listed or not. Only a list has the rest of an id's key,
+/// so any key with that id stands for it.
+pub fn named_key(query: &str) -> Option<PublicKey> {
+    let text = as_key(query);
+    let padded =
+        |Fingerprint(id)| PublicKey(std::array::from_fn(|at| id.get(at).copied().unwrap_or(0)));
+    text.parse().or_else(|_| text.parse().map(padded)).ok()
 }
 
 struct Query {
@@ -71,7 +80,7 @@ impl Query {
 }
 
 /// A key that is pasted into a URL arrives with spaces for its plus signs.
-pub fn as_key(query: &str) -> String {
+fn as_key(query: &str) -> String {
     query.replace(' ', "+")
 }
 

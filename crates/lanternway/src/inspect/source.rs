@@ -58,7 +58,7 @@ pub struct Servers {
 pub struct Options {
     #[command(flatten)]
     servers: Servers,
-    /// Keep what was checked in this folder, as PERIOD.txt and PERIOD.evidence
+    /// Keep what was checked in this folder, as PERIOD.txt, PERIOD.annex and PERIOD.evidence
     #[arg(long, value_name = "DIR")]
     save: Option<PathBuf>,
     /// Read such a folder, and ask no server

@@ -5,8 +5,8 @@ mod text;
 use anyhow::{Context, bail};
 use clap::Args;
 use futures_util::future::join_all;
-use lanternway_authority::monitoring::{Assessment, Explanation, Merged, search};
-use lanternway_format::{Fingerprint, Member, PublicKey, Word};
+use lanternway_authority::monitoring::{Assessment, Explanation, Merged, named_key, search};
+use lanternway_format::{Member, PublicKey, Word};
 use lanternway_net::Endpoint;
 use lanternway_net::wire::ASSESSMENT_PREFIX;
 use serde::Serialize;
@@ -27,7 +27,7 @@ pub struct Options {
     /// The period; the newest by default
     #[arg(long, value_name = "N")]
     period: Option<u64>,
-    /// A relay or cache: its identity key, or if it is listed, its nickname or address
+    /// A relay or cache: its id or identity key, or if it is listed, its nickname or address
     relay: String,
 }
 
@@ -76,14 +76,9 @@ async fn ask(source: &Source<'_>, member: &Member, id: PublicKey) -> Option<Witn
 }
 
 fn identify(merged: &Merged, query: &str) -> anyhow::Result<PublicKey> {
-    if let Ok(identity) = query.parse() {
-        return Ok(identity);
-    }
-    if let Ok(Fingerprint(id)) = query.parse() {
-        // An unlisted relay's key is unknown, and any key with its id stands for it.
-        let padded = PublicKey(std::array::from_fn(|at| id.get(at).copied().unwrap_or(0)));
-        let listed = merged.document.body().entry(&padded);
-        return Ok(listed.map_or(padded, |entry| entry.profile.identity));
+    if let Some(key) = named_key(query) {
+        let listed = merged.document.body().entry(&key);
+        return Ok(listed.map_or(key, |entry| entry.profile.identity));
     }
     let lists = [Some(&merged.document), merged.parent.as_ref()]
         .into_iter()
