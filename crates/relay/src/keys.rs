@@ -24,6 +24,7 @@ pub fn read_identity(path: &Path) -> Result<Arc<dyn Identity>, FileError> {
     let bytes = config::read_bytes(path, MAX_KEY_FILE_BYTES)?;
     match config::read_key(path) {
         Ok(key) => Ok(Arc::new(key)),
+        Err(error) if bytes.starts_with(b"format = ") => Err(error),
         Err(_) => parse_identity(&bytes).map_err(|cause| FileError::new(path, cause)),
     }
 }

@@ -112,3 +112,13 @@ fn the_wrong_file_is_named_for_what_it_is() {
         assert!(parse_onion_key(bytes).is_err());
     }
 }
+
+#[test]
+fn a_damaged_identity_of_our_own_is_called_damaged() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let secret = "07".repeat(32);
+    let text = format!("format = 1\nsecret = '{secret}'\nchecksum = '00000000'\n");
+    std::fs::write(&file, text).unwrap();
+    let cause = read_identity(file.path()).err().unwrap().cause;
+    assert!(cause.starts_with("it is damaged"), "{cause}");
+}
