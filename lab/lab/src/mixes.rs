@@ -124,10 +124,10 @@ impl Command {
 impl Gap {
     fn new(class: &'static str, waits: &Value, allowance: f64) -> Self {
         let (p99, floor) = (seconds(&waits["p99"]), seconds(&waits["floor"]));
-        let over_target = if p99.is_finite() {
+        let over_target = if p99.is_finite() && floor.is_finite() {
             p99 - FLOOR_FACTOR * floor - allowance
         } else {
-            p99
+            f64::INFINITY
         };
         Self {
             class,
@@ -244,9 +244,10 @@ mod tests {
     }
 
     #[test]
-    fn clients_that_never_finish_are_the_worst_gap() {
+    fn clients_that_never_finish_or_have_no_floor_are_the_worst_gap() {
         let gap = |waits| Gap::new("warm", &waits, 1.0).over_target;
         assert_eq!(gap(json!({ "p99": 8.0, "floor": 5.0 })), 1.0);
         assert_eq!(gap(json!({ "p99": null, "floor": null })), f64::INFINITY);
+        assert_eq!(gap(json!({ "p99": 8.0 })), f64::INFINITY);
     }
 }

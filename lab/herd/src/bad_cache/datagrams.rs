@@ -68,13 +68,7 @@ pub(super) async fn serve(
         };
         let exchange = recent.entry(id).or_insert_with(new).clone();
         let conduct = conduct.borrow().clone();
-        // These two ways leave every datagram true.
-        let lies = |conduct: &Arc<Misconduct>| {
-            !matches!(
-                conduct.how,
-                BadCache::InflatedCapacity | BadCache::FalseRange
-            )
-        };
+        let lies = |conduct: &Arc<Misconduct>| !conduct.how.serves_deltas();
         match (conduct.filter(lies), incoming) {
             (None, _) => drop(inner.send_to(&request[..length], upstream.cache).await),
             (Some(conduct), _) if conduct.how == BadCache::Silent => {}

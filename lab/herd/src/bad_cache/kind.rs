@@ -38,6 +38,11 @@ pub enum BadCache {
 }
 
 impl BadCache {
+    /// Whether every delta and every datagram that it sends is still true.
+    pub fn serves_deltas(self) -> bool {
+        matches!(self, Self::InflatedCapacity | Self::FalseRange)
+    }
+
     /// The capacity to configure a cache with that will be bad in this way.
     pub fn advertised(self, capacity: u32) -> u32 {
         match self {

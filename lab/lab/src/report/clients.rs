@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use lanternway_format::Timestamp;
 use lanternway_herd::floor::{Demand, Floor};
-use lanternway_herd::{BadCache, Class, Histogram, WaveRecord};
+use lanternway_herd::{Class, Histogram, WaveRecord};
 use serde::Serialize;
 
 use super::figures::Spread;
@@ -175,7 +175,7 @@ fn live_uplinks(stage: &Stage, round: u32) -> anyhow::Result<Vec<(Timestamp, u64
     let mut outages = Vec::new();
     for episode in plan::episodes(stage)? {
         let is_useless = match episode.kind {
-            Kind::BadCache { how } => how != BadCache::InflatedCapacity,
+            Kind::BadCache { how } => !how.serves_deltas(),
             Kind::Pause {} | Kind::Silence {} => true,
             ref kind => kind.kills(),
         };

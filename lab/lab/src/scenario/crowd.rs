@@ -120,6 +120,11 @@ pub fn check(crowds: &[Crowd], run: &Run) -> anyhow::Result<()> {
             (1..=MAX_ENTRIES).contains(&(crowd.count as usize)),
             "crowd {name} needs a count from 1 to {MAX_ENTRIES}"
         );
+        let has_bound = |each: &Expectation| each.at_least.or(each.at_most).is_some();
+        ensure!(
+            crowd.expect.iter().all(has_bound),
+            "crowd {name}: an expectation needs at_least or at_most"
+        );
         ensure!(crowd.hosts > 0, "crowd {name} needs a host");
         ensure!(
             crowd.policy_ports <= MAX_POLICY_PORTS,
@@ -264,4 +269,20 @@ pub fn founders(crowds: &[Crowd]) -> Vec<Entry> {
         })
     });
     entries.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::scenario::Scenario;
+
+    #[test]
+    fn an_expectation_that_nothing_could_miss_is_refused() {
+        let parse = |bound| {
+            let crowd = "name = 'a'\ncount = 1\nperiod = 1\nfirst = '127.1.0.1'\nbandwidth = 1";
+            let expect = format!("expect = [{{ period = 1, figure = 'listed'{bound} }}]");
+            Scenario::parse(&format!("run.history = 12\n[[crowd]]\n{crowd}\n{expect}")).map(drop)
+        };
+        parse(", at_most = 1").unwrap();
+        assert!(parse("").unwrap_err().to_string().contains("at_least"));
+    }
 }
