@@ -10,12 +10,12 @@ use lanternway_format::{
     Advice, Descriptor, Document, Flags, Network, Period, SignedDescriptor, Timestamp, Trust, Word,
 };
 use lanternway_net::{Tcp, Transport};
-use rand::seq::SliceRandom;
 use tokio::sync::watch;
 
 use crate::listing::{self, Listing, Truce};
 use crate::{
-    Acknowledgement, Description, Event, Identity, NoReceipt, ProbeLog, Unusable, upload_to_any,
+    Acknowledgement, Description, Event, Identity, NoReceipt, ProbeLog, Unusable, upload_order,
+    upload_to_any,
 };
 
 /// How long one authority has before the next is asked as well.
@@ -66,7 +66,7 @@ impl Agent {
         }
     }
 
-    /// Tries this authority before the others, which are tried in random order.
+    /// Tries this authority before the others, which are tried in [`upload_order`].
     #[must_use]
     pub fn prefer(self, authority: Option<Word>) -> Self {
         Self {
@@ -271,8 +271,7 @@ impl Agent {
     }
 
     async fn try_each_authority(&self) -> Result<Acknowledgement, NoReceipt> {
-        let mut authorities: Vec<_> = self.trust.committee().members().iter().collect();
-        authorities.shuffle(&mut rand::rng());
+        let mut authorities = upload_order(&self.trust, self.signed.profile());
         authorities.sort_by_key(|authority| Some(&authority.name) != self.first_choice.as_ref());
         upload_to_any(
             &*self.transport,

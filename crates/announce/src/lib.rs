@@ -22,4 +22,4 @@ pub use description::{Description, describe};
 pub use event::Event;
 pub use identity::Identity;
 pub use reachability::{ProbeLog, Unusable};
-pub use upload::{Acknowledgement, NoReceipt, UploadError, upload, upload_to_any};
+pub use upload::{Acknowledgement, NoReceipt, UploadError, upload, upload_order, upload_to_any};

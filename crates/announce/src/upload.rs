@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use lanternway_format::admission::{Prefix, Width};
 use lanternway_format::{
-    Member, Period, Receipt, ReceiptError, SignedDescriptor, Timestamp, Trust, Word,
+    Digest, Member, Period, Profile, Receipt, ReceiptError, SignedDescriptor, Timestamp, Trust,
+    Word,
 };
 use lanternway_net::http::{self, HttpError, StatusCode};
 use lanternway_net::{EndpointError, Transport, wire};
@@ -26,6 +28,19 @@ pub struct Acknowledgement {
     pub listed_at: Timestamp,
     /// The proof of that promise.
     pub receipt: Receipt,
+}
+
+/// The order in which to ask the authorities. It is the same throughout a wide range of addresses.
+///
+/// Neighbours share a budget. If they asked different authorities at once, each could fill it with
+/// another upload, and none would find a quorum. One authority passes them on in turn. Each range
+/// has its own order, which spreads the load, also that of an authority that is down.
+pub fn upload_order<'a>(trust: &'a Trust, profile: &Profile) -> Vec<&'a Member> {
+    let address = profile.address();
+    let range = address.map(|address| Prefix::of(address.ip(), Width::Wide).to_string());
+    let mut authorities: Vec<_> = trust.committee().members().iter().collect();
+    authorities.sort_by_cached_key(|authority| Digest::of_value(&(&range, authority.identity)));
+    authorities
 }
 
 /// Uploads to these authorities in turn until one gives a good receipt.

@@ -11,11 +11,11 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response, body::Incoming};
 use hyper_util::rt::TokioIo;
-use lanternway_announce::{Agent, Description, Event};
+use lanternway_announce::{Agent, Description, Event, upload_order};
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{
     BatchHeader, Digest, Document, Entry, Epoch, Flags, Height, Period, Receipt, Seat,
-    SignedDescriptor, Stamp, Standing, Timestamp,
+    SignedDescriptor, Stamp, Standing, Timestamp, Trust,
 };
 use lanternway_net::{Connecting, Endpoint, Stream, Transport, wire};
 
@@ -148,6 +148,39 @@ async fn the_preferred_authority_is_asked_first() {
         Authorities::new(|_, _| GOOD).first_outcome().await,
         Ok(("authority0".into(), 1))
     );
+}
+
+#[test]
+fn a_wide_range_has_one_order_and_the_ranges_spread_over_all_authorities() {
+    let trust = Trust::new(Authorities::new(|_, _| GOOD).network.network);
+    let order = |ip: [u8; 4]| {
+        let mut profile = testing::entry(ip[3].into()).profile;
+        profile.ipv4 = Some(std::net::SocketAddrV4::new(ip.into(), 9));
+        upload_order(&trust, &profile)
+    };
+    assert_eq!(order([127, 1, 2, 3]), order([127, 1, 200, 4]));
+    let orders: Vec<_> = (0..=255).map(|at| order([127, at, 0, 1])).collect();
+    for member in trust.committee().members() {
+        let its = || orders.iter().filter(|order| order[0] == member);
+        assert!((14..=56).contains(&its().count()), "28 would be even");
+        let next: std::collections::BTreeSet<_> = its().map(|order| &order[1].name).collect();
+        assert!(next.len() >= 5, "when it is down, others share its load");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_a_preference_it_asks_in_the_order_of_its_range() {
+    let authorities = Authorities::new(|_, _| GOOD);
+    let trust = Trust::new(authorities.network.network.clone());
+    for _ in 0..5 {
+        let report = |event: Event<'_>| match event {
+            Event::Acknowledged(signed, receipt) => ControlFlow::Break(
+                upload_order(&trust, signed.profile())[0].name == receipt.authority,
+            ),
+            other => panic!("{other:?}"),
+        };
+        assert!(authorities.agent().prefer(None).run(|| None, report).await);
+    }
 }
 
 #[tokio::test(start_paused = true)]

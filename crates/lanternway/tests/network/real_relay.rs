@@ -198,6 +198,38 @@ fn a_relay_notices_its_copy_and_takes_its_entry_back_when_that_stops() {
 fn a_relay_over_its_budget_is_told_when_to_return_and_does() {
     let net = Net::start(0);
     for authority in &net.authorities {
+        let settings = toml::toml! { params = { founding-documents = 1, narrow-burst-bytes = 120, narrow-rate-bytes = 30 } };
+        authority.configure(settings).unwrap();
+    }
+    net.upload_once("founder", "");
+    net.await_document(&net.authorities[0], "the budget", |document| {
+        document.body().param("narrow-rate-bytes").is_some()
+            && document.body().relays().count() == 1
+    });
+    let agents = ["a", "b", "c", "d"].map(|name| Agent::start(&net, name, ""));
+    net.await_document(&net.authorities[0], "all five", |document| {
+        document.body().relays().count() == 5
+    });
+    let logs = agents.map(|agent| agent.log());
+    let waits = logs
+        .iter()
+        .flat_map(|log| log.lines())
+        .filter(|line| line.contains("postponed"));
+    // Without the wait, each would ask four times a period.
+    assert!(
+        (1..=12).contains(
+            &waits
+                .filter(|line| line.contains("trying again at 2"))
+                .count()
+        ),
+        "{logs:#?}"
+    );
+}
+
+#[test]
+fn a_postponed_relay_asks_only_once_a_period() {
+    let net = Net::start(0);
+    for authority in &net.authorities {
         let settings = toml::toml! { params = { founding-documents = 1, narrow-burst-bytes = 120, narrow-rate-bytes = 10 } };
         authority.configure(settings).unwrap();
     }
@@ -206,8 +238,7 @@ fn a_relay_over_its_budget_is_told_when_to_return_and_does() {
         document.body().param("narrow-rate-bytes").is_some()
             && document.body().relays().count() == 1
     });
-    // The burst holds one newcomer. Two at once could each get half of the authorities, and then
-    // neither would be listed until its acceptances had expired. So the second follows the first.
+    // The burst holds one newcomer, so the second must wait.
     let [_first, second] = [("a", 2), ("b", 3)].map(|(name, relays)| {
         let agent = Agent::start(&net, name, "");
         net.await_document(&net.authorities[0], "one more relay", |document| {

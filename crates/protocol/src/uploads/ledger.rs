@@ -38,7 +38,8 @@ const QUOTA_PER_ENTRY: usize = 2;
 /// all. No budget pays for them, and a key can sign one profile under any number of dates. Without
 /// these limits one relay could use up every origin's quota, and nobody else would get a receipt.
 const MAX_RESTATEMENTS_OF_A_KEY: usize = 16;
-const MAX_RESTATEMENTS: usize = LEAST_QUOTA / 4;
+/// All keys together get this part of the quota, which grows with the list.
+const RESTATEMENT_SHARES: usize = 4;
 
 /// One origin's uncertified uploads may take this part of a prefix's burst. That is more than an honest
 /// origin has under way, and two liars leave two thirds.
@@ -140,7 +141,7 @@ impl Ledger {
         admission::check(descriptor.descriptor(), cx.network(), cx.now.wall)?;
         match (self.is_retired(cx, id), profile.standing) {
             (false, Standing::Retired) => return self.retire(cx, descriptor),
-            (true, Standing::Retired) => return self.restate(descriptor, part),
+            (true, Standing::Retired) => return self.restate(cx, descriptor, part),
             (true, _) => return Err(UploadError::Retired),
             (false, _) => {}
         }
@@ -152,7 +153,7 @@ impl Ledger {
         if is_repeat(descriptor, listed, &earlier, cx.height().0)? {
             return match self.waiting.get(profile) {
                 Some(_) => self.repeat(cx, effects, descriptor, source),
-                None => self.restate(descriptor, part),
+                None => self.restate(cx, descriptor, part),
             };
         }
         if earlier.len() >= MAX_WAITING_REVISIONS {
@@ -168,7 +169,16 @@ impl Ledger {
             self.crowding.check(profile.address())?;
         }
         let change = self.budgets.price(listed, &earlier, profile);
-        (self.budgets.check(change, part)).map_err(|budget| over_budget(cx, id, budget))?;
+        match self.budgets.check(change, part) {
+            // A refused relay asks the next authority at once. If that one had yet to count what we
+            // have under way, it would fill its budget with this upload, and both could miss a quorum.
+            Err(OverBudget::Delta { prefix, .. })
+                if part == Part::Origin && self.bytes_under_way(prefix) > 0 =>
+            {
+                return Ok(Admitted::AfterNeighbours);
+            }
+            verdict => verdict.map_err(|budget| over_budget(cx, id, budget))?,
+        }
         // A key that is new at an address must answer there first. Nothing is spent before that, or
         // anyone could use up the budget of an address that isn't theirs.
         if !probed && !known().any(|other| continues(other, profile)) {
@@ -189,6 +199,7 @@ impl Ledger {
     /// Accepts a descriptor that says what is listed already, or retires a key again.
     fn restate(
         &mut self,
+        cx: &Context,
         descriptor: &SignedDescriptor,
         part: Part,
     ) -> Result<Admitted, UploadError> {
@@ -201,7 +212,7 @@ impl Ledger {
         if self.restatements.range(of_key).count() >= MAX_RESTATEMENTS_OF_A_KEY {
             return Err(UploadError::TooOften);
         }
-        if self.restatements.len() >= MAX_RESTATEMENTS {
+        if self.restatements.len() >= quota(cx) / RESTATEMENT_SHARES {
             return Err(UploadError::Full);
         }
         self.restatements.insert((id, digest));
@@ -323,9 +334,7 @@ impl Ledger {
         let bytes = change.charge.prefix_bytes;
         let origins = cx.committee.members().len() as u32;
         let has_share = |prefix: Prefix| {
-            let all = self.under_way.values();
-            let its = all.filter(|(prefixes, _)| prefixes.contains(&prefix));
-            let ahead: u32 = its.map(|(_, bytes)| bytes).sum();
+            let ahead = self.bytes_under_way(prefix);
             ahead == 0 || ahead + bytes <= (self.budgets.left(prefix) + ahead) / origins
         };
         let prefixes: Vec<_> = self.limited(change).collect();
@@ -337,6 +346,12 @@ impl Ledger {
             self.under_way.insert(digest, (prefixes, bytes));
         }
         may
+    }
+
+    fn bytes_under_way(&self, prefix: Prefix) -> u32 {
+        let all = self.under_way.values();
+        let its = all.filter(|(prefixes, _)| prefixes.contains(&prefix));
+        its.map(|(_, bytes)| bytes).sum()
     }
 
     /// Forgets the uploads that are no longer under way. Returns whether there were any.
@@ -365,9 +380,7 @@ impl Ledger {
 
     /// How many more descriptors this origin may pass on before the next document.
     pub fn room(&self, cx: &Context, origin: Seat) -> usize {
-        let quota = LEAST_QUOTA
-            .max(QUOTA_PER_ENTRY * cx.newest_body().map_or(0, |body| body.entries.len()));
-        quota.saturating_sub(self.charged.get(&origin).copied().unwrap_or(0))
+        quota(cx).saturating_sub(self.charged.get(&origin).copied().unwrap_or(0))
     }
 
     pub fn charge(&mut self, origin: Seat, descriptors: usize) {
@@ -412,6 +425,10 @@ impl Ledger {
             .collect();
         (newcomers.into_values()).for_each(|address| self.crowding.count(address));
     }
+}
+
+fn quota(cx: &Context) -> usize {
+    LEAST_QUOTA.max(QUOTA_PER_ENTRY * cx.newest_body().map_or(0, |body| body.entries.len()))
 }
 
 fn unpaid(descriptor: &SignedDescriptor, height: u64) -> Waiting {

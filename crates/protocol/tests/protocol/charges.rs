@@ -1,7 +1,7 @@
 //! What accepted uploads cost their prefix: by origin, on a repeat, and after a restart.
 
 use lanternway_format::{Seat, SignedDescriptor, Standing};
-use lanternway_protocol::{Action, StoragePlace::Disk};
+use lanternway_protocol::{Action, StoragePlace::Disk, UploadError};
 
 use crate::{
     admission::{NEWCOMER_BYTES, set},
@@ -79,4 +79,21 @@ fn a_paid_repeat_by_another_origin_needs_room_in_that_origins_share() {
         rig.pass(4);
         assert_eq!(accepts(&mut rig, origin, &relay), is_taken);
     }
+}
+
+#[test]
+fn an_origin_refuses_a_relay_only_once_its_peers_have_counted_what_fills_the_budget() {
+    let mut rig = limited(2, 1);
+    rig.script(1..=8, |peer| peer.accepts = false);
+    let tickets = rig.post(&rig.relays([1, 2]));
+    rig.wait(millis(1000));
+    assert!(rig.replies.is_empty());
+    let batch = rig.batches().remove(0);
+    for seat in 1..=5 {
+        rig.hear(seat, rig.accept(seat, &batch, 1)).unwrap();
+    }
+    rig.wait(millis(20));
+    assert!(rig.replies[&tickets[0]].is_ok());
+    let refusal = &rig.replies[&tickets[1]];
+    assert!(matches!(refusal, Err(UploadError::Budget { .. })));
 }

@@ -133,3 +133,15 @@ fn uploads_that_change_nothing_take_a_quarter_of_an_origins_quota() {
     let refusals: Vec<_> = rig.replies.iter().collect();
     assert_eq!(refusals, [(&tickets[0], &Err(UploadError::Full))]);
 }
+
+/// As when all agents restart. In a longer list nine origins must have room for all between them.
+#[test]
+fn one_origin_takes_what_is_listed_again_from_all_of_8000_relays_or_a_seventh_of_63000() {
+    for (listed, uploads) in [(8000, 8000), (63_000, 9000)] {
+        let mut rig = Rig::with(|body| list(body, 0..listed));
+        rig.post(&rig.relays(0..uploads));
+        rig.wait(millis(5000));
+        let receipts = rig.replies.values().filter(|reply| reply.is_ok());
+        assert_eq!(receipts.count(), uploads as usize);
+    }
+}

@@ -10,8 +10,12 @@ use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use std::time::Duration;
 
 use anyhow::ensure;
-use lanternway_announce::{UploadError, probe};
-use lanternway_format::{Body, PublicKey, SecretKey, Timestamp, Trust, UnverifiedDocument};
+use lanternway_announce::{
+    Acknowledgement, PATIENCE, UploadError, probe, upload_order, upload_to_any,
+};
+use lanternway_format::{
+    Body, PublicKey, SecretKey, SignedDescriptor, Timestamp, Trust, UnverifiedDocument,
+};
 use lanternway_net::{Tcp, http, wire};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
@@ -147,6 +151,21 @@ impl Running {
         }
     }
 
+    async fn upload_as_agent(
+        &self,
+        descriptor: &SignedDescriptor,
+    ) -> Result<Acknowledgement, UploadError> {
+        let order = upload_order(&self.trust, descriptor.profile());
+        let outcome = upload_to_any(&Tcp, &self.trust, &order, descriptor, PATIENCE).await;
+        outcome.map_err(|failure| {
+            let cause = failure.to_string();
+            match failure.wait(&self.trust) {
+                Some(wait) => UploadError::Postponed { cause, wait },
+                None => UploadError::Unavailable(cause),
+            }
+        })
+    }
+
     async fn deliver(&self, key: &SecretKey, member: u32, revision: u32) {
         let (crowd, network) = (self.crowd(), &self.stage.network);
         let authorities = network.founders().members();
@@ -161,9 +180,11 @@ impl Running {
                 (crowd.descriptor(self.index, member, key.public(), revision)).sign(network, key)
             });
             let sent_ms = Timestamp::now();
-            let outcome =
-                lanternway_announce::upload(&Tcp, &self.trust, authority, descriptor, TIMEOUT)
-                    .await;
+            let outcome = if crowd.agents {
+                self.upload_as_agent(descriptor).await
+            } else {
+                lanternway_announce::upload(&Tcp, &self.trust, authority, descriptor, TIMEOUT).await
+            };
             drop(turn);
             let refusal = match outcome {
                 Ok(receipt) => {

@@ -55,6 +55,9 @@ pub struct Crowd {
     /// Whether members stay away as long as they are told to.
     #[serde(default)]
     pub patient: bool,
+    /// Whether members ask the authorities as the relay's agent does.
+    #[serde(default)]
+    pub agents: bool,
     #[serde(default)]
     pub expect: Vec<Expectation>,
 }
