@@ -351,6 +351,10 @@ impl<'a> Wire<'a> {
             length: (conduct != Conduct::Endless || by_datagram).then_some(body.len() as u64),
             wait,
         };
+        if let (Request::Range(_), Conduct::ForgedLength(length)) = (&request, conduct) {
+            let length = Some(length);
+            return self.tell(at, id, Event::Answer(Answer::Body(Head { length, ..head })));
+        }
         let answer = match request {
             _ if conduct == Conduct::Busy => Answer::Busy(Vec::new()),
             Request::Outline if conduct == Conduct::Mirror => {
@@ -363,10 +367,6 @@ impl<'a> Wire<'a> {
             _ if by_datagram && body.len() > FIRST_WINDOW_BYTES => Answer::TooLarge(head),
             _ if conduct == Conduct::Full => Answer::Busy(Vec::new()),
             Request::Range(_) if matches!(conduct, Conduct::ForgedRanges(_)) => Answer::Body(head),
-            Request::Range(_) if let Conduct::ForgedLength(length) = conduct => {
-                let length = Some(length);
-                return self.tell(at, id, Event::Answer(Answer::Body(Head { length, ..head })));
-            }
             Request::Range(range) if range.start >= body.len() as u64 => {
                 return self.tell(at, id, Event::Failed(Offence::Status(416)));
             }
