@@ -4,7 +4,9 @@
 
 use std::sync::LazyLock;
 
-use lanternway_format::{Digest, Flags, Period, Seat, SignedDescriptor, UnverifiedDocument};
+use lanternway_format::{
+    Digest, Flags, Height, Period, Seat, SignedDescriptor, UnverifiedDocument,
+};
 use lanternway_fuzz::{DOCUMENTS, OPEN, SEATS, check_document, descriptor, handover};
 use lanternway_merge::{Ballot, Newcomer, Opinion, Settings, Upload, Vote, merge};
 
@@ -29,7 +31,7 @@ fn run(input: &[u8]) {
         };
         let ballots: Vec<_> = (0..SEATS).map(ballot).collect();
         let upload = Upload {
-            height: 1,
+            height: Height::FIRST,
             descriptor: &UPLOAD,
         };
         let body = merge(&OPEN.network, Period(3), Some(parent), &ballots, [upload]);

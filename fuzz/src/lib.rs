@@ -10,8 +10,8 @@ use std::{
 };
 
 use lanternway_format::{
-    Body, Document, Entry, Epoch, Flags, Format, Handover, KeyCertificate, Period, Role, Seat,
-    SecretKey, SignedDescriptor, Signer, Timestamp, UnknownLine, UnverifiedDocument,
+    Body, Document, Entry, Epoch, Flags, Format, Handover, Height, KeyCertificate, Period, Role,
+    Seat, SecretKey, SignedDescriptor, Signer, Timestamp, UnknownLine, UnverifiedDocument,
     UnverifiedLean,
     testing::{self, TestNetwork},
 };
@@ -135,7 +135,7 @@ fn entry(number: u32) -> Entry {
     }
     entry.weight = number * number * 100;
     entry.flags = Flags::from_bits_truncate((number * 37) as u8);
-    entry.idle_since = (!entry.flags.contains(Flags::RUNNING)).then_some(1);
+    entry.idle_since = (!entry.flags.contains(Flags::RUNNING)).then_some(Height::FIRST);
     entry
 }
 

@@ -191,7 +191,9 @@ async fn an_upload_outlives_its_origins_disk_and_a_stopped_relay_loses_running()
         .await;
 
     network
-        .document_where(1, "a gap", |body| body.height > promised.body().height + 1)
+        .document_where(1, "a gap", |body| {
+            body.height > promised.body().height.next()
+        })
         .await;
     network.start_seat(0);
     let first_served = network.document_where(0, "a document", |_| true).await;

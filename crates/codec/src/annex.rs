@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 
 use lanternway_format::{
-    Allowance, AnnexEntry, Body, Contact, Extension, Fingerprint, Format, LeanEntry, PublicKey,
-    Standing, UnverifiedDocument, UnverifiedLean, binary,
+    Allowance, AnnexEntry, Body, Contact, Extension, Fingerprint, Format, Height, LeanEntry,
+    PublicKey, Standing, UnverifiedDocument, UnverifiedLean, binary,
     limits::{MAX_ANNEX_BYTES, MAX_RETIRED},
 };
 use serde::{Serialize, de::DeserializeOwned};
@@ -206,7 +206,11 @@ impl Model {
             )?,
             probe_port: code_small(coder, (port, length), &like.probe_port, &new.probe_port)?,
             idle_since: code_small(coder, (idle, length), &like.idle_since, &new.idle_since)?,
-            listed_since: listed_since.code_near(coder, like.listed_since, new.listed_since),
+            listed_since: Height(listed_since.code_near(
+                coder,
+                like.listed_since.0,
+                new.listed_since.0,
+            )),
             bandwidth: bandwidth.code_near(coder, like.bandwidth.into(), new.bandwidth.into())
                 as u32,
             allowance: Allowance {
@@ -215,7 +219,11 @@ impl Model {
                     like.allowance.spent_bytes.into(),
                     new.allowance.spent_bytes.into(),
                 ) as u32,
-                since: since.code_near(coder, like.allowance.since, new.allowance.since),
+                since: Height(since.code_near(
+                    coder,
+                    like.allowance.since.0,
+                    new.allowance.since.0,
+                )),
             },
             contact: self.contact.code(
                 coder,
@@ -277,7 +285,7 @@ pub(crate) fn blank() -> AnnexEntry {
         unconfirmed_address: None,
         probe_port: None,
         idle_since: None,
-        listed_since: 0,
+        listed_since: Height::ZERO,
         bandwidth: 0,
         allowance: Allowance::default(),
         contact: None,

@@ -4,8 +4,8 @@
 //! doesn't know travels as any other does.
 
 use lanternway_format::{
-    Body, Committee, Digest, DocumentId, Endorsement, Format, LeanBody, Period, PositionWeights,
-    Seat, Timestamp, UnverifiedLean, limits::MAX_OTHER_LINES,
+    Body, Committee, Digest, DocumentId, Endorsement, Format, Height, LeanBody, Period,
+    PositionWeights, Seat, Timestamp, UnverifiedLean, limits::MAX_OTHER_LINES,
 };
 
 use crate::{
@@ -67,7 +67,7 @@ fn lasting_text(body: &LeanBody) -> UnverifiedLean {
         period: Period(0),
         valid_after: Timestamp(0),
         valid_until: Timestamp(0),
-        height: 0,
+        height: Height::ZERO,
         parent: body.parent.map(|_| DocumentId {
             period: Period(0),
             digest: Digest::default(),
@@ -159,13 +159,13 @@ impl<'a, C: Coder> Header<'a, C> {
         old: &Body<E>,
         period: Period,
         new: &Body<E>,
-    ) -> (Timestamp, Timestamp, u64) {
+    ) -> (Timestamp, Timestamp, Height) {
         let periods = period.0.wrapping_sub(old.period.0);
         let length = old.valid_until.0.wrapping_sub(old.valid_after.0);
         let expected = old.valid_after.0.wrapping_add(periods.wrapping_mul(length));
         let valid_after = self.near(expected, new.valid_after.0);
         let valid_until = self.near(valid_after.wrapping_add(length), new.valid_until.0);
-        let height = self.near(old.height.wrapping_add(periods), new.height);
+        let height = Height(self.near(old.height.0.wrapping_add(periods), new.height.0));
         (Timestamp(valid_after), Timestamp(valid_until), height)
     }
 

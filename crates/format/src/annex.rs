@@ -3,7 +3,7 @@
 use std::net::SocketAddrV6;
 
 use crate::{
-    Allowance, Contact, Entry, Extension, LeanEntry, Nickname, Profile, PublicKey, Standing,
+    Allowance, Contact, Entry, Extension, Height, LeanEntry, Nickname, Profile, PublicKey, Standing,
 };
 
 /// One entry's line of the annex. [`Entry`] and [`Profile`] describe the fields.
@@ -18,8 +18,8 @@ pub struct AnnexEntry {
     pub second_confirmed: bool,
     pub unconfirmed_address: Option<SocketAddrV6>,
     pub probe_port: Option<u16>,
-    pub idle_since: Option<u64>,
-    pub listed_since: u64,
+    pub idle_since: Option<Height>,
+    pub listed_since: Height,
     pub bandwidth: u32,
     pub allowance: Allowance,
     pub contact: Option<Contact>,

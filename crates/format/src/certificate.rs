@@ -5,7 +5,7 @@ use std::{fmt, str::FromStr};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, FieldError, Period, PublicKey, Purpose, Revocation, Schedule, Seat, SecretKey,
+    Digest, FieldError, Height, Period, PublicKey, Purpose, Revocation, Schedule, Seat, SecretKey,
     Signature, Statement, Timestamp, text::Fields,
 };
 
@@ -166,7 +166,7 @@ pub struct KeyRecord {
     pub revoked_below: u32,
     /// The height of the first document that said so.
     #[serde(rename = "floor_since")]
-    pub revoked_since: u64,
+    pub revoked_since: Height,
     /// The certificate with the highest serial that a vote has shown for it.
     pub certificate: KeyCertificate,
 }

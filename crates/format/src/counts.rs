@@ -1,6 +1,6 @@
 //! The two things that the chain of documents counts, beside periods.
 
-use std::fmt;
+use std::{fmt, num::ParseIntError, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
@@ -48,10 +48,41 @@ impl fmt::Display for Epoch {
 pub struct Height(pub u64);
 
 impl Height {
+    /// That of a chain with no document yet.
+    pub const ZERO: Self = Self(0);
+
+    /// That of a network's first document.
+    pub const FIRST: Self = Self(1);
+
+    /// That of the next document.
+    #[must_use]
+    pub fn next(self) -> Self {
+        self.after(1)
+    }
+
     /// The height after this many more documents.
     #[must_use]
     pub fn after(self, documents: u64) -> Self {
         Self(self.0.saturating_add(documents))
+    }
+
+    /// The height this many documents earlier, or zero.
+    #[must_use]
+    pub fn before(self, documents: u64) -> Self {
+        Self(self.0.saturating_sub(documents))
+    }
+
+    /// How many documents have come since `earlier`, or zero if that is later.
+    pub fn since(self, earlier: Self) -> u64 {
+        self.0.saturating_sub(earlier.0)
+    }
+}
+
+impl FromStr for Height {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        text.parse().map(Self)
     }
 }
 

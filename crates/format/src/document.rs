@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Digest, Entry, Fingerprint, Flags, Handover, KeyRecord, Listed, NextHandover, Period,
+    Digest, Entry, Fingerprint, Flags, Handover, Height, KeyRecord, Listed, NextHandover, Period,
     PublicKey, RequiredVersion, Revocation, Role, Seat, Timestamp, UnknownLine, Word,
 };
 
@@ -43,7 +43,7 @@ pub struct Body<E = Entry> {
     /// The period's end.
     pub valid_until: Timestamp,
     /// One more than the parent's; the first document's is 1.
-    pub height: u64,
+    pub height: Height,
     /// The document that the votes were merged into.
     pub parent: Option<DocumentId>,
     /// The version of the merge's rules.

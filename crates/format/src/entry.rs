@@ -8,7 +8,9 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Contact, ExitPolicy, Extension, FieldError, Fingerprint, Nickname, PublicKey, Word};
+use crate::{
+    Contact, ExitPolicy, Extension, FieldError, Fingerprint, Height, Nickname, PublicKey, Word,
+};
 
 /// What a relay says of itself, and what the authorities say of it: its lines of the document and
 /// of the annex together.
@@ -21,9 +23,9 @@ pub struct Entry {
     /// A relay's share of paths, or a cache's capacity, in kB/s with three significant digits.
     pub weight: u32,
     /// For an entry that isn't usable: the height at which it stopped, or later uploaded.
-    pub idle_since: Option<u64>,
+    pub idle_since: Option<Height>,
     /// The height from which its age counts. It is 0 for an entry that format 1 listed.
-    pub listed_since: u64,
+    pub listed_since: Height,
     /// What its descriptor claims, in kB/s. It is 0 for an entry that format 1 listed.
     pub bandwidth: u32,
     /// What its own changes have cost clients lately.
@@ -42,7 +44,7 @@ pub struct Allowance {
     /// How many.
     pub spent_bytes: u32,
     /// The height from which they are counted.
-    pub since: u64,
+    pub since: Height,
 }
 
 /// Whether an entry's operator means to go on.
@@ -69,7 +71,7 @@ impl Entry {
             flags: Flags::empty(),
             weight: 0,
             idle_since: None,
-            listed_since: 0,
+            listed_since: Height::ZERO,
             bandwidth: 0,
             allowance: Allowance::default(),
             extension: Extension::default(),

@@ -19,7 +19,7 @@ pub struct Revocation {
     /// Keys with a lower serial than this are revoked.
     pub below: u32,
     /// The height of the first document that said so.
-    pub since: u64,
+    pub since: Height,
 }
 
 /// Which revocations a signature is held against.
@@ -61,7 +61,7 @@ impl Revocations {
         };
         Self {
             all: body.revocations().filter_map(identified).collect(),
-            common_height: Height(body.height.saturating_sub(unsure)),
+            common_height: body.height.before(unsure),
         }
     }
 
@@ -81,7 +81,7 @@ impl Revocations {
             Revoked::Ignored => false,
         };
         self.all.iter().any(|(owner, revocation)| {
-            owner == identity && key.serial < revocation.below && applies(Height(revocation.since))
+            owner == identity && key.serial < revocation.below && applies(revocation.since)
         })
     }
 }

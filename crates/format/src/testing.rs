@@ -7,9 +7,9 @@ use std::{
 };
 
 use crate::{
-    Body, Descriptor, Digest, Document, Entry, ExitPolicy, Flags, KeyCertificate, KeyRecord,
-    Member, Network, NetworkFile, Period, PositionWeights, Profile, PublicKey, Purpose, Role, Seat,
-    SecretKey, Signer, Standing, Timestamp, Trust, UnverifiedDocument,
+    Body, Descriptor, Digest, Document, Entry, ExitPolicy, Flags, Height, KeyCertificate,
+    KeyRecord, Member, Network, NetworkFile, Period, PositionWeights, Profile, PublicKey, Purpose,
+    Role, Seat, SecretKey, Signer, Standing, Timestamp, Trust, UnverifiedDocument,
 };
 
 /// The key for a label and a number.
@@ -137,7 +137,7 @@ impl TestNetwork {
         let record = |(seat, signer): (Seat, &Signer)| KeyRecord {
             seat,
             revoked_below: 0,
-            revoked_since: 0,
+            revoked_since: Height::ZERO,
             certificate: signer.certificate,
         };
         Body {
@@ -145,7 +145,7 @@ impl TestNetwork {
             period,
             valid_after: self.network.schedule().valid_after(period),
             valid_until: self.network.schedule().valid_until(period),
-            height: parent.map_or(1, |parent| parent.body().height + 1),
+            height: parent.map_or(Height::FIRST, |parent| parent.body().height.next()),
             parent: parent.map(|parent| parent.id()),
             merge_version: 1,
             voters: seats().collect(),

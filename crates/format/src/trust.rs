@@ -6,7 +6,7 @@ use std::{
 };
 
 use crate::{
-    Committee, Digest, Endorsement, Epoch, Format, Handover, HandoverError, KeyCertificate,
+    Committee, Digest, Endorsement, Epoch, Format, Handover, HandoverError, Height, KeyCertificate,
     Network, Period, PublicKey, Purpose, Revoked, Seat, Statement, UnverifiedLean, Verified, Word,
     keys::verify_all_by_zip_215, revocation::Revocations,
 };
@@ -108,8 +108,9 @@ impl Trust {
         )?;
         // A document that passes over our newest was signed by authorities who didn't know that
         // one's revocations. We must take it as they did, or we would part ways with them.
-        let passes_over =
-            (body.parent).map_or(body.height == 1, |parent| parent.period < self.newest);
+        let passes_over = (body.parent).map_or(body.height == Height::FIRST, |parent| {
+            parent.period < self.newest
+        });
         let known = match (is_newer, passes_over) {
             (false, _) => Revoked::Ignored,
             (true, true) => Revoked::ForGood,

@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, time::Duration};
 
 use lanternway_format::{
-    Body, Entry, Period, Profile, Role, Standing, Timestamp,
+    Body, Entry, Height, Period, Profile, Role, Standing, Timestamp,
     admission::{
         AdmissionError, Crowding, MAX_DATE_ERROR, Prefix, Width,
         params::{PER_IPV4, Rules, UNLIMITED},
@@ -133,22 +133,22 @@ fn a_test_network_has_no_limits_until_a_document_sets_them() {
 
 #[test]
 fn a_network_is_founded_in_the_four_documents_from_its_first_relay() {
-    let listed = |listed_since| Entry {
-        listed_since,
+    let listed = |since| Entry {
+        listed_since: Height(since),
         ..testing::entry(1)
     };
     let mut cache = listed(1);
     cache.profile.role = Role::Cache;
     let at = |height: u64| {
         rules(false, |body| {
-            (body.height, body.entries) = (height - 1, vec![cache.clone(), listed(10)])
+            (body.height, body.entries) = (Height(height - 1), vec![cache.clone(), listed(10)])
         })
     };
     assert_eq!(
         [13, 14, 15].map(|height| at(height).is_founding()),
         [true, false, false]
     );
-    assert_eq!(at(20).height(), 20);
+    assert_eq!(at(20).height(), Height(20));
     assert_eq!(
         [13, 14, 15].map(|since| at(20).age(Some(&listed(since)))),
         [u32::MAX, 6, 5]

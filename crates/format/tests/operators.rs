@@ -40,8 +40,8 @@ fn revoking(test: &TestNetwork, period: u64, parent: Option<u64>, since: u64) ->
         period: Period(period),
         digest: Digest::default(),
     };
-    (body.height, body.parent) = (period, parent.map(id));
-    (body.keys[0].revoked_below, body.keys[0].revoked_since) = (2, since);
+    (body.height, body.parent) = (Height(period), parent.map(id));
+    (body.keys[0].revoked_below, body.keys[0].revoked_since) = (2, Height(since));
     body
 }
 
@@ -134,7 +134,7 @@ fn a_document_counts_the_keys_that_it_and_its_own_parent_do_not_revoke() {
     );
     assert!(
         counts(Body {
-            height: 1,
+            height: Height(1),
             ..plain(2, None)
         }),
         "a rival first document"

@@ -68,7 +68,7 @@ fn every_kind_of_line_reads_back() {
     body.earlier_revocations = vec![Revocation {
         seat,
         below: 2,
-        since: 1,
+        since: Height(1),
     }];
     body.retired = [(id(1), 7)].into();
     body.unknown_annex_lines = vec!["weather fair".into()];
@@ -88,7 +88,7 @@ fn a_document_of_format_1_reads_back_and_has_no_annex_and_no_unknown_lines() {
         format: Format::V1,
         ..body(2)
     };
-    body.entries[0].idle_since = Some(1);
+    body.entries[0].idle_since = Some(Height(1));
     assert_eq!(read_back(&body).as_ref(), Ok(&body));
     let written = unsigned(body.clone());
     assert_eq!(written.annex_digest(), None);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lanternway_format::{
-    Advice, Allowance, Body, Contact, Digest, Entry, ExitPolicy, Flags, ParseError, Period,
+    Advice, Allowance, Body, Contact, Digest, Entry, ExitPolicy, Flags, Height, ParseError, Period,
     RequiredVersion, Standing, Timestamp, UnverifiedDocument, UnverifiedLean,
     limits::{self, MAX_LINE_BYTES},
     testing::{self, TestNetwork},
@@ -143,10 +143,10 @@ fn the_longest_entry_is_within_a_few_bytes_of_its_bound() {
     (profile.revision, profile.probe_port, profile.standing) =
         (u32::MAX, Some(u16::MAX), Standing::Leaving);
     (entry.flags, entry.weight, entry.bandwidth) = (Flags::all(), u32::MAX, u32::MAX);
-    (entry.idle_since, entry.listed_since) = (Some(u64::MAX), u64::MAX);
+    (entry.idle_since, entry.listed_since) = (Some(Height(u64::MAX)), Height(u64::MAX));
     entry.allowance = Allowance {
         spent_bytes: u32::MAX,
-        since: u64::MAX,
+        since: Height(u64::MAX),
     };
     let mut sibling = entry.clone();
     sibling.profile.identity = testing::key("relay", 2).public();

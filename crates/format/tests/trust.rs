@@ -177,7 +177,7 @@ fn a_revoked_key_stops_counting_once_a_document_says_so() {
 fn a_document_that_passes_over_a_revocation_counts_the_key_until_that_is_final() {
     let test = network();
     let child = |period: u64, parent: &Body| Body {
-        height: parent.height + 1,
+        height: parent.height.next(),
         parent: Some(test.sign_by(parent.clone(), 0..0).id()),
         keys: parent.keys.clone(),
         ..body(&test, period)

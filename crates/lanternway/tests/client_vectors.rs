@@ -15,7 +15,7 @@ use lanternway_client::Client;
 use lanternway_files::config;
 use lanternway_format::testing::{TestNetwork, entry, key, member, signer};
 use lanternway_format::{
-    Body, Document, Epoch, Flags, Handover, KeyCertificate, Period, PublicKey, Role, Seat,
+    Body, Document, Epoch, Flags, Handover, Height, KeyCertificate, Period, PublicKey, Role, Seat,
     Timestamp, UnknownLine, UnverifiedDocument,
 };
 use serde::Deserialize;
@@ -127,7 +127,7 @@ fn documents(test: &TestNetwork) -> Vec<(&'static str, UnverifiedDocument)> {
 
     let mut revoked = body();
     revoked.keys[0].certificate = signer(&test.identities[0], 2, 2).certificate;
-    (revoked.keys[0].revoked_below, revoked.keys[0].revoked_since) = (2, 2);
+    (revoked.keys[0].revoked_below, revoked.keys[0].revoked_since) = (2, Height(2));
     let mut rotated = test.clone();
     rotated.signers[0] = signer(&test.identities[0], 2, 2);
     let mut lapsed = test.clone();
@@ -201,7 +201,7 @@ fn example(test: &TestNetwork, period: Period, parent: &Document) -> Body {
     exit.profile.policy = "accept:80,443,8000-8999".parse().unwrap();
     exit.profile.family = Some(key("family", 1).public());
     guard.profile.family = exit.profile.family;
-    (idle.flags, idle.idle_since) = (Flags::VALID, Some(2));
+    (idle.flags, idle.idle_since) = (Flags::VALID, Some(Height(2)));
     (cache.profile.role, cache.profile.onion_key) = (Role::Cache, PublicKey([4; 32]));
     cache.profile.nickname = "cache4".parse().unwrap();
     let mut body = test.body(period, Some(parent), vec![guard, exit, idle, cache]);

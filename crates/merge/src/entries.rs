@@ -80,7 +80,7 @@ pub(crate) fn merge<'a>(
     entries.retain_mut(|entry| {
         let since = entry.idle_since.unwrap_or(body.height);
         entry.idle_since = (!entry.is_usable()).then_some(since);
-        entry.is_usable() || body.height.saturating_sub(since) < Entry::IDLE_DOCUMENTS
+        entry.is_usable() || body.height.since(since) < Entry::IDLE_DOCUMENTS
     });
     body.entries = entries;
 }
@@ -116,9 +116,7 @@ fn retire(
             return true;
         }
         let listed = old.entry(&profile.identity);
-        let age = listed.map_or(0, |entry| {
-            (old.height + 1).saturating_sub(entry.listed_since)
-        });
+        let age = listed.map_or(0, |entry| old.height.next().since(entry.listed_since));
         retired.insert(*id, u32::try_from(age).unwrap_or(u32::MAX));
         listed.is_some()
     });

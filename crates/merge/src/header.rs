@@ -10,7 +10,7 @@ use lanternway_format::{
 use crate::{Ballot, MERGE_VERSION, tally};
 
 pub(crate) fn merge(network: &Network, period: Period, old: &Body, ballots: &[Ballot<'_>]) -> Body {
-    let height = old.height + 1;
+    let height = old.height.next();
     let handover = ballots
         .iter()
         .find_map(|ballot| ballot.vote.handover.as_ref());

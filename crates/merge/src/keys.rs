@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use lanternway_format::{Body, Handover, KeyRecord, MAX_BATCH_LEAD, Network, Revocation};
+use lanternway_format::{Body, Handover, Height, KeyRecord, MAX_BATCH_LEAD, Network, Revocation};
 
 use crate::{Ballot, is_expired};
 
@@ -13,7 +13,7 @@ pub(crate) fn merge(
     handover: Option<&Handover>,
     ballots: &[Ballot<'_>],
 ) -> (Vec<KeyRecord>, Vec<Revocation>) {
-    let height = old.height + 1;
+    let height = old.height.next();
     let vacated = handover.filter(|handover| changes_identity(network, old, handover));
     let stays = |seat| vacated.is_none_or(|handover| handover.seat != seat);
     let kept = old.keys.iter().filter(|record| stays(record.seat));
@@ -29,7 +29,7 @@ pub(crate) fn merge(
         let record = records.entry(seat).or_insert(KeyRecord {
             seat,
             revoked_below: 0,
-            revoked_since: 0,
+            revoked_since: Height::ZERO,
             certificate,
         });
         if certificate.serial > record.certificate.serial {
@@ -51,8 +51,7 @@ pub(crate) fn merge(
     all.sort_unstable();
     all.dedup();
     let matters = |pair: &&[Revocation]| {
-        pair[0].seat == pair[1].seat
-            && !is_expired(pair[1].since.saturating_add(MAX_BATCH_LEAD), height)
+        pair[0].seat == pair[1].seat && !is_expired(pair[1].since.after(MAX_BATCH_LEAD), height)
     };
     let earlier = all.windows(2).filter(matters).map(|pair| pair[0]).collect();
     (records.into_values().collect(), earlier)

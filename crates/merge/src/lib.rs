@@ -19,7 +19,7 @@ mod vote;
 mod weight;
 
 use lanternway_format::{
-    Body, Digest, Entry, MAX_BATCH_LEAD, Network, Period, Seat, SignedDescriptor,
+    Body, Digest, Entry, Height, MAX_BATCH_LEAD, Network, Period, Seat, SignedDescriptor,
     UnverifiedDocument,
 };
 
@@ -38,16 +38,16 @@ pub use weight::round_weight;
 pub const CERTIFICATE_DOCUMENTS: u64 = 12;
 
 /// Whether an upload certified at one height is too old to merge into a parent of the other.
-pub fn is_expired(certified_at: u64, parent_height: u64) -> bool {
-    parent_height > certified_at.saturating_add(CERTIFICATE_DOCUMENTS)
+pub fn is_expired(certified_at: Height, parent_height: Height) -> bool {
+    parent_height > certified_at.after(CERTIFICATE_DOCUMENTS)
 }
 
 /// Whether an entry of the document of this height is sure to be listed for as long as an upload
 /// that is certified now can be merged. Its batch may be dated [`MAX_BATCH_LEAD`] ahead, and the
 /// last document that can list it is the child of the last parent that allows it.
-pub fn outlasts_a_certificate(entry: &Entry, height: u64) -> bool {
+pub fn outlasts_a_certificate(entry: &Entry, height: Height) -> bool {
     let most = Entry::IDLE_DOCUMENTS - (MAX_BATCH_LEAD + CERTIFICATE_DOCUMENTS + 1);
-    (entry.idle_since).is_none_or(|since| height.saturating_sub(since) < most)
+    (entry.idle_since).is_none_or(|since| height.since(since) < most)
 }
 
 /// One authority's vote.
@@ -65,7 +65,7 @@ pub struct Ballot<'a> {
 #[derive(Clone, Copy, Debug)]
 pub struct Upload<'a> {
     /// Its batch's height.
-    pub height: u64,
+    pub height: Height,
     /// Accepted by a quorum.
     pub descriptor: &'a SignedDescriptor,
 }

@@ -4,7 +4,7 @@ mod world;
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use lanternway_format::{Body, Entry, Network, Profile, PublicKey, Standing, testing};
+use lanternway_format::{Body, Entry, Height, Network, Profile, PublicKey, Standing, testing};
 use lanternway_merge::budget::{Budgets, Change, Charge, OverBudget, Part};
 use world::World;
 
@@ -27,7 +27,7 @@ impl Desk {
         );
         let mut desk = Self {
             body: Body {
-                height: 100,
+                height: Height(100),
                 ..Body::clone(world.parent.unverified_body())
             },
             budgets: Budgets::new(&world.test.network),
@@ -71,7 +71,7 @@ impl Desk {
         entries.splice(..0, accepted);
         entries.sort_by_key(Entry::id);
         entries.dedup_by_key(|entry| entry.id());
-        self.body.height += 1;
+        self.body.height = self.body.height.next();
         (self.budgets).advance(&self.world.test.network, &self.body, []);
     }
 }
@@ -121,7 +121,7 @@ fn a_wide_prefix_has_a_budget_of_its_own_and_others_are_unaffected() {
 fn uploads_that_a_liar_holds_back_keep_their_place_in_the_budget() {
     let mut desk = Desk::new([]);
     desk.fill(&mut 0, |number| relay(number, 5, 5));
-    desk.body.height += 10;
+    desk.body.height = desk.body.height.after(10);
     let waiting = desk.accepted.iter().map(|(profile, charge)| Change {
         listed: None,
         profile,
@@ -240,7 +240,7 @@ fn a_new_network_takes_everyone_at_once_but_stops_at_half_of_what_readers_take()
     assert!(desk.upload(rekeyed(heavy(0))).is_ok());
     for (number, idle_documents, fits) in [(2, 7, true), (3, 8, false)] {
         let index = desk.body.index_of(&heavy(number).identity).unwrap();
-        desk.body.entries[index].idle_since = Some(desk.body.height - idle_documents);
+        desk.body.entries[index].idle_since = Some(desk.body.height.before(idle_documents));
         assert_eq!(desk.upload(rekeyed(heavy(number))).is_ok(), fits);
     }
     let longer = |number: u32| Profile {
@@ -282,7 +282,7 @@ fn an_entry_that_may_be_dropped_before_its_upload_is_listed_pays_as_a_newcomer()
     for (idle_documents, prefix_bytes) in [(7, 0), (8, 62 + 483)] {
         let mut desk = Desk::new([with_own_policy(0)]);
         let index = desk.body.index_of(&relay(0, 5, 5).identity).unwrap();
-        desk.body.entries[index].idle_since = Some(desk.body.height + 1 - idle_documents);
+        desk.body.entries[index].idle_since = Some(desk.body.height.next().before(idle_documents));
         desk.publish();
         let charge = desk.upload(rekeyed(with_own_policy(0))).unwrap();
         assert_eq!(charge.prefix_bytes, prefix_bytes);

@@ -5,7 +5,7 @@ mod world;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddrV4, SocketAddrV6};
 
 use lanternway_format::{
-    Allowance, Body, Entry, Epoch, Flags, Handover, Period, Profile, Role, Seat, Standing,
+    Allowance, Body, Entry, Epoch, Flags, Handover, Height, Period, Profile, Role, Seat, Standing,
     UnverifiedDocument, testing,
 };
 use lanternway_merge::{Opinion, Vote};
@@ -15,7 +15,7 @@ use world::{UP, World, newcomer};
 fn founded(entries: impl IntoIterator<Item = Entry>, edit: impl FnOnce(&mut Body)) -> World {
     let mut world = World::new(entries);
     let mut body = Body {
-        height: 100,
+        height: Height(100),
         ..Body::clone(world.parent.unverified_body())
     };
     edit(&mut body);
@@ -71,7 +71,7 @@ fn of_a_relays_uploads_the_highest_revision_wins_and_then_the_smaller_digest() {
 #[test]
 fn a_retired_key_is_remembered_with_its_age() {
     let entry = Entry {
-        listed_since: 91,
+        listed_since: Height(91),
         ..testing::entry(0)
     };
     let body = revised(entry, |profile| profile.standing = Standing::Retired);
@@ -82,7 +82,7 @@ fn a_retired_key_is_remembered_with_its_age() {
 fn a_change_of_role_does_not_refill_an_allowance() {
     let allowance = Allowance {
         spent_bytes: 60,
-        since: 99,
+        since: Height(99),
     };
     let body = revised(
         Entry {
@@ -185,7 +185,7 @@ fn a_seats_key_is_the_first_shown_with_the_highest_serial_and_a_revocation_keeps
             (
                 record.certificate,
                 record.revoked_below,
-                record.revoked_since
+                record.revoked_since.0
             ),
             (first, 2, 101)
         );

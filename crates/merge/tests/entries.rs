@@ -5,8 +5,8 @@ mod world;
 use std::net::{Ipv4Addr, SocketAddrV4, SocketAddrV6};
 
 use lanternway_format::{
-    Body, Entry, Fingerprint, Flags, Profile, Role, SignedDescriptor, Standing, UnverifiedDocument,
-    limits::MAX_RETIRED, testing,
+    Body, Entry, Fingerprint, Flags, Height, Profile, Role, SignedDescriptor, Standing,
+    UnverifiedDocument, limits::MAX_RETIRED, testing,
 };
 use lanternway_merge::{Opinion, Vote};
 use world::{UP, World, newcomer};
@@ -25,7 +25,7 @@ impl World {
             ..self.vote(vec![*opinion; self.entries().len()])
         };
         let votes: Vec<_> = opinions.iter().map(vote).collect();
-        let uploads: Vec<_> = (uploads.iter().map(|each| (self.body().height, *each))).collect();
+        let uploads: Vec<_> = (uploads.iter().map(|each| (self.body().height.0, *each))).collect();
         self.parent = UnverifiedDocument::new(self.merge(&votes, &uploads), Vec::new());
     }
 
@@ -193,7 +193,7 @@ fn claims_take_no_room_from_the_owner_and_answers_are_withheld_when_there_is_non
 fn a_document_adds_16_second_addresses_for_a_prefix_once_the_network_is_founded() {
     for (height, expected) in [(1, [40, 40]), (100, [16, 32])] {
         let mut world = claimants(40);
-        world.edit(|body| body.height = height);
+        world.edit(|body| body.height = Height(height));
         let counts = [(); 2].map(|()| {
             world.step(says(Some(true)), &[]);
             confirmed(&world)
@@ -206,13 +206,13 @@ fn a_document_adds_16_second_addresses_for_a_prefix_once_the_network_is_founded(
 fn an_entry_keeps_its_age_and_pays_for_two_new_keys_in_168_documents() {
     let mut world = World::new([]);
     let mut rekey = |height, revision: u32| {
-        world.edit(|body| body.height = height);
+        world.edit(|body| body.height = Height(height));
         let upload = world.upload(0, |profile| {
             (profile.revision, profile.onion_key.0[0]) = (revision, revision as u8)
         });
         world.step(UP, &[&upload]);
         let entry = &world.entries()[0];
-        (entry.listed_since, entry.allowance.spent_bytes)
+        (entry.listed_since.0, entry.allowance.spent_bytes)
     };
     let seen = [
         rekey(9, 1),

@@ -30,16 +30,12 @@ impl World {
         testing::signer(&self.test.identities[8], serial, serial).certificate
     }
 
-    fn counts_for_batch(&self, serial: u32, height: u64) -> bool {
+    fn counts_for_batch(&self, serial: u32, height: Height) -> bool {
         let mut trust = self.test.trust();
         let body = Body::clone(self.parent.unverified_body());
         trust.learn(&trust.verify(self.test.sign_by(body, 0..6)).unwrap());
         let identity = self.test.identities[8].public();
-        !trust.is_revoked(
-            &identity,
-            &self.key(serial),
-            Revoked::BeforeBatch(Height(height)),
-        )
+        !trust.is_revoked(&identity, &self.key(serial), Revoked::BeforeBatch(height))
     }
 }
 
@@ -47,9 +43,9 @@ impl World {
 fn a_revoked_key_counts_for_batches_up_to_three_documents_past_its_revocation() {
     let mut world = World::new([]);
     let height = world.revoke(2).height;
-    assert!(world.counts_for_batch(1, height + 3));
-    assert!(!world.counts_for_batch(1, height + 4));
-    assert!(world.counts_for_batch(2, height + 4));
+    assert!(world.counts_for_batch(1, height.after(3)));
+    assert!(!world.counts_for_batch(1, height.after(4)));
+    assert!(world.counts_for_batch(2, height.after(4)));
 }
 
 #[test]
@@ -65,11 +61,11 @@ fn a_later_revocation_revives_no_key_while_its_batches_can_be_merged() {
     };
     for _ in 0..15 {
         assert_eq!(world.step(0, |_| {}).earlier_revocations, [earlier]);
-        assert!(!world.counts_for_batch(1, first + 4));
-        assert!(world.counts_for_batch(2, second + 3));
+        assert!(!world.counts_for_batch(1, first.after(4)));
+        assert!(world.counts_for_batch(2, second.after(3)));
     }
     let body = world.step(0, |_| {});
-    assert!(lanternway_merge::is_expired(second + 3, body.height));
+    assert!(lanternway_merge::is_expired(second.after(3), body.height));
     assert_eq!(body.earlier_revocations, []);
 }
 

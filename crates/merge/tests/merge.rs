@@ -2,7 +2,7 @@ mod world;
 
 use std::collections::BTreeMap;
 
-use lanternway_format::{Entry, Flags, Position, RequiredVersion, Timestamp, testing};
+use lanternway_format::{Entry, Flags, Height, Position, RequiredVersion, Timestamp, testing};
 use lanternway_merge::{Newcomer, Opinion, Vote, VoteError, position_weights, round_weight};
 use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
 use world::{DOWN, UP, World, ballots, newcomer};
@@ -108,7 +108,7 @@ fn a_stopped_relay_is_listed_for_24_documents_and_no_more() {
     let mut world = World::new([testing::entry(0)]);
     for _ in 0..24 {
         world.advance(&vec![world.vote(vec![DOWN]); 6]);
-        assert_eq!(world.entries()[0].idle_since, Some(2));
+        assert_eq!(world.entries()[0].idle_since, Some(Height(2)));
     }
     world.advance(&vec![world.vote(vec![DOWN]); 6]);
     assert_eq!(world.entries(), []);

@@ -3,7 +3,7 @@
 mod world;
 
 use lanternway_format::{
-    Body, Entry, Profile, PublicKey, Standing,
+    Body, Entry, Height, Profile, PublicKey, Standing,
     admission::Prefix,
     limits::{MAX_ANNEX_BYTES, MAX_ENTRIES, entry_bytes},
     testing,
@@ -15,7 +15,7 @@ use world::World;
 fn budgets(edit: impl FnOnce(&mut Body)) -> Budgets {
     let world = World::new([testing::entry(0)]);
     let mut body = Body {
-        height: 100,
+        height: Height(100),
         ..Body::clone(world.parent.unverified_body())
     };
     edit(&mut body);

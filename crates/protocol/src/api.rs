@@ -11,7 +11,7 @@ use lanternway_format::{
 use lanternway_merge::{Opinion, Settings, budget::OverBudget};
 use serde::{Deserialize, Serialize};
 
-use crate::{Equivocation, Evidence, Offence};
+use crate::{Equivocation, Evidence, Offence, View};
 
 /// An authority's state machine.
 ///
@@ -269,13 +269,13 @@ pub enum Event {
     /// A view began. View 0 begins when a quorum of votes is held.
     View {
         period: Period,
-        view: u32,
+        view: View,
         leader: Seat,
     },
     /// A quorum committed to this document.
     Decided {
         period: Period,
-        view: u32,
+        view: View,
         digest: Digest,
     },
     /// This authority signed a document.

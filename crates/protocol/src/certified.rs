@@ -150,7 +150,7 @@ impl Certified {
     /// Its descriptors, as the merge takes them.
     pub fn uploads(&self) -> impl Iterator<Item = Upload<'_>> {
         self.descriptors.iter().map(|descriptor| Upload {
-            height: self.height.0,
+            height: self.height,
             descriptor,
         })
     }

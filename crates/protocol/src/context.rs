@@ -116,7 +116,7 @@ impl Context {
     }
 
     pub fn height(&self) -> Height {
-        Height(self.newest_body().map_or(0, |body| body.height))
+        self.newest_body().map_or(Height::ZERO, |body| body.height)
     }
 
     pub fn documents(&self) -> impl Iterator<Item = &Document> {

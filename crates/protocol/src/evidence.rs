@@ -4,8 +4,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use lanternway_format::{
-    Committee, Digest, EndorsementError, Epoch, Handover, HandoverError, Period, Revoked, Seat,
-    Trust, UnverifiedDocument,
+    Committee, Digest, EndorsementError, Epoch, Handover, HandoverError, Height, Period, Revoked,
+    Seat, Trust, UnverifiedDocument,
 };
 use lanternway_merge::{Ballot, Merges, UnknownVersion, Vote, VoteError};
 use serde::{Deserialize, Serialize};
@@ -59,9 +59,9 @@ impl Evidence {
         // the document that these votes made, doesn't undo it.
         trust.check_quorum(
             epoch,
-            Revoked::ByHeight(lanternway_format::Height(
-                parent.map_or(0, |parent| parent.unverified_body().height),
-            )),
+            Revoked::ByHeight(
+                parent.map_or(Height::ZERO, |parent| parent.unverified_body().height),
+            ),
             signed,
         )?;
         for vote in &self.votes {

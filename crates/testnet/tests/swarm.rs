@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use lanternway_format::testing::TestNetwork;
-use lanternway_format::{Digest, Network, Signature, Timestamp};
+use lanternway_format::{Digest, Height, Network, Signature, Timestamp};
 use lanternway_net::probe;
 use lanternway_net::{Tcp, http};
 use lanternway_testnet::Ports;
@@ -44,7 +44,7 @@ async fn only_running_relays_answer_and_each_authority_misses_its_own() {
     };
     let responder = Responder::bind(&network, &addressing).unwrap();
     let mut relays = Population::new(100, [1; 32], addressing).relays().to_vec();
-    relays[0].stopped_at = Some(1);
+    relays[0].stopped_at = Some(Height(1));
     responder.update(&relays, 0.0);
     assert!(!answers(&network, &relays[0], "a").await);
     assert!(answers(&network, &relays[1], "a").await);

@@ -10,6 +10,7 @@ use anyhow::Context;
 use lanternway_files::config;
 use lanternway_format::{Digest, Nickname, Period, PublicKey, Timestamp};
 use lanternway_herd::{Histogram, Via, WaveRecord};
+use lanternway_protocol::View;
 use serde::{Deserialize, Serialize};
 
 use crate::scenario::crowd::Figures;
@@ -40,7 +41,7 @@ pub enum Event {
     },
     Decided {
         period: Period,
-        view: u32,
+        view: View,
     },
     Accused {
         authority: String,

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use lanternway_format::{
-    Digest, DocumentId, Epoch, Network, Period, PublicKey, RankedHandover, Schedule, Seat,
+    Digest, DocumentId, Epoch, Height, Network, Period, PublicKey, RankedHandover, Schedule, Seat,
     SecretKey, Signer, Trust, UnverifiedDocument,
 };
 use lanternway_protocol::{
@@ -228,9 +228,9 @@ impl Cabal {
         self.documents.values().next_back()
     }
 
-    pub fn height(&self) -> u64 {
+    pub fn height(&self) -> Height {
         self.newest()
-            .map_or(0, |document| document.unverified_body().height)
+            .map_or(Height::ZERO, |document| document.unverified_body().height)
     }
 
     /// Random numbers that every accomplice draws alike for this topic, and anew each period.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternway_format::{
-    BatchHeader, Digest, Endorsement, Handover, Height, Purpose, Seat, SignedDescriptor, Statement,
+    BatchHeader, Digest, Endorsement, Handover, Purpose, Seat, SignedDescriptor, Statement,
     UnverifiedDocument,
 };
 use lanternway_merge::Vote;
@@ -345,7 +345,7 @@ impl Cabal {
             epoch: self.epoch(),
             origin: self.seat(self.epoch())?,
             period: self.period.next(),
-            height: Height(self.height()),
+            height: self.height(),
             descriptors: descriptors.iter().map(SignedDescriptor::digest).collect(),
         };
         Some(Batch {

@@ -3,7 +3,8 @@
 use std::{collections::HashSet, time::Duration};
 
 use lanternway_format::{
-    Body, Digest, Document, DocumentId, Entry, Flags, Period, Timestamp, testing::TestNetwork,
+    Body, Digest, Document, DocumentId, Entry, Flags, Height, Period, Timestamp,
+    testing::TestNetwork,
 };
 
 use crate::{Addresses, Consensus, Importer, Microdescriptors, Relay};
@@ -70,7 +71,7 @@ impl Chain {
             digest: Digest::of_value(&period.previous()),
         };
         let document = self.network.sign(Body {
-            height: period.0,
+            height: Height(period.0),
             parent: before.or(Some(unknown)),
             position_weights: consensus.position_weights,
             recommended_versions: consensus.recommended_versions.iter().cloned().collect(),
@@ -86,14 +87,14 @@ fn idle(old: &Body, running: &[Entry], documents: u64) -> Vec<Entry> {
     let running: HashSet<_> = running.iter().map(|entry| entry.profile.identity).collect();
     let stop = |entry: &Entry| {
         // It left at an unknown hour between the two consensuses, which its random key stands in for.
-        let left = old.height
-            + 1
-            + u64::from(u16::from_be_bytes([
+        let left = old.height.next().after(
+            u64::from(u16::from_be_bytes([
                 entry.profile.identity.0[8],
                 entry.profile.identity.0[9],
-            ])) % documents;
+            ])) % documents,
+        );
         let since = entry.idle_since.unwrap_or(left);
-        let listed = old.height + documents < since + Entry::IDLE_DOCUMENTS;
+        let listed = old.height.after(documents) < since.after(Entry::IDLE_DOCUMENTS);
         listed.then(|| Entry {
             flags: entry.flags - Flags::RUNNING,
             idle_since: Some(since),

@@ -86,7 +86,7 @@ fn a_relay_that_leaves_is_listed_without_running_for_24_documents() {
         let idle = find(&document, 2).unwrap();
         assert_eq!(
             (idle.flags, idle.idle_since),
-            (Flags::FAST | Flags::VALID, Some(first.body().height + 1))
+            (Flags::FAST | Flags::VALID, Some(first.body().height.next()))
         );
     }
     assert_eq!(find(&chain.push(&consensus(25, &[plain(1)])), 2), None);

@@ -11,7 +11,7 @@ mod weights;
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 
 use lanternway_format::{
-    Descriptor, Entry, Flags, Period, Profile, Role, Timestamp,
+    Descriptor, Entry, Flags, Height, Period, Profile, Role, Timestamp,
     admission::params::{FULL_WEIGHT_AGE, GUARD_AGE, Rules, UNMEASURED_WEIGHT},
 };
 use lanternway_merge::{Opinion, Settings, continues, round_weight};
@@ -143,7 +143,7 @@ impl Judge {
             }
         }
         let thresholds = Thresholds::among(candidates.iter().map(|(_, standing)| *standing));
-        let needed = MIN_HISTORY_PERIODS.min((rules.height() - 1) / 2);
+        let needed = MIN_HISTORY_PERIODS.min(rules.height().since(Height::FIRST) / 2);
         let known = if u64::from(history.periods()) >= needed {
             Flags::FAST | Flags::STABLE | Flags::GUARD
         } else {

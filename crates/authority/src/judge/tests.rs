@@ -156,7 +156,7 @@ fn a_flapping_or_slow_relay_is_no_guard() {
 fn an_authority_new_to_an_old_network_abstains_on_uptime_for_24_periods() {
     let mut court = Court::new(4);
     let old = Body {
-        height: 1000,
+        height: Height(1000),
         ..Body::default()
     };
     court.judge.knowledge.list.send_replace(Some(Arc::new(old)));

@@ -1,7 +1,7 @@
 use std::{net::SocketAddr, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use lanternway_format::{
-    Epoch, KeyCertificate, Period, Timestamp,
+    Epoch, Height, KeyCertificate, Period, Timestamp,
     testing::{self, TestNetwork},
 };
 use lanternway_protocol::{Input, MAX_MESSAGE_BYTES};
@@ -216,7 +216,7 @@ async fn a_revocation_closes_the_keys_links_and_lets_its_successor_in() {
         body.keys[0].revoked_below,
         body.keys[0].revoked_since,
         body.keys[0].certificate,
-    ) = (2, 1, successor.certificate);
+    ) = (2, Height::FIRST, successor.certificate);
     let mut trust = net.trust();
     trust.learn(&trust.verify(net.sign_by(body, 1..9)).unwrap());
     b.links.set_members(trust, Epoch(0));

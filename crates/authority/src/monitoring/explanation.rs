@@ -218,7 +218,7 @@ impl<'a> Trace<'a> {
             reason += &format!("; clients don't use it, since it lacks {lacks}");
         }
         if let Some(since) = after.idle_since {
-            let left = (since + limit).saturating_sub(self.merged.document.body().height);
+            let left = since.after(limit).since(self.merged.document.body().height);
             reason += match after.profile.standing {
                 Standing::Retired => "; it is dropped ",
                 Standing::Leaving => "; unless it uploads, it is dropped ",

@@ -3,7 +3,9 @@
 
 use std::net::SocketAddrV6;
 
-use lanternway_format::{Entry, Flags, MAX_ENTRIES, Nickname, Profile, PublicKey, Role, Standing};
+use lanternway_format::{
+    Entry, Flags, Height, MAX_ENTRIES, Nickname, Profile, PublicKey, Role, Standing,
+};
 
 use crate::{
     DecodeError,
@@ -18,7 +20,7 @@ const ALIKE_CHARACTERS: usize = 3;
 
 pub(super) fn code<C: Coder>(
     coder: &mut C,
-    height: u64,
+    height: Height,
     entries: &[Entry],
 ) -> Result<Vec<Entry>, DecodeError> {
     let mut wanted: Vec<_> = entries.iter().collect();
@@ -46,7 +48,7 @@ pub(super) fn code<C: Coder>(
 }
 
 struct Model {
-    height: u64,
+    height: Height,
     fields: Fields<'static>,
     nickname: nickname::Model,
     family: Shared<'static, Option<PublicKey>>,
@@ -61,7 +63,7 @@ struct Model {
 }
 
 impl Model {
-    fn new(height: u64) -> Self {
+    fn new(height: Height) -> Self {
         Self {
             height,
             fields: Fields::new(&[]),
@@ -185,12 +187,12 @@ impl Model {
         &mut self,
         coder: &mut impl Coder,
         flags: Flags,
-        since: Option<u64>,
-    ) -> Option<u64> {
+        since: Option<Height>,
+    ) -> Option<Height> {
         let is_idle = &mut self.is_idle[usize::from(flags.contains(Flags::RUNNING))];
         is_idle.code(coder, since.is_some()).then(|| {
-            let age = self.height.wrapping_sub(since.unwrap_or(0));
-            self.height.wrapping_sub(self.idle_age.code(coder, age))
+            let age = self.height.0.wrapping_sub(since.unwrap_or_default().0);
+            Height(self.height.0.wrapping_sub(self.idle_age.code(coder, age)))
         })
     }
 }

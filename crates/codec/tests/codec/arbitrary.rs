@@ -8,8 +8,8 @@ use std::{
 
 use lanternway_format::{
     Allowance, Body, Digest, DocumentId, Endorsement, Entry, Epoch, ExitPolicy, Flags, Handover,
-    KeyCertificate, KeyRecord, Member, Period, PositionWeights, Profile, PublicKey, Role, Seat,
-    Signature, Standing, Timestamp, UnknownLine, UnverifiedDocument, Word,
+    Height, KeyCertificate, KeyRecord, Member, Period, PositionWeights, Profile, PublicKey, Role,
+    Seat, Signature, Standing, Timestamp, UnknownLine, UnverifiedDocument, Word,
 };
 use proptest::{
     collection::{btree_map, btree_set, vec},
@@ -128,7 +128,7 @@ fn plain_body() -> impl Strategy<Value = Body> {
         |(seat, revoked_below, revoked_since, certificate)| KeyRecord {
             seat: Seat(seat),
             revoked_below,
-            revoked_since,
+            revoked_since: Height(revoked_since),
             certificate,
         },
     );
@@ -165,7 +165,7 @@ fn plain_body() -> impl Strategy<Value = Body> {
                 period: Period(period),
                 valid_after,
                 valid_until,
-                height,
+                height: Height(height),
                 parent: parent.map(|(period, digest)| DocumentId {
                     period: Period(period),
                     digest: Digest(digest),
@@ -222,11 +222,11 @@ fn entry() -> impl Strategy<Value = Entry> {
                 _ => flags.push("Late"),
             }
             Entry {
-                listed_since,
+                listed_since: Height(listed_since),
                 bandwidth: bandwidth as u32,
                 allowance: Allowance {
                     spent_bytes: spent_bytes as u32,
-                    since,
+                    since: Height(since),
                 },
                 extension: (flags.join(",") + &tail).parse().unwrap(),
                 annex_extension: annex_tail.parse().unwrap(),
@@ -312,7 +312,7 @@ fn plain_entry() -> impl Strategy<Value = Entry> {
             Entry {
                 flags: Flags::from_bits_truncate(flags),
                 weight,
-                idle_since,
+                idle_since: idle_since.map(Height),
                 ..Entry::new(profile)
             }
         })

@@ -1,6 +1,6 @@
 //! The network parameters that govern admission and weights, and their defaults.
 
-use crate::{Body, Entry, Network, Role};
+use crate::{Body, Entry, Height, Network, Role};
 
 /// A network parameter that this release reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,9 +90,9 @@ pub const KNOWN: &[Param] = &[
 #[derive(Clone, Debug)]
 pub struct Rules {
     values: [u32; KNOWN.len()],
-    height: u64,
+    height: Height,
     /// The first height at which a newcomer is no founder.
-    founded_by: u64,
+    founded_by: Height,
 }
 
 impl Rules {
@@ -105,7 +105,7 @@ impl Rules {
             None if is_strict => param.default,
             None => param.lenient,
         };
-        let height = parent.map_or(0, |body| body.height) + 1;
+        let height = parent.map_or(Height::ZERO, |body| body.height).next();
         // Authorities may run for weeks before the first relay comes.
         let entries = parent.into_iter().flat_map(|body| &body.entries);
         let relays = entries.filter(|entry| entry.profile.role == Role::Relay);
@@ -115,7 +115,7 @@ impl Rules {
             height,
             founded_by: oldest
                 .unwrap_or(height)
-                .saturating_add(value(FOUNDING_DOCUMENTS).into()),
+                .after(value(FOUNDING_DOCUMENTS).into()),
         }
     }
 
@@ -131,7 +131,7 @@ impl Rules {
     }
 
     /// The height of the document that they are for.
-    pub fn height(&self) -> u64 {
+    pub fn height(&self) -> Height {
         self.height
     }
 
@@ -145,7 +145,7 @@ impl Rules {
     pub fn age(&self, entry: Option<&Entry>) -> u32 {
         match entry.map_or(self.height, |entry| entry.listed_since) {
             since if since < self.founded_by => u32::MAX,
-            since => u32::try_from(self.height.saturating_sub(since)).unwrap_or(u32::MAX),
+            since => u32::try_from(self.height.since(since)).unwrap_or(u32::MAX),
         }
     }
 }

@@ -48,11 +48,11 @@ fn write_entry(entry: &AnnexEntry, out: &mut Vec<u8>) {
         line.optional(entry.unconfirmed_address, Line::ipv6);
     }
     line.optional(entry.probe_port, Line::number);
-    line.optional(entry.idle_since, Line::number);
-    line.number(entry.listed_since);
+    line.optional(entry.idle_since, Line::height);
+    line.height(entry.listed_since);
     line.number(entry.bandwidth);
     line.number(entry.allowance.spent_bytes);
-    line.number(entry.allowance.since);
+    line.height(entry.allowance.since);
     line.optional(entry.contact.as_ref(), |line, contact| {
         line.base64(contact.as_str().as_bytes());
     });

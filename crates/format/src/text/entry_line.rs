@@ -10,7 +10,7 @@ use std::{
 use base64_simd::STANDARD_NO_PAD as BASE64;
 
 use super::Fields;
-use crate::{Extension, FieldError, Flags, LeanEntry, Role};
+use crate::{Extension, FieldError, Flags, Height, LeanEntry, Role};
 
 /// The spelling of each set of flags, by its bits.
 static FLAGS: LazyLock<[String; 256]> =
@@ -101,6 +101,11 @@ impl<'a> Line<'a> {
     #[inline]
     pub(super) fn number(&mut self, number: impl itoa::Integer) {
         self.number_after(b' ', number);
+    }
+
+    #[inline]
+    pub(super) fn height(&mut self, height: Height) {
+        self.number(height.0);
     }
 
     #[inline]

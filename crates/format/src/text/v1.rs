@@ -23,7 +23,7 @@ pub(crate) fn render_entries(entries: &[Entry], out: &mut Vec<u8>) {
         line.text(profile.policy.as_str().as_bytes());
         line.optional(profile.family, |line, key| line.base64(&key.0));
         line.number(profile.revision);
-        line.optional(entry.idle_since, Line::number);
+        line.optional(entry.idle_since, Line::height);
         line.end("");
     }
 }

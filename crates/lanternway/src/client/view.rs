@@ -5,8 +5,8 @@ use std::fmt;
 use std::net::{SocketAddrV4, SocketAddrV6};
 
 use lanternway_format::{
-    Contact, Digest, Entry, ExitPolicy, Fingerprint, KeyRecord, LeanDocument, LeanEntry, Nickname,
-    Period, PositionWeights, PublicKey, Role, Seat, Standing, UnverifiedLean, Word,
+    Contact, Digest, Entry, ExitPolicy, Fingerprint, Height, KeyRecord, LeanDocument, LeanEntry,
+    Nickname, Period, PositionWeights, PublicKey, Role, Seat, Standing, UnverifiedLean, Word,
 };
 use serde::Serialize;
 
@@ -29,7 +29,7 @@ pub struct Header<'a> {
     network: Digest,
     valid_after: String,
     valid_until: String,
-    height: u64,
+    height: Height,
     parent: Option<String>,
     merge_version: u32,
     voters: &'a [Seat],
@@ -63,8 +63,8 @@ pub struct Row<'a> {
     revision: Option<u32>,
     standing: Option<Standing>,
     contact: Option<&'a Contact>,
-    listed_since: Option<u64>,
-    idle_since: Option<u64>,
+    listed_since: Option<Height>,
+    idle_since: Option<Height>,
 }
 
 impl Summary {

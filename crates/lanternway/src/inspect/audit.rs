@@ -165,7 +165,7 @@ fn check_link(source: &Source<'_>, parent: &Document, child: &Document) -> anyho
             after.period, before.period
         )
     };
-    if before.period >= after.period || before.height.checked_add(1) != Some(after.height) {
+    if before.period >= after.period || after.height.since(before.height) != 1 {
         bail!(
             "{}: their heights are {} and {}",
             broken(),

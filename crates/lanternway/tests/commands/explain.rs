@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lanternway_format::admission::params::PER_IPV4;
 use lanternway_format::testing::{self, TestNetwork};
-use lanternway_format::{Body, Document, Entry, Epoch, Flags, Period, Timestamp, binary};
+use lanternway_format::{Body, Document, Entry, Epoch, Flags, Height, Period, Timestamp, binary};
 use lanternway_merge::{Opinion, Settings, Vote};
 use lanternway_protocol::message::SignedVote;
 use lanternway_protocol::{Claim, Evidence};
@@ -21,7 +21,7 @@ fn explain(relay: &str, flags: Flags, edit_parent: impl FnOnce(&mut Body)) -> Va
     let net = TestNetwork::new(Timestamp::now(), Duration::from_secs(60));
     let grandparent = net.sign(net.body(Period(PARENT - 1), None, Vec::new()));
     let mut body = net.body(Period(PARENT), Some(&grandparent), Vec::new());
-    body.height = PARENT;
+    body.height = Height(PARENT);
     edit_parent(&mut body);
     body.entries.sort_by_key(|entry| entry.profile.identity);
     let parent = net.sign(body);
@@ -93,7 +93,7 @@ fn an_idle_relay_is_warned_of_and_then_said_to_be_dropped() {
         explain("relay1", Flags::VALID, |body| {
             body.entries.push(Entry {
                 flags: Flags::VALID,
-                idle_since: Some(PARENT + 1 - documents),
+                idle_since: Some(Height(PARENT + 1 - documents)),
                 ..testing::entry(1)
             });
         })

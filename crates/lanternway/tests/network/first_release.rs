@@ -7,7 +7,7 @@ use std::fs;
 use std::path::Path;
 
 use lanternway_files::config::read_network;
-use lanternway_format::Period;
+use lanternway_format::{Height, Period};
 use lanternway_testnet::{Ports, Process};
 
 use crate::net::{await_document, document};
@@ -54,7 +54,7 @@ fn its_chain_its_hand_over_and_its_promise_go_on() {
     let network = read_network(&dir.join("network.toml")).unwrap();
     let url = format!("http://{public}");
     let mut first = await_document(&network, &url, "a new document", |_| true);
-    while first.body().height > 6 {
+    while first.body().height > Height(6) {
         first = document(&network, &url, first.body().parent.unwrap().period).unwrap();
     }
     let body = first.body();

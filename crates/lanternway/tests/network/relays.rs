@@ -91,7 +91,7 @@ fn a_relay_that_stops_loses_running_and_then_leaves() {
     let gone = net.await_document(authority, "the relay to leave", |document| {
         flags(document, "stops").is_none()
     });
-    assert!(gone.body().height >= idle_since + Entry::IDLE_DOCUMENTS);
+    assert!(gone.body().height >= idle_since.after(Entry::IDLE_DOCUMENTS));
     assert!(runs(&gone, "stays"));
 }
 

@@ -158,7 +158,7 @@ pub(crate) fn allowance_after(
 /// What an entry has spent of its allowance, as of the next document.
 pub fn allowance(rules: &Rules, entry: &Entry) -> Allowance {
     let Allowance { spent_bytes, since } = entry.allowance;
-    let passed = rules.height().saturating_sub(since);
+    let passed = rules.height().since(since);
     if spent_bytes > 0 && passed < rules.get(ALLOWANCE_DOCUMENTS).into() {
         return entry.allowance;
     }

@@ -87,7 +87,7 @@ impl Change<'_> {
 /// An entry that has long been idle may be dropped while an upload waits. Its own upload would then
 /// come back as a new entry, and its policy be spelled again, so no budget counts on it.
 fn lasts(rules: &Rules, entry: &Entry) -> bool {
-    outlasts_a_certificate(entry, rules.height() - 1)
+    outlasts_a_certificate(entry, rules.height().before(1))
 }
 
 /// An authority's part in an upload.
@@ -150,7 +150,7 @@ impl Budgets {
         waiting: impl IntoIterator<Item = Change<'a>>,
     ) {
         let rules = Rules::after(network, Some(body));
-        let documents = rules.height().saturating_sub(self.rules.height());
+        let documents = rules.height().since(self.rules.height());
         self.accounts.retain(|prefix, account| {
             let earned = earned(&rules, *prefix, documents);
             *account = Account {

@@ -5,7 +5,8 @@
 use std::time::Duration;
 
 use lanternway_format::{
-    Body, Digest, Entry, Flags, Period, Seat, SignedDescriptor, Timestamp, UnverifiedDocument,
+    Body, Digest, Entry, Flags, Height, Period, Seat, SignedDescriptor, Timestamp,
+    UnverifiedDocument,
     testing::{self, TestNetwork},
 };
 use lanternway_merge::{Ballot, Newcomer, Opinion, Settings, Upload, Vote, merge};
@@ -76,7 +77,7 @@ impl World {
         uploads: &[(u64, &SignedDescriptor)],
     ) -> Body {
         let uploads = uploads.iter().map(|(height, descriptor)| Upload {
-            height: *height,
+            height: Height(*height),
             descriptor,
         });
         merge(

@@ -294,7 +294,7 @@ impl Round {
         let commits = commits.into_inner();
         effects.emit(Event::Decided {
             period: commits.claim.period,
-            view: commits.claim.view().0 as u32,
+            view: commits.claim.view(),
             digest: commits.claim.subject,
         });
         self.progress.decided = Some(commits.clone());

@@ -47,7 +47,7 @@ impl Round {
             self.view_since = Some(cx.now.monotonic);
             effects.emit(Event::View {
                 period: self.period(),
-                view: view.0 as u32,
+                view,
                 leader: self.leader(cx, view),
             });
         }

@@ -201,7 +201,7 @@ impl Holdings {
 /// parent would refuse. A later revocation spares what we hold, but a document that passes over
 /// ours may bring an earlier one.
 fn is_alive(cx: &Context, certified: &Certified) -> bool {
-    !is_expired(certified.height.0, cx.height().0)
+    !is_expired(certified.height, cx.height())
         && certified.is_honoured_in(cx.committee.epoch())
         && !certified.has_revoked_key(&cx.trust)
 }

@@ -87,10 +87,10 @@ impl Source {
     }
 
     /// The height from which the life of its certificate would count.
-    fn height(self, cx: &Context) -> u64 {
+    fn height(self, cx: &Context) -> Height {
         match self {
-            Self::Relay => cx.height().0,
-            Self::Peer { height, .. } => height.0,
+            Self::Relay => cx.height(),
+            Self::Peer { height, .. } => height,
         }
     }
 }
@@ -150,7 +150,7 @@ impl Ledger {
         }
         let listed = listed(cx, profile);
         let earlier: Vec<_> = self.waiting.of(id).collect();
-        if is_repeat(descriptor, listed, &earlier, cx.height().0)? {
+        if is_repeat(descriptor, listed, &earlier, cx.height())? {
             return match self.waiting.get(profile) {
                 Some(_) => self.repeat(cx, effects, descriptor, source),
                 None => self.restate(cx, descriptor, part),
@@ -267,14 +267,14 @@ impl Ledger {
         self.budgets.spend(change);
         let upload = Waiting {
             charge: change.charge,
-            ..unpaid(descriptor, source.height(cx).max(cx.height().0))
+            ..unpaid(descriptor, source.height(cx).max(cx.height()))
         };
         if self.limited(change).next().is_none() {
             return self.waiting.add(upload);
         }
         // It pays for any batch that we would take now, so retries are free for a few documents.
         let upload = Waiting {
-            height: cx.height().0 + MAX_BATCH_LEAD,
+            height: cx.height().after(MAX_BATCH_LEAD),
             origin: source.origin(cx),
             ..upload
         };
@@ -318,7 +318,7 @@ impl Ledger {
             }
             self.unlisted_retirements += 1;
         }
-        self.waiting.add(unpaid(descriptor, cx.height().0));
+        self.waiting.add(unpaid(descriptor, cx.height()));
         Ok(Admitted::Now)
     }
 
@@ -398,7 +398,7 @@ impl Ledger {
             let profile = descriptor.profile();
             match self.waiting.get(profile) {
                 Some(_) => self.waiting.handle_certified(descriptor.digest(), profile),
-                None => self.waiting.add(unpaid(descriptor, certified.height.0)),
+                None => self.waiting.add(unpaid(descriptor, certified.height)),
             }
         }
         let changes = self.waiting.all().map(|waiting| Change {
@@ -431,7 +431,7 @@ fn quota(cx: &Context) -> usize {
     LEAST_QUOTA.max(QUOTA_PER_ENTRY * cx.newest_body().map_or(0, |body| body.entries.len()))
 }
 
-fn unpaid(descriptor: &SignedDescriptor, height: u64) -> Waiting {
+fn unpaid(descriptor: &SignedDescriptor, height: Height) -> Waiting {
     Waiting {
         digest: descriptor.digest(),
         height,
@@ -468,7 +468,7 @@ fn is_repeat(
     descriptor: &SignedDescriptor,
     listed: Option<&Entry>,
     earlier: &[&Waiting],
-    height: u64,
+    height: Height,
 ) -> Result<bool, UploadError> {
     let profile = descriptor.profile();
     let is_same = match listed.filter(|entry| entry.profile.revision >= profile.revision) {
@@ -496,7 +496,7 @@ fn is_repeat(
 /// Whether an entry has all that the merge would take from a descriptor. With another bandwidth, a
 /// receipt would promise what no document will show, and the relay could move its weight unpaid.
 fn shows(entry: &Entry, descriptor: &SignedDescriptor) -> bool {
-    let is_from_format_1 = (entry.listed_since, entry.bandwidth) == (0, 0);
+    let is_from_format_1 = (entry.listed_since, entry.bandwidth) == (Height::ZERO, 0);
     entry.profile == *descriptor.profile()
         && (entry.bandwidth == descriptor.descriptor().bandwidth || is_from_format_1)
 }

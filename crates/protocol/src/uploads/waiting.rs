@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use lanternway_format::{Body, Digest, Fingerprint, Profile, Seat, admission::Prefix};
+use lanternway_format::{Body, Digest, Fingerprint, Height, Profile, Seat, admission::Prefix};
 use lanternway_merge::{
     budget::{Budgets, Charge},
     is_expired,
@@ -27,14 +27,14 @@ pub(super) struct WaitingList {
     /// Certified since the newest document. Our own probe of one may end after that.
     certified: BTreeSet<Digest>,
     /// The charges on disk, each with its upload's `height`.
-    stored: BTreeMap<Digest, u64>,
+    stored: BTreeMap<Digest, Height>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Waiting {
     pub digest: Digest,
     /// No batch in which we accepted it has a greater height.
-    pub height: u64,
+    pub height: Height,
     pub profile: Profile,
     pub charge: Charge,
     /// The origin that had its prefixes charged, until we see a certificate.
@@ -46,7 +46,7 @@ pub(super) struct Waiting {
 struct StoredCharge {
     upload: Waiting,
     /// [`Rules::height`](lanternway_format::admission::params::Rules::height) at that time.
-    paid_at: u64,
+    paid_at: Height,
     spent_bytes: Vec<u32>,
 }
 
@@ -61,7 +61,7 @@ impl WaitingList {
     pub fn restore(stored: &Stored, budgets: &mut Budgets) -> Result<Self, StartError> {
         let mut list = Self::default();
         for (_, charge) in records::read_all::<StoredCharge>(stored, CHARGE)? {
-            let documents = budgets.rules().height().saturating_sub(charge.paid_at);
+            let documents = budgets.rules().height().since(charge.paid_at);
             for (prefix, spent) in charge.upload.profile.prefixes().zip(charge.spent_bytes) {
                 budgets.recall(prefix, spent, documents);
             }
@@ -132,7 +132,7 @@ impl WaitingList {
             }
         }
         // A charge stays after its upload is listed, since it also says what its prefixes owe.
-        let is_old = |_: &Digest, height: &mut u64| is_expired(*height, body.height);
+        let is_old = |_: &Digest, height: &mut Height| is_expired(*height, body.height);
         for (digest, _) in self.stored.extract_if(.., is_old) {
             effects.forget(CHARGE.of(digest));
         }

@@ -7,7 +7,8 @@ use std::{
 
 use bytes::Bytes;
 use lanternway_format::{
-    Body, DescriptorError, Flags, SignedDescriptor, Standing, admission::AdmissionError, testing,
+    Body, DescriptorError, Flags, Height, SignedDescriptor, Standing, admission::AdmissionError,
+    testing,
 };
 use lanternway_merge::budget::OverBudget;
 use lanternway_protocol::{Input, StoragePlace, UploadError};
@@ -130,7 +131,8 @@ fn a_listed_revision_with_another_bandwidth_gets_no_receipt_since_it_would_never
     ] {
         let mut rig = Rig::with(|body| {
             list(body, [1]);
-            (body.entries[0].listed_since, body.entries[0].bandwidth) = (listed_since, bandwidth);
+            (body.entries[0].listed_since, body.entries[0].bandwidth) =
+                (Height(listed_since), bandwidth);
         });
         assert_eq!(upload!(rig.relay(1)), expected);
     }
@@ -170,7 +172,7 @@ fn a_repeat_gets_a_receipt_only_if_its_entry_will_outlive_the_certificate() {
         let mut rig = Rig::with(|body| {
             list(body, [1]);
             (body.entries[0].flags, body.entries[0].idle_since) =
-                (Flags::VALID, Some(START - idle));
+                (Flags::VALID, Some(Height(START - idle)));
         });
         assert_eq!(upload!(rig.relay(1)), expected);
     }

@@ -1,6 +1,6 @@
 //! After every start: learning what peers hold before it votes or stamps.
 
-use lanternway_format::{Digest, DocumentId, Period, testing};
+use lanternway_format::{Digest, DocumentId, Height, Period, testing};
 use lanternway_protocol::{Event, Input, Message, Offence, UploadError, Waiting, message::Item};
 
 use crate::rig::*;
@@ -157,7 +157,7 @@ fn it_fetches_2048_of_a_peers_certificates_at_a_time() {
 fn it_names_to_a_peer_the_unlisted_certificates_and_those_of_the_last_three_documents() {
     let mut rig = Rig::with(|body| list(body, 1..=2));
     let held = [(1, 3), (2, 4), (3, 12), (4, 0)]
-        .map(|(relay, age)| rig.certificate_at(START - age, rig.relay(relay)));
+        .map(|(relay, age)| rig.certificate_at(Height(START - age), rig.relay(relay)));
     for certificate in &held {
         rig.hold(certificate).unwrap();
     }

@@ -1,7 +1,7 @@
 //! Holding and stamping certified uploads, and how long each is kept.
 
 use lanternway_format::{
-    DescriptorError, EndorsementError, KeyCertificate, Period, PublicKey, Signature,
+    DescriptorError, EndorsementError, Height, KeyCertificate, Period, PublicKey, Signature,
     SignedDescriptor, Standing, Timestamp,
 };
 use lanternway_protocol::{
@@ -65,7 +65,7 @@ fn a_certificate_is_stamped_for_six_documents_and_held_for_twelve_and_neither_if
         (13, false, 0),
     ] {
         let mut rig = Rig::new();
-        let certificate = rig.certificate_at(START.strict_sub_signed(age), rig.relay(1));
+        let certificate = rig.certificate_at(Height(START.strict_sub_signed(age)), rig.relay(1));
         assert_eq!(
             rig.hold(&certificate).unwrap().is_some(),
             is_stamped,
@@ -78,7 +78,7 @@ fn a_certificate_is_stamped_for_six_documents_and_held_for_twelve_and_neither_if
 #[test]
 fn an_unlisted_upload_is_in_every_vote_until_its_certificate_expires() {
     let mut rig = Rig::new();
-    let old = rig.certificate_at(START - 11, rig.revision(1, 2));
+    let old = rig.certificate_at(Height(START - 11), rig.revision(1, 2));
     let young = rig.certificate(rig.relay(1));
     rig.hold(&old).unwrap();
     rig.hold(&young).unwrap();
@@ -114,7 +114,7 @@ fn a_certificate_goes_only_for_one_as_young_with_the_same_descriptor_or_a_higher
     for (edit, height, kept) in cases {
         let mut rig = Rig::new();
         rig.hold(&rig.certificate(rig.revision(1, 2))).unwrap();
-        rig.hold(&rig.certificate_at(height, rig.profile(1, edit)))
+        rig.hold(&rig.certificate_at(Height(height), rig.profile(1, edit)))
             .unwrap();
         assert_eq!(stored(&rig), 2);
         rig.pass(1);
@@ -194,7 +194,7 @@ fn of_two_descriptors_with_one_revision_only_the_larger_digest_goes_and_only_if_
         ];
         twins.sort_by_key(|twin| twin.digest());
         let [smaller, larger] =
-            [0, 1].map(|at| rig.certificate_at(START + heights[at], twins[at].clone()));
+            [0, 1].map(|at| rig.certificate_at(Height(START + heights[at]), twins[at].clone()));
         rig.hold(&larger).unwrap();
         rig.hold(&smaller).unwrap();
         rig.pass(1);

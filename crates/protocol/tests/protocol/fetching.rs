@@ -1,7 +1,7 @@
 //! Asking for things by digest, and answering those who ask.
 
 use lanternway_codec::DecodeError;
-use lanternway_format::{Document, Period, VerifyError};
+use lanternway_format::{Document, Height, Period, VerifyError};
 use lanternway_protocol::{Event, Message, Offence, StoragePlace, message::Item};
 
 use crate::{rig::*, votes::has_opened};
@@ -196,7 +196,7 @@ fn one_peer_is_asked_for_4096_things_at_once() {
 #[test]
 fn a_certificate_too_far_ahead_to_hold_still_completes_a_vote_and_is_served() {
     let mut rig = Rig::voting();
-    let certificate = rig.certificate_at(START + 4, rig.relay(1));
+    let certificate = rig.certificate_at(Height(START + 4), rig.relay(1));
     let item = Item::Certificate(id_of(&certificate));
     rig.hear_vote(&rig.vote(1, |vote| vote.uploads = vec![id_of(&certificate)]));
     rig.hear(1, Message::Certificate(certificate.clone()))

@@ -1,7 +1,7 @@
 //! Signing keys, and which signatures a revocation takes away.
 
 use lanternway_format::{
-    EndorsementError, KeyCertificate, Period, Seat, Signer, Timestamp, testing,
+    EndorsementError, Height, KeyCertificate, Period, Seat, Signer, Timestamp, testing,
 };
 use lanternway_protocol::{
     CertificateError, EvidenceError, Input, Message, Offence, StoragePlace, Topic, Waiting,
@@ -172,7 +172,7 @@ fn a_revoked_key_counts_for_batches_up_to_three_above_its_revocation_whenever_th
         rig.publish_revocation(6);
         let since = rig.height();
         rig.pass(documents);
-        let [spared, void] = [3, 4].map(|lead| rig.certificate_at(since + lead, rig.relay(1)));
+        let [spared, void] = [3, 4].map(|lead| rig.certificate_at(since.after(lead), rig.relay(1)));
         let refusal = CertificateError::Acceptances(EndorsementError::Revoked(name(6)));
         assert_eq!(rig.hold(&void), Err(refusal.into()));
         assert!(rig.hold(&spared).unwrap().is_some());
@@ -182,7 +182,7 @@ fn a_revoked_key_counts_for_batches_up_to_three_above_its_revocation_whenever_th
 #[test]
 fn no_later_revocation_makes_peers_refuse_what_it_has_stamped() {
     let mut rig = Rig::new();
-    let certificate = rig.certificate_at(START + 3, rig.relay(1));
+    let certificate = rig.certificate_at(Height(START + 3), rig.relay(1));
     assert!(rig.hold(&certificate).unwrap().is_some());
     rig.publish_revocation(6);
     rig.wait_for_cut();
@@ -206,9 +206,11 @@ fn no_later_revocation_makes_peers_refuse_what_it_has_stamped() {
 fn it_drops_a_certificate_that_a_rival_chains_earlier_revocation_voids() {
     for (since, kept) in [(START - 1, 0), (START, 1)] {
         let mut rig = Rig::new();
-        rig.hold(&rig.certificate_at(START + 3, rig.relay(1)))
+        rig.hold(&rig.certificate_at(Height(START + 3), rig.relay(1)))
             .unwrap();
-        rig.publish(|body| (body.keys[6].revoked_below, body.keys[6].revoked_since) = (2, since));
+        rig.publish(|body| {
+            (body.keys[6].revoked_below, body.keys[6].revoked_since) = (2, Height(since))
+        });
         assert_eq!(rig.records(StoragePlace::Disk, "certificate-"), kept);
     }
 }

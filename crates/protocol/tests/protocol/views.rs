@@ -91,7 +91,7 @@ fn it_enters_a_view_on_six_requests_for_that_view_and_not_five() {
         count!(
             rig.events(),
             Event::View {
-                view: 1,
+                view: View(1),
                 leader: Seat(4),
                 ..
             }

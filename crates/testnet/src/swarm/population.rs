@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use lanternway_format::{
-    Descriptor, Digest, Entry, Flags, Network, Profile, PublicKey, SecretKey, SignedDescriptor,
-    Timestamp,
+    Descriptor, Digest, Entry, Flags, Height, Network, Profile, PublicKey, SecretKey,
+    SignedDescriptor, Timestamp,
 };
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -96,7 +96,7 @@ pub struct Relay {
     /// Which of `Stable`, `Guard` and `BadExit` its past has earned.
     pub earned: Flags,
     /// The height of the first list that finds it stopped, while it is.
-    pub stopped_at: Option<u64>,
+    pub stopped_at: Option<Height>,
 }
 
 impl Relay {
@@ -144,7 +144,7 @@ pub struct Population {
     rng: StdRng,
     addressing: Addressing,
     size: usize,
-    height: u64,
+    height: Height,
     relays: Vec<Relay>,
     /// The weight that each relay's drifts round.
     usual_weights: Vec<f64>,
@@ -163,7 +163,7 @@ impl Population {
             rng: StdRng::from_seed(Digest::of_value(&("population", seed)).0),
             addressing,
             size,
-            height: 1,
+            height: Height::FIRST,
             relays: Vec::with_capacity(size),
             usual_weights: Vec::new(),
             families: Vec::new(),
@@ -192,13 +192,13 @@ impl Population {
     }
 
     /// The height of the list that shows it as it is now: 1 at first, and one more for each step.
-    pub fn height(&self) -> u64 {
+    pub fn height(&self) -> Height {
         self.height
     }
 
     /// The relays in that list: those that run, or stopped only lately.
     pub fn listed(&self) -> impl Iterator<Item = &Relay> {
-        let lately = |stopped_at| self.height < stopped_at + Entry::IDLE_DOCUMENTS;
+        let lately = |stopped_at: Height| self.height < stopped_at.after(Entry::IDLE_DOCUMENTS);
         self.relays
             .iter()
             .filter(move |relay| relay.stopped_at.is_none_or(lately))
@@ -216,7 +216,7 @@ impl Population {
     /// # Panics
     /// If a share is not between 0 and 1.
     pub fn step(&mut self, churn: &Churn) -> Vec<usize> {
-        self.height += 1;
+        self.height = self.height.next();
         let mut back = std::mem::take(&mut self.flapping);
         for _ in 0..self.count(churn.come_back).min(self.departed.len()) {
             let depth = self.departed.len() as f64 * self.rng.random::<f64>().powi(4);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use crate::Ports;
 use lanternway_files::config::{self, FileError};
-use lanternway_format::{Network, Timestamp, Trust};
+use lanternway_format::{Height, Network, Timestamp, Trust};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
@@ -21,7 +21,7 @@ const MAX_OPEN_UPLOADS: usize = 768;
 /// Longer than an origin tries for a receipt, so that a busy machine gets no upload twice.
 const PATIENCE: Duration = Duration::from_secs(11);
 /// Resuming replays every period, so a file can't ask for more: twenty years of minutes.
-const MAX_HEIGHT: u64 = 10_000_000;
+const MAX_HEIGHT: Height = Height(10_000_000);
 
 /// Simulated relays on loopback, with real keys, uploads and probe answers.
 pub struct Swarm {
@@ -42,7 +42,7 @@ pub struct Swarm {
 struct State {
     format: u32,
     relays: usize,
-    height: u64,
+    height: Height,
     /// Added to every revision, so that what is uploaded after a start is new.
     starts: u32,
 }
@@ -93,7 +93,7 @@ impl Swarm {
         let mut state = State {
             format: FORMAT,
             relays,
-            height: 1,
+            height: Height::FIRST,
             starts: 0,
         };
         if state_file.exists() {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lanternway_format::{Digest, Period, Schedule, Timestamp};
 use lanternway_herd::WaveRecord;
+use lanternway_protocol::View;
 use serde::{Deserialize, Serialize};
 
 use super::clients::Outcome;
@@ -36,7 +37,7 @@ pub struct Round {
     pub merge: Option<u32>,
     /// Distinct files among what honest authorities and caches served for it.
     pub files: usize,
-    pub view: Option<u32>,
+    pub view: Option<View>,
     /// From the quorum's last signature until 99% of the caches with no fault served it.
     pub fan_out_s: Option<f64>,
     pub relays: Option<usize>,
@@ -121,7 +122,7 @@ struct Tally<'a> {
     signatures: Option<usize>,
     merge: Option<u32>,
     files: BTreeSet<Digest>,
-    view: Option<u32>,
+    view: Option<View>,
     relays: Option<usize>,
     delta_bytes: Option<usize>,
     snapshot_bytes: Option<usize>,

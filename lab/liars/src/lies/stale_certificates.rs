@@ -22,8 +22,8 @@ impl Behaviour for StaleCertificates {
         let expiring = cabal.certificates.values().filter(|certificate| {
             let header = &certificate.batch.header;
             Some(header.origin) == seat
-                && is_expired(header.height.0, height)
-                && !is_expired(header.height.0 + 1, height)
+                && is_expired(header.height, height)
+                && !is_expired(header.height.next(), height)
         });
         cabal.to_victims(expiring.cloned().map(Message::Hold))
     }

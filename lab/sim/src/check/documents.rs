@@ -158,7 +158,7 @@ impl Documents {
         {
             let is_due = was
                 .idle_since
-                .is_some_and(|since| body.height - since >= IDLE_DOCUMENTS);
+                .is_some_and(|since| body.height.0 - since.0 >= IDLE_DOCUMENTS);
             ensure!(
                 is_due && !facts.relays.is_running(&was.profile.identity, facts.now),
                 HonestList,

@@ -281,7 +281,7 @@ impl Checks {
                 self.operators
                     .showed(facts, &self.documents, host, evidence)?
             }
-            Event::Decided { view, .. } => self.counts.raise(Counter::HighestView, (*view).into()),
+            Event::Decided { view, .. } => self.counts.raise(Counter::HighestView, view.0),
             Event::Equivocation(proof) => {
                 let accused = proof
                     .verify(&facts.trust)

@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use lanternway_format::{BatchHeader, Digest, Document, Period, Receipt, SignedDescriptor};
+use lanternway_format::{BatchHeader, Digest, Document, Height, Period, Receipt, SignedDescriptor};
 use lanternway_protocol::{Certified, UploadError, message::Certificate};
 
 use super::{Facts, Verdict, documents::IDLE_DOCUMENTS, ensure};
@@ -54,7 +54,7 @@ struct Promise {
     descriptor: SignedDescriptor,
     selection: Digest,
     from: Period,
-    height: u64,
+    height: Height,
 }
 
 impl Promise {
@@ -151,7 +151,7 @@ impl Receipts {
                 descriptor,
                 selection,
                 from,
-                height: certified.height.0,
+                height: certified.height,
             }
             .enter(&mut self.promises);
         }
@@ -196,7 +196,7 @@ impl Receipts {
             descriptor: request.descriptor,
             selection,
             from,
-            height: receipt.batch.height.0,
+            height: receipt.batch.height,
         }
         .enter(&mut self.promises);
         Ok(None)
@@ -225,7 +225,7 @@ impl Receipts {
                 .entry(&profile.identity)
                 .map(|entry| entry.profile.revision);
             let may_be_gone = !facts.relays.is_running(&profile.identity, facts.now)
-                && body.height > promise.height + IDLE_DOCUMENTS;
+                && body.height > promise.height.after(IDLE_DOCUMENTS);
             ensure!(
                 listed >= Some(profile.revision) || may_be_gone,
                 ReceiptHonoured,

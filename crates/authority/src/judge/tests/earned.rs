@@ -14,7 +14,7 @@ impl Court {
         let mut court = Self::new(0);
         (0..relays).for_each(|number| {
             court.add(1, number as u8, 1000, |entry| {
-                entry.listed_since = 0;
+                entry.listed_since = Height(0);
                 entry.flags.set(Flags::GUARD, number % 2 == 1);
                 if number % 4 == 0 {
                     exit(entry);
@@ -44,7 +44,7 @@ impl Court {
 
     fn round_with(&mut self, answers: impl Fn(usize) -> Option<bool>) -> Vec<Opinion> {
         let body = Body {
-            height: HEIGHT,
+            height: Height(HEIGHT),
             params: [("production-rules".parse().unwrap(), 1)].into(),
             entries: self.entries.clone(),
             ..Body::default()
@@ -92,7 +92,7 @@ fn exit(entry: &mut Entry) {
 }
 
 fn aged(age: u64) -> impl Fn(&mut Entry) {
-    move |entry| entry.listed_since = HEIGHT + 1 - age
+    move |entry| entry.listed_since = Height(HEIGHT + 1 - age)
 }
 
 #[test]

@@ -1,6 +1,7 @@
 use std::{ops::Range, time::Duration};
 
 use lanternway_format::testing::TestNetwork;
+use lanternway_protocol::View;
 
 use super::*;
 
@@ -29,12 +30,12 @@ impl Seen {
         self
     }
 
-    fn view(&mut self, view: u32, leader: u8, ms: u64) -> &mut Self {
+    fn view(&mut self, view: u64, leader: u8, ms: u64) -> &mut Self {
         let (period, leader) = (PERIOD, Seat(leader));
         self.1.add_event(
             Event::View {
                 period,
-                view,
+                view: View(view),
                 leader,
             },
             self.at(ms),

@@ -153,7 +153,7 @@ fn the_chain_is_walked_and_a_fork_a_forgery_or_a_hole_is_caught() {
     let (dir, period) = (net.dir(), middle.period());
     let chain = succeed(dir, &format!("audit chain {NETWORK} --save saved"));
     assert_eq!(chain["reaches_first"], true);
-    assert!(chain["documents"].as_u64().unwrap() >= last.body().height);
+    assert!(chain["documents"].as_u64().unwrap() >= last.body().height.0);
     let offline = format!("audit chain {NETWORK} --saved saved --to 1");
     assert_eq!(succeed(dir, &offline)["documents"], chain["documents"]);
 
@@ -165,7 +165,7 @@ fn the_chain_is_walked_and_a_fork_a_forgery_or_a_hole_is_caught() {
 
     let newest = Period(chain["newest"].as_u64().unwrap());
     let newest = await_some("the newest", || net.document(node, newest));
-    let jump = doctored(&net, &newest, |body| body.height += 5);
+    let jump = doctored(&net, &newest, |body| body.height = body.height.after(5));
     let newest_file = dir.join(format!("saved/{}.txt", newest.period()));
     with_document(&newest_file, &jump, || {
         fail(dir, &offline, 1, "their heights are")

@@ -1,8 +1,8 @@
 //! Documents that the peers make without the authority, and what operators sign.
 
 use lanternway_format::{
-    Body, Document, Entry, Epoch, Handover, Period, Rank, RankedHandover, Seat, Signer, Word,
-    testing,
+    Body, Document, Entry, Epoch, Handover, Height, Period, Rank, RankedHandover, Seat, Signer,
+    Word, testing,
 };
 use lanternway_protocol::Input;
 
@@ -13,7 +13,7 @@ impl Rig {
         self.newest.as_ref().expect("it has a document")
     }
 
-    pub fn height(&self) -> u64 {
+    pub fn height(&self) -> Height {
         self.newest().body().height
     }
 
@@ -28,7 +28,7 @@ impl Rig {
             period,
             valid_after: self.schedule().valid_after(period),
             valid_until: self.schedule().valid_until(period),
-            height: parent.body().height + 1,
+            height: parent.body().height.next(),
             parent: Some(parent.id()),
             ..Body::clone(parent.body())
         }

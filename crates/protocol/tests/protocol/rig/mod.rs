@@ -16,7 +16,7 @@ use std::{
 };
 
 use lanternway_format::{
-    Body, Digest, Document, Period, PublicKey, Receipt, Schedule, Signer, Timestamp, Trust,
+    Body, Digest, Document, Height, Period, PublicKey, Receipt, Schedule, Signer, Timestamp, Trust,
     testing::TestNetwork,
 };
 use lanternway_protocol::{
@@ -117,7 +117,7 @@ impl Rig {
     pub fn stopped(period: u64, edit: impl FnOnce(&mut Body)) -> Self {
         let net = TestNetwork::new(GENESIS, PERIOD);
         let mut body = net.body(Period(period), None, Vec::new());
-        body.height = period;
+        body.height = Height(period);
         edit(&mut body);
         let (document, mut trust) = (net.sign(body), net.trust());
         trust.learn(&document);

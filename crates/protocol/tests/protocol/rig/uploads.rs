@@ -64,7 +64,7 @@ impl Rig {
                 epoch: self.epoch(),
                 origin: Seat(1),
                 period: self.round().next(),
-                height: Height(self.height()),
+                height: self.height(),
                 descriptors: descriptors.iter().map(SignedDescriptor::digest).collect(),
             },
             descriptors: (descriptors.iter().map(|each| each.bytes().clone())).collect(),
@@ -122,9 +122,9 @@ impl Rig {
     }
 
     /// A certificate for one descriptor, in a batch of this height.
-    pub fn certificate_at(&self, height: u64, descriptor: SignedDescriptor) -> Certificate {
+    pub fn certificate_at(&self, height: Height, descriptor: SignedDescriptor) -> Certificate {
         let mut batch = self.batch(&[descriptor]);
-        batch.header.height = Height(height);
+        batch.header.height = height;
         self.certify(batch)
     }
 
