@@ -7,6 +7,8 @@
     reason = "the authority's private modules are compiled in whole"
 )]
 
+#[path = "../../crates/authority/src/link/credential.rs"]
+mod credential;
 #[path = "../../crates/authority/src/inbox.rs"]
 mod inbox;
 #[path = "../../crates/authority/src/link/mod.rs"]

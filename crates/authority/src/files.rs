@@ -4,10 +4,9 @@
 
 mod keys;
 mod scanner;
+mod version;
 
 use std::{
-    fs,
-    os::unix::fs::MetadataExt as _,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -20,7 +19,11 @@ use lanternway_protocol::Input;
 use tokio::sync::watch;
 use tracing::{info, warn};
 
-use self::{keys::KeyFolder, scanner::Scanner};
+use self::{
+    keys::KeyFolder,
+    scanner::Scanner,
+    version::{Version, version},
+};
 use crate::{
     Config,
     inbox::Source,
@@ -42,9 +45,6 @@ pub struct Files {
     order_given: Option<MergeOrder>,
     list: watch::Receiver<Option<Arc<Body>>>,
 }
-
-/// A file's inode, length and time of change.
-type Version = (u64, u64, i64, i64);
 
 impl Files {
     /// Reads the history and the bandwidth file, so that the first vote has them.
@@ -195,9 +195,4 @@ impl Files {
         let saved = history.save(&self.started_with.data_dir.join(HISTORY_FILE));
         self.state.record().note("uptime history", saved);
     }
-}
-
-fn version(path: &Path) -> Option<Version> {
-    let file = fs::metadata(path).ok()?;
-    Some((file.ino(), file.len(), file.ctime(), file.ctime_nsec()))
 }

@@ -15,7 +15,7 @@ use rand::SeedableRng as _;
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 
-use crate::{Lie, lies::Withheld};
+use crate::{Lie, withheld::Withheld};
 
 /// Rounds are remembered for this many periods.
 const ROUND_MEMORY: u64 = 3;

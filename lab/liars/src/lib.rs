@@ -5,11 +5,14 @@
 //! their shared choices from one seed, so they collude without a channel of their own. The same
 //! code runs in the simulator and in real processes.
 
+mod behaviour;
 mod cabal;
 mod forge;
+mod lie;
 mod lies;
 mod next_merge;
 mod operator;
+mod withheld;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -22,10 +25,10 @@ use lanternway_format::{Network, Period, PublicKey, SecretKey, Signer};
 use lanternway_protocol::{Action, Input, Message, Node, Now};
 
 use crate::{
+    behaviour::Behaviour,
     cabal::{Cabal, Letter},
-    lies::Behaviour,
 };
-pub use lies::Lie;
+pub use lie::Lie;
 pub use next_merge::{NEXT_MERGE_VERSION, upgraded_merges};
 
 /// How many times a period a liar acts on its own initiative.

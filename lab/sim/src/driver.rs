@@ -9,8 +9,8 @@ use rand::Rng as _;
 
 use crate::{
     Check, Class, Disk, Hosts, Restart, Trigger,
-    check::Verdict,
     host::Role,
+    verdict::Verdict,
     world::{Happening, World},
 };
 

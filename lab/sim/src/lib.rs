@@ -13,12 +13,13 @@ mod operators;
 mod plan;
 mod relays;
 mod report;
+mod verdict;
 mod world;
 
-pub use check::Check;
 pub use draw::Family;
 pub use plan::{
     Class, Disk, Fault, Hosts, LinkFault, Plan, Replaces, Restart, Trigger, Upload, schedule,
     time_of,
 };
 pub use report::{Counter, Counts, Failure, Report};
+pub use verdict::Check;

@@ -9,10 +9,10 @@ use rand::Rng as _;
 
 use crate::{
     Counter, Disk, Fault, Hosts, Replaces, Restart, Trigger,
-    check::Verdict,
     host::{Process, Role},
     plan::{HOSTS, QUORUM},
     relays::NoisyJudge,
+    verdict::Verdict,
     world::{ArmedCrash, Happening, World},
 };
 

@@ -17,11 +17,12 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::{
     Check, Class, Disk, Failure, Plan, Report, Restart, Trigger, Upload,
-    check::{Checks, Facts, Verdict},
+    check::{Checks, Facts},
     host::Host,
     plan::{HOSTS, ORIGIN, SEATS, cut},
     relays::{Relays, is_in_crowd},
     schedule,
+    verdict::Verdict,
 };
 
 impl Plan {

@@ -6,7 +6,7 @@ use lanternway_files::config::FileError;
 use lanternway_format::Timestamp;
 use tracing::{info, warn};
 
-use super::{Version, version};
+use super::version::{Version, version};
 use crate::judge::BandwidthFile;
 
 /// The last good measurements. They outlast a file that is missing, unreadable or refused, so that

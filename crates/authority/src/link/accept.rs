@@ -20,8 +20,9 @@ use tokio_util::sync::CancellationToken;
 use tracing::debug;
 
 use super::{
-    Channel, FRAME_HEADER_BYTES, INBOUND_BUDGET_BYTES, LANES, MESSAGE_OVERHEAD_BYTES, Shared,
-    tls::Credential,
+    credential::Credential,
+    frame::{FRAME_HEADER_BYTES, LANES, MESSAGE_OVERHEAD_BYTES},
+    shared::{Channel, INBOUND_BUDGET_BYTES, Shared},
 };
 use crate::inbox::Source;
 

@@ -28,7 +28,11 @@ use tokio::{
 };
 use tracing::{info, warn};
 
-use super::{Channel, FRAME_HEADER_BYTES, LANES, Shared, tls::Credential};
+use super::{
+    credential::Credential,
+    frame::{FRAME_HEADER_BYTES, LANES},
+    shared::{Channel, Shared},
+};
 use crate::inbox::Source;
 
 /// How long data may go unacknowledged before other connections are tried.

@@ -8,61 +8,33 @@
 //! Those acknowledgements tell a dead link from a slow one, and cost nothing while it is idle.
 
 mod accept;
+mod credential;
 mod dial;
+mod frame;
 mod outbox;
 mod roster;
+mod shared;
 #[cfg(test)]
 mod tests;
 mod tls;
 
 use std::{
     collections::{BTreeMap, HashMap},
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, Mutex, atomic::Ordering::Relaxed},
 };
 
 use bytes::Bytes;
 use lanternway_format::{Epoch, Network, PublicKey, Signer, Trust, Word};
 use lanternway_net::Endpoint;
 use lanternway_protocol::Lane;
-use tokio::{
-    net::TcpListener,
-    runtime::Handle,
-    sync::{Notify, Semaphore, watch},
-    time::Instant,
-};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
-use tokio_util::{sync::DropGuard, task::AbortOnDropHandle};
+use tokio::{net::TcpListener, runtime::Handle, sync::watch, time::Instant};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::inbox::Inbox;
-use outbox::Outbox;
+pub use frame::LANES;
 use roster::Roster;
-
-/// The lanes, in the order of their numbers on the wire.
-pub const LANES: [Lane; 3] = [Lane::Round, Lane::Uploads, Lane::Bulk];
-
-const FRAME_HEADER_BYTES: usize = 4;
-
-/// What a queued message is counted to cost beyond its length, so that tiny ones are bounded too.
-const MESSAGE_OVERHEAD_BYTES: usize = 256;
-
-/// What one peer's lane may have waiting for the protocol, or else one larger message.
-const INBOUND_BUDGET_BYTES: usize = 512 << 10;
-
-/// What one lane to one peer has carried. Bytes are counted before TLS.
-#[derive(Debug, Default)]
-pub struct Traffic {
-    /// Whether the connection that we dialled is open and making progress.
-    pub up: AtomicBool,
-    /// Connections made.
-    pub connections: AtomicU64,
-    /// Frames, and acknowledgements of the peer's frames.
-    pub sent_bytes: AtomicU64,
-    /// Frames.
-    pub received_bytes: AtomicU64,
-}
+pub use shared::Traffic;
+use shared::{Channel, Shared};
 
 /// All of one authority's links.
 pub struct Links {
@@ -75,29 +47,6 @@ pub struct Links {
 
 /// The addresses that a peer is dialled at, and the task of each lane.
 type Diallers = (Vec<Endpoint>, [AbortOnDropHandle<()>; LANES.len()]);
-
-struct Shared {
-    connector: TlsConnector,
-    acceptor: TlsAcceptor,
-    roster: watch::Receiver<Roster>,
-    inbox: Arc<Inbox>,
-    channels: Mutex<HashMap<(PublicKey, Lane), Arc<Channel>>>,
-}
-
-/// One lane to and from one peer. It outlives the connections.
-struct Channel {
-    peer: PublicKey,
-    name: Word,
-    lane: Lane,
-    outbox: Mutex<Outbox>,
-    outbox_changed: Notify,
-    inbound_budget: Arc<Semaphore>,
-    /// Replacing it closes the connection that the peer dialled before.
-    inbound: Mutex<Option<DropGuard>>,
-    /// The serial below which the peer's own credentials have revoked its keys.
-    revoked_below: std::sync::atomic::AtomicU32,
-    traffic: Arc<Traffic>,
-}
 
 impl Links {
     /// Starts listening on `runtime`, and dials nobody until it is given members.
@@ -189,44 +138,5 @@ impl Links {
         let row =
             |channel: &Arc<Channel>| (channel.name.clone(), channel.lane, channel.traffic.clone());
         channels.values().map(row).collect()
-    }
-}
-
-impl Shared {
-    fn channels(&self) -> std::sync::MutexGuard<'_, HashMap<(PublicKey, Lane), Arc<Channel>>> {
-        self.channels.lock().expect("no holder panics")
-    }
-
-    /// Completes when the credential's key is revoked, or its authority is no longer a peer.
-    async fn disowned(&self, credential: tls::Credential) -> std::io::Error {
-        let mut roster = self.roster.clone();
-        loop {
-            if let Err(refusal) = roster.borrow_and_update().check(&credential) {
-                return std::io::Error::other(refusal);
-            }
-            if roster.changed().await.is_err() {
-                return std::io::Error::other("the authority is stopping");
-            }
-        }
-    }
-}
-
-impl Channel {
-    fn new(peer: PublicKey, name: &Word, lane: Lane) -> Arc<Self> {
-        Arc::new(Self {
-            peer,
-            name: name.clone(),
-            lane,
-            outbox: Mutex::default(),
-            outbox_changed: Notify::new(),
-            inbound_budget: Arc::new(Semaphore::new(INBOUND_BUDGET_BYTES)),
-            inbound: Mutex::default(),
-            revoked_below: 0.into(),
-            traffic: Arc::default(),
-        })
-    }
-
-    fn outbox(&self) -> std::sync::MutexGuard<'_, Outbox> {
-        self.outbox.lock().expect("no holder panics")
     }
 }

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use bytes::Bytes;
 use tokio::time::Instant;
 
-use super::{FRAME_HEADER_BYTES, MESSAGE_OVERHEAD_BYTES};
+use super::frame::{FRAME_HEADER_BYTES, MESSAGE_OVERHEAD_BYTES};
 
 /// Above this, the oldest waiting messages are dropped. The newest always stays.
 const MAX_WAITING_BYTES: usize = 4 << 20;

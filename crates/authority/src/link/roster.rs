@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use lanternway_format::{Epoch, Member, PublicKey, Revoked, Trust, Word};
 use lanternway_net::Endpoint;
 
-use super::tls::{Credential, Refusal};
+use super::credential::{Credential, Refusal};
 
 #[derive(Debug)]
 pub struct Roster {

@@ -11,7 +11,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::*;
+use super::{shared::INBOUND_BUDGET_BYTES, *};
 
 /// Long enough for a busy machine. A test that passes never waits it out.
 const PATIENCE: Duration = Duration::from_secs(30);

@@ -6,12 +6,11 @@
 use std::sync::Arc;
 
 use lanternway_format::{
-    Digest, KeyCertificate, Network, Period, PublicKey, Purpose, Signature, Signer, Statement,
-    Timestamp, binary,
+    Digest, Network, Period, Purpose, Signature, Signer, Statement, Timestamp, binary,
 };
 use rustls::{
-    ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName, OtherError, ServerConfig,
-    SignatureAlgorithm, SignatureScheme,
+    ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig, SignatureAlgorithm,
+    SignatureScheme,
     client::{
         ResolvesClientCert, Resumption,
         danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
@@ -23,59 +22,19 @@ use rustls::{
     },
     sign::{self, CertifiedKey},
 };
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use super::Roster;
+use super::{
+    credential::{Credential, Refusal},
+    roster::Roster,
+};
 
 /// Names the peer protocol. Release 0.1 has version 1, whose votes this release would misread.
 const ALPN: &[u8] = b"lanternway-peer/2";
 
 /// A record is readable only when all of it has come, so short ones show a slow link's progress.
 const RECORD_BYTES: usize = 4096;
-
-/// Who is at the other end of a link.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Credential {
-    pub identity: PublicKey,
-    pub certificate: KeyCertificate,
-}
-
-impl Credential {
-    /// The credential that a finished handshake proved.
-    pub fn of_peer(session: &CommonState) -> Self {
-        let presented = session.peer_certificates().and_then(<[_]>::first);
-        Self::read(presented.expect("both sides must authenticate")).expect("the handshake read it")
-    }
-
-    fn read(presented: &CertificateDer<'_>) -> Result<Self, Refusal> {
-        binary::open(presented).map_err(|_| Refusal::Malformed)
-    }
-}
-
-/// Why the other end is not accepted.
-#[derive(Debug, thiserror::Error)]
-pub enum Refusal {
-    #[error("it presented no authority's credential")]
-    Malformed,
-    #[error("identity {0} is not among this authority's peers")]
-    Stranger(PublicKey),
-    #[error("its signing key is not certified by its identity key")]
-    Uncertified,
-    #[error("its signing key, serial {0}, is revoked")]
-    Revoked(u32),
-    #[error("its signing key expired at {0}, by this authority's clock")]
-    Expired(Timestamp),
-    #[error("it does not hold its signing key, or belongs to another network")]
-    Signature,
-}
-
-impl From<Refusal> for rustls::Error {
-    fn from(refusal: Refusal) -> Self {
-        Self::Other(OtherError(Arc::new(refusal)))
-    }
-}
 
 /// Both halves of TLS. They follow changes to the roster and the signing key.
 pub fn endpoints(

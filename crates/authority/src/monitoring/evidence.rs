@@ -13,8 +13,11 @@ use lanternway_format::{Period, Trust, binary};
 use lanternway_protocol::Evidence;
 use lanternway_server::Archive;
 
-use super::{MAX_EVIDENCE_BYTES, Merged};
+use super::Merged;
 use crate::state::State;
+
+/// The most evidence that is kept, in all, and so the most for one period.
+pub const MAX_EVIDENCE_BYTES: usize = 256 << 20;
 
 /// Two days, at hourly periods.
 const KEPT_PERIODS: usize = 48;

@@ -3,7 +3,7 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use lanternway_format::{
-    Digest, Epoch, KeyCertificate, Period, PublicKey, Schedule, Timestamp, Trust, Word,
+    Body, Digest, Epoch, KeyCertificate, Period, PublicKey, Schedule, Timestamp, Trust, Word,
 };
 use lanternway_protocol::{Equivocation, Lane, Step, Timing, Waiting};
 
@@ -71,7 +71,7 @@ pub fn status(state: &State, links: &Links, now: Timestamp) -> Status {
     let voters = rounds
         .first()
         .and_then(|round| voters_if_stalled(round, schedule, now));
-    let outlook = Outlook::new(
+    let outlook = outlook(
         schedule,
         list.as_deref(),
         &authorities,
@@ -118,6 +118,37 @@ pub fn status(state: &State, links: &Links, now: Timestamp) -> Status {
     };
     status.alerts = alerts::raise(&status, &record);
     status
+}
+
+/// `voters` is how many have voted, if the open round should have had its votes by now.
+fn outlook(
+    schedule: &Schedule,
+    list: Option<&Body>,
+    peers: &[Peer],
+    voters: Option<usize>,
+    quorum: usize,
+    now: Timestamp,
+) -> Outlook {
+    let in_use = list.and_then(|list| match list.valid_after <= now {
+        true => Some(list.period),
+        false => list.parent.map(|parent| parent.period),
+    });
+    let in_use = in_use.filter(|period| *period <= schedule.period_at(now));
+    let in_use = in_use.unwrap_or_default();
+    let unreached = peers.iter().filter(|peer| !peer.connected).count();
+    Outlook {
+        now,
+        in_use,
+        valid_until: schedule.valid_until(in_use),
+        usable_until: schedule.usable_until(in_use),
+        working: peers
+            .iter()
+            .filter(|peer| peer.is_working())
+            .count()
+            .min(voters.unwrap_or(usize::MAX)),
+        quorum,
+        is_cut_off: unreached >= quorum,
+    }
 }
 
 /// Authorities that all sit a round out miss nobody's vote, and look well to each other.

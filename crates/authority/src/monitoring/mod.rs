@@ -19,6 +19,7 @@ mod plot;
 mod results;
 pub(crate) mod rounds;
 mod search;
+mod span;
 mod status;
 
 use std::sync::Arc;
@@ -40,14 +41,13 @@ pub(crate) use assessment::RefusedUploads;
 pub use assessment::{Assessment, RefusedUpload};
 pub use caches::newest_period;
 use evidence::EvidenceFolder;
+pub use evidence::MAX_EVIDENCE_BYTES;
 pub use explanation::{Ballot, Explanation, FlagTally, Merged, WeightTally};
 pub use outlook::Outlook;
 pub use participation::{Reboot, SittingOut};
 pub use search::{Match, named_key, search};
+pub use span::Span;
 pub use status::*;
-
-/// The most evidence that is kept, in all, and so the most for one period.
-pub const MAX_EVIDENCE_BYTES: usize = 256 << 20;
 
 const BINARY: &str = "application/octet-stream";
 const POLICY: &str = "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'; \

@@ -2,10 +2,10 @@
 
 use std::fmt;
 
-use lanternway_format::{Body, Period, Schedule, Timestamp};
+use lanternway_format::{Period, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{Peer, Span};
+use super::Span;
 
 /// The headline of a status.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -27,37 +27,6 @@ pub struct Outlook {
 }
 
 impl Outlook {
-    /// `voters` is how many have voted, if the open round should have had its votes by now.
-    pub(crate) fn new(
-        schedule: &Schedule,
-        list: Option<&Body>,
-        peers: &[Peer],
-        voters: Option<usize>,
-        quorum: usize,
-        now: Timestamp,
-    ) -> Self {
-        let in_use = list.and_then(|list| match list.valid_after <= now {
-            true => Some(list.period),
-            false => list.parent.map(|parent| parent.period),
-        });
-        let in_use = in_use.filter(|period| *period <= schedule.period_at(now));
-        let in_use = in_use.unwrap_or_default();
-        let unreached = peers.iter().filter(|peer| !peer.connected).count();
-        Self {
-            now,
-            in_use,
-            valid_until: schedule.valid_until(in_use),
-            usable_until: schedule.usable_until(in_use),
-            working: peers
-                .iter()
-                .filter(|peer| peer.is_working())
-                .count()
-                .min(voters.unwrap_or(usize::MAX)),
-            quorum,
-            is_cut_off: unreached >= quorum,
-        }
-    }
-
     /// How many more authorities may fail. Below zero, how many must return.
     pub fn spare(&self) -> i64 {
         self.working as i64 - self.quorum as i64

@@ -4,14 +4,11 @@ use std::time::Duration;
 
 use http::Uri;
 use lanternway_format::Timestamp;
-use lanternway_net::wire::{DOCUMENT_PATH, METRICS_PATH};
+use lanternway_net::wire::{DOCUMENT_PATH, METRICS_PATH, PROOF_PREFIX, STATUS_PATH, STYLE_PATH};
 use lanternway_protocol::Step;
 use maud::{DOCTYPE, Markup, html};
 
-use super::{
-    Level, Outcome, Outlook, PROOF_PREFIX, Part, Round, STATUS_PATH, STYLE_PATH, Span, Status,
-    plot::plot, step_noun,
-};
+use super::{Level, Outcome, Outlook, Part, Round, Span, Status, plot::plot, step_noun};
 
 const MAX_QUERY_CHARS: usize = 80;
 const MIN_REFRESH_S: u64 = 5;

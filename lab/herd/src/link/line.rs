@@ -12,7 +12,7 @@ use tun_rs::{SyncDevice, VIRTIO_NET_HDR_LEN};
 
 use super::namespace::{MAX_SEGMENTS, MTU_BYTES};
 use super::packet::Headers;
-use super::{DOWNLINKS, Shape, Shared, client_number};
+use super::shared::{DOWNLINKS, Shape, Shared, client_number};
 use crate::{Draw, Histogram};
 
 /// Packets are delivered in batches this far apart.

@@ -17,10 +17,10 @@ mod line;
 mod namespace;
 mod packet;
 mod queue;
+mod shared;
 
-use std::collections::HashMap;
 use std::ffi::OsStr;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, RwLock};
@@ -32,12 +32,10 @@ use serde::Serialize;
 
 pub use self::namespace::enter_namespace;
 use self::queue::Queue;
+pub use self::shared::client_address;
+use self::shared::{DOWNLINKS, Shape, Shared};
 use crate::{Caches, Clients, Histogram};
 
-/// The first address of a client. The rest follow it, to the end of the loopback range.
-const FIRST_CLIENT: Ipv4Addr = Ipv4Addr::new(127, 128, 0, 0);
-/// Clients this far apart in number share a downlink.
-const DOWNLINKS: usize = 1 << 20;
 /// The most threads that move packets. A herd of 200,000 keeps 7 to 12 cores busy.
 const MAX_THREADS: usize = 14;
 
@@ -65,38 +63,6 @@ pub struct UplinkReport {
     pub sent_bytes: u64,
     /// Bytes dropped because the queue was full.
     pub dropped_bytes: u64,
-}
-
-struct Shared {
-    seed: u64,
-    epoch: Instant,
-    shape: RwLock<Shape>,
-    downlinks: Vec<Queue>,
-    stopping: AtomicBool,
-}
-
-#[derive(Default)]
-struct Shape {
-    clients: Clients,
-    uplinks: HashMap<SocketAddr, Uplink>,
-    /// Shared by the authorities, so that falling back on them brings no free bandwidth.
-    others: Uplink,
-}
-
-struct Uplink {
-    kb_per_second: u32,
-    silent: bool,
-    queue: Queue,
-}
-
-impl Default for Uplink {
-    fn default() -> Self {
-        Self {
-            kb_per_second: crate::caches::DEFAULT_UPLINK,
-            silent: false,
-            queue: Queue::default(),
-        }
-    }
 }
 
 impl Link {
@@ -174,13 +140,4 @@ pub fn yielding(program: impl AsRef<OsStr>) -> Command {
     let mut command = Command::new("nice");
     command.args(["-n", "15"]).arg(program);
     command
-}
-
-/// The address that client `number` binds.
-pub fn client_address(number: u64) -> Ipv4Addr {
-    Ipv4Addr::from_bits(FIRST_CLIENT.to_bits() + number as u32)
-}
-
-fn client_number(address: Ipv4Addr) -> Option<u32> {
-    address.to_bits().checked_sub(FIRST_CLIENT.to_bits())
 }

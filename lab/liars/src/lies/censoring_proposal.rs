@@ -2,9 +2,11 @@
 
 use rand::seq::SliceRandom as _;
 
-use super::Behaviour;
-use crate::cabal::{Cabal, Letter};
-use crate::forge::Proposals;
+use crate::{
+    behaviour::Behaviour,
+    cabal::{Cabal, Letter},
+    forge::Proposals,
+};
 
 #[derive(Default)]
 pub(super) struct CensoringProposal {

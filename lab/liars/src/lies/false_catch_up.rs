@@ -5,8 +5,10 @@ use lanternway_format::{DocumentId, Period};
 use lanternway_protocol::Message;
 use rand::Rng as _;
 
-use super::Behaviour;
-use crate::cabal::{Cabal, Letter};
+use crate::{
+    behaviour::Behaviour,
+    cabal::{Cabal, Letter},
+};
 
 pub(super) struct FalseCatchUp;
 

@@ -7,8 +7,10 @@ use std::time::Duration;
 use lanternway_protocol::Message;
 use rand::Rng as _;
 
-use super::Behaviour;
-use crate::cabal::{Cabal, Letter};
+use crate::{
+    behaviour::Behaviour,
+    cabal::{Cabal, Letter},
+};
 
 const TICK: Duration = Duration::from_millis(1);
 

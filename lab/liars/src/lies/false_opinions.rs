@@ -4,9 +4,11 @@ use lanternway_format::Flags;
 use lanternway_merge::Opinion;
 use rand::Rng as _;
 
-use super::Behaviour;
-use crate::Lie;
-use crate::cabal::{Cabal, Letter};
+use crate::{
+    Lie,
+    behaviour::Behaviour,
+    cabal::{Cabal, Letter},
+};
 
 pub(super) struct FalseOpinions;
 

@@ -5,8 +5,10 @@ use lanternway_format::{Period, PublicKey, Stamp};
 use lanternway_protocol::{Message, message::Acceptance};
 use rand::Rng as _;
 
-use super::Behaviour;
-use crate::cabal::{Cabal, Letter};
+use crate::{
+    behaviour::Behaviour,
+    cabal::{Cabal, Letter},
+};
 
 pub(super) struct FalseStamps;
 

@@ -1,8 +1,11 @@
 //! Offers a merge version that it can't run, so that the network moves with too few who can.
 
-use super::Behaviour;
-use crate::cabal::{Cabal, Letter};
-use crate::{Lie, upgraded_merges};
+use crate::{
+    Lie,
+    behaviour::Behaviour,
+    cabal::{Cabal, Letter},
+    upgraded_merges,
+};
 
 pub(super) struct FalseSupport;
 

@@ -4,8 +4,10 @@ use lanternway_format::{Period, testing};
 use lanternway_protocol::{Claim, Message, Topic, View, message::Item};
 use rand::Rng as _;
 
-use super::Behaviour;
-use crate::cabal::{Cabal, Letter};
+use crate::{
+    behaviour::Behaviour,
+    cabal::{Cabal, Letter},
+};
 
 pub(super) struct Flood;
 

@@ -6,9 +6,9 @@ use lanternway_merge::Vote;
 use lanternway_protocol::Message;
 use rand::{Rng as _, seq::IndexedRandom as _};
 
-use super::Behaviour;
 use crate::{
     Lie, NEXT_MERGE_VERSION,
+    behaviour::Behaviour,
     cabal::{Cabal, Letter},
 };
 

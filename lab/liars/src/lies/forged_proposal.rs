@@ -9,9 +9,11 @@ use lanternway_protocol::{
 };
 use rand::Rng as _;
 
-use super::Behaviour;
-use crate::cabal::{Cabal, Letter};
-use crate::forge::Proposals;
+use crate::{
+    behaviour::Behaviour,
+    cabal::{Cabal, Letter},
+    forge::Proposals,
+};
 
 #[derive(Default)]
 pub(super) struct ForgedProposal {

@@ -4,8 +4,10 @@ use bytes::Bytes;
 use lanternway_format::{BatchHeader, Receipt, SignedDescriptor, Stamp};
 use lanternway_protocol::Message;
 
-use super::Behaviour;
-use crate::cabal::{Cabal, Letter};
+use crate::{
+    behaviour::{Answer, Behaviour},
+    cabal::{Cabal, Letter},
+};
 
 pub(super) struct ForgedReceipts;
 
@@ -14,7 +16,7 @@ impl Behaviour for ForgedReceipts {
         (!matches!(letter.message, Message::Admit(_) | Message::Hold(_))).then_some(letter)
     }
 
-    fn reply(&mut self, cabal: &mut Cabal, upload: &Bytes, answer: super::Answer) -> super::Answer {
+    fn reply(&mut self, cabal: &mut Cabal, upload: &Bytes, answer: Answer) -> Answer {
         let Some(batch) = cabal.batch(&[SignedDescriptor::parse(upload.clone())?]) else {
             return answer;
         };

@@ -5,8 +5,10 @@ use lanternway_format::Endorsement;
 use lanternway_protocol::{Claim, Equivocation, Message, Signed};
 use rand::seq::{IndexedRandom as _, IteratorRandom as _};
 
-use super::Behaviour;
-use crate::cabal::{Cabal, Letter};
+use crate::{
+    behaviour::Behaviour,
+    cabal::{Cabal, Letter},
+};
 
 pub(super) struct Framing;
 

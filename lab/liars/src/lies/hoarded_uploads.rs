@@ -5,9 +5,11 @@ use lanternway_format::PublicKey;
 use lanternway_protocol::Message;
 use rand::seq::SliceRandom as _;
 
-use super::Behaviour;
-use crate::Lie;
-use crate::cabal::{Cabal, Letter};
+use crate::{
+    Lie,
+    behaviour::Behaviour,
+    cabal::{Cabal, Letter},
+};
 
 #[derive(Default)]
 pub(super) struct HoardedUploads {

@@ -14,9 +14,11 @@ use lanternway_protocol::{
 };
 use rand::Rng as _;
 
-use super::Behaviour;
-use crate::Lie;
-use crate::cabal::{Cabal, Letter};
+use crate::{
+    Lie,
+    behaviour::Behaviour,
+    cabal::{Cabal, Letter},
+};
 
 #[derive(Default)]
 pub(super) struct InventedRelays {

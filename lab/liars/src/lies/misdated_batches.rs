@@ -6,9 +6,7 @@
 //! votes can ever be merged. As `edge-batches`, each of those choices is drawn from both sides of
 //! its limit.
 
-use std::collections::BTreeMap;
-
-use lanternway_format::{MAX_BATCH_LEAD, Period, PublicKey, Seat};
+use lanternway_format::{MAX_BATCH_LEAD, PublicKey};
 use lanternway_merge::CERTIFICATE_DOCUMENTS;
 use lanternway_protocol::{
     Message,
@@ -19,38 +17,18 @@ use rand::{
     seq::{IndexedRandom as _, SliceRandom as _},
 };
 
-use super::Behaviour;
-use crate::cabal::{Cabal, Letter};
+use crate::{
+    behaviour::Behaviour,
+    cabal::{Cabal, Letter},
+    withheld::Withheld,
+};
 
 pub(super) enum MisdatedBatches {
     RevokedAcceptance,
     Edges,
 }
 
-/// A batch whose certificate waits for its round.
-pub(crate) struct Withheld {
-    batch: Batch,
-    acceptances: BTreeMap<Seat, Acceptance>,
-    pub due: Period,
-    /// Those who are yet to get it.
-    victims: Vec<PublicKey>,
-    is_after_vote: bool,
-    /// Whether the liar has yet to revoke the key that accepted it.
-    revokes: bool,
-}
-
 impl Withheld {
-    pub fn new(batch: Batch, victims: Vec<PublicKey>, due: Period) -> Self {
-        Self {
-            batch,
-            acceptances: BTreeMap::new(),
-            due,
-            victims,
-            is_after_vote: false,
-            revokes: false,
-        }
-    }
-
     pub fn accept_by_liars(&mut self, cabal: &Cabal) {
         let header = &self.batch.header;
         let mask = u64::MAX >> (64 - header.descriptors.len().clamp(1, 64));

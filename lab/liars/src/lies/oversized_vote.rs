@@ -5,9 +5,11 @@ use lanternway_merge::{Opinion, Settings, Vote};
 use lanternway_protocol::{Message, message::SignedVote};
 use rand::Rng as _;
 
-use super::Behaviour;
-use crate::Lie;
-use crate::cabal::{Cabal, Letter};
+use crate::{
+    Lie,
+    behaviour::Behaviour,
+    cabal::{Cabal, Letter},
+};
 
 pub(super) struct OversizedVote;
 

@@ -5,8 +5,10 @@ use lanternway_format::{Digest, PublicKey, Statement};
 use lanternway_protocol::{Claim, Message, Quorum, Signed, Topic};
 use rand::{Rng as _, seq::IndexedRandom as _};
 
-use super::Behaviour;
-use crate::cabal::{Cabal, Letter};
+use crate::{
+    behaviour::Behaviour,
+    cabal::{Cabal, Letter},
+};
 
 #[derive(Default)]
 pub(super) struct Replay {

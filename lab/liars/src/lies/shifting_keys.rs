@@ -8,8 +8,10 @@ use lanternway_protocol::{
 };
 use rand::{Rng as _, seq::IndexedRandom as _};
 
-use super::Behaviour;
-use crate::cabal::{Cabal, Letter};
+use crate::{
+    behaviour::Behaviour,
+    cabal::{Cabal, Letter},
+};
 
 pub(super) struct ShiftingKeys;
 

@@ -7,9 +7,11 @@ use std::collections::BTreeSet;
 use lanternway_format::{DocumentId, Epoch, PublicKey, Purpose};
 use lanternway_protocol::{Claim, Message, Signed};
 
-use super::Behaviour;
-use crate::Lie;
-use crate::cabal::{Cabal, Letter};
+use crate::{
+    Lie,
+    behaviour::Behaviour,
+    cabal::{Cabal, Letter},
+};
 
 #[derive(Default)]
 pub(super) struct SignsEverything {

@@ -1,7 +1,9 @@
 //! Listens, keeps its links open, and says nothing.
 
-use super::Behaviour;
-use crate::cabal::{Cabal, Letter};
+use crate::{
+    behaviour::Behaviour,
+    cabal::{Cabal, Letter},
+};
 
 pub(super) struct Silent;
 

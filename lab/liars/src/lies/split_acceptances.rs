@@ -8,13 +8,12 @@
 use lanternway_format::{Period, PublicKey, SignedDescriptor};
 use lanternway_protocol::{Input, Message};
 
-use super::{
-    Behaviour,
-    misdated_batches::{Withheld, deliver, note_acceptance},
-};
+use super::misdated_batches::{deliver, note_acceptance};
 use crate::{
     Lie,
+    behaviour::Behaviour,
     cabal::{Cabal, Letter},
+    withheld::Withheld,
 };
 
 /// Hoarded certificates are brought this often, well before they expire.

@@ -3,10 +3,12 @@
 use lanternway_protocol::Message;
 use rand::Rng as _;
 
-use super::Behaviour;
-use crate::Lie;
-use crate::cabal::{Cabal, Letter};
-use crate::forge::Proposals;
+use crate::{
+    Lie,
+    behaviour::Behaviour,
+    cabal::{Cabal, Letter},
+    forge::Proposals,
+};
 
 #[derive(Default)]
 pub(super) struct SplitProposal {

@@ -5,8 +5,10 @@ use lanternway_format::Purpose;
 use lanternway_protocol::{Claim, Message};
 use rand::{Rng as _, seq::SliceRandom as _};
 
-use super::Behaviour;
-use crate::cabal::{Cabal, Letter};
+use crate::{
+    behaviour::Behaviour,
+    cabal::{Cabal, Letter},
+};
 
 pub(super) struct SplitSignatures;
 

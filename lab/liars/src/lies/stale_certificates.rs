@@ -5,9 +5,9 @@ use lanternway_merge::is_expired;
 use lanternway_protocol::Message;
 use rand::Rng as _;
 
-use super::Behaviour;
 use crate::{
     Lie,
+    behaviour::Behaviour,
     cabal::{Cabal, Letter},
 };
 

@@ -5,8 +5,10 @@ use lanternway_format::Period;
 use lanternway_protocol::{Message, Topic};
 use rand::Rng as _;
 
-use super::Behaviour;
-use crate::cabal::{Cabal, Letter};
+use crate::{
+    behaviour::Behaviour,
+    cabal::{Cabal, Letter},
+};
 
 #[derive(Default)]
 pub(super) struct StolenKey {

@@ -4,8 +4,10 @@
 use lanternway_format::PublicKey;
 use lanternway_protocol::{Input, Message};
 
-use super::Behaviour;
-use crate::cabal::{Cabal, Letter};
+use crate::{
+    behaviour::Behaviour,
+    cabal::{Cabal, Letter},
+};
 
 pub(super) struct StraddledHandover;
 

@@ -1,8 +1,10 @@
 //! The attack that splits Tor's authorities: every peer gets a valid vote, and no two the same.
 
-use super::Behaviour;
-use crate::Lie;
-use crate::cabal::{Cabal, Letter};
+use crate::{
+    Lie,
+    behaviour::Behaviour,
+    cabal::{Cabal, Letter},
+};
 
 pub(super) struct TwoFacedVote;
 

@@ -3,8 +3,10 @@
 use lanternway_protocol::{Topic, View};
 use rand::Rng as _;
 
-use super::Behaviour;
-use crate::cabal::{Cabal, Letter};
+use crate::{
+    behaviour::Behaviour,
+    cabal::{Cabal, Letter},
+};
 
 pub(super) struct ViewRush;
 

@@ -4,9 +4,11 @@ use lanternway_format::{DocumentId, Purpose};
 use lanternway_protocol::{Message, message::SignedVote};
 use rand::Rng as _;
 
-use super::Behaviour;
-use crate::Lie;
-use crate::cabal::{Cabal, Letter};
+use crate::{
+    Lie,
+    behaviour::Behaviour,
+    cabal::{Cabal, Letter},
+};
 
 pub(super) struct WithheldData;
 

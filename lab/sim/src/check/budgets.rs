@@ -2,8 +2,12 @@
 
 use lanternway_format::{Body, Period, UnverifiedDocument};
 
-use super::{Facts, Verdict, ensure};
-use crate::{Counter, Counts, relays::is_in_crowd};
+use super::facts::Facts;
+use crate::{
+    Counter, Counts,
+    relays::is_in_crowd,
+    verdict::{Verdict, ensure},
+};
 
 /// What a /24 may add to any delta, and to deltas on average.
 const MOST_BYTES: u64 = 4000;

@@ -7,15 +7,15 @@ use lanternway_format::Period;
 use lanternway_protocol::UploadError;
 
 use super::{
-    Facts, Verdict,
     documents::Documents,
-    ensure,
+    facts::Facts,
     receipts::{Refusal, Request},
 };
 use crate::{
     Counter, Counts, Hosts,
     plan::{QUORUM, cut},
     schedule,
+    verdict::{Verdict, ensure},
 };
 
 /// For how long before the cut the six must have been well and connected: three skews. An

@@ -8,11 +8,12 @@ use std::{
 
 use lanternway_format::{Body, Document, Entry, Flags, Network, Period, Trust, UnverifiedDocument};
 
-use super::{Facts, Verdict, budgets, ensure};
+use super::{budgets, facts::Facts};
 use crate::{
     Counter, Counts,
     plan::{QUORUM, cut},
     relays::{HONEST_WEIGHTS, honest_settings},
+    verdict::{Verdict, ensure},
 };
 
 /// How many documents list a relay after it stopped.

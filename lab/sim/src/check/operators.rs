@@ -9,7 +9,8 @@ use lanternway_protocol::{
     message::{Certificate, Proposal, SignedVote},
 };
 
-use super::{Facts, Verdict, documents::Documents, ensure};
+use super::{documents::Documents, facts::Facts};
+use crate::verdict::{Verdict, ensure};
 
 #[derive(Default)]
 pub(crate) struct Operators {

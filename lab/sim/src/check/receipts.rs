@@ -10,10 +10,11 @@ use std::{collections::BTreeMap, time::Duration};
 use lanternway_format::{BatchHeader, Digest, Document, Height, Period, Receipt, SignedDescriptor};
 use lanternway_protocol::{Certified, UploadError, message::Certificate};
 
-use super::{Facts, Verdict, documents::IDLE_DOCUMENTS, ensure};
+use super::{documents::IDLE_DOCUMENTS, facts::Facts};
 use crate::{
     Class, Counter, Counts, Hosts,
     plan::{HOSTS, QUORUM, SEATS},
+    verdict::{Verdict, ensure},
 };
 
 /// A successor starts long before it is seated. It catches up in no more than this.

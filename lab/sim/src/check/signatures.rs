@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use lanternway_format::{Digest, Document, Epoch, Period, Purpose};
 use lanternway_protocol::{Claim, Message, Signed, Topic};
 
-use super::{Facts, Verdict, ensure};
+use super::facts::Facts;
 use crate::{
     Hosts,
     plan::{HOSTS, cut},
     schedule,
+    verdict::{Verdict, ensure},
 };
 
 /// A claim without its subject: period, topic and epoch.

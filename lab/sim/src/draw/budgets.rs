@@ -6,7 +6,7 @@ use lanternway_format::Period;
 use lanternway_liars::Lie;
 use rand::Rng as _;
 
-use super::Draw;
+use super::draft::Draw;
 use crate::{
     Disk, Fault, Restart, Trigger, Upload,
     plan::{Crowd, SEATS, cut},

@@ -5,7 +5,7 @@ use std::time::Duration;
 use lanternway_format::Period;
 use rand::{Rng as _, seq::IteratorRandom as _};
 
-use super::{Draw, EVERY_LINK, WIPE};
+use super::draft::{Draw, EVERY_LINK, WIPE};
 use crate::{
     Class, Disk, Fault, Hosts, Restart, Trigger,
     plan::{HOSTS, SEATS, cut},

@@ -5,7 +5,7 @@ use std::time::Duration;
 use lanternway_format::Period;
 use rand::{Rng as _, seq::IteratorRandom as _};
 
-use super::{Draw, WIPE};
+use super::draft::{Draw, WIPE};
 use crate::{
     Class, Fault, Hosts, Replaces, Trigger,
     plan::{HOSTS, SEATS, cut},

@@ -2,39 +2,30 @@
 
 mod budgets;
 mod clocks;
+mod draft;
 mod membership;
 mod network;
 mod restarts;
 mod upgrades;
 
-use std::{ops::Range, time::Duration};
+use std::time::Duration;
 
 use lanternway_format::{Digest, Period};
 use lanternway_liars::Lie;
-use rand::{
-    Rng as _, SeedableRng as _,
-    seq::{IndexedRandom as _, IteratorRandom as _},
-};
+use rand::{Rng as _, SeedableRng as _, seq::IndexedRandom as _};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Disk, Hosts, Plan, Restart, Upload,
-    plan::{HOSTS, SEATS, cut},
-    relays::RELAYS,
+    Hosts, Plan, Upload,
+    plan::{SEATS, cut},
     schedule,
 };
+use draft::Draw;
 
 /// In this many periods every seat leads a first view.
 const PERIODS: u64 = 10;
 /// The last periods have no new faults, so every run must end in recovery.
 const CALM_PERIODS: u64 = 2;
-
-const EVERY_LINK: [Hosts; HOSTS] = [Hosts::ALL; HOSTS];
-
-const WIPE: Restart = Restart {
-    reboots: true,
-    disk: Disk::Empty,
-};
 
 /// A kind of run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -136,11 +127,6 @@ impl std::fmt::Display for Family {
         let value = clap::ValueEnum::to_possible_value(self).expect("no family is skipped");
         f.pad(value.get_name())
     }
-}
-
-struct Draw {
-    plan: Plan,
-    rng: ChaCha8Rng,
 }
 
 impl Draw {
@@ -399,68 +385,5 @@ impl Draw {
         for _ in 0..self.rng.random_range(0..=3) {
             self.pick(faults)(self, period);
         }
-    }
-
-    fn uploads_at_the_cut(&mut self, period: Period) {
-        for _ in 0..4 {
-            let at = (cut(period) + self.up_to(3000)).saturating_sub(Duration::from_millis(1800));
-            self.upload(at);
-        }
-    }
-
-    fn upload(&mut self, at: Duration) {
-        let liar = self
-            .plan
-            .liars
-            .iter()
-            .choose(&mut self.rng)
-            .filter(|_| self.rng.random());
-        let upload = Upload {
-            at,
-            relay: self.rng.random_range(0..RELAYS),
-            origin: liar.unwrap_or(self.rng.random_range(0..SEATS)),
-            repeats: self.rng.random_ratio(1, 8),
-        };
-        self.plan.uploads.push(upload);
-    }
-
-    /// An instant in the thick of a round, or anywhere in the period before it.
-    fn moment(&mut self, period: Period) -> Duration {
-        let (before, width) = self.pick(&[(1500, 4000), (1500, 16_000), (60_000, 60_000)]);
-        (cut(period) + self.up_to(width)).saturating_sub(Duration::from_millis(before))
-    }
-
-    fn span(&mut self, period: Period) -> Range<Duration> {
-        let (start, longest) = (self.moment(period), self.pick(&[2000, 20_000, 90_000]));
-        start..start + self.up_to(longest)
-    }
-
-    /// From just before the cut, for a few views or for the whole round.
-    fn round_span(&mut self, period: Period) -> Range<Duration> {
-        let (start, longest) = (
-            cut(period) - schedule().skew(),
-            self.pick(&[12_000, 25_000, 70_000]),
-        );
-        start..start + self.up_to(longest)
-    }
-
-    fn honest(&mut self) -> usize {
-        let honest = (0..SEATS).filter(|host| !self.plan.liars.contains(*host));
-        honest.choose(&mut self.rng).expect("at most two lie")
-    }
-
-    fn some(&mut self, of: Hosts, count: usize) -> Hosts {
-        of.iter()
-            .choose_multiple(&mut self.rng, count)
-            .into_iter()
-            .collect()
-    }
-
-    fn up_to(&mut self, ms: u64) -> Duration {
-        Duration::from_micros(self.rng.random_range(0..=ms * 1000))
-    }
-
-    fn pick<T: Copy>(&mut self, options: &[T]) -> T {
-        *options.choose(&mut self.rng).expect("there are options")
     }
 }

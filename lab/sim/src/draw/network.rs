@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use lanternway_format::Period;
 use rand::Rng as _;
 
-use super::{Draw, EVERY_LINK};
+use super::draft::{Draw, EVERY_LINK};
 use crate::{
     Class, Hosts, LinkFault,
     plan::{HOSTS, SEATS, cut},

@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use lanternway_format::Period;
 use rand::Rng as _;
 
-use super::{Draw, WIPE};
+use super::draft::{Draw, WIPE};
 use crate::{
     Class, Disk, Fault, Restart, Trigger,
     plan::{SEATS, cut},

@@ -7,7 +7,7 @@ use lanternway_liars::{Lie, NEXT_MERGE_VERSION};
 use lanternway_merge::MERGE_VERSION;
 use rand::{Rng as _, seq::SliceRandom as _};
 
-use super::Draw;
+use super::draft::Draw;
 use crate::{
     Disk, Fault, Hosts, Restart, Trigger,
     plan::{SEATS, cut},

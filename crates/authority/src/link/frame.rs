@@ -1,0 +1,11 @@
+//! How messages are counted and numbered on a link.
+
+use lanternway_protocol::Lane;
+
+/// The lanes, in the order of their numbers on the wire.
+pub const LANES: [Lane; 3] = [Lane::Round, Lane::Uploads, Lane::Bulk];
+
+pub const FRAME_HEADER_BYTES: usize = 4;
+
+/// What a queued message is counted to cost beyond its length, so that tiny ones are bounded too.
+pub const MESSAGE_OVERHEAD_BYTES: usize = 256;

@@ -1,0 +1,96 @@
+//! What the tasks that dial and the tasks that listen have in common.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, AtomicU64},
+    },
+};
+
+use lanternway_format::{PublicKey, Word};
+use lanternway_protocol::Lane;
+use tokio::sync::{Notify, Semaphore, watch};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_util::sync::DropGuard;
+
+use super::{credential::Credential, outbox::Outbox, roster::Roster};
+use crate::inbox::Inbox;
+
+/// What one peer's lane may have waiting for the protocol, or else one larger message.
+pub const INBOUND_BUDGET_BYTES: usize = 512 << 10;
+
+/// What one lane to one peer has carried. Bytes are counted before TLS.
+#[derive(Debug, Default)]
+pub struct Traffic {
+    /// Whether the connection that we dialled is open and making progress.
+    pub up: AtomicBool,
+    /// Connections made.
+    pub connections: AtomicU64,
+    /// Frames, and acknowledgements of the peer's frames.
+    pub sent_bytes: AtomicU64,
+    /// Frames.
+    pub received_bytes: AtomicU64,
+}
+
+pub struct Shared {
+    pub connector: TlsConnector,
+    pub acceptor: TlsAcceptor,
+    pub roster: watch::Receiver<Roster>,
+    pub inbox: Arc<Inbox>,
+    pub channels: Mutex<HashMap<(PublicKey, Lane), Arc<Channel>>>,
+}
+
+/// One lane to and from one peer. It outlives the connections.
+pub struct Channel {
+    pub peer: PublicKey,
+    pub name: Word,
+    pub lane: Lane,
+    pub outbox: Mutex<Outbox>,
+    pub outbox_changed: Notify,
+    pub inbound_budget: Arc<Semaphore>,
+    /// Replacing it closes the connection that the peer dialled before.
+    pub inbound: Mutex<Option<DropGuard>>,
+    /// The serial below which the peer's own credentials have revoked its keys.
+    pub revoked_below: std::sync::atomic::AtomicU32,
+    pub traffic: Arc<Traffic>,
+}
+
+impl Shared {
+    pub fn channels(&self) -> std::sync::MutexGuard<'_, HashMap<(PublicKey, Lane), Arc<Channel>>> {
+        self.channels.lock().expect("no holder panics")
+    }
+
+    /// Completes when the credential's key is revoked, or its authority is no longer a peer.
+    pub async fn disowned(&self, credential: Credential) -> std::io::Error {
+        let mut roster = self.roster.clone();
+        loop {
+            if let Err(refusal) = roster.borrow_and_update().check(&credential) {
+                return std::io::Error::other(refusal);
+            }
+            if roster.changed().await.is_err() {
+                return std::io::Error::other("the authority is stopping");
+            }
+        }
+    }
+}
+
+impl Channel {
+    pub fn new(peer: PublicKey, name: &Word, lane: Lane) -> Arc<Self> {
+        Arc::new(Self {
+            peer,
+            name: name.clone(),
+            lane,
+            outbox: Mutex::default(),
+            outbox_changed: Notify::new(),
+            inbound_budget: Arc::new(Semaphore::new(INBOUND_BUDGET_BYTES)),
+            inbound: Mutex::default(),
+            revoked_below: 0.into(),
+            traffic: Arc::default(),
+        })
+    }
+
+    pub fn outbox(&self) -> std::sync::MutexGuard<'_, Outbox> {
+        self.outbox.lock().expect("no holder panics")
+    }
+}

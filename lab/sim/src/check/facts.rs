@@ -1,0 +1,83 @@
+//! What really happened, which no authority knows in full.
+
+use std::{ops::Range, time::Duration};
+
+use lanternway_format::{Handover, Trust};
+
+use crate::{
+    Hosts, Plan,
+    host::Host,
+    plan::{QUORUM, SEATS},
+    relays::Relays,
+};
+
+/// The truth about a run so far.
+pub(crate) struct Facts<'a> {
+    pub plan: &'a Plan,
+    pub now: Duration,
+    pub hosts: Vec<Host>,
+    pub relays: Relays,
+    /// Knows every hand-over that was approved and not replaced, and no revocation.
+    pub trust: Trust,
+    /// By epoch, the host in each seat.
+    pub committees: Vec<[usize; SEATS]>,
+}
+
+impl Facts<'_> {
+    /// Takes this as the last hand-over, in place of any other for its epoch.
+    pub fn expect(&mut self, handover: &Handover) {
+        let epoch = handover.epoch.index();
+        let chain = [
+            &self.trust.handovers()[..epoch - 1],
+            std::slice::from_ref(handover),
+        ]
+        .concat();
+        self.trust = Trust::new(self.trust.network().clone())
+            .extended(&chain)
+            .expect("a quorum approved it");
+        let mut committee = self.committees[epoch - 1];
+        let is_successor = |host: &Host| host.signer.identity == handover.member.identity;
+        committee[handover.seat.index()] = self
+            .hosts
+            .iter()
+            .position(is_successor)
+            .expect("it is one of the hosts");
+        self.committees.truncate(epoch);
+        self.committees.push(committee);
+    }
+
+    pub fn is_honest(&self, host: usize) -> bool {
+        !self.plan.liars.contains(host)
+    }
+
+    /// Whose seat a host was given, unless it is a founder.
+    pub(super) fn predecessor(&self, host: usize) -> Option<usize> {
+        let seats = self
+            .committees
+            .windows(2)
+            .flat_map(|pair| pair[0].into_iter().zip(pair[1]));
+        seats
+            .filter(|(old, new)| *new == host && old != new)
+            .map(|(old, _)| old)
+            .next()
+    }
+
+    /// Whether these honest authorities and the liars make a quorum.
+    pub(super) fn is_quorum_with_liars(&self, honest: Hosts) -> bool {
+        honest.count() + self.plan.liars.count() >= QUORUM
+    }
+
+    /// The candidates that, throughout a span, were among six honest ones, all well and connected.
+    pub(super) fn connected(&self, candidates: Hosts, during: &Range<Duration>) -> Hosts {
+        let well =
+            candidates.filter(|host| self.is_honest(host) && self.hosts[host].is_well(during));
+        let reach: Vec<Hosts> = (0..self.hosts.len())
+            .map(|a| well.filter(|b| a == b || self.plan.is_sound((a, b), during, |_| true)))
+            .collect();
+        let is_clique = |six: &Hosts| six.iter().all(|a| six.iter().all(|b| reach[a].contains(b)));
+        well.subsets(QUORUM)
+            .filter(is_clique)
+            .flat_map(Hosts::iter)
+            .collect()
+    }
+}

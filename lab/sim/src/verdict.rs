@@ -1,0 +1,60 @@
+//! What is checked, and how a check fails.
+
+/// What a run must satisfy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Check {
+    /// With every signature ever sent, and the liars' on everything, at most one document a period
+    /// has a quorum.
+    OneDocument,
+    /// The same for commit certificates, over all views and epochs.
+    OneDecision,
+    /// No honest authority signs two answers to one question, stamps for a period that it has voted
+    /// in, or acts in a committee that it released.
+    NoContradiction,
+    /// An honest authority signs only a decided document, and not after voting in a later period.
+    SignsInTurn,
+    /// An honest authority doesn't vote well before the true cut.
+    VotesInTime,
+    /// An honest authority doesn't begin a new history while a cache has the old one.
+    CatchesUp,
+    /// Whatever an honest vote or proposal names, every honest authority on that parent accepts.
+    VotesAreAccepted,
+    /// Honest authorities confirm and release one hand-over an epoch, and none that was replaced in time.
+    OneHandover,
+    /// An honest authority's revocation is in the next document that is owed, and nobody else
+    /// revokes its keys.
+    Revokes,
+    /// Every proof of equivocation verifies, and accuses a liar.
+    NoFalseAccusation,
+    /// What an honest authority publishes is newer than what it had, and a new client accepts it.
+    ClientAccepts,
+    /// Liars can't add, drop, revive, re-flag or re-weight a relay, or set a parameter.
+    HonestList,
+    /// An honest origin's receipt verifies, and names no period after the next that it votes in.
+    TrueReceipt,
+    /// A receipt's upload is in every document from the period that it names.
+    ReceiptHonoured,
+    /// Six connected honest authorities all serve the document by the deadline.
+    OnTime,
+    /// If six connect only later in the round, the document still follows.
+    Recovers,
+    /// An origin among six connected honest authorities gives a receipt.
+    UploadSucceeds,
+    /// A /24 adds no more to deltas than is promised, and an honest operator's relays get in.
+    Budgets,
+    /// No panic, busy loop, unreadable message, unanswered upload or unbounded storage.
+    Robust,
+}
+
+pub(crate) type Verdict<T = ()> = Result<T, (Check, String)>;
+
+/// Fails the check, with the formatted detail, unless the condition holds.
+macro_rules! ensure {
+    ($condition:expr, $check:ident, $($detail:tt)+) => {
+        let holds: bool = $condition;
+        if !holds {
+            return Err(($crate::Check::$check, format!($($detail)+)));
+        }
+    };
+}
+pub(crate) use ensure;
