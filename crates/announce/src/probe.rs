@@ -13,7 +13,7 @@ use hyper::service::service_fn;
 use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use lanternway_format::{Network, PublicKey};
-use lanternway_net::accept::{self, Room, Waiting};
+use lanternway_net::accept::{self, PeerWait, Room};
 use lanternway_net::probe;
 use tokio::net::TcpListener;
 
@@ -60,7 +60,7 @@ where
         max_connections: MAX_CONNECTIONS,
         patience: REQUEST_TIMEOUT,
     };
-    let serve = |stream, _, waiting: Arc<Waiting>| {
+    let serve = |stream, _, waiting: Arc<PeerWait>| {
         let (network, lookup) = (network.clone(), lookup.clone());
         let service = service_fn(move |request| {
             waiting.restart();

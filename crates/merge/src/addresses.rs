@@ -17,7 +17,7 @@ const WIDE_CONFIRMATIONS: u32 = 4 * NARROW_CONFIRMATIONS;
 
 /// What an entry is to the limits on addresses.
 #[derive(Clone, Copy)]
-pub(crate) struct Claim {
+pub(crate) struct AddressClaim {
     /// It was usable in the parent, on the same host.
     pub is_incumbent: bool,
     /// Its second address isn't listed, and the votes say that it answers.
@@ -28,7 +28,7 @@ pub(crate) fn limit(
     rules: &Rules,
     mut crowding: Crowding,
     entries: &mut [Entry],
-    claims: &[Claim],
+    claims: &[AddressClaim],
 ) {
     // Past the limit on an address, the newcomers lose `Valid`.
     for turn in [true, false] {
@@ -49,7 +49,7 @@ pub(crate) fn limit(
     }
 }
 
-fn confirm(rules: &Rules, mut crowding: Crowding, entries: &mut [Entry], claims: &[Claim]) {
+fn confirm(rules: &Rules, mut crowding: Crowding, entries: &mut [Entry], claims: &[AddressClaim]) {
     let mut footprint = Footprint::of(entries);
     let mut confirmed = HashMap::<Prefix, u32>::new();
     for (entry, claim) in entries.iter_mut().zip(claims) {

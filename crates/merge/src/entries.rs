@@ -10,7 +10,7 @@ use lanternway_format::{
 
 use crate::{
     Ballot, Opinion, Upload,
-    addresses::{self, Claim},
+    addresses::{self, AddressClaim},
     budget::{
         cost::{self, Vocabulary},
         size::Size,
@@ -200,7 +200,7 @@ struct Merger<'a> {
 
 impl Merger<'_> {
     /// Moves an entry's flags and weight as the votes say.
-    fn vote_on(&mut self, parent: Option<(usize, &Entry)>, entry: &mut Entry) -> Claim {
+    fn vote_on(&mut self, parent: Option<(usize, &Entry)>, entry: &mut Entry) -> AddressClaim {
         let profile = &entry.profile;
         let continued = parent.filter(|(_, before)| continues(&before.profile, profile));
         let index = continued.map(|(index, _)| index);
@@ -217,7 +217,7 @@ impl Merger<'_> {
 
         let verdict = continued.and_then(|(_, before)| self.second_answers(before, profile));
         entry.second_confirmed &= verdict != Some(false);
-        Claim {
+        AddressClaim {
             is_incumbent: parent.is_some_and(|(_, before)| {
                 before.is_usable() && Crowding::same_host(&before.profile, profile)
             }),

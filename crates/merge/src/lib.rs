@@ -27,7 +27,7 @@ pub use entries::carried_flags;
 pub use position::{position_totals, position_weights};
 pub use quiet::QuietVotes;
 pub use versions::{
-    MERGE_VERSION, MergeOffer, Merges, Rules, UnknownVersion, is_pending, plan_after,
+    MERGE_VERSION, MergeFunction, MergeOffer, Merges, UnknownVersion, is_pending, plan_after,
 };
 pub use vote::{Newcomer, Opinion, Settings, Vote, VoteError, continues};
 pub use weight::round_weight;

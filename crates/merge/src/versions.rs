@@ -14,12 +14,12 @@ use crate::{Ballot, Upload};
 pub const MERGE_VERSION: u32 = 2;
 
 /// One version of the rules: the body that these votes and uploads make of the parent.
-pub type Rules =
+pub type MergeFunction =
     fn(&Network, Period, Option<&UnverifiedDocument>, &[Ballot<'_>], &[Upload<'_>]) -> Body;
 
 /// The versions of the merge that an authority can run. The default is those of this release.
 #[derive(Clone, Debug)]
-pub struct Merges(BTreeMap<u32, Rules>);
+pub struct Merges(BTreeMap<u32, MergeFunction>);
 
 impl Default for Merges {
     fn default() -> Self {
@@ -35,7 +35,7 @@ impl Default for Merges {
 impl Merges {
     /// These and one more.
     #[must_use]
-    pub fn with(mut self, version: u32, rules: Rules) -> Self {
+    pub fn with(mut self, version: u32, rules: MergeFunction) -> Self {
         self.0.insert(version, rules);
         self
     }

@@ -48,14 +48,14 @@ pub struct Report {
 
 /// Whether one connection is waiting on its peer, and since when. It starts out waiting.
 #[derive(Debug)]
-pub struct Waiting {
+pub struct PeerWait {
     accepted: Instant,
     /// Milliseconds after `accepted`.
     since_ms: AtomicU64,
     is_first_try: AtomicBool,
 }
 
-impl Waiting {
+impl PeerWait {
     /// The next step is ours, so the connection is kept however long it takes.
     pub fn stop(&self) {
         self.since_ms.store(NOT_WAITING, Relaxed);
@@ -90,7 +90,7 @@ impl Waiting {
 pub async fn run<S, A, F>(
     room: Room,
     accept: impl Fn() -> A,
-    serve: impl Fn(S, SocketAddr, Arc<Waiting>) -> F,
+    serve: impl Fn(S, SocketAddr, Arc<PeerWait>) -> F,
     report: impl Fn(Report),
 ) -> Infallible
 where
@@ -146,16 +146,16 @@ struct Table {
 struct Open {
     task: AbortHandle,
     host: IpAddr,
-    waiting: Arc<Waiting>,
+    waiting: Arc<PeerWait>,
 }
 
 impl Table {
     /// Runs a connection as far as it goes at once, and keeps it only if it isn't finished.
-    fn start<F>(&mut self, peer: SocketAddr, serve: impl FnOnce(Arc<Waiting>) -> F)
+    fn start<F>(&mut self, peer: SocketAddr, serve: impl FnOnce(Arc<PeerWait>) -> F)
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let waiting = Arc::new(Waiting {
+        let waiting = Arc::new(PeerWait {
             accepted: Instant::now(),
             since_ms: AtomicU64::new(0),
             is_first_try: AtomicBool::new(true),

@@ -22,7 +22,7 @@ async fn survivors(hosts: &[&str], is_ours: impl Fn(usize) -> bool, after: Durat
             None => std::future::pending().await,
         }
     };
-    let serve = |(number, open), _, waiting: std::sync::Arc<accept::Waiting>| {
+    let serve = |(number, open), _, waiting: std::sync::Arc<accept::PeerWait>| {
         if is_ours(number) {
             waiting.stop();
         }

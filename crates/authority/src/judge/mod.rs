@@ -21,10 +21,10 @@ use tracing::{debug, warn};
 pub use bandwidth::{BandwidthError, BandwidthFile};
 pub use history::{History, Uptime};
 pub(crate) use knowledge::Knowledge;
-pub use rules::{MAX_CACHE_CAPACITY, MAX_UNMEASURED_WEIGHT, Standing, Thresholds, is_exit};
+pub use rules::{MAX_CACHE_CAPACITY, MAX_UNMEASURED_WEIGHT, Merits, Thresholds, is_exit};
 
 pub(crate) use weights::earned;
-use weights::{Basis, Claim, Shares};
+use weights::{Basis, Shares, WeightClaim};
 
 use crate::prober::Question;
 use crate::{Config, Pattern};
@@ -132,26 +132,26 @@ impl Judge {
             let weight = opinion.weight.or(listed.map(|entry| entry.weight));
             let usable = opinion.set.contains(Flags::RUNNING | Flags::VALID);
             if let Some(weight) = weight.filter(|_| usable && profile.role == Role::Relay) {
-                let standing = Standing {
+                let merits = Merits {
                     weight,
                     uptime: history.of(&profile.identity),
                     is_of_age: case.age >= rules.get(GUARD_AGE),
                     is_unmeasured: rules.are_strict()
                         && file.is_some_and(|file| file.get(&profile.identity).is_none()),
                 };
-                candidates.push((opinion, standing));
+                candidates.push((opinion, merits));
             }
         }
-        let thresholds = Thresholds::among(candidates.iter().map(|(_, standing)| *standing));
+        let thresholds = Thresholds::among(candidates.iter().map(|(_, merits)| *merits));
         let needed = MIN_HISTORY_PERIODS.min(rules.height().since(Height::FIRST) / 2);
         let known = if u64::from(history.periods()) >= needed {
             Flags::FAST | Flags::STABLE | Flags::GUARD
         } else {
             Flags::FAST
         };
-        for (opinion, standing) in candidates {
+        for (opinion, merits) in candidates {
             opinion.known |= known;
-            opinion.set |= known & thresholds.flags(&standing);
+            opinion.set |= known & thresholds.flags(&merits);
         }
         thresholds
     }
@@ -352,7 +352,7 @@ impl Case<'_> {
     }
 
     /// All but `wanted` follows from the parent and the uploads, so honest authorities agree on it.
-    fn claim(&self, rules: &Rules, (wanted, is_measured): (Option<u32>, bool)) -> Claim {
+    fn claim(&self, rules: &Rules, (wanted, is_measured): (Option<u32>, bool)) -> WeightClaim {
         let Subject { profile, listed } = *self.subject;
         let listed_weight = self.listed_weight().unwrap_or(0);
         let is_exit = is_exit(&profile.policy);
@@ -367,7 +367,7 @@ impl Case<'_> {
             None if is_exit => rules.is_founding().then_some(Flags::EXIT),
             None => rules.is_founding().then_some(Flags::empty()),
         };
-        Claim {
+        WeightClaim {
             wanted: wanted.unwrap_or(listed_weight),
             listed: listed_weight,
             basis: match self.age >= rules.get(FULL_WEIGHT_AGE) {

@@ -14,7 +14,7 @@ pub const MAX_CACHE_CAPACITY: u32 = 25_000;
 
 /// What the rules know of a running, valid relay.
 #[derive(Clone, Copy, Debug)]
-pub struct Standing {
+pub struct Merits {
     /// The weight that this authority votes for it.
     pub weight: u32,
     /// Its uptime, as this authority saw it.
@@ -52,11 +52,11 @@ impl Thresholds {
 
     /// The thresholds among these running, valid relays. Only those of age count, and no unmeasured
     /// ones, or a crowd of newcomers would lower the bar for itself.
-    pub fn among(relays: impl IntoIterator<Item = Standing>) -> Self {
-        let counts = |relay: &Standing| relay.is_of_age && !relay.is_unmeasured;
+    pub fn among(relays: impl IntoIterator<Item = Merits>) -> Self {
+        let counts = |relay: &Merits| relay.is_of_age && !relay.is_unmeasured;
         let relays: Vec<_> = relays.into_iter().filter(counts).collect();
         // The figure that all but this many eighths of the relays reach.
-        let octile = |eighths: usize, enough: u32, figure: fn(&Standing) -> u32| {
+        let octile = |eighths: usize, enough: u32, figure: fn(&Merits) -> u32| {
             let mut figures: Vec<_> = relays.iter().map(figure).collect();
             match figures.len() {
                 0 => enough,
@@ -80,7 +80,7 @@ impl Thresholds {
     }
 
     /// Which of `Fast`, `Stable` and `Guard` a running, valid relay earns.
-    pub fn flags(&self, relay: &Standing) -> Flags {
+    pub fn flags(&self, relay: &Merits) -> Flags {
         let fast = !relay.is_unmeasured && relay.weight >= self.fast_weight;
         let stable = relay.uptime.mean_run_periods() >= self.stable_run_periods;
         let guard = relay.is_of_age

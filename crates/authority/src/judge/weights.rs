@@ -61,7 +61,7 @@ impl Shares {
 
 /// One entry's claim to weight.
 #[derive(Clone, Copy, Debug)]
-pub struct Claim {
+pub struct WeightClaim {
     /// What it would get without its neighbours.
     pub wanted: u32,
     /// Its weight in the parent.
@@ -85,7 +85,7 @@ pub enum Basis {
 }
 
 /// The weight for each claim. `totals` gives the weight in each position of a path.
-pub fn share_out(claims: &[Claim], limits: &[Shares], totals: Totals) -> Vec<u32> {
+pub fn share_out(claims: &[WeightClaim], limits: &[Shares], totals: Totals) -> Vec<u32> {
     let groupings: Vec<_> = (limits.iter())
         .map(|shares| Grouping::new(claims, *shares))
         .collect();
@@ -105,7 +105,7 @@ pub fn share_out(claims: &[Claim], limits: &[Shares], totals: Totals) -> Vec<u32
 
 /// A capped weight would follow every change of the totals, at every client's expense. So it aims
 /// a little low, and stays while it is near.
-fn steady((claim, scale): (&Claim, f64)) -> u32 {
+fn steady((claim, scale): (&WeightClaim, f64)) -> u32 {
     let most = f64::from(claim.wanted) * scale;
     if scale >= 1.0 {
         claim.wanted
@@ -116,19 +116,19 @@ fn steady((claim, scale): (&Claim, f64)) -> u32 {
     }
 }
 
-pub type Totals = fn(&[Claim], &[f64]) -> [f64; 3];
+pub type Totals = fn(&[WeightClaim], &[f64]) -> [f64; 3];
 
-pub fn relay_totals(claims: &[Claim], scales: &[f64]) -> [f64; 3] {
+pub fn relay_totals(claims: &[WeightClaim], scales: &[f64]) -> [f64; 3] {
     let weights = in_use(claims, scales).map(|(flags, weight)| (flags, weight as u32));
     position_totals(weights).map(|total| total as f64)
 }
 
 /// Caches have one position.
-pub fn cache_totals(claims: &[Claim], scales: &[f64]) -> [f64; 3] {
+pub fn cache_totals(claims: &[WeightClaim], scales: &[f64]) -> [f64; 3] {
     [in_use(claims, scales).map(|(_, weight)| weight).sum(); 3]
 }
 
-fn in_use(claims: &[Claim], scales: &[f64]) -> impl Iterator<Item = (Flags, f64)> {
+fn in_use(claims: &[WeightClaim], scales: &[f64]) -> impl Iterator<Item = (Flags, f64)> {
     let weights = claims.iter().zip(scales);
     weights.filter_map(|(claim, scale)| Some((claim.in_use?, f64::from(claim.wanted) * scale)))
 }
@@ -144,7 +144,7 @@ struct Grouping {
 }
 
 impl Grouping {
-    fn new(claims: &[Claim], shares: Shares) -> Self {
+    fn new(claims: &[WeightClaim], shares: Shares) -> Self {
         let mut groups = BTreeMap::<Prefix, Vec<usize>>::new();
         for (index, claim) in claims.iter().enumerate() {
             if claim.basis == Basis::Measured {
@@ -165,7 +165,7 @@ impl Grouping {
 
     /// Lowers the scales of the claims whose prefix has more than its share. The old are served
     /// first, so that newcomers take nothing from their neighbours.
-    fn limit(&self, claims: &[Claim], totals: [f64; 3], scales: &mut [f64]) {
+    fn limit(&self, claims: &[WeightClaim], totals: [f64; 3], scales: &mut [f64]) {
         for group in &self.groups {
             for (position, total) in totals.into_iter().enumerate() {
                 // A position that nobody fills has no shares to keep.
@@ -194,7 +194,7 @@ impl Grouping {
     }
 }
 
-fn median(claims: &[Claim], groups: &[Vec<usize>]) -> f64 {
+fn median(claims: &[WeightClaim], groups: &[Vec<usize>]) -> f64 {
     let old = |group: &Vec<usize>| {
         let claims = group.iter().map(|index| &claims[*index]);
         let old = claims.filter(|claim| claim.basis == Basis::Old);

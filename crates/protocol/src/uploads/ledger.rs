@@ -17,7 +17,7 @@ use lanternway_merge::{
 
 use super::{
     Holdings, Target,
-    waiting::{Waiting, WaitingList},
+    waiting::{WaitingList, WaitingUpload},
 };
 use crate::{
     Action, Certified, Stored, UploadError, context::Context, effects::Effects, records::StartError,
@@ -230,7 +230,7 @@ impl Ledger {
         source: Source,
     ) -> Result<Admitted, UploadError> {
         let profile = descriptor.profile();
-        let is_outlived = |waiting: &&Waiting| waiting.height < source.height(cx);
+        let is_outlived = |waiting: &&WaitingUpload| waiting.height < source.height(cx);
         let Some(waiting) = self.waiting.get(profile).filter(is_outlived) else {
             return Ok(Admitted::Now);
         };
@@ -241,7 +241,7 @@ impl Ledger {
         };
         if self.limited(change).next().is_none() {
             let height = source.height(cx);
-            self.waiting.add(Waiting {
+            self.waiting.add(WaitingUpload {
                 height,
                 ..waiting.clone()
             });
@@ -265,7 +265,7 @@ impl Ledger {
         source: Source,
     ) {
         self.budgets.spend(change);
-        let upload = Waiting {
+        let upload = WaitingUpload {
             charge: change.charge,
             ..unpaid(descriptor, source.height(cx).max(cx.height()))
         };
@@ -273,7 +273,7 @@ impl Ledger {
             return self.waiting.add(upload);
         }
         // It pays for any batch that we would take now, so retries are free for a few documents.
-        let upload = Waiting {
+        let upload = WaitingUpload {
             height: cx.height().after(MAX_BATCH_LEAD),
             origin: source.origin(cx),
             ..upload
@@ -431,8 +431,8 @@ fn quota(cx: &Context) -> usize {
     LEAST_QUOTA.max(QUOTA_PER_ENTRY * cx.newest_body().map_or(0, |body| body.entries.len()))
 }
 
-fn unpaid(descriptor: &SignedDescriptor, height: Height) -> Waiting {
-    Waiting {
+fn unpaid(descriptor: &SignedDescriptor, height: Height) -> WaitingUpload {
+    WaitingUpload {
         digest: descriptor.digest(),
         height,
         profile: descriptor.profile().clone(),
@@ -467,7 +467,7 @@ fn over_budget(cx: &Context, id: Fingerprint, budget: OverBudget) -> UploadError
 fn is_repeat(
     descriptor: &SignedDescriptor,
     listed: Option<&Entry>,
-    earlier: &[&Waiting],
+    earlier: &[&WaitingUpload],
     height: Height,
 ) -> Result<bool, UploadError> {
     let profile = descriptor.profile();

@@ -21,7 +21,7 @@ use crate::{
 #[derive(Default)]
 pub(super) struct WaitingList {
     /// By relay and rank.
-    uploads: BTreeMap<(Fingerprint, u64), Waiting>,
+    uploads: BTreeMap<(Fingerprint, u64), WaitingUpload>,
     /// The bytes of each prefix's budget that each origin's uncertified uploads take.
     uncertified: HashMap<(Seat, Prefix), u32>,
     /// Certified since the newest document. Our own probe of one may end after that.
@@ -31,7 +31,7 @@ pub(super) struct WaitingList {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Waiting {
+pub(super) struct WaitingUpload {
     pub digest: Digest,
     /// No batch in which we accepted it has a greater height.
     pub height: Height,
@@ -44,13 +44,13 @@ pub(super) struct Waiting {
 /// An upload, and what its prefixes had spent once they paid for it.
 #[derive(Serialize, Deserialize)]
 struct StoredCharge {
-    upload: Waiting,
+    upload: WaitingUpload,
     /// [`Rules::height`](lanternway_format::admission::params::Rules::height) at that time.
     paid_at: Height,
     spent_bytes: Vec<u32>,
 }
 
-impl Waiting {
+impl WaitingUpload {
     fn key(&self) -> (Fingerprint, u64) {
         (self.profile.identity.id(), self.profile.rank())
     }
@@ -71,16 +71,16 @@ impl WaitingList {
         Ok(list)
     }
 
-    pub fn all(&self) -> impl Iterator<Item = &Waiting> {
+    pub fn all(&self) -> impl Iterator<Item = &WaitingUpload> {
         self.uploads.values()
     }
 
-    pub fn of(&self, id: Fingerprint) -> impl Iterator<Item = &Waiting> {
+    pub fn of(&self, id: Fingerprint) -> impl Iterator<Item = &WaitingUpload> {
         let all = self.uploads.range((id, 0)..=(id, u64::MAX));
         all.map(|(_, each)| each)
     }
 
-    pub fn get(&self, profile: &Profile) -> Option<&Waiting> {
+    pub fn get(&self, profile: &Profile) -> Option<&WaitingUpload> {
         self.uploads.get(&(profile.identity.id(), profile.rank()))
     }
 
@@ -89,7 +89,7 @@ impl WaitingList {
     }
 
     /// Adds an upload, in place of any of its relay and rank.
-    pub fn add(&mut self, mut upload: Waiting) {
+    pub fn add(&mut self, mut upload: WaitingUpload) {
         (upload.origin).take_if(|_| self.certified.contains(&upload.digest));
         self.count(&upload, u32::saturating_add);
         if let Some(replaced) = self.uploads.insert(upload.key(), upload) {
@@ -98,7 +98,7 @@ impl WaitingList {
     }
 
     /// Adds an upload for which `budgets` has just paid. It is on disk before our acceptance leaves.
-    pub fn add_paid(&mut self, effects: &mut Effects, budgets: &Budgets, upload: Waiting) {
+    pub fn add_paid(&mut self, effects: &mut Effects, budgets: &Budgets, upload: WaitingUpload) {
         let charge = StoredCharge {
             paid_at: budgets.rules().height(),
             spent_bytes: upload
@@ -116,7 +116,7 @@ impl WaitingList {
 
     pub fn handle_certified(&mut self, digest: Digest, profile: &Profile) {
         self.certified.insert(digest);
-        let is_news = |upload: &&Waiting| upload.digest == digest && upload.origin.is_some();
+        let is_news = |upload: &&WaitingUpload| upload.digest == digest && upload.origin.is_some();
         if let Some(upload) = self.get(profile).filter(is_news) {
             self.add(upload.clone());
         }
@@ -138,7 +138,7 @@ impl WaitingList {
         }
     }
 
-    fn count(&mut self, upload: &Waiting, change: fn(u32, u32) -> u32) {
+    fn count(&mut self, upload: &WaitingUpload, change: fn(u32, u32) -> u32) {
         let Some(origin) = upload.origin else { return };
         for prefix in upload.profile.prefixes() {
             let bytes = self.uncertified.entry((origin, prefix)).or_default();

@@ -4,12 +4,12 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
-use lanternway_net::accept::Waiting;
+use lanternway_net::accept::PeerWait;
 
 use crate::archive::Finished;
 
 pub(super) struct Progress {
-    waiting: Arc<Waiting>,
+    waiting: Arc<PeerWait>,
     replying: AtomicBool,
     last_exchange: AtomicBool,
     /// From a request's head until the end of its reply.
@@ -19,7 +19,7 @@ pub(super) struct Progress {
 }
 
 impl Progress {
-    pub(super) fn new(waiting: Arc<Waiting>) -> Arc<Self> {
+    pub(super) fn new(waiting: Arc<PeerWait>) -> Arc<Self> {
         Arc::new(Self {
             waiting,
             replying: AtomicBool::new(false),

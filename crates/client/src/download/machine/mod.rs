@@ -24,7 +24,7 @@ use std::time::{Duration, Instant, SystemTime};
 pub use self::message::{Action, Answer, Event, Head, LinkId, Request};
 use self::race::Race;
 pub use self::roster::MAX_SEEN_BY;
-use self::roster::{SourceId, Standing};
+use self::roster::{SourceId, SourceState};
 use self::search::{Finding, Search};
 use self::session::{Delivery, Session};
 use super::guards::Datagrams;
@@ -213,7 +213,7 @@ impl<'a> Download<'a> {
             .any(|source| source.is_witness() && source.is_absent());
         let agreeing = roster
             .independent()
-            .filter(|source| source.standing == Standing::Absent(report.held));
+            .filter(|source| source.state == SourceState::Absent(report.held));
         report.corroborated = report.held >= Some(job.wanted)
             || job.caches.is_one_server()
             || is_witnessed && agreeing.count() >= 2;
@@ -246,10 +246,10 @@ impl<'a> Download<'a> {
         let sender = &session.roster[source];
         if period >= session.job.wanted {
             self.outcome = Some(Outcome::Current);
-        } else if sender.standing == Standing::Offered && sender.server.key.is_some() {
+        } else if sender.state == SourceState::Offered && sender.server.key.is_some() {
             // Under its seal it offered the wanted list. This came in plain text, so may be the path's.
             session.blame(source, Offence::WrongRange);
-        } else if session.roster[source].standing != Standing::Absent(Some(period)) {
+        } else if session.roster[source].state != SourceState::Absent(Some(period)) {
             session.blame(
                 source,
                 Offence::Stale {
@@ -284,7 +284,7 @@ impl<'a> Download<'a> {
         let guards = || roster.independent().filter(|source| source.is_guard);
         // Refusals say nothing against the guards: in a rush every cache is busy.
         let betrayed = guards().count() == Guards::ACTIVE
-            && guards().all(|guard| guard.is_absent() || guard.standing == Standing::Failed);
+            && guards().all(|guard| guard.is_absent() || guard.state == SourceState::Failed);
         let server = roster[source].server.endpoint.clone();
         roster.guards.handle_delivery(&server);
         if let Some(newest) = job.newest.filter(|_| betrayed) {

@@ -14,7 +14,7 @@ use lanternway_net::seal::{Hint, Outline};
 use super::body::{TOO_LARGE, is_too_large};
 use super::lane::Lane;
 use super::message::{Answer, Event, Head, LinkId, Request};
-use super::roster::{SourceId, Standing};
+use super::roster::{SourceId, SourceState};
 use super::session::{Delivery, Session};
 use crate::download::{Offence, Way};
 
@@ -246,7 +246,7 @@ impl Plan {
 
     /// Dismisses `source` for a fault.
     pub fn blame(&mut self, source: SourceId, offence: Offence, session: &mut Session) {
-        match self.bears_on_standing(source, session) {
+        match self.bears_on_state(source, session) {
             true => session.blame(source, offence),
             false => session.record(source, offence),
         }
@@ -255,7 +255,7 @@ impl Plan {
 
     /// A liar can hint at any server and have it fail at an update that doesn't exist. That must
     /// not cost a guard or a witness its turn.
-    fn bears_on_standing(&mut self, source: SourceId, session: &Session) -> bool {
+    fn bears_on_state(&mut self, source: SourceId, session: &Session) -> bool {
         let roster = &session.roster;
         self.holder(source).is_some_and(|holder| holder.vouches)
             || !roster.is_own_choice(&roster[source].server.endpoint)
@@ -302,8 +302,8 @@ impl Plan {
         }
         if self.outline.is_some() && head.period > self.period {
             // A period has begun since the outline was given, so the search asks for a new one.
-            if self.bears_on_standing(source, session) {
-                session.roster[source].standing = Standing::Busy;
+            if self.bears_on_state(source, session) {
+                session.roster[source].state = SourceState::Busy;
             }
             self.dismiss(source, session);
             return Ok(());

@@ -12,7 +12,7 @@ use lanternway_net::seal::Outline;
 use super::inflow::Inflow;
 use super::message::{Event, Head, LinkId};
 use super::plan::Plan;
-use super::roster::{MAX_SEEN_BY, Source, SourceId, Standing};
+use super::roster::{MAX_SEEN_BY, Source, SourceId, SourceState};
 use super::session::{Delivery, Session};
 use crate::download::{Guards, Offence, Way, Witnesses};
 
@@ -321,8 +321,8 @@ impl Race {
     /// In an outage, one cache with an endless story mustn't keep the client until the time limit.
     fn dismiss_if_denied(&mut self, index: usize, session: &mut Session) {
         let plan = &mut self.entries[index].plan;
-        let denies = |source: &&Source| match source.standing {
-            Standing::Absent(newest) => plan.period.is_none() || newest < plan.period,
+        let denies = |source: &&Source| match source.state {
+            SourceState::Absent(newest) => plan.period.is_none() || newest < plan.period,
             _ => false,
         };
         let witnesses = session.roster.independent().filter(|one| one.is_witness());
@@ -343,7 +343,7 @@ impl Race {
         let answered = session
             .roster
             .independent()
-            .filter(|source| source.standing != Standing::Asked)
+            .filter(|source| source.state != SourceState::Asked)
             .count();
         let may_start = |plan: &Plan| {
             let is_usual = plan
@@ -417,7 +417,7 @@ impl Race {
                 && let Some(source) = session.roster.follow_hint(from, &hint)
                 && plan.holder(source).is_none()
                 && !plan.suspects.contains(&source)
-                && session.roster[source].standing != Standing::Failed
+                && session.roster[source].state != SourceState::Failed
             {
                 plan.add_holder(source);
                 followed += 1;

@@ -39,7 +39,7 @@ pub(super) struct SourceId(usize);
 
 pub(super) struct Source {
     pub server: Server,
-    pub standing: Standing,
+    pub state: SourceState,
     pub is_guard: bool,
     role: Role,
     asked_at: Option<Duration>,
@@ -54,7 +54,7 @@ enum Role {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Standing {
+pub(super) enum SourceState {
     /// It hasn't been asked for an update, though it may have been for ranges.
     Unasked,
     Asked,
@@ -132,7 +132,7 @@ impl<'a> Roster<'a> {
     /// could keep the client reading while the true one came out.
     pub fn next_opinion(&mut self, held: Option<Period>, now: Duration) -> Option<SourceId> {
         let had_nothing =
-            |source: &Source| matches!(source.standing, Standing::Absent(newest) if newest <= held);
+            |source: &Source| matches!(source.state, SourceState::Absent(newest) if newest <= held);
         let id = (self
             .next_guard()
             .or_else(|| self.next_witness(Witnesses::ALL)))
@@ -152,7 +152,7 @@ impl<'a> Roster<'a> {
 
     /// The guard that [`next`](Self::next) will give.
     pub fn next_guard(&mut self) -> Option<SourceId> {
-        self.find(|source| source.is_guard && source.standing == Standing::Unasked)
+        self.find(|source| source.is_guard && source.state == SourceState::Unasked)
             .or_else(|| {
                 let guard = self.unseen_guards.pop()?;
                 Some(self.add_known(&guard, true))
@@ -168,7 +168,7 @@ impl<'a> Roster<'a> {
             || self
                 .sources
                 .iter()
-                .any(|source| source.is_guard && source.standing == Standing::Unasked)
+                .any(|source| source.is_guard && source.state == SourceState::Unasked)
     }
 
     /// Keeps the hints of a server that was busy or stale, to ask those caches in its place.
@@ -249,9 +249,9 @@ impl<'a> Roster<'a> {
         // An outage mustn't send every client to every fallback. Only once someone has said that
         // there is no list can this be one, and then refusals and open questions count too.
         let in_outage = self.independent().any(Source::is_absent);
-        let counts = |source: &&Source| match source.standing {
-            Standing::Unasked => false,
-            Standing::Failed => witnesses != Witnesses::ALL,
+        let counts = |source: &&Source| match source.state {
+            SourceState::Unasked => false,
+            SourceState::Failed => witnesses != Witnesses::ALL,
             _ => true,
         };
         let counted = || {
@@ -284,7 +284,7 @@ impl<'a> Roster<'a> {
                 .iter()
                 .find_map(|table| self.guards.witness(table, &mut self.rng, is_new))?;
             let was_asked = self.find(|source| {
-                source.server.endpoint == witness && source.standing != Standing::Unasked
+                source.server.endpoint == witness && source.state != SourceState::Unasked
             });
             if was_asked.is_none() && (!in_outage || passed.len() >= witnesses.skip) {
                 return Some(self.add_known(&witness, false));
@@ -304,7 +304,7 @@ impl<'a> Roster<'a> {
                 continue;
             }
             let hinted = self.follow_hint(from, &hint);
-            if hinted.is_some_and(|id| self[id].standing == Standing::Unasked) {
+            if hinted.is_some_and(|id| self[id].state == SourceState::Unasked) {
                 return hinted;
             }
         }
@@ -337,7 +337,7 @@ impl<'a> Roster<'a> {
     }
 
     fn mark_asked(&mut self, id: SourceId, now: Duration) -> SourceId {
-        (self[id].standing, self[id].asked_at) = (Standing::Asked, Some(now));
+        (self[id].state, self[id].asked_at) = (SourceState::Asked, Some(now));
         id
     }
 
@@ -364,10 +364,10 @@ impl<'a> Roster<'a> {
     }
 
     fn add(&mut self, server: Server, role: Role, is_guard: bool) -> SourceId {
-        let (standing, asked_at) = (Standing::Unasked, None);
+        let (state, asked_at) = (SourceState::Unasked, None);
         self.sources.push(Source {
             server,
-            standing,
+            state,
             is_guard,
             role,
             asked_at,
@@ -378,11 +378,11 @@ impl<'a> Roster<'a> {
 
 impl Source {
     pub fn is_absent(&self) -> bool {
-        matches!(self.standing, Standing::Absent(_))
+        matches!(self.state, SourceState::Absent(_))
     }
 
     pub fn is_busy(&self) -> bool {
-        self.standing == Standing::Busy
+        self.state == SourceState::Busy
     }
 
     /// Whether the network file names it.

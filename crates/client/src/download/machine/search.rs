@@ -12,7 +12,7 @@ use lanternway_net::http::HttpError;
 use super::body::{Body, TOO_LARGE, is_too_large, time_earned};
 use super::message::{Action, Answer, Event, Head, LinkId, Request};
 use super::race::{Offer, Shape};
-use super::roster::{SourceId, Standing};
+use super::roster::{SourceId, SourceState};
 use super::session::{Delivery, Session};
 use crate::download::guards::Datagrams;
 use crate::download::{Offence, Way, Witnesses};
@@ -448,7 +448,7 @@ impl Search {
                     newest: head.period,
                 },
             ),
-            false => session.roster[source].standing = Standing::Offered,
+            false => session.roster[source].state = SourceState::Offered,
         }
         Ok(Some(Finding::Offer(Offer {
             source,

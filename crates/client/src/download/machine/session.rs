@@ -9,7 +9,7 @@ use rand::RngExt;
 
 use super::links::Links;
 use super::message::{LinkId, Request};
-use super::roster::{Roster, SourceId, Standing};
+use super::roster::{Roster, SourceId, SourceState};
 use crate::download::guards::Datagrams;
 use crate::download::{Fault, Guards, Job, Offence, Report, Way};
 
@@ -114,11 +114,11 @@ impl<'a> Session<'a> {
 
     /// Records a fault, and what it means for asking that source again.
     pub fn blame(&mut self, source: SourceId, offence: Offence) {
-        self.roster[source].standing = match offence {
-            Offence::Busy => Standing::Busy,
-            Offence::Stale { newest } => Standing::Absent(newest),
-            Offence::Premature(period) => Standing::Absent(Some(period)),
-            _ => Standing::Failed,
+        self.roster[source].state = match offence {
+            Offence::Busy => SourceState::Busy,
+            Offence::Stale { newest } => SourceState::Absent(newest),
+            Offence::Premature(period) => SourceState::Absent(Some(period)),
+            _ => SourceState::Failed,
         };
         self.record(source, offence);
     }
