@@ -10,15 +10,23 @@ use lanternway_format::{Digest, Period, PublicKey};
 use lanternway_fuzz::{DOCUMENTS, GENESIS, OPEN, scratch_file};
 use lanternway_server::Archive;
 
-/// Where an archive file has the digest of all that follows it.
-const CHECKSUM: std::ops::Range<usize> = 60..92;
+/// Where an archive file has the digest of its snapshot.
+const SNAPSHOT_DIGEST: std::ops::Range<usize> = 60..92;
+/// Where it has the digest of all that comes before. The snapshot follows.
+const HEADER_DIGEST: std::ops::Range<usize> = 92..124;
+
+fn with_right_digests(input: &[u8]) -> Vec<u8> {
+    let mut file = input.to_vec();
+    if let Some(snapshot) = input.get(HEADER_DIGEST.end..) {
+        file[SNAPSHOT_DIGEST].copy_from_slice(&Digest::of(snapshot).0);
+        let header = Digest::of(&file[..HEADER_DIGEST.start]);
+        file[HEADER_DIGEST].copy_from_slice(&header.0);
+    }
+    file
+}
 
 fn run(input: &[u8]) {
-    let mut file = input.to_vec();
-    if let Some(snapshot) = input.get(CHECKSUM.end..) {
-        file[CHECKSUM].copy_from_slice(&Digest::of(snapshot).0);
-    }
-    let path = scratch_file("archive/1.snapshot", &file);
+    let path = scratch_file("archive/1.snapshot", &with_right_digests(input));
     if let Ok(archive) = Archive::open(path.parent().unwrap(), &OPEN.network) {
         assert!(
             archive
@@ -48,7 +56,7 @@ fn seeds() -> [Vec<u8>; 3] {
     let archive = Archive::open(folder.path(), &OPEN.network).unwrap();
     archive.insert(DOCUMENTS[0].clone()).unwrap();
     let archived = fs::read(folder.path().join("1.snapshot")).unwrap();
-    assert_eq!(archived[CHECKSUM], Digest::of(&archived[CHECKSUM.end..]).0);
+    assert_eq!(archived, with_right_digests(&archived));
 
     let mut history = History::default();
     for period in 1..8 {
