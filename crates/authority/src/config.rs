@@ -99,7 +99,7 @@ impl Config {
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let text = config::read_text(path, config::MAX_TOML_BYTES)?;
         let parse = || {
-            params::check(&config::parse_toml(&text)?)?;
+            params::check(&config::parse_toml(&text)?, is_top_level)?;
             config::parse_toml(&text)
         };
         let mut config: Self = parse().map_err(|cause| FileError::new(path, cause))?;
@@ -246,4 +246,11 @@ impl From<Pattern> for String {
     fn from(pattern: Pattern) -> Self {
         pattern.to_string()
     }
+}
+
+/// Asks [`Config`] itself, so that no second list of its keys can fall behind.
+fn is_top_level(key: &str) -> bool {
+    let parsed =
+        toml::Table::from_iter([(key.to_owned(), toml::Value::from(0))]).try_into::<Config>();
+    !parsed.is_err_and(|error| error.message().starts_with("unknown field"))
 }

@@ -5,7 +5,7 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use statrs::distribution::{ContinuousCDF, Normal};
 
-use crate::Draw;
+use crate::draw::Draw;
 
 /// 100 Mbit/s, in kB/s.
 pub(crate) const DEFAULT_UPLINK: u32 = 12_500;

@@ -7,6 +7,7 @@ mod assignment;
 pub mod bad_cache;
 mod caches;
 mod clients;
+mod draw;
 pub mod floor;
 mod generator;
 mod histogram;
@@ -31,24 +32,3 @@ pub use histogram::Histogram;
 pub use record::{Class, Refreshes, Via, WaveRecord};
 pub use setup::Setup;
 pub use visit::Shard;
-
-use rand::SeedableRng;
-use rand::rngs::SmallRng;
-
-/// What a stream of random numbers is for, so that one seed gives unrelated streams.
-#[derive(Clone, Copy)]
-enum Draw {
-    Popularity = 1,
-    Uplink,
-    Path,
-    Visit,
-    Content,
-}
-
-impl Draw {
-    /// The stream of item `number`: the same in every process that knows the seed.
-    fn rng(self, seed: u64, number: u64) -> SmallRng {
-        const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
-        SmallRng::seed_from_u64((seed.wrapping_mul(ODD) ^ ((self as u64) << 56)) ^ number)
-    }
-}

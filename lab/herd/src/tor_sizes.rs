@@ -13,7 +13,7 @@ use rand::RngCore;
 
 use crate::visit::instant;
 use crate::visit::{self, Visit};
-use crate::{Clients, Draw, Setup, WaveRecord};
+use crate::{Clients, Setup, WaveRecord, draw::Draw};
 
 /// Tor's diff with its new microdescriptors, one period behind and several, and its cold start.
 const SIZES_BYTES: [usize; 3] = [20_000, 40_000, 2_600_000];

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::{Arrival, Clients, Draw, Histogram};
+use crate::{Arrival, Clients, Histogram, draw::Draw};
 
 /// One of several processes that share a wave's clients.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

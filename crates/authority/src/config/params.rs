@@ -3,13 +3,11 @@
 use lanternway_format::admission::params::KNOWN;
 use toml::{Table, Value};
 
-use super::Config;
-
 /// A name this close to a known one is taken for a slip.
 const MAX_SLIPS: usize = 2;
 
-/// Checks the tables of a file that may not parse as a [`Config`].
-pub fn check(file: &Table) -> Result<(), String> {
+/// Checks the tables of a file that may not parse as a configuration.
+pub fn check(file: &Table, is_top_level: fn(&str) -> bool) -> Result<(), String> {
     let keys = |table: &str| {
         file.get(table)
             .and_then(Value::as_table)
@@ -39,10 +37,4 @@ pub fn check(file: &Table) -> Result<(), String> {
 
 pub fn is_known(name: &str) -> bool {
     KNOWN.iter().any(|param| param.name == name)
-}
-
-/// Asks [`Config`] itself, so that no second list of its keys can fall behind.
-fn is_top_level(key: &str) -> bool {
-    let parsed = Table::from_iter([(key.to_owned(), Value::from(0))]).try_into::<Config>();
-    !parsed.is_err_and(|error| error.message().starts_with("unknown field"))
 }

@@ -3,6 +3,7 @@
 mod bandwidth;
 mod history;
 mod knowledge;
+mod policy;
 mod rules;
 #[cfg(test)]
 mod tests;
@@ -11,7 +12,7 @@ mod weights;
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 
 use lanternway_format::{
-    Descriptor, Entry, Flags, Height, Period, Profile, Role, Timestamp,
+    Descriptor, Entry, Flags, Height, Period, Profile, Role,
     admission::params::{FULL_WEIGHT_AGE, GUARD_AGE, Rules, UNMEASURED_WEIGHT},
 };
 use lanternway_merge::{Opinion, Settings, continues, round_weight};
@@ -21,13 +22,14 @@ use tracing::{debug, warn};
 pub use bandwidth::{BandwidthError, BandwidthFile};
 pub use history::{History, Uptime};
 pub(crate) use knowledge::Knowledge;
+pub(crate) use policy::Policy;
 pub use rules::{MAX_CACHE_CAPACITY, MAX_UNMEASURED_WEIGHT, Merits, Thresholds, is_exit};
 
 pub(crate) use weights::earned;
 use weights::{Basis, Shares, WeightClaim};
 
+use crate::Pattern;
 use crate::prober::Question;
-use crate::{Config, Pattern};
 
 /// With less history than this, an authority leaves `Stable` and `Guard` to the others, unless
 /// the network is so young that they know no more.
@@ -38,14 +40,6 @@ const MIN_SUSPICIOUS_FAILURES: usize = 8;
 
 /// After this many periods the failures are believed, if any relay at all answers.
 const DOUBT_PERIODS: u64 = 3;
-
-/// What the operator says.
-#[derive(Clone, Debug)]
-pub(crate) struct Policy {
-    pub config: Config,
-    /// The last good content of the bandwidth file.
-    pub measurements: Option<Arc<BandwidthFile>>,
-}
 
 pub(crate) struct Judge {
     knowledge: Arc<Knowledge>,
@@ -234,19 +228,6 @@ impl lanternway_protocol::Judge for Judge {
 }
 
 impl Policy {
-    /// The bandwidth file, if it is recent enough to use.
-    pub fn fresh_measurements(&self, now: Timestamp) -> Option<&BandwidthFile> {
-        (self.measurements.as_deref()).filter(|file| file.is_fresh(now))
-    }
-
-    /// The most that an entry of full age gets on its own word.
-    pub fn cap(&self, role: Role) -> u32 {
-        match role {
-            Role::Relay => (self.config.max_unmeasured_weight).unwrap_or(MAX_UNMEASURED_WEIGHT),
-            Role::Cache => self.config.max_cache_capacity.unwrap_or(MAX_CACHE_CAPACITY),
-        }
-    }
-
     /// The flags that don't depend on the other relays.
     fn verdicts(&self, case: &Case<'_>) -> Opinion {
         let profile = case.subject.profile;

@@ -3,12 +3,13 @@ mod earned;
 use std::{path::Path, time::Duration};
 
 use lanternway_format::{
-    Body, PublicKey,
+    Body, PublicKey, Timestamp,
     testing::{self, TestNetwork},
 };
 use lanternway_protocol::Judge as _;
 
 use super::*;
+use crate::Config;
 
 struct Court {
     judge: Judge,

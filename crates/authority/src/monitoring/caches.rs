@@ -9,8 +9,10 @@ use lanternway_net::{Endpoint, Tcp, http, wire};
 use rand::seq::IteratorRandom as _;
 use tokio::time::{sleep, timeout};
 
-use super::{CacheReading, Freshness};
-use crate::state::State;
+use crate::{
+    cache_reading::{CacheReading, Freshness},
+    state::State,
+};
 
 /// Of more than this many, a different sample is asked each period.
 const MAX_ASKED: usize = 48;

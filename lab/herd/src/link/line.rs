@@ -13,7 +13,7 @@ use tun_rs::{SyncDevice, VIRTIO_NET_HDR_LEN};
 use super::namespace::{MAX_SEGMENTS, MTU_BYTES};
 use super::packet::Headers;
 use super::shared::{DOWNLINKS, Shape, Shared, client_number};
-use crate::{Draw, Histogram};
+use crate::{Histogram, draw::Draw};
 
 /// Packets are delivered in batches this far apart.
 const TICK: Duration = Duration::from_millis(1);
