@@ -24,7 +24,7 @@ policies took 54 kB of a snapshot at a budget of 116 kB.
 If 300 relays of one /24 upload at once, each origin fills its budget with the first that it sees, and then refuses its peers'.
 Nothing is certified, and what was accepted blocks the range until it expires.
 
-Sending each range to one authority would have ordered them, but makes that authority the range's gatekeeper. Instead an origin
+Letting only one authority take a range's uploads would have ordered them, but makes it the range's gatekeeper. Instead an origin
 has under way only a ninth of what a range has left, or one upload, and stops a quarter short of the burst, which its peers
 don't. `scenarios/admission/honest-operators.toml`, one run each:
 
@@ -35,6 +35,24 @@ don't. `scenarios/admission/honest-operators.toml`, one run each:
 
 The first row nearly had me remove them: on loopback a batch reaches the peers before their own uploads do. The scenario now has
 the round trips.
+
+Those rules fail when a burst holds only a few uploads. In a test where four agents race for a burst of one, a trace showed two
+uploads with five and four acceptances at height 2, and nothing listed until height 18. Taking the race out of the test (4849bf7)
+hid that, so the race is back. Each row is that test on two cores shared with other runs:
+
+| Rules | Failed | What the traces showed |
+|---|---|---|
+| Agents ask in random order | 2 of 12 | The split above |
+| An origin holds a refusal until its own uploads are settled | 1 of 3 | Agents still enter at different authorities |
+| Agents ask in an order set by their wide range | 0 of 24 | Two uploads were admitted at one height in 4 runs, and one happened to get six |
+| Both (57c795a) | 1 of 38 | Agents returned as a document arrived. The first two authorities lacked it and refused, and then the second and third each took one |
+| Both, and a postponed agent returns between rounds | 0 of 25, and 0 of 30 on all cores | Not traced |
+
+I took the fourth row for the fix after 36 passes, and the failure came in further runs. The counts are too small to rank the
+last three rows; the traces are the reason for each rule. The order is only a preference, so it makes no gatekeeper. It costs
+evenness: with the 9,816 relays of a Tor consensus, and each /16 sent to a random one of nine, the busiest got 18% at the median of
+1,000 draws and 24% at the 99th percentile, where 11% is even. Giving up a split upload's place early would have needed a
+signed promise never to certify it, which a lying origin can break, so it would loosen the bound on bytes.
 
 ## The allowance
 

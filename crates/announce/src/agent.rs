@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use lanternway_format::admission::MAX_DATE_ERROR;
 use lanternway_format::{
-    Advice, Descriptor, Document, Flags, Network, Period, SignedDescriptor, Timestamp, Trust, Word,
+    Advice, Descriptor, Document, Flags, Network, Period, Schedule, SignedDescriptor, Timestamp,
+    Trust, Word,
 };
 use lanternway_net::{Tcp, Transport};
 use tokio::sync::watch;
@@ -140,8 +141,13 @@ impl Agent {
                 Err(error) => error,
             };
             let mut pause = retry.pause(rand::random());
-            let told = error.wait(&self.trust).unwrap_or_default();
-            pause += told.min(period_length * MAX_WAIT_PERIODS);
+            if let Some(told) = error.wait(&self.trust) {
+                pause += told.min(period_length * MAX_WAIT_PERIODS);
+                let later = past_round(self.trust.network().schedule(), Timestamp::now() + pause);
+                if !later.is_zero() {
+                    pause += later + (period_length / 4).mul_f64(rand::random());
+                }
+            }
             report(Event::Failed {
                 error: &error,
                 is_refusal: error.is_refusal(&self.trust),
@@ -294,5 +300,37 @@ impl Agent {
         descriptor.published = Timestamp::now();
         let sign = |statement: &_| self.key.sign(statement);
         self.signed = descriptor.sign_with(self.trust.network(), sign);
+    }
+}
+
+/// How much later than `time` to return, so as not to ask while a round runs or is about to.
+///
+/// A new document refills the budgets, and reaches some authorities before others. Neighbours that
+/// asked just then would be taken by different ones, and could all miss a quorum.
+fn past_round(schedule: &Schedule, time: Timestamp) -> Duration {
+    let margin = schedule.length / 8;
+    let round = schedule.round_at(time + margin);
+    (schedule.deadline(round) + margin).since(time)
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternway_format::testing::TestNetwork;
+
+    use super::*;
+
+    #[test]
+    fn a_postponed_relay_returns_between_rounds() {
+        let seconds = Duration::from_secs;
+        let network = TestNetwork::with(Timestamp::now(), seconds(80), |_| {}).network;
+        let schedule = network.schedule();
+        let (cut, deadline) = (schedule.cut(Period(9)), schedule.deadline(Period(9)));
+        let moved = |time| time + past_round(schedule, time);
+        for time in [cut - seconds(10), cut, deadline] {
+            assert_eq!(moved(time), deadline + seconds(10));
+        }
+        for time in [cut - seconds(11), deadline + seconds(11)] {
+            assert_eq!(moved(time), time);
+        }
     }
 }

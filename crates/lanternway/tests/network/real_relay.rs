@@ -227,6 +227,27 @@ fn a_relay_over_its_budget_is_told_when_to_return_and_does() {
 }
 
 #[test]
+fn neighbours_that_race_for_a_budget_are_listed_while_their_first_authority_is_down() {
+    let mut net = Net::start(0);
+    for authority in &net.authorities {
+        let settings = toml::toml! { params = { founding-documents = 1, narrow-burst-bytes = 120, narrow-rate-bytes = 30 } };
+        authority.configure(settings).unwrap();
+    }
+    let receipt = succeed(net.dir(), &format!("{} --once", relay_command("founder")));
+    let (first, others): (Vec<_>, Vec<_>) =
+        (net.authorities.iter().cloned()).partition(|node| receipt["authority"] == *node.name);
+    net.await_document(&others[0], "the budget", |document| {
+        document.body().param("narrow-rate-bytes").is_some()
+            && document.body().relays().count() == 1
+    });
+    net.cluster.kill(&first);
+    let _agents = ["a", "b", "c"].map(|name| Agent::start(&net, name, ""));
+    net.await_document(&others[0], "all four", |document| {
+        document.body().relays().count() == 4
+    });
+}
+
+#[test]
 fn a_postponed_relay_asks_only_once_a_period() {
     let net = Net::start(0);
     for authority in &net.authorities {
