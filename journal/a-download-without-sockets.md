@@ -23,7 +23,7 @@ Tests run a hundred periods, or a cache that drips for minutes, in milliseconds 
 
 It also let a throwaway model drive 200,000 real machines against a copy of the cache's queues and of TCP's slow start, in
 about ten seconds and with no quiet machine. It gave 0.50 s warm and 2.46 s cold for the herd, where real sockets gave 0.50 to
-0.51 and 2.3 to 2.6. It has no CPU time and no full router queues, so it missed what [slow links](three-ranges.md) and
+0.54 and 2.3 to 2.8. It has no CPU time and no full router queues, so it missed what [slow links](three-ranges.md) and
 overstated uplinks do. Following one client through it found each fault in [waiting in long queues](waiting-in-long-queues.md).
 
 ## What it cost

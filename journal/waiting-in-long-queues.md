@@ -3,7 +3,7 @@
 ## The problem
 
 When a third more relays join, every delta is 130 kB and the herd needs 50 s of every link. Nothing can shorten that, but the
-client made it much worse. The figures here are from the [model](a-download-without-sockets.md#what-it-bought) that drives the
+client made it much worse. Unless it says otherwise, each figure is from the [model](a-download-without-sockets.md#what-it-bought) that drives the
 real client, one seed each. They rank designs.
 
 ## Refusing at 15 s
@@ -26,6 +26,15 @@ alone gave 79 s.
 
 A longer queue for small replies doesn't help in a rush: 100 ms in place of 30 gave 2.5 s against 2.7 s with 2021's churn, and
 300 ms gave 6.7 s, since clients took it for silence.
+
+## When the queue is full after all
+
+A cache queues at most 1,024 long deltas, each with a socket, so at full size it still refuses. On real sockets, shrunk four
+times, 6% of warm clients never finished (d59624c). A witness that refuses is now left for 20 to 30 s, and a cache that has said
+that it would refuse isn't asked (b9281e6). In the model that took 67 s and 64 requests to 58 s and 24. On real sockets, with
+four times the generators as well, all finished, at a p99 of 80 s over a floor of 57 s (f93c42a).
+
+One pause for all of a client's caches together was far worse: the swamped fallbacks no longer refused in time, so they looked best.
 
 ## Second opinions
 
