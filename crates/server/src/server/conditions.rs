@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
-use headers::{ETag, Header, HeaderMapExt as _, IfMatch, IfNoneMatch};
+use headers::{ETag, Header, IfMatch, IfNoneMatch};
 use http::header::{IF_RANGE, RANGE};
 use http::request::Parts;
-use http::{HeaderValue, Method};
+use http::{HeaderMap, HeaderValue, Method};
 use http_range_header::{StartPosition, parse_range_header};
 
 /// What a request's headers leave of a body.
@@ -21,12 +21,12 @@ pub(super) enum Selection {
 pub(super) fn select(request: &Parts, etag: &HeaderValue, total_bytes: usize) -> Selection {
     let headers = &request.headers;
     let tag = || ETag::decode(&mut [etag].into_iter()).expect("our own tags are well formed");
-    if let Some(condition) = headers.typed_get::<IfMatch>()
+    if let Some(condition) = tag_list::<IfMatch>(headers)
         && !condition.precondition_passes(&tag())
     {
         return Selection::NoMatch;
     }
-    if let Some(condition) = headers.typed_get::<IfNoneMatch>()
+    if let Some(condition) = tag_list::<IfNoneMatch>(headers)
         && !condition.precondition_passes(&tag())
     {
         return Selection::NotModified;
@@ -37,6 +37,19 @@ pub(super) fn select(request: &Parts, etag: &HeaderValue, total_bytes: usize) ->
         .filter(|_| request.method == Method::GET && is_same_body)
         .and_then(|range| one_range(range, total_bytes))
         .unwrap_or(Selection::Whole)
+}
+
+/// Reads a list of entity tags. One with a blank inside matches nothing, and is left out because
+/// the library asserts that there is none.
+fn tag_list<H: Header>(headers: &HeaderMap) -> Option<H> {
+    headers.get(H::name())?;
+    let tags: Vec<_> = (headers.get_all(H::name()).iter())
+        .flat_map(|line| line.as_bytes().split(|byte| *byte == b','))
+        .map(<[u8]>::trim_ascii)
+        .filter(|tag| !tag.iter().any(u8::is_ascii_whitespace))
+        .filter_map(|tag| HeaderValue::from_bytes(tag).ok())
+        .collect();
+    H::decode(&mut tags.iter()).ok()
 }
 
 /// HTTP lets a server ignore several ranges, or one that it can't read.

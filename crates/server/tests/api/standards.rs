@@ -47,6 +47,8 @@ async fn preconditions_are_judged_before_the_range() {
         ("if-none-match", &list, 304),
         ("if-none-match", "*", 304),
         ("if-none-match", "\"other\"", 206),
+        ("if-none-match", "\"a b\"", 206),
+        ("if-match", "\"a\tb\"", 412),
         ("if-match", &list, 206),
         ("if-match", "*", 206),
         ("if-match", &weak, 412),
