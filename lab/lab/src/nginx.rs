@@ -1,17 +1,22 @@
 //! Stock nginx in a cache's place, for comparisons: one worker, serving the files of a folder.
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::Context;
 use lanternway_format::Document;
+use lanternway_net::seal::{Hint, Outline};
 use lanternway_net::wire;
 
 use crate::layout::Role;
 use crate::scenario::Servers;
 use crate::stage::{self, Stage};
+
+/// The most copies of the outline, each with other hints. nginx takes shares of 0.01% or more.
+const MAX_OUTLINES: usize = 1000;
 
 fn root(stage: &Stage) -> PathBuf {
     stage.network_dir().join("mirror")
@@ -46,6 +51,21 @@ pub fn write_files(stage: &Stage, documents: &[Document]) -> anyhow::Result<()> 
             wire::update_path(base.map_or(0, |base| base.period().0)),
             &update,
         )?;
+        if base.is_none() {
+            // Without an outline a cold client learns of no other cache, and stays with the fallbacks.
+            let outline = Outline::of(target.period().0, &update);
+            let caches = stage::addresses(stage.prepared.caches())?;
+            for (copy, hints) in hint_lists(&caches).enumerate() {
+                let outline = Outline {
+                    hints,
+                    ..outline.clone()
+                };
+                write(
+                    format!("{}.{copy}", wire::OUTLINE_PATH),
+                    &outline.to_bytes(),
+                )?;
+            }
+        }
     }
     Ok(())
 }
@@ -54,10 +74,11 @@ pub fn write_files(stage: &Stage, documents: &[Document]) -> anyhow::Result<()> 
 pub fn exec(stage: &Stage, index: usize) -> anyhow::Result<Infallible> {
     let node = stage.placed(Role::Cache(index))?;
     let (address, folder, root) = (node.listens[0], node.data_dir(), root(stage));
-    let locations = match stage.scenario.run.servers {
-        Servers::Nginx => fixed_hints(stage, index)?,
-        _ => String::new(),
-    };
+    let copies = hint_lists(&stage::addresses(stage.prepared.caches())?).count();
+    let shares: String = (1..copies)
+        .map(|copy| format!("{:.2}% {copy};", (10_000 / copies) as f64 / 100.0))
+        .collect();
+    let outline = wire::OUTLINE_PATH;
     let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
     let temporary = temporary
         .map(|kind| format!("{kind}_temp_path .;"))
@@ -68,7 +89,11 @@ pub fn exec(stage: &Stage, index: usize) -> anyhow::Result<Infallible> {
          events {{ worker_connections 19000; multi_accept on; }}
          http {{
              {temporary} access_log off; server_tokens off; sendfile on; tcp_nopush on;
-             server {{ listen {address} backlog=4096; root {root:?}; {locations} }}
+             split_clients $request_id $copy {{ {shares} * 0; }}
+             server {{
+                 listen {address} backlog=4096; root {root:?};
+                 location = {outline} {{ try_files $uri.$copy =404; }}
+             }}
          }}"
     );
     std::fs::write(folder.join("nginx.conf"), config)?;
@@ -77,15 +102,34 @@ pub fn exec(stage: &Stage, index: usize) -> anyhow::Result<Infallible> {
     Err(command.arg(folder).exec()).context("can't run nginx")
 }
 
-/// Without hints every cold client would stay with the fallbacks, which would flatter the cache.
-/// Between them, the fallbacks' lists cover the caches evenly.
-fn fixed_hints(stage: &Stage, index: usize) -> anyhow::Result<String> {
-    let caches = stage::addresses(stage.prepared.caches())?;
-    let first = index * caches.len() / stage.scenario.run.fallbacks.min(caches.len());
-    let others = caches.iter().copied().cycle().skip(first);
-    let hints = wire::format_hints(others.take(caches.len()));
-    let (path, header) = (wire::update_path(0), wire::CACHES);
-    Ok(format!(
-        "location = {path} {{ add_header {header} \"{hints}\"; }}"
-    ))
+/// A cache draws its hints afresh for each client. nginx draws one of these lists instead, which
+/// between them cover the caches evenly.
+fn hint_lists(caches: &[SocketAddr]) -> impl Iterator<Item = Vec<Hint>> {
+    let copies = caches.len().min(MAX_OUTLINES);
+    (0..copies).map(move |copy| {
+        let from_first = caches.iter().cycle().skip(copy * caches.len() / copies);
+        let addresses = from_first.take(caches.len().min(wire::MAX_HINTS));
+        let hints = addresses.map(|&address| Hint {
+            address,
+            second: None,
+            key: None,
+        });
+        hints.collect()
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_cache_has_each_place_in_the_hints_once() {
+        let caches: Vec<SocketAddr> = (1..=40).map(|port| ([127, 0, 0, 1], port).into()).collect();
+        // A client follows only the first few.
+        for place in 0..wire::MAX_HINTS {
+            let mut hinted: Vec<_> = hint_lists(&caches).map(|it| it[place].address).collect();
+            hinted.sort();
+            assert_eq!(hinted, caches);
+        }
+    }
 }

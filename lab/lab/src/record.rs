@@ -13,6 +13,7 @@ use lanternway_herd::{Histogram, Via, WaveRecord};
 use lanternway_protocol::View;
 use serde::{Deserialize, Serialize};
 
+use crate::scenario::Servers;
 use crate::scenario::crowd::Figures;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -104,6 +105,12 @@ pub enum Event {
         period: Period,
         record: serde_json::Value,
     },
+    /// A wave whose clients fetched filler of Tor's sizes. No promise is about them, and in a `wave`
+    /// the checker would rightly miss the documents that they ended with.
+    FillerWave {
+        period: Period,
+        record: serde_json::Value,
+    },
     Fault {
         id: usize,
         kind: String,
@@ -161,10 +168,11 @@ pub enum Event {
 impl Event {
     /// The record goes as a JSON value, because serde can't read a map with numbers for keys
     /// back out of a tagged enum.
-    pub fn wave(period: Period, record: &WaveRecord) -> Self {
-        Self::Wave {
-            period,
-            record: serde_json::to_value(record).expect("a record is plain data"),
+    pub fn wave(period: Period, record: &WaveRecord, servers: Servers) -> Self {
+        let record = serde_json::to_value(record).expect("a record is plain data");
+        match servers {
+            Servers::Caches | Servers::Nginx => Self::Wave { period, record },
+            Servers::TorSizes => Self::FillerWave { period, record },
         }
     }
 

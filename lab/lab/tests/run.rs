@@ -113,3 +113,37 @@ fn a_lot_avoids_liars_and_faults_are_timed_from_the_start() {
     ]);
     assert_eq!(times["seconds_after_start"], expected);
 }
+
+/// The report of a small run with `servers` in the caches' place, which must pass.
+fn comparison(servers: &str) -> Value {
+    let scenario = format!(
+        r#"
+        run = {{ quick = true, period = "24s", warm_up = "8s", periods = 1, history = 2, caches = 4, fallbacks = 1, servers = "{servers}" }}
+        clients = {{ count = 5, cold = 1.0, window = "1s" }}"#
+    );
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, scenario).unwrap();
+    let (output, report) = lab(&["run", file.path().to_str().unwrap()]);
+    assert!(output.status.success(), "{report:#}");
+    assert_eq!(report["waits"]["cold"]["unfinished"], 0, "{report:#}");
+    report
+}
+
+#[test]
+#[ignore = "needs nginx, and Python with cryptography"]
+fn nginx_gives_cold_clients_an_outline_so_that_they_fetch_ranges() {
+    let report = comparison("nginx");
+    let cold = |figure: &str| report["waits"]["cold"][figure].as_f64().unwrap();
+    let range_bytes = lanternway_client::download::Policy::DIRECT.range_bytes;
+    let ranges = (cold("bytes_a_client") / f64::from(range_bytes)).floor();
+    // Without an outline there are two requests: one for it, and one for the whole snapshot.
+    assert!(ranges >= 2.0, "{report:#}");
+    assert!(cold("requests_a_client") > ranges, "{report:#}");
+}
+
+#[test]
+#[ignore = "needs nginx, and Python with cryptography"]
+fn clients_that_fetch_filler_are_counted_and_need_no_document() {
+    let report = comparison("tor-sizes");
+    assert_eq!(report["waits"]["cold"]["bytes_a_client"], 2_600_000.0);
+}

@@ -74,6 +74,7 @@ pub fn rounds(history: &History) -> anyhow::Result<Vec<Round>> {
             | Event::Decided { period, .. }
             | Event::Sizes { period, .. }
             | Event::Traffic { period, .. }
+            | Event::FillerWave { period, .. }
             | Event::Wave { period, .. } => by_period.entry(*period).or_default().push(line),
             Event::Fault { id, kind, details } => {
                 let is_lie = kind == "lie";
@@ -175,7 +176,9 @@ impl<'a> Tally<'a> {
                 let senders = self.traffic.entry(*class).or_default();
                 *senders.entry(node).or_default() += bytes;
             }
-            Event::Wave { record, .. } => self.wave.merge(&WaveRecord::deserialize(record)?),
+            Event::Wave { record, .. } | Event::FillerWave { record, .. } => {
+                self.wave.merge(&WaveRecord::deserialize(record)?)
+            }
             _ => {}
         }
         Ok(())

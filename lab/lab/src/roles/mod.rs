@@ -146,7 +146,7 @@ async fn clients(stage: Arc<Stage>, shard: usize) -> anyhow::Result<()> {
                     sources,
                 });
             }
-            recorder.record(Event::wave(period, &record));
+            recorder.record(Event::wave(period, &record, stage.scenario.run.servers));
             Ok(())
         });
     }

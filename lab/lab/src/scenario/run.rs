@@ -50,7 +50,7 @@ pub struct Run {
 #[serde(rename_all = "kebab-case")]
 pub enum Servers {
     Caches,
-    /// Stock nginx, with a cache's replies as files, and a fixed list of hints.
+    /// Stock nginx, with a cache's replies as files, its outline among them.
     Nginx,
     /// Stock nginx with files of Tor's sizes, and the load spread evenly.
     TorSizes,
