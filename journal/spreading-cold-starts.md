@@ -59,3 +59,22 @@ ranges in the first reply would confine the loss to one range; that is not built
 
 Ranges sit on a fixed grid, and the client compares entity tags itself instead of sending `If-Range`. Otherwise one cache
 could hand out a tag or an odd length, and another recognise the client by it.
+
+## Without an outline, nothing spreads
+
+Once hints had moved from a header into the outline, the nginx comparison's cold p99 read 36 s, where 0.1 had 9.5 s. Its 40,000
+hedges suggested that the client hedges too much on unpaced links. That guess was wrong: the lab's nginx served no outline and
+still put its hints in the header, so every cold client asked the four fallbacks for the whole snapshot, and the hedges followed
+from their full links. The lab now writes the outline, and the client is unchanged.
+
+| `nginx.toml --shrink 20`, one run each on a busy machine | Warm p99 | Cold p99 | Requests a cold client |
+|---|---|---|---|
+| No outline (67afc20) | 1.17 s | 14.5 s | 13.4 |
+| An outline | 1.90 s | 7.2 s | 6.1 |
+
+Warm clients lose, presumably because snapshots now share every link with them and nginx doesn't send small replies first. The
+first row still stands for a network whose fallbacks are all file mirrors with no outline. A proxy in front of a cache passes it on.
+
+The comparison with Tor's sizes failed promises 1 and 4 at the same time, for another fault of the lab's: its clients fetch
+filler, and the checker requires a document for each client in a `wave`. An exception in the checker would have weakened that rule
+for every history, so the lab records these clients as a `filler-wave`.
