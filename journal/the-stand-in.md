@@ -118,3 +118,32 @@ grows to half a period, and a client that just misses the document at 34 s may n
 Those clients also asked about 18 times each in vain, and hedged 6 times. The load machines were 94% busy, so the rig made
 some of the hedges, and this period's waits measure it too. A shorter back-off would add to that load. Asking fewer caches
 before believing that a document is missing would lessen it, but helps stale caches to hold a client back. Neither was tried.
+
+## Release 0.2
+
+The same 730 machines couldn't be had, so the run at 4a1222a used 370 of twice the size: two caches to a host with four cores
+and 200 Mbit/s, and two generators to a host. I expected the tunnels to become the bottleneck again at twice the rate. They didn't: at
+a wave's peak the median host was 45 to 50% busy and the busiest 70%, outside the partition. A shared cap is a little kinder than two separate ones,
+though each cache paces itself. A rehearsal at 87c2323 with a host for each of 40 caches gave 0.54 and 2.34 s calm, and 0.62
+and 3.81 s with silent caches, which agrees with the first and sixth rows here.
+
+| Period | Faults | Delta, bytes | Refusals a hundred clients | Warm p99 | Cold p99 |
+|---|---|---|---|---|---|
+| 1 | | 2,090 | 2.6 | 0.51 | 2.50 |
+| 2 | | 1,506 | 1.4 | 0.29 | 2.27 |
+| 3 | Two liars | 2,034 | 2.4 | 0.36 | 2.46 |
+| 4 | Two liars; a third has no power | 1,694 | 1.6 | 0.30 | 2.30 |
+| 5 | The same | 2,170 | 2.6 | 0.37 | 2.46 |
+| 6 | The 20 busiest caches go silent | 2,482 | 1.3, and 13 requests that timed out | 0.60 | 3.62 |
+| 7 | Five cut off from four | 1,806 | 50 | 37.4 | 37.4 |
+| 8 | Healed | 3,138 | 6.1 | 0.55 | 3.07 |
+
+Both weaknesses of the first run are gone. Liars no longer change the delta's size, and nobody was left without the late list:
+99% had it 4.4 s after it was published.
+
+The warm p99 is a step, not a slope. A quarter of the clients are 250 ms away, and one of those that is refused needs 0.5 s. So
+periods 1 and 5, with the same share of refusals, fall on either side of the step. The 0.29 s of period 2 owes much to a small delta, and
+shouldn't be quoted alone.
+
+Cold clients among silent caches took 3.6 s here and 3.8 s in the rehearsal, against 2.7 s on one machine's shaped links. I haven't
+found out why. In period 7 the waiting clients made 22 requests each, and the generators were 1.1 s late, so that period measures the rig too.
