@@ -104,7 +104,10 @@ impl Observer {
             schedule.deadline(period),
             schedule.cut(period.next()) - schedule.length / 12,
         ] {
-            sleep_until(again).await;
+            tokio::select! {
+                () = sleep_until(again) => {}
+                failure = self.look_after_each_restart(period, &mut text) => failure?,
+            }
             if let Ok(Some(reply)) = self.get(&path).await
                 && reply.1 != text
             {
@@ -127,6 +130,34 @@ impl Observer {
             }
         }
         Ok(())
+    }
+
+    /// A node that lost its disk fetches the document anew, and may then serve other signatures.
+    /// It could die again before the next look, so a request is kept open to learn of each death.
+    async fn look_after_each_restart(
+        &self,
+        period: Period,
+        text: &mut Bytes,
+    ) -> anyhow::Result<()> {
+        let (path, next) = (wire::document_path(period.0), wire::next_path(period.0));
+        loop {
+            while http::send(&Tcp, &self.server, http::get(&next))
+                .await
+                .is_ok()
+            {
+                sleep(RETRY).await;
+            }
+            let (time, served) = loop {
+                sleep(RETRY).await;
+                if let Ok(Some(reply)) = self.get(&path).await {
+                    break reply;
+                }
+            };
+            if served != *text {
+                self.record(time, period, &served)?;
+                *text = served;
+            }
+        }
     }
 
     /// One try. A saturated node rightly refuses megabytes of text, so then its delta counts.
