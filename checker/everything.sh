@@ -2,7 +2,7 @@
 # The whole fault campaign, and the tests from outside. Usage: everything.sh NEW_FOLDER [SEED [JOBS]]
 # Needs the release build of lanternway, lanternway-lab and lanternway-ffi, and by default 32 idle cores.
 set -uo pipefail
-out=$(realpath -m "${1:?name a new folder for the results}") seed=${2:-200} jobs=${3:-28}
+out=$(realpath -m "${1:?name a new folder for the results}") seed=${2:-200} jobs=${3:-10}
 cd "$(dirname "$0")/.." && mkdir "$out" || exit 2
 
 faults=(checker/scenarios/*.toml scenarios/{all-stopped,bad-caches,bad-follower,bad-leaders,bandwidth-files,crashes}.toml

@@ -61,3 +61,17 @@ doesn't, and `checker/outside` found these in its first runs:
 | `fetch` took 11 to 13 s with four authorities paused, and the usable list expired meanwhile | It waited out each silent authority, though all others had nothing newer (5ffa41c) |
 | `GET /v1/document/N` stayed 404 on an authority that had been away in period N | Only caches fetched what they had missed (bc384a5) |
 | "Address already in use" on a host whose ephemeral ports are 16384 to 32767 | Free ports were drawn from a fixed range (f3a4ef7) |
+
+## A cache's life between two looks
+
+A drawn run at 4a1222a failed promise 4: 632 clients had a file "that their source didn't serve". The file was sound, and an
+authority had served it, with six signatures where most had eight. The cache had lost its disk, fetched the document anew, served
+those clients and lost its disk again, all between two of the lab's three looks.
+
+The checker could have excused any cache that restarted, but that would stop it comparing just where a fault is likeliest. So the lab
+keeps a request open to each node, and asks again after each death (38ffdaf). Running the drawn scenario twice more proved nothing, as
+the race didn't recur. `checker/scenarios/refetched-document.toml` forces it: 13 violations before the change and none after, with ten
+caches seen to serve two files.
+
+The campaign's first run on one machine, at 67afc20, missed deadlines in 4 of 57 runs. With 28 runs at once, and builds beside them, the
+load reached 264, and the kernel's counts showed threads waiting 30 to 90% of those seconds. With 10 at once the same four passed, so that is the default.
