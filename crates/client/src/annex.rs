@@ -9,8 +9,8 @@ use lanternway_net::http::{HttpError, exchange, get, post};
 use lanternway_net::seal::{AnswerKind, Ask, MAX_ANSWER_BYTES, Question, ReplyWriter, SealError};
 use lanternway_net::wire;
 
-use crate::download::Server;
 use crate::{Client, Directory};
+use lanternway_download::Server;
 
 /// For one server's whole reply: about 330 kB at 8,000 relays.
 const PATIENCE: Duration = Duration::from_secs(20);

@@ -1,12 +1,31 @@
 //! The real [`Receiver`]: rebuilds documents from updates and verifies them.
 
+use std::fmt;
+use std::time::Duration;
+
 use bytes::Bytes;
 use lanternway_format::{LeanDocument, Period, Trust};
+use serde::Serialize;
 
-use crate::download::{Receiver, Rejection};
-use crate::future::MAX_PERIODS_AHEAD;
-use crate::refresh::MAX_WAIT_FOR_VALIDITY;
-use crate::{Client, Via};
+use crate::Client;
+use lanternway_download::{Receiver, Rejection};
+
+/// No sound network has signed a document further ahead of the true time than this.
+pub(crate) const MAX_PERIODS_AHEAD: u64 = 2;
+/// A document that a cache already has in use is waited for, if it is valid as soon as this.
+pub(crate) const MAX_WAIT_FOR_VALIDITY: Duration = Duration::from_secs(5);
+
+/// How a document reached the client.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Via {
+    /// Nothing new came.
+    Unchanged,
+    /// As changes to a document that was held.
+    Delta,
+    /// Whole.
+    Snapshot,
+}
 
 pub(crate) struct Assembler<'a> {
     /// Gets each newer document as soon as it is verified, since the download may go on for long.
@@ -64,5 +83,15 @@ impl Receiver for Assembler<'_> {
     fn is_premature(&self, period: Period) -> bool {
         let mut aside = self.premature.iter();
         aside.any(|(document, _)| document.period() == period)
+    }
+}
+
+impl fmt::Display for Via {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Unchanged => "unchanged",
+            Self::Delta => "delta",
+            Self::Snapshot => "snapshot",
+        })
     }
 }

@@ -7,9 +7,9 @@ use lanternway_files::config::FileError;
 use lanternway_format::{LeanDocument, Network, Timestamp, Trust};
 
 use crate::clock::Clock;
-use crate::download::Policy;
 use crate::store::Store;
 use crate::{Client, Progress};
+use lanternway_download::Policy;
 use lanternway_net::{Endpoint, Tcp, Transport};
 
 /// The choices for a [`Client`]. By default it connects directly and keeps its state in memory.

@@ -8,9 +8,9 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use crate::builder::{Builder, Settings};
-use crate::download::Caches;
 use crate::memory::{Base, Memory};
 use crate::{Directory, Unusable};
+use lanternway_download::Caches;
 
 /// Fetches, verifies and holds the list. Clones share one state.
 #[derive(Clone)]

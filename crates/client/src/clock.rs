@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use lanternway_format::{Period, Schedule, Timestamp};
 
-use crate::download::ServerTime;
+use lanternway_download::ServerTime;
 
 /// `Date` headers have whole seconds and take time to arrive, so smaller differences mean nothing.
 const DATE_TOLERANCE: Duration = Duration::from_secs(5);

@@ -8,7 +8,7 @@ use lanternway_format::{AgeError, Timestamp, VerifyError};
 
 use crate::WrongClock;
 use crate::clock::Rough;
-use crate::download::{Fault, Offence};
+use lanternway_download::{Fault, Offence};
 use lanternway_net::http::HttpError;
 
 /// How many caches' faults an error spells out.

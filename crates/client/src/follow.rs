@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use lanternway_format::{Period, Timestamp};
 
-use crate::download::Offence;
-use crate::pace::Retries;
-use crate::{Client, Directory, Refresh, RefreshError, Via, pace};
+use crate::{Client, Directory, Refresh, RefreshError, Via};
+use lanternway_download::Offence;
+use lanternway_download::pace::{self, Retries};
 
 /// Timers stand still while a machine sleeps and ignore a clock that is set, so look this often.
 const MAX_SLEEP: Duration = Duration::from_secs(5);

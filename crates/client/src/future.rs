@@ -11,11 +11,12 @@ use bytes::Bytes;
 use lanternway_format::{LeanDocument, Period};
 use tokio::time::Instant;
 
-use crate::download::{self, Job, Offence, Outcome, Policy, Receiver, Rejection, Report};
+use crate::assembler::MAX_PERIODS_AHEAD;
 use crate::{Client, Via};
+use lanternway_download::{
+    self as download, Job, Offence, Outcome, Policy, Receiver, Rejection, Report,
+};
 
-/// No sound network has signed a document further ahead of the true time than this.
-pub(crate) const MAX_PERIODS_AHEAD: u64 = 2;
 /// To a client that names this, every server answers only with its time. It tells nothing of the client.
 const LAST_PERIOD: Period = Period(u32::MAX as u64);
 /// How soon the witnesses are asked again, if none answered.

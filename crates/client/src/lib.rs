@@ -6,8 +6,7 @@
 //! ```
 //!
 //! [`Client`] holds the list and [`Directory`] serves it. A [`Transport`] of your own lets the
-//! client refresh over the anonymity network. Below them, [`download`] and [`pace`] decide whom to
-//! ask and when.
+//! client refresh over the anonymity network.
 
 #![warn(missing_docs)]
 
@@ -17,19 +16,19 @@ mod builder;
 mod client;
 mod clock;
 mod directory;
-pub mod download;
 mod error;
 mod follow;
 mod future;
 mod memory;
 mod network;
-pub mod pace;
 mod path_guards;
-mod random;
 mod refresh;
 mod store;
 
+use lanternway_download::random;
+
 pub use annex::AnnexError;
+pub use assembler::Via;
 pub use builder::Builder;
 pub use client::Client;
 pub use clock::WrongClock;
@@ -41,4 +40,11 @@ pub use lanternway_net::{
     Binding, Connecting, Endpoint, EndpointError, Host, ProxyError, Socks5, Stream, Tcp, Transport,
 };
 pub use network::Network;
-pub use refresh::{Progress, Refresh, Via};
+pub use refresh::{Progress, Refresh};
+
+/// How a download is set up, and its account of what happened.
+pub mod download {
+    pub use lanternway_download::{
+        Fault, Offence, Outcome, Policy, Rejection, Report, ServerTime, Way,
+    };
+}

@@ -3,8 +3,8 @@
 use lanternway_format::Period;
 use serde::{Deserialize, Serialize};
 
-use crate::download::Guards;
 use crate::path_guards::PathGuards;
+use lanternway_download::Guards;
 
 /// The content of the state folder's file `guards`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

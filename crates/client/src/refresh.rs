@@ -1,21 +1,16 @@
 //! One refresh: a download, and what the client makes of it.
 
-use std::fmt;
 use std::time::Duration;
 
 use lanternway_files::config::FileError;
 use lanternway_format::AgeError;
-use serde::Serialize;
 
-use crate::assembler::Assembler;
+use crate::assembler::{Assembler, MAX_WAIT_FOR_VALIDITY, Via};
 use crate::client::Saved;
-use crate::download::machine::Download;
-use crate::download::{self, Job, Offence, Report, Witnesses};
-use crate::pace::{Miss, Try};
 use crate::{Client, Directory, NoList, RefreshError, Unusable, WrongClock};
-
-/// A document that a cache already has in use is waited for, if it is valid as soon as this.
-pub(crate) const MAX_WAIT_FOR_VALIDITY: Duration = Duration::from_secs(5);
+use lanternway_download::machine::Download;
+use lanternway_download::pace::{Miss, Try};
+use lanternway_download::{self as download, Job, Offence, Report, Witnesses};
 
 /// What a refresh that left a usable list did.
 #[derive(Debug)]
@@ -39,18 +34,6 @@ pub struct Progress {
     pub received_bytes: u64,
     /// How many there are in all, once a server has said.
     pub total_bytes: Option<u64>,
-}
-
-/// How a document reached the client.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Via {
-    /// Nothing new came.
-    Unchanged,
-    /// As changes to a document that was held.
-    Delta,
-    /// Whole.
-    Snapshot,
 }
 
 impl Client {
@@ -207,15 +190,5 @@ impl Client {
             tokio::time::sleep(from.since(now) + Duration::from_millis(2)).await;
         }
         self.directory()
-    }
-}
-
-impl fmt::Display for Via {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(match self {
-            Self::Unchanged => "unchanged",
-            Self::Delta => "delta",
-            Self::Snapshot => "snapshot",
-        })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lanternway_client::download::Policy;
+use lanternway_download::Policy;
 use lanternway_format::Period;
 use lanternway_net::Endpoint;
 

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use lanternway_client::pace;
+use lanternway_download::pace;
 use lanternway_format::{Period, Schedule, Timestamp};
 
 use crate::library::Library;

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use lanternway_client::download::Caches;
 use lanternway_codec::DecodeError;
+use lanternway_download::Caches;
 use lanternway_format::{Digest, LeanDocument, Network, Period, Trust, UnverifiedLean};
 
 use crate::Via;

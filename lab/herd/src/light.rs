@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lanternway_client::download::{self, Guards, Job, Receiver, Rejection};
-use lanternway_client::pace::{Miss, Retries};
+use lanternway_download::pace::{Miss, Retries};
+use lanternway_download::{self as download, Guards, Job, Receiver, Rejection};
 use lanternway_format::Period;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

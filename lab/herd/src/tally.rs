@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use lanternway_client::download::{Fault, Offence, Report, Way};
+use lanternway_download::{Fault, Offence, Report, Way};
 use lanternway_format::{Digest, Period};
 
 use tokio::time::Instant;

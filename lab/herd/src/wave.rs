@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use lanternway_client::pace;
+use lanternway_download::pace;
 use lanternway_format::Period;
 use lanternway_net::{Endpoint, http, wire};
 use tokio::time::Instant;

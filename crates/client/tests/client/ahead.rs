@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use lanternway_client::download::Guards;
 use lanternway_client::{Builder, Via};
+use lanternway_download::Guards;
 use lanternway_format::testing::entry;
 use lanternway_format::{Document, Flags, Period, Timestamp};
 

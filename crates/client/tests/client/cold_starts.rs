@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use lanternway_client::download::machine::{MAX_SEEN_BY, Request};
-use lanternway_client::download::{Offence, Outcome, Policy};
+use lanternway_download::machine::{MAX_SEEN_BY, Request};
+use lanternway_download::{Offence, Outcome, Policy};
 use lanternway_format::Period;
 
 use crate::mock::{ROUND_TRIP, address};

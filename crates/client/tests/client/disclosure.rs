@@ -41,7 +41,7 @@ async fn a_plain_request_says_only_what_is_held_or_a_range_of_the_outline() {
     }
     let requests = cache.requests.lock().unwrap();
     let tail = format!("host: {}\r\nconnection: close\r\n\r\n", address(0));
-    let last = lanternway_client::download::Policy::DIRECT.range_bytes - 1;
+    let last = lanternway_download::Policy::DIRECT.range_bytes - 1;
     let expected = [
         format!("GET /v1/update/99 HTTP/1.1\r\n{tail}"),
         format!("GET /v1/outline HTTP/1.1\r\n{tail}"),

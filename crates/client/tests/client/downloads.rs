@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use lanternway_client::download::machine::Request;
-use lanternway_client::download::{Outcome, Policy, Way, Witnesses};
+use lanternway_download::machine::Request;
+use lanternway_download::{Outcome, Policy, Way, Witnesses};
 use lanternway_net::Endpoint;
 
 use crate::mock::{ROUND_TRIP, address};

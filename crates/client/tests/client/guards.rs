@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use lanternway_client::download::{Guards, Outcome, Witnesses};
+use lanternway_download::{Guards, Outcome, Witnesses};
 
 use crate::sim::Conduct::{self, *};
 use crate::sim::{Net, WANTED};
@@ -130,8 +130,8 @@ fn four_guards_that_all_withhold_the_list_earn_a_fifth() {
 
 #[test]
 fn guards_are_drawn_by_capacity() {
-    use lanternway_client::download::Job;
-    use lanternway_client::download::machine::{Action, Download};
+    use lanternway_download::Job;
+    use lanternway_download::machine::{Action, Download};
     use lanternway_format::Period;
     use lanternway_net::seal::Hint;
 

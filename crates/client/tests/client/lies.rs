@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use lanternway_client::download::machine::{Action, Answer, Download, Event, MAX_SEEN_BY, Request};
-use lanternway_client::download::{Guards, Job, Outcome, Policy, Witnesses};
+use lanternway_download::machine::{Action, Answer, Download, Event, MAX_SEEN_BY, Request};
+use lanternway_download::{Guards, Job, Outcome, Policy, Witnesses};
 use lanternway_format::Period;
 use lanternway_net::seal::Outline;
 use rand::rngs::SmallRng;

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
-use lanternway_client::download::Offence;
 use lanternway_client::{Client, NoList, RefreshError, Unusable, Via};
+use lanternway_download::Offence;
 use lanternway_format::testing::{TestNetwork, entry};
 use lanternway_format::{AgeError, Body, Period, RequiredVersion, Role, VerifyError};
 

@@ -6,10 +6,8 @@ use std::io::ErrorKind;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternway_client::download::machine::{
-    Action, Answer, Download, Event, Head, LinkId, Request,
-};
-use lanternway_client::download::{
+use lanternway_download::machine::{Action, Answer, Download, Event, Head, LinkId, Request};
+use lanternway_download::{
     Caches, Guards, Job, Offence, Policy, Receiver, Rejection, Report, Server, Witnesses,
 };
 use lanternway_format::testing::TestNetwork;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lanternway_client::download::{Guards, Outcome, Witnesses};
+use lanternway_download::{Guards, Outcome, Witnesses};
 
 use crate::mock::ROUND_TRIP;
 use crate::sim::Conduct::*;

@@ -75,7 +75,7 @@ impl Guards {
     }
 
     /// The guards to ask, in order, for a client whose newest list is of period `newest`.
-    pub(crate) fn active(
+    pub fn active(
         &mut self,
         caches: &Caches,
         newest: Option<Period>,
@@ -98,7 +98,7 @@ impl Guards {
     }
 
     /// Whom to ask for anything else than an update: the guards, then a few of each kind of witness.
-    pub(crate) fn servers(
+    pub fn servers(
         &mut self,
         caches: &Caches,
         newest: Period,
@@ -117,7 +117,7 @@ impl Guards {
     }
 
     /// The same without its guards, for a question that only witnesses are asked.
-    pub(crate) fn witnesses_only(&self) -> Self {
+    pub fn witnesses_only(&self) -> Self {
         Self {
             sample: Vec::new(),
             ..self.clone()
@@ -125,7 +125,7 @@ impl Guards {
     }
 
     /// Takes the order of witnesses from `other`, which may have lengthened it.
-    pub(crate) fn keep_witnesses_of(&mut self, other: Self) {
+    pub fn keep_witnesses_of(&mut self, other: Self) {
         self.witnesses = other.witnesses;
     }
 

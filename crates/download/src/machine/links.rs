@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::message::{Action, Event, LinkId, Request};
 use super::roster::SourceId;
-use crate::download::{Policy, Server};
+use crate::{Policy, Server};
 
 /// Added to the round trips, for the time that a busy cache takes to answer.
 const ANSWER_TIME: Duration = Duration::from_millis(60);

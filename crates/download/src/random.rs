@@ -5,11 +5,13 @@ use rand::distr::{Distribution, StandardUniform};
 use rand::rand_core::UnwrapErr;
 use rand::rngs::SysRng;
 
-pub(crate) fn rng() -> impl RngExt {
+/// The generator.
+pub fn rng() -> impl RngExt {
     UnwrapErr(SysRng)
 }
 
-pub(crate) fn random<T>() -> T
+/// One value from it.
+pub fn random<T>() -> T
 where
     StandardUniform: Distribution<T>,
 {

@@ -16,7 +16,7 @@ use super::lane::Lane;
 use super::message::{Answer, Event, Head, LinkId, Request};
 use super::roster::{SourceId, SourceState};
 use super::session::{Delivery, Session};
-use crate::download::{Offence, Way};
+use crate::{Offence, Way};
 
 /// A cache refuses a long body only when it has many seconds of them queued.
 const PAUSES: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(6)];

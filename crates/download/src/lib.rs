@@ -3,7 +3,7 @@
 //! [`machine::Download`] decides whom to ask, how and when, without sockets or a clock. [`run`]
 //! drives it over a [`Transport`](lanternway_net::Transport). Neither looks inside an update: a
 //! [`Receiver`] judges it. No task is spawned and no state is kept but the [`Guards`], so that a load
-//! generator can run millions of clients. Most programs want [`Client`](crate::Client) instead.
+//! generator can run millions of clients. Most programs want `lanternway-client` instead.
 //!
 //! Three rules keep a cache from singling a client out:
 //!
@@ -11,11 +11,15 @@
 //! - No source is believed about absence. The client moves on by elapsed time.
 //! - Nothing that one cache chose is shown to another. Every request of a download names one base.
 
+#![warn(missing_docs)]
+
 mod caches;
 mod driver;
 mod guards;
 pub mod machine;
+pub mod pace;
 mod policy;
+pub mod random;
 mod report;
 
 use std::time::Duration;

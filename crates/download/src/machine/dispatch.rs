@@ -12,8 +12,8 @@ use super::message::{Action, Head, LinkId};
 use super::plan::{Holder, Plan};
 use super::roster::SourceId;
 use super::session::Session;
-use crate::download::Offence;
-use crate::download::guards::Datagrams;
+use crate::Offence;
+use crate::guards::Datagrams;
 
 const MAX_LANES_PER_PIECE: usize = 3;
 /// A second request that takes the link no longer than this is made as soon as there is room.

@@ -14,7 +14,7 @@ use super::message::{Event, Head, LinkId};
 use super::plan::Plan;
 use super::roster::{MAX_SEEN_BY, Source, SourceId, SourceState};
 use super::session::{Delivery, Session};
-use crate::download::{Guards, Offence, Way, Witnesses};
+use crate::{Guards, Offence, Way, Witnesses};
 
 /// How many of one outline's hints are followed. The rest of [`MAX_SEEN_BY`] is for opinions.
 const HINTS_FOLLOWED: usize = 8;

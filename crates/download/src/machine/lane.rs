@@ -8,7 +8,7 @@ use super::body::{Body, time_earned};
 use super::message::LinkId;
 use super::roster::SourceId;
 use super::session::Session;
-use crate::download::Offence;
+use crate::Offence;
 
 /// Queues change beyond recognition in this time.
 const LONG_PROMISE: Duration = Duration::from_secs(2);

@@ -3,7 +3,7 @@
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, StatusCode};
 
-use crate::download::Offence;
+use crate::Offence;
 
 /// A proxy in front of a real server has error pages too, so those count as their status.
 pub(super) fn check_head(status: StatusCode, headers: &HeaderMap) -> Result<(), Offence> {

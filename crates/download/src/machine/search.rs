@@ -14,8 +14,8 @@ use super::message::{Action, Answer, Event, Head, LinkId, Request};
 use super::race::{Offer, Shape};
 use super::roster::{SourceId, SourceState};
 use super::session::{Delivery, Session};
-use crate::download::guards::Datagrams;
-use crate::download::{Offence, Way, Witnesses};
+use crate::guards::Datagrams;
+use crate::{Offence, Way, Witnesses};
 
 /// A body up to this long comes with its head, so nothing is saved by leaving it unread.
 const SHORT_BYTES: u64 = 16 * 1024;

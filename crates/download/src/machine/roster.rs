@@ -14,7 +14,7 @@ use lanternway_net::seal::Hint;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
-use crate::download::{Caches, Guards, Job, Server, Witnesses};
+use crate::{Caches, Guards, Job, Server, Witnesses};
 
 /// No hint is followed once this many servers have seen the client.
 pub const MAX_SEEN_BY: usize = 12;

@@ -10,8 +10,8 @@ use rand::RngExt;
 use super::links::Links;
 use super::message::{LinkId, Request};
 use super::roster::{Roster, SourceId, SourceState};
-use crate::download::guards::Datagrams;
-use crate::download::{Fault, Guards, Job, Offence, Report, Way};
+use crate::guards::Datagrams;
+use crate::{Fault, Guards, Job, Offence, Report, Way};
 
 pub(super) struct Session<'a> {
     pub job: Job<'a>,

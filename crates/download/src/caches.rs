@@ -154,7 +154,7 @@ impl Table {
     }
 
     /// A server that `allowed` accepts, by weight.
-    pub(crate) fn draw(
+    pub fn draw(
         &self,
         rng: &mut impl RngExt,
         allowed: impl Fn(&Endpoint) -> bool,

@@ -10,8 +10,8 @@ use lanternway_net::seal::{Hint, MAX_ANSWER_BYTES, Outline};
 use lanternway_net::{Endpoint, Stream, wire};
 
 use super::{News, Outbox, portal};
-use crate::download::Offence;
-use crate::download::machine::{Answer, Event, Head, Request};
+use crate::Offence;
+use crate::machine::{Answer, Event, Head, Request};
 
 pub(super) async fn exchange(
     stream: Box<dyn Stream>,

@@ -9,8 +9,8 @@ use lanternway_net::seal::{Ask, Question, SealError};
 use tokio::net::UdpSocket;
 
 use super::Outbox;
-use crate::download::machine::{Answer, Event};
-use crate::download::{Offence, Server};
+use crate::machine::{Answer, Event};
+use crate::{Offence, Server};
 
 /// Nothing is sent twice: after a loss, asking the next guard is as quick, and survives a dead one.
 pub(super) async fn exchange(

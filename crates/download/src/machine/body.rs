@@ -7,7 +7,7 @@ use lanternway_net::http::HttpError;
 use lanternway_net::wire::MAX_UPDATE_BYTES;
 
 use super::message::Head;
-use crate::download::Offence;
+use crate::Offence;
 
 /// A body slower than this counts as silence.
 const MIN_LIVE_BYTES_PER_SECOND: u32 = 512;

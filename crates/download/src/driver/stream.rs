@@ -13,8 +13,8 @@ use tokio::io::AsyncReadExt;
 use tokio::sync::oneshot;
 
 use super::{Outbox, plain, portal};
-use crate::download::machine::{Answer, Event, Request};
-use crate::download::{Offence, Policy, Server};
+use crate::machine::{Answer, Event, Request};
+use crate::{Offence, Policy, Server};
 
 pub(super) async fn exchange(
     transport: &dyn Transport,

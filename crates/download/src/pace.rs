@@ -7,7 +7,7 @@ use std::time::Duration;
 use lanternway_format::{Period, Schedule, Timestamp};
 use lanternway_net::Backoff;
 
-use crate::download::{Report, Witnesses};
+use crate::{Report, Witnesses};
 
 const MIN_PAUSE: Duration = Duration::from_millis(50);
 const MAX_FIRST_BACKOFF: Duration = Duration::from_secs(2);

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use lanternway_format::{Period, PublicKey};
 use lanternway_net::seal::{Hint, Outline};
 
-use crate::download::{Offence, Server};
+use crate::{Offence, Server};
 
 /// Names one connection, datagram exchange or probe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
