@@ -41,6 +41,10 @@ The rest of the process needs the same time: with the system's, a jumped authori
 clock handle through the archive, the server, the links and the prober would be forgotten by the next caller of `Timestamp::now`.
 There is one system clock to a process, so the stand-in for it is process-wide too.
 
+Release 0.3 reversed that. A mutable global in `format` contradicted "no I/O", and let one test's jump move every other test's
+time. The fear of a forgotten handle has a cheaper answer: the clock is passed in, and Clippy refuses the system's in the two
+crates that run inside an authority. It took three constructors.
+
 ## Led astray, and no way back
 
 A witness is honest, but its clock needn't be right: a peer that was down while the others started, and then booted on the wrong

@@ -26,6 +26,7 @@ use std::{
 };
 
 use lanternway_fuzz::{OPEN, RUNTIME, exchange};
+use lanternway_net::Clock;
 use lanternway_protocol::Input;
 use roster::Roster;
 use tokio::{net::TcpStream, sync::watch, time::timeout};
@@ -50,6 +51,7 @@ static RIG: LazyLock<Rig> = LazyLock::new(|| {
         OPEN.network.clone(),
         key(0),
         inbox.clone(),
+        Clock::system(),
     )
     .unwrap();
     // Its own calls go to a port that is ours, and never answers.
@@ -64,7 +66,7 @@ static RIG: LazyLock<Rig> = LazyLock::new(|| {
     );
     links.set_members(OPEN.trust(), lanternway_format::Epoch(0));
     let roster = watch::channel(Roster::new(OPEN.trust(), OPEN.signers[1].identity)).1;
-    let (connector, _) = tls::endpoints(OPEN.network.clone(), key(1), roster);
+    let (connector, _) = tls::endpoints(OPEN.network.clone(), key(1), roster, Clock::system());
     Rig {
         address,
         connector,

@@ -6,12 +6,13 @@ use std::{net::SocketAddr, sync::LazyLock, time::Duration};
 
 use http::StatusCode;
 use lanternway_fuzz::{DOCUMENTS, OPEN, RUNTIME, exchange, scratch_file};
+use lanternway_net::Clock;
 use lanternway_server::{Archive, Limits, Server, text_reply};
 use tokio::{net::TcpStream, time::timeout};
 
 static SERVER: LazyLock<SocketAddr> = LazyLock::new(|| {
     let folder = scratch_file("archive/unused", b"");
-    let archive = Archive::open(folder.parent().unwrap(), &OPEN.network).unwrap();
+    let archive = Archive::open(folder.parent().unwrap(), &OPEN.network, Clock::system()).unwrap();
     for document in DOCUMENTS.iter() {
         archive.insert(document.clone()).unwrap();
     }

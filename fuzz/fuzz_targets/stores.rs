@@ -8,6 +8,7 @@ use lanternway_authority::judge::History;
 use lanternway_client::Client;
 use lanternway_format::{Digest, Period, PublicKey};
 use lanternway_fuzz::{DOCUMENTS, GENESIS, OPEN, scratch_file};
+use lanternway_net::Clock;
 use lanternway_server::Archive;
 
 /// Where an archive file has the digest of its snapshot.
@@ -27,7 +28,7 @@ fn with_right_digests(input: &[u8]) -> Vec<u8> {
 
 fn run(input: &[u8]) {
     let path = scratch_file("archive/1.snapshot", &with_right_digests(input));
-    if let Ok(archive) = Archive::open(path.parent().unwrap(), &OPEN.network) {
+    if let Ok(archive) = Archive::open(path.parent().unwrap(), &OPEN.network, Clock::system()) {
         assert!(
             archive
                 .newest()
@@ -53,7 +54,7 @@ fn run(input: &[u8]) {
 
 fn seeds() -> [Vec<u8>; 3] {
     let folder = tempfile::tempdir().unwrap();
-    let archive = Archive::open(folder.path(), &OPEN.network).unwrap();
+    let archive = Archive::open(folder.path(), &OPEN.network, Clock::system()).unwrap();
     archive.insert(DOCUMENTS[0].clone()).unwrap();
     let archived = fs::read(folder.path().join("1.snapshot")).unwrap();
     assert_eq!(archived, with_right_digests(&archived));

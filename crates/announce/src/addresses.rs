@@ -131,17 +131,17 @@ mod tests {
     use std::cell::Cell;
     use std::future::ready;
 
-    use lanternway_format::{Timestamp, testing};
+    use lanternway_format::testing;
 
     use super::*;
 
     #[tokio::test(start_paused = true)]
     async fn a_name_is_followed_when_it_moves_and_only_then() {
         let period = Duration::from_secs(60);
-        let network = testing::TestNetwork::new(Timestamp::now(), period).network;
+        let network = testing::TestNetwork::new(lanternway_net::system_time(), period).network;
         let first = vec!["127.0.0.5:9".parse().unwrap()];
         let addresses = Addresses::resolve(network, first).await.unwrap();
-        let description = Description::from(testing::descriptor(0, Timestamp::now()));
+        let description = Description::from(testing::descriptor(0, lanternway_net::system_time()));
         description.edit(|descriptor| set_addresses(&mut descriptor.profile, addresses.current()));
         let records = Cell::new("");
         let lookup = |_| {

@@ -10,7 +10,7 @@ use lanternway_format::{
     Advice, Descriptor, Document, Flags, Network, Period, Schedule, SignedDescriptor, Timestamp,
     Trust, Word,
 };
-use lanternway_net::{Tcp, Transport};
+use lanternway_net::{Tcp, Transport, system_time};
 use tokio::sync::watch;
 
 use crate::listing::{self, Listing, Truce};
@@ -143,7 +143,7 @@ impl Agent {
             let mut pause = retry.pause(rand::random());
             if let Some(told) = error.wait(&self.trust) {
                 pause += told.min(period_length * MAX_WAIT_PERIODS);
-                let later = past_round(self.trust.network().schedule(), Timestamp::now() + pause);
+                let later = past_round(self.trust.network().schedule(), system_time() + pause);
                 if !later.is_zero() {
                     pause += later + (period_length / 4).mul_f64(rand::random());
                 }
@@ -151,7 +151,7 @@ impl Agent {
             report(Event::Failed {
                 error: &error,
                 is_refusal: error.is_refusal(&self.trust),
-                retry_at: Timestamp::from_secs((Timestamp::now() + pause).0.div_ceil(1000)),
+                retry_at: Timestamp::from_secs((system_time() + pause).0.div_ceil(1000)),
             })?;
             if self.changes_within(pause).await {
                 self.revise_above(self.revision());
@@ -257,7 +257,7 @@ impl Agent {
     /// Tries every authority, and once more if they ask for a higher revision.
     async fn upload(&mut self) -> Result<Acknowledgement, NoReceipt> {
         // Either way, since the clock may have been ahead when it was signed.
-        let (now, published) = (Timestamp::now(), self.signed.descriptor().published);
+        let (now, published) = (system_time(), self.signed.descriptor().published);
         if now.since(published).max(published.since(now)) > MAX_DATE_ERROR / 8 {
             self.revise_above(self.revision());
         }
@@ -297,7 +297,7 @@ impl Agent {
         self.changes.mark_unchanged();
         let mut descriptor = self.description.get();
         descriptor.profile.revision = revision.saturating_add(1);
-        descriptor.published = Timestamp::now();
+        descriptor.published = system_time();
         let sign = |statement: &_| self.key.sign(statement);
         self.signed = descriptor.sign_with(self.trust.network(), sign);
     }
@@ -322,7 +322,7 @@ mod tests {
     #[test]
     fn a_postponed_relay_returns_between_rounds() {
         let seconds = Duration::from_secs;
-        let network = TestNetwork::with(Timestamp::now(), seconds(80), |_| {}).network;
+        let network = TestNetwork::with(system_time(), seconds(80), |_| {}).network;
         let schedule = network.schedule();
         let (cut, deadline) = (schedule.cut(Period(9)), schedule.deadline(Period(9)));
         let moved = |time| time + past_round(schedule, time);

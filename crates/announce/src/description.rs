@@ -2,9 +2,8 @@
 
 use std::net::SocketAddr;
 
-use lanternway_format::{
-    Descriptor, ExitPolicy, Nickname, Profile, PublicKey, Role, Standing, Timestamp,
-};
+use lanternway_format::{Descriptor, ExitPolicy, Nickname, Profile, PublicKey, Role, Standing};
+use lanternway_net::system_time;
 use tokio::sync::watch;
 
 /// The descriptor that an [`Agent`](crate::Agent) keeps listed. Clones share it.
@@ -72,7 +71,7 @@ pub fn describe(
     set_addresses(&mut profile, addresses);
     Descriptor {
         profile,
-        published: Timestamp::now(),
+        published: system_time(),
         bandwidth,
         family_proof: None,
     }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use lanternway_format::{Flags, Profile, Timestamp};
-use lanternway_net::Transport;
+use lanternway_net::{Transport, system_time};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -16,7 +16,7 @@ pub struct ProbeLog(AtomicU64);
 impl ProbeLog {
     /// Notes that one has just come.
     pub fn record(&self) {
-        self.0.store(Timestamp::now().as_secs(), Ordering::Relaxed);
+        self.0.store(system_time().as_secs(), Ordering::Relaxed);
     }
 
     fn last(&self) -> Option<Timestamp> {

@@ -15,9 +15,9 @@ use lanternway_announce::{Agent, Description, Event, upload_order};
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{
     BatchHeader, Digest, Document, Entry, Epoch, Flags, Height, Period, Receipt, Seat,
-    SignedDescriptor, Stamp, Standing, Timestamp, Trust,
+    SignedDescriptor, Stamp, Standing, Trust,
 };
-use lanternway_net::{Connecting, Endpoint, Stream, Transport, wire};
+use lanternway_net::{Connecting, Endpoint, Stream, Transport, system_time, wire};
 
 const LISTED_FROM: Period = Period(5);
 
@@ -42,7 +42,7 @@ struct Authorities {
 
 impl Authorities {
     fn new(script: fn(u16, u32) -> Answer) -> Self {
-        let network = TestNetwork::with(Timestamp::now(), Duration::from_secs(60), |file| {
+        let network = TestNetwork::with(system_time(), Duration::from_secs(60), |file| {
             for (port, member) in (1..).zip(&mut file.authorities) {
                 member.url = format!("http://127.0.0.1:{port}");
             }
@@ -52,7 +52,7 @@ impl Authorities {
 
     /// Relay 0's agent, which tries seat 0 first.
     fn agent(&self) -> Agent {
-        self.agent_for(testing::descriptor(0, Timestamp::now()).into())
+        self.agent_for(testing::descriptor(0, system_time()).into())
     }
 
     fn agent_for(&self, description: Description) -> Agent {
@@ -295,7 +295,7 @@ async fn it_stays_away_for_as_long_as_an_honest_authority_asks() {
         else {
             panic!("{event:?}")
         };
-        assert!((599..=602).contains(&retry_at.since(Timestamp::now()).as_secs()));
+        assert!((599..=602).contains(&retry_at.since(system_time()).as_secs()));
         attempts.push(tokio::time::Instant::now());
         match attempts[..] {
             [first, second] => ControlFlow::Break(second - first),
@@ -310,18 +310,18 @@ async fn it_stays_away_for_as_long_as_an_honest_authority_asks() {
 
 #[tokio::test(start_paused = true)]
 async fn a_descriptor_signed_while_the_clock_was_ahead_is_dated_again() {
-    let tomorrow = Timestamp::now() + Duration::from_secs(86_400);
+    let tomorrow = system_time() + Duration::from_secs(86_400);
     let agent = Authorities::new(|_, _| GOOD).agent_for(testing::descriptor(0, tomorrow).into());
     let report = |event: Event<'_>| match event {
         Event::Acknowledged(signed, _) => ControlFlow::Break(signed.descriptor().published),
         other => panic!("{other:?}"),
     };
-    assert!(agent.run(|| None, report).await <= Timestamp::now());
+    assert!(agent.run(|| None, report).await <= system_time());
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_changed_description_is_uploaded() {
-    let description = Description::from(testing::descriptor(0, Timestamp::now()));
+    let description = Description::from(testing::descriptor(0, system_time()));
     let agent = Authorities::new(|_, _| GOOD).agent_for(description.clone());
     let report = |event: Event<'_>| match event {
         Event::Acknowledged(signed, _) if signed.descriptor().bandwidth == 7 => {
@@ -377,7 +377,7 @@ async fn two_copies_of_one_key_do_not_fight_every_period() {
 #[tokio::test(start_paused = true)]
 async fn leaving_from_another_machine_is_not_undone() {
     let authorities = Authorities::new(|_, _| GOOD);
-    let description = Description::from(testing::descriptor(0, Timestamp::now()));
+    let description = Description::from(testing::descriptor(0, system_time()));
     let mut left = Entry {
         flags: Flags::VALID,
         ..testing::entry(0)
@@ -412,7 +412,7 @@ async fn an_upload_that_was_postponed_does_not_undo_leaving() {
         1 => GOOD,
         _ => Answer::Wait { seconds: 600 },
     });
-    let description = Description::from(testing::descriptor(0, Timestamp::now()));
+    let description = Description::from(testing::descriptor(0, system_time()));
     let mut left = testing::entry(0);
     (left.profile.standing, left.profile.revision) = (Standing::Leaving, 2);
     let (network, newest) = (&authorities.network, Mutex::new(None::<Document>));

@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use lanternway_format::testing::{self, TestNetwork};
-use lanternway_format::{Digest, Signature, Timestamp};
-use lanternway_net::Tcp;
+use lanternway_format::{Digest, Signature};
 use lanternway_net::http::{self, StatusCode};
 use lanternway_net::probe;
+use lanternway_net::{Tcp, system_time};
 use tokio::net::TcpListener;
 
 #[tokio::test]
 async fn a_relay_signs_for_its_own_key_and_address_only() {
-    let network = TestNetwork::new(Timestamp::now(), Duration::from_secs(60)).network;
+    let network = TestNetwork::new(system_time(), Duration::from_secs(60)).network;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (key, address, nonce) = (
         testing::key("relay", 0),

@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use lanternway_format::{Document, Timestamp};
+use lanternway_format::Document;
 use lanternway_protocol::{Action, StoragePlace};
 use lanternway_server::{Archive, Gate};
 use tokio_util::sync::CancellationToken;
@@ -89,7 +89,9 @@ impl Committer {
             Action::Publish(document) => self.publish(&document)?,
             Action::Event(caught_up) => {
                 self.gate.open();
-                self.state.record().add_event(caught_up, Timestamp::now());
+                self.state
+                    .record()
+                    .add_event(caught_up, self.state.clock.now());
             }
             Action::Store { .. } | Action::Probe { .. } | Action::Peers { .. } => {
                 unreachable!("taken by the driver or the store")
@@ -101,7 +103,7 @@ impl Committer {
     fn publish(&self, document: &Document) -> Result<(), Closed> {
         self.state
             .record()
-            .add_publication(document, Timestamp::now());
+            .add_publication(document, self.state.clock.now());
         persist(&self.state, &self.stop, || {
             self.archive.insert(document.clone()).map(drop)
         })?;

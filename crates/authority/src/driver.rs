@@ -2,11 +2,11 @@
 
 use std::{
     sync::{Arc, mpsc::SyncSender},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use http::HeaderValue;
-use lanternway_format::{Epoch, Timestamp, Trust};
+use lanternway_format::{Epoch, Trust};
 use lanternway_protocol::{Action, Event, Input, Node, Now};
 use tokio::runtime::Handle;
 
@@ -25,7 +25,7 @@ const MAX_WAIT: Duration = Duration::from_secs(1);
 
 pub struct Driver {
     pub node: Box<dyn Node>,
-    pub clock: Clock,
+    pub clock: MachineClocks,
     pub state: Arc<State>,
     pub links: Arc<Links>,
     pub prober: Arc<Prober>,
@@ -36,20 +36,24 @@ pub struct Driver {
 
 /// The machine's two clocks. The protocol takes any change between them for a jump.
 #[derive(Clone, Copy)]
-pub struct Clock(Duration);
+pub struct MachineClocks(Duration);
 
-impl Clock {
+impl MachineClocks {
     pub fn start() -> Self {
         Self(since_boot())
     }
 
+    #[expect(
+        clippy::disallowed_methods,
+        reason = "the protocol decides whether to believe it"
+    )]
     pub fn now(self) -> Now {
         loop {
-            let (before, wall, after) = (since_boot(), SystemTime::now(), since_boot());
+            let (before, wall, after) = (since_boot(), lanternway_net::system_time(), since_boot());
             // Otherwise the thread was put aside between the readings.
             if after - before < Duration::from_millis(1) {
                 return Now {
-                    wall: wall.into(),
+                    wall,
                     monotonic: after - self.0,
                 };
             }
@@ -148,11 +152,11 @@ impl Driver {
 
     fn take_event(&self, event: Event) {
         match event {
-            Event::ClockJumped { time, .. } => Timestamp::disbelieve_system_clock(Some(time)),
-            Event::JumpEnded { .. } => Timestamp::disbelieve_system_clock(None),
+            Event::ClockJumped { time, .. } => self.state.clock.run_from(time),
+            Event::JumpEnded { .. } => self.state.clock.follow_system(),
             _ => {}
         }
-        self.state.record().add_event(event, Timestamp::now());
+        self.state.record().add_event(event, self.state.clock.now());
     }
 
     fn set_members(&self, trust: Trust, epoch: Epoch) {

@@ -13,7 +13,7 @@ use std::{
 };
 
 use lanternway_files::{config::FileError, merge_order};
-use lanternway_format::{Body, MergeOrder, Timestamp};
+use lanternway_format::{Body, MergeOrder};
 use lanternway_merge::{is_pending, plan_after};
 use lanternway_protocol::Input;
 use tokio::sync::watch;
@@ -126,7 +126,7 @@ impl Files {
 
     fn poll_bandwidth(&mut self, policy: &mut Policy) -> bool {
         let path = policy.config.bandwidth_file.as_deref();
-        let outcome = self.scanner.poll(path, Timestamp::now());
+        let outcome = self.scanner.poll(path, self.state.clock.now());
         self.state.record().note("bandwidth file", outcome);
         let before = std::mem::replace(&mut policy.measurements, self.scanner.measurements());
         before.as_ref().map(Arc::as_ptr) != policy.measurements.as_ref().map(Arc::as_ptr)

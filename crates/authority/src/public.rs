@@ -37,9 +37,11 @@ impl Routes {
     async fn upload(&self, request: &Request<Bytes>) -> Response<Bytes> {
         let reply = self.uploads.reply(request).await;
         if reply.status().is_client_error() {
-            self.monitor
-                .refused_uploads
-                .add(request.body(), reply.body());
+            self.monitor.refused_uploads.add(
+                request.body(),
+                reply.body(),
+                self.monitor.state.clock.now(),
+            );
         }
         reply
     }

@@ -10,7 +10,7 @@ use std::{
 use lanternway_files::keyring::Keyring;
 use lanternway_files::take_over;
 use lanternway_format::{Document, Network, Signer};
-use lanternway_net::Endpoint;
+use lanternway_net::{Clock, Endpoint};
 use lanternway_protocol::{Authority, Input, Node, Start};
 use lanternway_server::{Archive, Limits, Server, ask_fallbacks, fill_history};
 use tokio::net::lookup_host;
@@ -20,7 +20,7 @@ use tracing::info;
 use crate::{
     Config, Error,
     committer::{Committer, MAX_WAITING_TURNS},
-    driver::{Clock, Driver},
+    driver::{Driver, MachineClocks},
     files::Files,
     inbox::Source,
     judge::Judge,
@@ -79,8 +79,9 @@ async fn serve(
     let config = Config::load(config_file)?;
     let network = Arc::new(lanternway_files::read_network(&config.network)?);
     let signer = Keyring::new(&config.keys).signer()?;
-    let (store, stored) = Store::open(&config, network.id(), signer.identity)?;
-    let archive = Archive::open(&config.data_dir.join("documents"), &network)?;
+    let clock = Clock::system();
+    let (store, stored) = Store::open(&config, network.id(), signer.identity, clock.now())?;
+    let archive = Archive::open(&config.data_dir.join("documents"), &network, clock.clone())?;
     let newest = archive.newest();
 
     let defaults = Limits::default();
@@ -109,7 +110,7 @@ async fn serve(
     info!(public = %config.listen, peers = %config.peer_listen, identity = %signer.identity, "listening");
 
     let evidence_folder = EvidenceFolder::new(&config.data_dir);
-    let state = State::new(network.clone(), signer.clone(), config);
+    let state = State::new(network.clone(), signer.clone(), config, clock);
     state
         .list
         .send_replace(newest.as_ref().map(|newest| newest.body().clone()));
@@ -122,6 +123,7 @@ async fn serve(
         network.clone(),
         state.signer.subscribe(),
         state.inbox.clone(),
+        state.clock.clone(),
     );
     let links = Arc::new(links?);
     threads.keep(&links_runtime, overdue::watch(state.clone()));
@@ -178,7 +180,7 @@ async fn serve(
     };
     threads.spawn("disk", move || committer.run(turns))?;
 
-    let clock = Clock::start();
+    let clock = MachineClocks::start();
     let authority = Authority::new(Start {
         network: network.clone(),
         signer: signer.clone(),

@@ -3,6 +3,7 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use lanternway_format::{Body, Network, Period, Signer};
+use lanternway_net::Clock;
 use tokio::sync::watch;
 
 use crate::{
@@ -15,6 +16,7 @@ use crate::{
 
 pub struct State {
     pub network: Arc<Network>,
+    pub clock: Clock,
     /// The newest signing key.
     pub signer: watch::Sender<Signer>,
     pub policy: watch::Sender<Arc<Policy>>,
@@ -28,11 +30,12 @@ pub struct State {
 }
 
 impl State {
-    pub fn new(network: Arc<Network>, signer: Signer, config: Config) -> Arc<Self> {
+    pub fn new(network: Arc<Network>, signer: Signer, config: Config, clock: Clock) -> Arc<Self> {
         let knowledge = Knowledge::new(network.clone(), config);
         Arc::new(Self {
             record: Mutex::new(Record::new(network.clone(), signer.identity)),
             network,
+            clock,
             signer: watch::Sender::new(signer),
             policy: knowledge.policy.clone(),
             list: knowledge.list.clone(),

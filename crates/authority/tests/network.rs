@@ -10,7 +10,7 @@ use lanternway_format::{
     UnverifiedLean, testing,
 };
 use lanternway_net::{
-    Tcp,
+    Clock, Tcp,
     http::{self, Response, StatusCode},
     wire,
 };
@@ -118,7 +118,7 @@ impl Network {
         let SocketAddr::V4(address) = listener.local_addr().unwrap() else {
             unreachable!()
         };
-        let mut descriptor = testing::descriptor(number, Timestamp::now());
+        let mut descriptor = testing::descriptor(number, Clock::system().now());
         descriptor.profile.ipv4 = Some(address);
         let descriptor = descriptor.sign(network, &key);
         let probes =
@@ -225,7 +225,7 @@ async fn changed_files_are_taken_up_and_broken_ones_stop_no_vote() {
 
     let measurements = format!(
         "{}\nbw=77700 master_key_ed25519={identity}\n",
-        Timestamp::now().as_secs()
+        Clock::system().now().as_secs()
     );
     for node in network.testnet.authorities() {
         fs::write(node.bandwidth_file(), &measurements).unwrap();
@@ -240,7 +240,7 @@ async fn changed_files_are_taken_up_and_broken_ones_stop_no_vote() {
         key.public(),
         2,
         2,
-        Timestamp(0)..Timestamp::now() + PATIENCE * 10,
+        Timestamp(0)..Clock::system().now() + PATIENCE * 10,
     );
     node.keyring()
         .add_signer(&Signer {

@@ -11,9 +11,9 @@ use http::{HeaderValue, Request, Response, StatusCode};
 use lanternway_announce::{AddressError, Addresses, Agent, Description, describe, probe};
 use lanternway_files::config::{FileError, read_or_create_key, set_aside_damaged_key};
 use lanternway_files::keyring::{Keyring, create_private_dir};
-use lanternway_format::{Network, Role, SecretKey, Timestamp};
+use lanternway_format::{Network, Role, SecretKey};
 use lanternway_net::seal::SealingKey;
-use lanternway_net::{Endpoint, wire};
+use lanternway_net::{Clock, Endpoint, system_time, wire};
 
 use crate::Config;
 use lanternway_server::Follower;
@@ -58,7 +58,7 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
     let key = read_or_create_key(&config.keys.join(KEY_FILE))?;
     let sealing_key = SealingKey::from_secret(Keyring::new(&config.keys).sealing_secret()?);
     let sealing_public = sealing_key.public();
-    let archive = Archive::open(&config.data_dir, &network)?;
+    let archive = Archive::open(&config.data_dir, &network, Clock::system())?;
     archive.build_ahead();
     let mut limits = Limits::default();
     limits.capacity_kb_s = config.capacity.unwrap_or(limits.capacity_kb_s);
@@ -199,7 +199,7 @@ impl Routes {
         if !self.gate.is_open() {
             return text_reply(StatusCode::SERVICE_UNAVAILABLE, "catching up");
         }
-        let (schedule, now) = (self.archive.schedule(), Timestamp::now());
+        let (schedule, now) = (self.archive.schedule(), system_time());
         let current = schedule.period_at(now);
         let Some(period) = self.archive.in_use(current) else {
             return text_reply(StatusCode::OK, "no document is in use yet");

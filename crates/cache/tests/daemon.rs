@@ -10,9 +10,9 @@ use lanternway_files::config::read_key;
 use lanternway_format::testing::TestNetwork;
 use lanternway_format::{Document, Period, SignedDescriptor};
 use lanternway_net::http::{get, post};
-use lanternway_net::probe;
 use lanternway_net::seal::{Ask, Question};
 use lanternway_net::wire;
+use lanternway_net::{Clock, probe};
 use lanternway_server::{Archive, Limits};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -54,7 +54,7 @@ impl Cache {
     fn start(test: &TestNetwork, on_disk: &[Document]) -> Self {
         let (address, folder) = (free_address(), TempDir::new().unwrap());
         let config = configure(&folder, test, address);
-        let archive = Archive::open(&config.data_dir, &test.network).unwrap();
+        let archive = Archive::open(&config.data_dir, &test.network, Clock::system()).unwrap();
         for document in on_disk {
             archive.insert(document.clone()).unwrap();
         }

@@ -10,7 +10,7 @@ use crate::clock::Clock;
 use crate::store::Store;
 use crate::{Client, Progress};
 use lanternway_download::Policy;
-use lanternway_net::{Endpoint, Tcp, Transport};
+use lanternway_net::{Endpoint, Tcp, Transport, system_time};
 
 /// The choices for a [`Client`]. By default it connects directly and keeps its state in memory.
 #[must_use]
@@ -37,7 +37,7 @@ impl Builder {
             network,
             transport: Arc::new(Tcp),
             policy: Policy::DIRECT,
-            clock: Clock::new(Arc::new(Timestamp::now)),
+            clock: Clock::new(Arc::new(system_time)),
             store: None,
             only: None,
             first: None,

@@ -7,7 +7,7 @@
 //! ```
 //! use lanternway_format::{Period, Timestamp, testing};
 //!
-//! let network = testing::TestNetwork::new(Timestamp::now(), std::time::Duration::from_secs(60));
+//! let network = testing::TestNetwork::new(Timestamp(0), std::time::Duration::from_secs(60));
 //! let old = network.sign(network.body(Period(1), None, (0..100).map(testing::entry).collect()));
 //! let new = network.sign(network.body(Period(2), Some(&old), (1..101).map(testing::entry).collect()));
 //!

@@ -4,8 +4,7 @@ use std::{
     fmt,
     ops::{Add, Sub},
     str::FromStr,
-    sync::{PoisonError, RwLock},
-    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use serde::{Deserialize, Serialize};
@@ -21,9 +20,6 @@ const MAX_SKEW: Duration = Duration::from_secs(10);
 
 /// The last instant that RFC 3339 can spell.
 const LAST_MILLISECOND: u64 = 253_402_300_799_999;
-
-/// See [`Timestamp::disbelieve_system_clock`].
-static STAND_IN_CLOCK: RwLock<Option<(Timestamp, Instant)>> = RwLock::new(None);
 
 /// When periods start, and the times within each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -157,28 +153,6 @@ impl fmt::Display for Period {
 pub struct Timestamp(pub u64);
 
 impl Timestamp {
-    /// The system clock, unless this process has been told to [disbelieve](Self::disbelieve_system_clock) it.
-    pub fn now() -> Self {
-        match *STAND_IN_CLOCK
-            .read()
-            .unwrap_or_else(PoisonError::into_inner)
-        {
-            Some((time, at)) => time + at.elapsed(),
-            None => SystemTime::now().into(),
-        }
-    }
-
-    /// Has [`now`](Self::now) run on from `time` by the monotonic clock, or with `None` read the
-    /// system clock again.
-    ///
-    /// An authority calls it when the system clock jumps. It holds for the whole process, as that
-    /// clock does, so no part can be left serving or judging by the wrong time.
-    pub fn disbelieve_system_clock(time: Option<Self>) {
-        *STAND_IN_CLOCK
-            .write()
-            .unwrap_or_else(PoisonError::into_inner) = time.map(|time| (time, Instant::now()));
-    }
-
     /// The instant this many seconds after 1970 began.
     pub fn from_secs(seconds: u64) -> Self {
         Self(seconds.saturating_mul(1000))

@@ -1,6 +1,6 @@
 //! The network file, and the times that follow from it.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use lanternway_format::{
     CommitteeError, Network, NetworkError, NetworkFile, Period, Schedule, Seat, Timestamp,
@@ -188,15 +188,4 @@ fn the_cut_is_five_twelfths_before_a_period_except_the_first() {
         [0, 5].map(|period| Period(period).previous()),
         [Period(0), Period(4)]
     );
-}
-
-/// No other test of this file reads the clock, which the whole process shares.
-#[test]
-fn a_disbelieved_system_clock_is_replaced_by_one_that_runs_on() {
-    let stand_in = Timestamp(1000);
-    Timestamp::disbelieve_system_clock(Some(stand_in));
-    std::thread::sleep(Duration::from_millis(2));
-    assert!((Timestamp(1002)..stand_in + 60 * MINUTE).contains(&Timestamp::now()));
-    Timestamp::disbelieve_system_clock(None);
-    assert!(Timestamp::from(SystemTime::now() - MINUTE) < Timestamp::now());
 }

@@ -8,6 +8,7 @@
 
 pub mod accept;
 mod backoff;
+mod clock;
 pub mod datagram;
 mod endpoint;
 pub mod http;
@@ -18,6 +19,7 @@ mod transport;
 pub mod wire;
 
 pub use backoff::Backoff;
+pub use clock::{Clock, system_time};
 pub use endpoint::{Endpoint, EndpointError, Host};
 pub use socks::{ProxyError, Socks5};
 pub use transport::{Binding, Connecting, Stream, Tcp, Transport};

@@ -16,7 +16,7 @@ use lanternway_format::{
     Descriptor, Document, Fingerprint, LeanDocument, Network, Period, PublicKey, Role, Standing,
     Timestamp, Trust, Word,
 };
-use lanternway_net::Endpoint;
+use lanternway_net::{Endpoint, system_time};
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 use tracing::{debug, info, warn};
@@ -151,7 +151,7 @@ impl Relay {
         };
         descriptor.profile.standing = standing;
         descriptor.profile.revision = descriptor.profile.revision.saturating_add(1);
-        descriptor.published = Timestamp::now();
+        descriptor.published = system_time();
         tokio::select! {
             never = self.follow(self.client()?) => match never {},
             outcome = self.first_receipt(self.agent(descriptor.into()), limit) => outcome,
@@ -295,7 +295,7 @@ impl Relay {
             } => ControlFlow::Break(Err(RelayError::Refused(error.to_string()))),
             Event::Failed {
                 error, retry_at, ..
-            } if retry_at.since(Timestamp::now()) > limit + Duration::from_secs(2) => {
+            } if retry_at.since(system_time()) > limit + Duration::from_secs(2) => {
                 let cause = error.to_string();
                 ControlFlow::Break(Err(RelayError::Postponed { cause, retry_at }))
             }

@@ -12,8 +12,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::{Request, StatusCode};
+use lanternway_format::Period;
 use lanternway_format::testing::TestNetwork;
-use lanternway_format::{Period, Timestamp};
+use lanternway_net::Clock;
 use lanternway_server::{Archive, Limits, Server, text_reply};
 use lanternway_testnet::swarm::{Addressing, Churn, Population};
 
@@ -27,13 +28,13 @@ async fn main() -> Result<(), Box<dyn Error>> {
         return Err("usage: origin FOLDER ADDRESS LAST".into());
     };
     let (folder, address) = (PathBuf::from(folder), address.parse::<SocketAddr>()?);
-    let genesis = Timestamp::now() - HOUR * last.parse::<u32>()?.saturating_sub(1);
+    let genesis = Clock::system().now() - HOUR * last.parse::<u32>()?.saturating_sub(1);
     let test = TestNetwork::with(genesis, HOUR, |file| {
         for member in &mut file.authorities {
             member.url = format!("http://{address}");
         }
     });
-    let archive = Archive::open(&folder.join("origin"), &test.network)?;
+    let archive = Archive::open(&folder.join("origin"), &test.network, Clock::system())?;
     std::fs::write(folder.join("network.toml"), test.network.file().to_toml())?;
 
     let server = Server::bind(address, archive.clone(), Limits::default())?;

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use lanternway_format::{Schedule, Timestamp};
+use lanternway_net::system_time;
 
 use crate::{Error, Ports};
 
@@ -62,7 +63,7 @@ impl Plan {
     /// The first whole second at which authorities that are started now can vote, if they must
     /// first spend `uploading` on uploads. They sit out a cut that isn't clearly after their start.
     pub fn soonest_genesis(period: Duration, uploading: Duration) -> Timestamp {
-        let now = Timestamp::now();
+        let now = system_time();
         let skew = Schedule {
             genesis: now,
             length: period,

@@ -4,14 +4,14 @@ use std::path::Path;
 use std::time::Duration;
 
 use lanternway_format::testing::TestNetwork;
-use lanternway_format::{Digest, Height, Network, Signature, Timestamp};
+use lanternway_format::{Digest, Height, Network, Signature};
 use lanternway_net::probe;
-use lanternway_net::{Tcp, http};
+use lanternway_net::{Tcp, http, system_time};
 use lanternway_testnet::Ports;
 use lanternway_testnet::swarm::{Addressing, Population, Relay, Responder, Swarm};
 
 fn network() -> TestNetwork {
-    TestNetwork::new(Timestamp::now(), Duration::from_secs(3600))
+    TestNetwork::new(system_time(), Duration::from_secs(3600))
 }
 
 async fn answers(network: &Network, relay: &Relay, prober: &str) -> bool {

@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use lanternway_format::Timestamp;
+use lanternway_net::system_time;
 use rand::Rng;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
@@ -42,11 +43,7 @@ pub(crate) struct Visit {
 impl Visit {
     /// What this client's clock reads.
     pub fn clock(&self) -> Timestamp {
-        Timestamp(
-            Timestamp::now()
-                .0
-                .saturating_add_signed(self.clock_ahead_ms),
-        )
+        Timestamp(system_time().0.saturating_add_signed(self.clock_ahead_ms))
     }
 
     /// When this client's clock reads `time`.
@@ -168,6 +165,10 @@ where
 }
 
 /// The instant at which the system's clock reads `time`.
+#[expect(
+    clippy::disallowed_methods,
+    reason = "whole milliseconds are too coarse"
+)]
 pub(crate) fn instant(time: Timestamp) -> Instant {
     match (UNIX_EPOCH + Duration::from_millis(time.0)).duration_since(SystemTime::now()) {
         Ok(ahead) => Instant::now() + ahead,

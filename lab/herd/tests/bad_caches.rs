@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanternway_format::testing::{self, TestNetwork};
-use lanternway_format::{Document, Period, Timestamp};
+use lanternway_format::{Document, Period};
 use lanternway_herd::bad_cache::{self, BadCache, Misconduct};
 use lanternway_net::datagram::{DATAGRAM_BYTES, Exchange, MAX_PARTS, Progress};
 use lanternway_net::http::{self, Request, StatusCode, header};
 use lanternway_net::seal::{AnswerKind, Ask, Hint, Outline, Question, SealingKey};
-use lanternway_net::{Tcp, wire};
+use lanternway_net::{Clock, Tcp, system_time, wire};
 use lanternway_server::{Archive, Limits, Server, text_reply};
 use tempfile::TempDir;
 use tokio::net::{TcpListener, UdpSocket};
@@ -40,9 +40,9 @@ fn question(held: u64) -> Question {
 }
 
 async fn rig(how: BadCache) -> Rig {
-    let test = TestNetwork::new(Timestamp::now() - PERIOD * 3, PERIOD);
+    let test = TestNetwork::new(system_time() - PERIOD * 3, PERIOD);
     let folder = tempfile::tempdir().unwrap();
-    let archive = Archive::open(folder.path(), &test.network).unwrap();
+    let archive = Archive::open(folder.path(), &test.network, Clock::system()).unwrap();
     let mut parent: Option<Document> = None;
     for period in 1..=NOW as u32 {
         let entries = (period..period + 900).map(testing::entry).collect();

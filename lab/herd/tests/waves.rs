@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanternway_format::testing::{self, TestNetwork};
-use lanternway_format::{Digest, Document, Period, Role, Timestamp};
+use lanternway_format::{Digest, Document, Period, Role};
 use lanternway_herd::bad_cache::Misconduct;
 use lanternway_herd::{
     BadCache, Behind, Caches, Clients, Generator, Popularity, Setup, Shard, Via, WaveRecord,
@@ -14,6 +14,7 @@ use lanternway_herd::{
 };
 use lanternway_net::http::{Request, StatusCode};
 use lanternway_net::seal::{Hint, SealingKey};
+use lanternway_net::{Clock, system_time};
 use lanternway_server::{Archive, Limits, Server, text_reply};
 use tempfile::TempDir;
 use tokio::net::TcpListener;
@@ -43,7 +44,7 @@ impl Rig {
             .iter()
             .map(|one| one.local_addr().unwrap())
             .collect();
-        let test = TestNetwork::with(Timestamp::now() - PERIOD * 3, PERIOD, |file| {
+        let test = TestNetwork::with(system_time() - PERIOD * 3, PERIOD, |file| {
             file.fallbacks = caches
                 .iter()
                 .map(|cache| format!("http://{cache}"))
@@ -57,7 +58,7 @@ impl Rig {
         let documents = history(&test, &caches);
 
         let folder = tempfile::tempdir().unwrap();
-        let archive = Archive::open(folder.path(), &test.network).unwrap();
+        let archive = Archive::open(folder.path(), &test.network, Clock::system()).unwrap();
         for document in &documents[..3] {
             archive.insert(document.clone()).unwrap();
         }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use lanternway_format::Timestamp;
+use lanternway_net::system_time;
 use lanternway_testnet::Ports;
 use serde_json::json;
 
@@ -262,7 +263,7 @@ fn run(what: &What, out: Option<PathBuf>, checker: &Path, output: &Output) -> an
     let mut ports = Ports::default();
     Layout::prepare(&prepared, &what.order(), Deployment::Loopback(&mut ports))?;
     let set_up = |lead: Duration| {
-        let start = Timestamp::from_secs((Timestamp::now() + lead).as_secs() + 1);
+        let start = Timestamp::from_secs((system_time() + lead).as_secs() + 1);
         Host::set_up(
             Launch {
                 prepared: prepared.clone(),

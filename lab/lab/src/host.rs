@@ -9,6 +9,7 @@ use anyhow::{Context, bail, ensure};
 use lanternway_files::config;
 use lanternway_format::{Flags, Timestamp};
 use lanternway_herd::link::{Link, LinkReport};
+use lanternway_net::system_time;
 use lanternway_testnet::{Node, Ports};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
@@ -50,7 +51,7 @@ impl Host {
             hosts.len() - 1
         );
         ensure!(
-            Timestamp::now() < stage.end(),
+            system_time() < stage.end(),
             "a run that starts at {} is over by now",
             stage.launch.start
         );
@@ -73,7 +74,7 @@ impl Host {
     /// Whether setting up has used more than half of the warm-up, and a second.
     pub fn is_late(&self) -> bool {
         let allowed = self.stage.scenario.run.warm_up / 2 + Duration::from_secs(1);
-        self.last_seen.is_none() && Timestamp::now() > self.stage.launch.start + allowed
+        self.last_seen.is_none() && system_time() > self.stage.launch.start + allowed
     }
 
     pub fn run(self) -> anyhow::Result<()> {
@@ -83,9 +84,7 @@ impl Host {
     async fn work(self) -> anyhow::Result<()> {
         let recorder = Recorder::open(&self.stage.launch.records, &format!("host{}", self.index))?;
         if self.is_late() {
-            let late = Timestamp::now()
-                .since(self.stage.launch.start)
-                .as_secs_f64();
+            let late = system_time().since(self.stage.launch.start).as_secs_f64();
             recorder.record(Event::Note {
                 what: format!("its nodes started {late:.1} s after the start of the run"),
             });
@@ -251,7 +250,7 @@ async fn supervise(stage: &Stage, supervisors: Vec<(Role, Supervisor)>) -> anyho
     let until_the_end = async {
         // A host can't see whether another's clients have finished, so it waits as long as they may take.
         let all_here = generators.len() == stage.layout.generators();
-        tokio::time::timeout(stage.last_client().since(Timestamp::now()), async {
+        tokio::time::timeout(stage.last_client().since(system_time()), async {
             while let Some(ended) = generators.join_next().await {
                 ended??;
             }
@@ -295,7 +294,7 @@ async fn scan(stage: &Stage, authorities: &[Node]) -> anyhow::Result<()> {
         if round > 0 {
             model.advance(round)?;
             sleep_until(stage.relays_change(round)).await;
-            if Timestamp::now() > stage.begin(round + 1) {
+            if system_time() > stage.begin(round + 1) {
                 continue;
             }
         }
@@ -317,7 +316,7 @@ async fn scan(stage: &Stage, authorities: &[Node]) -> anyhow::Result<()> {
                 config::write_atomically(
                     &node.bandwidth_file(),
                     scanner
-                        .file(relays.iter().copied(), Timestamp::now())
+                        .file(relays.iter().copied(), system_time())
                         .as_bytes(),
                 )?;
                 settings.insert(
@@ -342,7 +341,7 @@ async fn keep_time(
     } else {
         Vec::new()
     };
-    for round in stage.open_round_at(Timestamp::now())..=stage.scenario.run.periods + 1 {
+    for round in stage.open_round_at(system_time())..=stage.scenario.run.periods + 1 {
         sleep_until(stage.schedule().cut(stage.period(round))).await;
         let settings = stage.scenario.settings(round);
         link.iter()
@@ -378,7 +377,7 @@ async fn beat(file: PathBuf, recorder: Recorder) -> anyhow::Result<()> {
     let mut longest = NOTED_STALL;
     loop {
         let before = Instant::now();
-        file.write_all_at(Timestamp::now().0.to_string().as_bytes(), 0)?;
+        file.write_all_at(system_time().0.to_string().as_bytes(), 0)?;
         tokio::time::sleep(HEARTBEAT).await;
         let stall = before.elapsed().saturating_sub(HEARTBEAT);
         if stall > longest {

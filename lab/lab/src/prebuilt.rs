@@ -4,8 +4,9 @@ use std::path::Path;
 
 use lanternway_authority::judge::MAX_UNMEASURED_WEIGHT;
 use lanternway_format::testing::TestNetwork;
-use lanternway_format::{Document, Entry, Flags, Period, PublicKey, Role, Timestamp};
+use lanternway_format::{Document, Entry, Flags, Period, PublicKey, Role};
 use lanternway_merge::{position_weights, round_weight};
+use lanternway_net::{Clock, system_time};
 use lanternway_server::Archive;
 use lanternway_testnet::Node;
 use lanternway_testnet::swarm::{Relay, Scanner};
@@ -53,7 +54,7 @@ pub fn build(
     };
     let (mut others, scanners) = (cache_entries(stage)?, scanners(stage, 1));
     others.extend(crowd::founders(&stage.scenario.crowds));
-    let archive = Archive::open(archive, &stage.network)?;
+    let archive = Archive::open(archive, &stage.network, Clock::system())?;
     let mut period = Period(stage.period(1).0 - u64::from(stage.scenario.run.history));
     let (mut parent, mut documents): (Option<Document>, _) = (None, Vec::new());
     RelayModel::new(stage, |population| {
@@ -73,7 +74,7 @@ pub fn build(
         if let Some((bodies, recorder)) = record {
             bodies.annex(period, &document.annex_text())?;
             recorder.record_at(
-                stage.schedule().cut(period).min(Timestamp::now()),
+                stage.schedule().cut(period).min(system_time()),
                 bodies.served(period, document.text())?,
             );
         }

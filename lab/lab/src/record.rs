@@ -10,6 +10,7 @@ use anyhow::Context;
 use lanternway_files::config;
 use lanternway_format::{Digest, Nickname, Period, PublicKey, Timestamp};
 use lanternway_herd::{Histogram, Via, WaveRecord};
+use lanternway_net::system_time;
 use lanternway_protocol::View;
 use serde::{Deserialize, Serialize};
 
@@ -285,7 +286,7 @@ impl Recorder {
     }
 
     pub fn record(&self, event: Event) {
-        self.record_at(Timestamp::now(), event);
+        self.record_at(system_time(), event);
     }
 
     /// A run that can't be recorded can't be judged, so a failure ends the process.

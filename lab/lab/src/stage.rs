@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{Network, NetworkFile, Period, Schedule, Timestamp};
+use lanternway_net::system_time;
 use lanternway_testnet::{Node, Testnet};
 use serde::{Deserialize, Serialize};
 
@@ -216,7 +217,7 @@ pub fn addresses(nodes: &[Node]) -> anyhow::Result<Vec<SocketAddr>> {
 }
 
 pub async fn sleep_until(time: Timestamp) {
-    while let wait @ 1.. = time.since(Timestamp::now()).as_millis() {
+    while let wait @ 1.. = time.since(system_time()).as_millis() {
         tokio::time::sleep(Duration::from_millis(wait as u64)).await;
     }
 }

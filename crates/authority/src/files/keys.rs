@@ -76,7 +76,7 @@ impl KeyFolder {
             }
         }
         let schedule = state.network.schedule();
-        let round = schedule.round_at(Timestamp::now()).max(Period(1));
+        let round = schedule.round_at(state.clock.now()).max(Period(1));
         let revoked_below = trust.revoked_below(&identity);
         let merit = |Signer { certificate, .. }: &&Signer| {
             (
@@ -144,7 +144,8 @@ impl KeyFolder {
             let revoked_below = (known.iter().map(KeyCertificate::revokes))
                 .fold(trust.revoked_below(identity), u32::max);
             if let Some(key) = known.iter().find(|key| {
-                key.serial >= revoked_below && misses(certificate, key, before == Some(**key))
+                key.serial >= revoked_below
+                    && misses(certificate, key, before == Some(**key), state.clock.now())
             }) {
                 return Err(self.error(format!("revocation {} has not taken effect on the signing key with serial {}, which still counts; run `lanternway keys revoke` again, with `--document`", certificate.serial, key.serial)));
             }
@@ -178,11 +179,16 @@ impl KeyFolder {
 
 /// Whether `revocation` was meant to revoke `key`, and has too low a serial. A key that is dated
 /// later, and not in the future, is taken for one that the operator made afterwards, unless it `came_first`.
-fn misses(revocation: &KeyCertificate, key: &KeyCertificate, came_first: bool) -> bool {
+fn misses(
+    revocation: &KeyCertificate,
+    key: &KeyCertificate,
+    came_first: bool,
+    now: Timestamp,
+) -> bool {
     revocation.revokes() == revocation.serial
         && key.serial > revocation.serial
         && key.revokes() < revocation.serial
-        && (came_first || key.from <= revocation.from || key.from > Timestamp::now().as_secs())
+        && (came_first || key.from <= revocation.from || key.from > now.as_secs())
 }
 
 fn listed_key(state: &State, trust: &Trust, identity: &PublicKey) -> Option<KeyCertificate> {
@@ -207,7 +213,10 @@ mod tests {
 
     #[test]
     fn a_damaged_handover_is_reported_and_holds_up_no_other() {
-        let net = testing::TestNetwork::new(Timestamp::now(), Duration::from_secs(60));
+        let net = testing::TestNetwork::new(
+            lanternway_net::Clock::system().now(),
+            Duration::from_secs(60),
+        );
         let (dir, port) = (tempfile::tempdir().unwrap(), "127.0.0.1:9".parse().unwrap());
         let config = Config::new(
             "network".into(),
@@ -216,7 +225,12 @@ mod tests {
             port,
             port,
         );
-        let state = State::new(net.network.clone(), net.signers[0].clone(), config);
+        let state = State::new(
+            net.network.clone(),
+            net.signers[0].clone(),
+            config,
+            lanternway_net::Clock::system(),
+        );
         let handover = Handover {
             epoch: Epoch(1),
             from: Period(9),

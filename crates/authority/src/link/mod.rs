@@ -25,7 +25,7 @@ use std::{
 
 use bytes::Bytes;
 use lanternway_format::{Epoch, Network, PublicKey, Signer, Trust, Word};
-use lanternway_net::Endpoint;
+use lanternway_net::{Clock, Endpoint};
 use lanternway_protocol::Lane;
 use tokio::{net::TcpListener, runtime::Handle, sync::watch, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
@@ -56,6 +56,7 @@ impl Links {
         network: Arc<Network>,
         signer: watch::Receiver<Signer>,
         inbox: Arc<Inbox>,
+        clock: Clock,
     ) -> std::io::Result<Self> {
         let _entered = runtime.enter();
         listener.set_nonblocking(true)?;
@@ -64,7 +65,7 @@ impl Links {
             Trust::new(network.clone()),
             signer.borrow().identity,
         ));
-        let (connector, acceptor) = tls::endpoints(network, signer, roster.subscribe());
+        let (connector, acceptor) = tls::endpoints(network, signer, roster.subscribe(), clock);
         let shared = Arc::new(Shared {
             connector,
             acceptor,

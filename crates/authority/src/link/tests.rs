@@ -4,6 +4,7 @@ use lanternway_format::{
     Epoch, Height, KeyCertificate, Period, Timestamp,
     testing::{self, TestNetwork},
 };
+use lanternway_net::Clock;
 use lanternway_protocol::{Input, MAX_MESSAGE_BYTES};
 use tokio::{
     io::{AsyncReadExt as _, AsyncWriteExt as _},
@@ -37,6 +38,7 @@ impl End {
             net.network.clone(),
             key,
             Arc::default(),
+            Clock::system(),
         )
         .unwrap();
         links.set_members(net.trust(), Epoch(0));
@@ -168,7 +170,7 @@ async fn only_a_members_certified_and_current_key_is_heard() {
         net.signers[0].clone(),
         testing::signer(&testing::key("stranger", 0), 1, 0),
     );
-    let past = Timestamp(0)..Timestamp::now() - Duration::from_secs(120);
+    let past = Timestamp(0)..Clock::system().now() - Duration::from_secs(120);
     let expired = KeyCertificate::issue(&net.identities[0], own.key.public(), 1, 0, past);
     let impostors = [
         ("a stranger", stranger.clone()),

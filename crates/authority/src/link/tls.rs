@@ -8,6 +8,7 @@ use std::sync::Arc;
 use lanternway_format::{
     Digest, Network, Period, Purpose, Signature, Signer, Statement, Timestamp, binary,
 };
+use lanternway_net::Clock;
 use rustls::{
     ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig, SignatureAlgorithm,
     SignatureScheme,
@@ -41,8 +42,10 @@ pub fn endpoints(
     network: Arc<Network>,
     signer: watch::Receiver<Signer>,
     roster: watch::Receiver<Roster>,
+    clock: Clock,
 ) -> (TlsConnector, TlsAcceptor) {
     let keys = Arc::new(Keys {
+        clock,
         network,
         signer,
         roster,
@@ -78,6 +81,7 @@ pub fn endpoints(
 
 #[derive(Debug)]
 struct Keys {
+    clock: Clock,
     network: Arc<Network>,
     signer: watch::Receiver<Signer>,
     roster: watch::Receiver<Roster>,
@@ -106,7 +110,8 @@ impl Keys {
         // A key still signs for the period in which it expires.
         let until = Timestamp::from_secs(credential.certificate.until);
         // An authority that started far ahead needs its peers to confirm the corrected system clock.
-        let now = Timestamp::now().min(std::time::SystemTime::now().into());
+        #[expect(clippy::disallowed_methods, reason = "both times are wanted")]
+        let now = self.clock.now().min(lanternway_net::system_time());
         if now > until + self.network.schedule().length {
             return Err(Refusal::Expired(until));
         }

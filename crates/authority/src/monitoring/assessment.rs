@@ -65,13 +65,13 @@ pub struct RefusedUpload {
 pub struct RefusedUploads(Mutex<VecDeque<(SignedDescriptor, RefusedUpload)>>);
 
 impl RefusedUploads {
-    pub fn add(&self, upload: &[u8], cause: &[u8]) {
+    pub fn add(&self, upload: &[u8], cause: &[u8], at: Timestamp) {
         // A copy, since the request's buffer is much larger.
         let Ok(descriptor) = SignedDescriptor::parse(Bytes::copy_from_slice(upload)) else {
             return;
         };
         let refusal = RefusedUpload {
-            at: Timestamp::now(),
+            at,
             revision: descriptor.profile().revision,
             cause: String::from_utf8_lossy(cause).trim_end().into(),
         };
@@ -99,7 +99,7 @@ pub fn of(state: &State, refused: &RefusedUploads, identity: &PublicKey) -> Asse
     let list = state.list.borrow().clone();
     let entry = list.as_ref().and_then(|list| list.entry(identity));
     let role = entry.map_or(Role::Relay, |entry| entry.profile.role);
-    let file = (policy.fresh_measurements(Timestamp::now())).filter(|_| role == Role::Relay);
+    let file = (policy.fresh_measurements(state.clock.now())).filter(|_| role == Role::Relay);
     let rules = state.knowledge.rules();
     let cap = earned(&rules, rules.age(entry), policy.cap(role));
     let cap = file.map_or(cap, |_| cap.min(rules.get(UNMEASURED_WEIGHT)));

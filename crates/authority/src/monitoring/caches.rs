@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
-use lanternway_format::{Body, Network, Period, Timestamp, admission};
+use lanternway_format::{Body, Network, Period, admission};
 use lanternway_net::wire::NOW_QUERY;
 use lanternway_net::{Endpoint, Tcp, http, wire};
 use rand::seq::IteratorRandom as _;
@@ -21,9 +21,9 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) async fn watch(state: Arc<State>) {
     let schedule = *state.network.schedule();
     loop {
-        let start = schedule.valid_after(schedule.period_at(Timestamp::now()).next());
+        let start = schedule.valid_after(schedule.period_at(state.clock.now()).next());
         // Bounded, because the clock may step.
-        sleep(start.since(Timestamp::now()).min(schedule.length)).await;
+        sleep(start.since(state.clock.now()).min(schedule.length)).await;
         let list = state.list.borrow().clone();
         // By then the clients' rush is over, and even a late document has had time to spread.
         sleep(schedule.length / 4).await;
@@ -31,7 +31,7 @@ pub(crate) async fn watch(state: Arc<State>) {
         let sample = known(&state.network, &list).into_iter();
         let sample = sample.choose_multiple(&mut rand::rng(), MAX_ASKED);
         let asked = sample.into_iter().map(async |(address, nickname)| {
-            let now = Timestamp::now();
+            let now = state.clock.now();
             let newest = newest_at(&address).await;
             CacheReading {
                 periods_behind: newest.map(|at| list.period.0.saturating_sub(at.0)),

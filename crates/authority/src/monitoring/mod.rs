@@ -26,7 +26,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use http::{HeaderValue, Response, StatusCode, Uri, header};
-use lanternway_format::{Digest, Period, Timestamp, binary};
+use lanternway_format::{Digest, Period, binary};
 use lanternway_net::wire::{
     ASSESSMENT_PREFIX, EVIDENCE_PREFIX, HEALTH_PATH, METRICS_PATH, PROOF_PREFIX, STATUS_PATH,
     STYLE_PATH,
@@ -109,7 +109,7 @@ impl Monitor {
     }
 
     fn answer(&self, route: &Route) -> Response<Bytes> {
-        let status = || gather::status(&self.state, &self.links, Timestamp::now());
+        let status = || gather::status(&self.state, &self.links, self.state.clock.now());
         match route {
             Route::Style => reply("text/css", include_str!("style.css")),
             Route::Page(query) => {
@@ -153,7 +153,7 @@ impl Monitor {
     }
 
     fn health(&self) -> Response<Bytes> {
-        let (now, newest) = (Timestamp::now(), self.state.newest_period());
+        let (now, newest) = (self.state.clock.now(), self.state.newest_period());
         let (code, verdict) = match alerts::health(&self.state, now) {
             Ok(serving) => (StatusCode::OK, serving),
             Err(cause) => (StatusCode::SERVICE_UNAVAILABLE, cause),

@@ -79,7 +79,7 @@ fn reasons(explanation: &Explanation, is_open: bool) -> Markup {
 mod tests {
     use std::time::Duration;
 
-    use lanternway_format::{Flags, Period, Role, Seat, Timestamp, testing};
+    use lanternway_format::{Flags, Period, Role, Seat, testing};
     use lanternway_merge::Vote;
     use lanternway_protocol::Recomputed;
 
@@ -87,7 +87,10 @@ mod tests {
 
     /// What a search finds when one vote, which has no opinions, led from `before` to `after`.
     fn page(before: Vec<Entry>, after: Vec<Entry>, query: &str) -> String {
-        let net = testing::TestNetwork::new(Timestamp::now(), Duration::from_secs(60));
+        let net = testing::TestNetwork::new(
+            lanternway_net::Clock::system().now(),
+            Duration::from_secs(60),
+        );
         let parent = net.sign(net.body(Period(1), None, before));
         let document = net.sign(net.body(Period(2), Some(&parent), after));
         let merged = Merged {

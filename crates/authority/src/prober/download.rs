@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use lanternway_format::{Digest, Document, Network, Timestamp, Trust};
+use lanternway_format::{Digest, Document, Network, Trust};
 use lanternway_net::{
     Endpoint, Tcp,
     http::{self, StatusCode},
@@ -54,7 +54,7 @@ impl Downloads {
 
     fn expected(&self) -> Option<Arc<Expected>> {
         let schedule = self.network.schedule();
-        let now = Timestamp::now();
+        let now = self.archive.now();
         let period = self.archive.in_use(schedule.period_at(now))?;
         schedule.check_usable(period, now).ok()?;
         let mut latest = self.latest.lock().unwrap_or_else(PoisonError::into_inner);

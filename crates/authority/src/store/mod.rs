@@ -54,6 +54,7 @@ impl Store {
         config: &Config,
         network: Digest,
         identity: PublicKey,
+        now: Timestamp,
     ) -> Result<(Self, Stored), FileError> {
         let runtime_dir =
             (config.runtime_dir.clone()).unwrap_or_else(|| folders::default_runtime_dir(&identity));
@@ -69,7 +70,7 @@ impl Store {
             network,
             identity,
             boot: folders::boot_id(),
-            run: Timestamp::now(),
+            run: now,
         };
         if disk.label().is_some_and(|old| !old.has_owner_of(&label)) {
             let cause = "this folder belongs to another authority or network";

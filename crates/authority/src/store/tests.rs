@@ -1,3 +1,4 @@
+use lanternway_net::Clock;
 use std::fs;
 
 use tempfile::TempDir;
@@ -39,7 +40,7 @@ impl Folders {
     }
 
     pub fn open(&self) -> Result<(Store, Stored), FileError> {
-        Store::open(&self.config, NETWORK, IDENTITY)
+        Store::open(&self.config, NETWORK, IDENTITY, Clock::system().now())
     }
 
     /// A run that leaves a record in each place.
@@ -208,7 +209,7 @@ fn no_folder_serves_two_processes_or_two_authorities() {
         }
     });
     drop(running);
-    let other = Store::open(&first.config, NETWORK, PublicKey([3; 32]));
+    let other = Store::open(&first.config, NETWORK, PublicKey([3; 32]), Timestamp(0));
     assert!(
         other
             .err()

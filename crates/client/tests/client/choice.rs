@@ -4,7 +4,8 @@ use std::collections::HashSet;
 
 use lanternway_client::{ChoiceError, Client, Directory, Fingerprint, Hop};
 use lanternway_format::testing::{TestNetwork, entry, key};
-use lanternway_format::{Entry, Flags, LeanEntry, Period, Role, Timestamp};
+use lanternway_format::{Entry, Flags, LeanEntry, Period, Role};
+use lanternway_net::system_time;
 
 use crate::mock::{Cache, Conduct::Honest};
 use crate::world::{PERIOD, World};
@@ -25,7 +26,7 @@ fn relay(number: u8, flags: Flags, weight: u32) -> Entry {
 }
 
 fn directory(entries: Vec<Entry>) -> Directory {
-    let test = TestNetwork::with(Timestamp::now(), PERIOD, |file| file.test_network = false);
+    let test = TestNetwork::with(system_time(), PERIOD, |file| file.test_network = false);
     let document = test.sign(test.body(Period(1), None, entries));
     Client::builder(test.network)
         .holding(document)

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use lanternway_client::{ChoiceError, Hop, Unusable, WrongClock};
 use lanternway_format::{AgeError, Period, Timestamp};
+use lanternway_net::system_time;
 
 use crate::mock::{Cache, Conduct::Honest, Content, Links, address};
 use crate::world::{PERIOD, World};
@@ -19,7 +20,7 @@ async fn complaint(seconds: i64, dated: bool) -> String {
     }
     .listen("127.0.0.1:0")
     .await;
-    let clock = move || Timestamp(Timestamp::now().0.saturating_add_signed(seconds * 1000));
+    let clock = move || Timestamp(system_time().0.saturating_add_signed(seconds * 1000));
     match world
         .client()
         .clock(clock)

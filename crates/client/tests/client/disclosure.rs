@@ -3,9 +3,10 @@
 use std::collections::HashSet;
 
 use lanternway_client::Client;
+use lanternway_format::Body;
 use lanternway_format::testing::TestNetwork;
-use lanternway_format::{Body, Timestamp};
 use lanternway_net::seal::SealingKey;
+use lanternway_net::system_time;
 
 use crate::mock::Conduct::*;
 use crate::mock::{Cache, Links, address};
@@ -14,7 +15,7 @@ use crate::world::{PERIOD, World, listing};
 #[tokio::test(start_paused = true)]
 async fn only_a_test_network_dials_private_addresses_on_a_caches_word() {
     for (is_test, is_warm) in [(true, true), (true, false), (false, true), (false, false)] {
-        let test = TestNetwork::with(Timestamp::now() - PERIOD * 99, PERIOD, |file| {
+        let test = TestNetwork::with(system_time() - PERIOD * 99, PERIOD, |file| {
             file.test_network = is_test;
             file.fallbacks = vec![format!("http://{}", address(0))];
         });

@@ -144,7 +144,10 @@ impl Cache {
             wire::format_hints(self.hints.clone())
         );
         if let Some((behind_s, age_s)) = self.dated {
-            let date = httpdate::fmt_http_date(SystemTime::now() - Duration::from_secs(behind_s));
+            let date = httpdate::fmt_http_date(
+                SystemTime::UNIX_EPOCH
+                    + Duration::from_secs(lanternway_net::system_time().as_secs() - behind_s),
+            );
             head += &format!("date: {date}\r\nage: {age_s}\r\n");
         }
         if self.conduct != Conduct::Silent {

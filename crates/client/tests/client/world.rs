@@ -7,6 +7,7 @@ use std::time::Duration;
 use lanternway_client::{Builder, Client};
 use lanternway_format::testing::{TestNetwork, entry};
 use lanternway_format::{Document, Period, PublicKey, Role, Timestamp, UnverifiedDocument};
+use lanternway_net::system_time;
 use tokio::time::Instant;
 
 use crate::mock::{Content, address};
@@ -25,7 +26,7 @@ pub struct World {
 impl World {
     /// A network at the start of period 100.
     pub fn new(fallbacks: impl IntoIterator<Item = SocketAddr>) -> Self {
-        let start = Timestamp::from_secs(Timestamp::now().as_secs());
+        let start = Timestamp::from_secs(system_time().as_secs());
         let fallbacks = fallbacks
             .into_iter()
             .map(|address| format!("http://{address}"))

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::Args;
 use lanternway_format::{Timestamp, Trust};
+use lanternway_net::system_time;
 
 use super::read_document;
 use super::view::Summary;
@@ -28,7 +29,7 @@ pub fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
     let document = trust
         .verify(read_document(&options.file)?)
         .with_context(refusal)?;
-    let now = options.at.unwrap_or_else(Timestamp::now);
+    let now = options.at.unwrap_or_else(system_time);
     let schedule = trust.network().schedule();
     schedule
         .check_usable(document.period(), now)

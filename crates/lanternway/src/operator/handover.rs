@@ -15,6 +15,7 @@ use lanternway_format::{
     Handover, HandoverError, LeanDocument, MAX_DOCUMENT_BYTES, NextHandover, Period, Rank,
     RankedHandover, Timestamp, Trust, UnverifiedLean, Word,
 };
+use lanternway_net::system_time;
 use serde_json::json;
 use tracing::warn;
 
@@ -246,7 +247,7 @@ fn next_rank(trust: &Trust, replaces: Option<&Path>) -> anyhow::Result<Rank> {
         .transpose()?;
     let least = replaced.map_or(1, |replaced| replaced.rank.number.saturating_add(1));
     Ok(Rank {
-        number: Timestamp::now().0.max(least),
+        number: system_time().0.max(least),
         approvals: Vec::new(),
     })
 }
@@ -293,7 +294,7 @@ fn approve(
     // Whoever drafts chooses the rank, and the highest would make the hand-over final at once. The
     // limit moves on with the clock, so there is always room above a rank that was approved.
     ensure!(
-        ranked.rank.number <= (Timestamp::now() + MAX_RANK_LEAD).0,
+        ranked.rank.number <= (system_time() + MAX_RANK_LEAD).0,
         "its rank, {}, is the time at which it was drafted, and that is over a thousand years off; no later draft might be able to replace it, so ask for a new one",
         ranked.rank.number
     );

@@ -11,8 +11,8 @@ use lanternway_files::{config, founding};
 use lanternway_format::{
     Committee, KeyCertificate, Member, PublicKey, SecretKey, Signer, Timestamp, Word,
 };
-use lanternway_net::Endpoint;
 use lanternway_net::seal::SealingKey;
+use lanternway_net::{Endpoint, system_time};
 use serde_json::json;
 use tracing::warn;
 
@@ -257,7 +257,7 @@ impl Certify {
         earlier: &[KeyCertificate],
         revoke: bool,
     ) -> anyhow::Result<(PathBuf, Signer)> {
-        let now = Timestamp::now();
+        let now = system_time();
         // Serials follow the clock, so that they rise even when every earlier key is forgotten. But a
         // clock may once have been ahead, so they also pass every serial that is known.
         let serial =

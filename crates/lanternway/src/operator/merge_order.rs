@@ -10,8 +10,9 @@ use clap::Subcommand;
 use lanternway_files::config::{self, FileError};
 use lanternway_files::keyring::Keyring;
 use lanternway_files::merge_order;
-use lanternway_format::{LeanDocument, MergeOrder, Period, Timestamp, Trust};
+use lanternway_format::{LeanDocument, MergeOrder, Period, Trust};
 use lanternway_merge::{Merges, is_pending, plan_after};
+use lanternway_net::system_time;
 use serde_json::json;
 
 use super::check_absent;
@@ -110,7 +111,7 @@ fn draft(trust: &Trust, document: &LeanDocument, version: u32) -> MergeOrder {
         version,
         // From the document, not from this machine's clock, so that orders rank as they were made.
         from: document.period().next(),
-        until: schedule.period_at(Timestamp::now() + LIFETIME),
+        until: schedule.period_at(system_time() + LIFETIME),
         approvals: Vec::new(),
     }
 }

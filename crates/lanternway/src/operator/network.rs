@@ -10,7 +10,7 @@ use lanternway_files::{config, founding};
 use lanternway_format::{
     Network, NetworkFile, Period, PublicKey, STALE_PERIODS, Timestamp, VoidPeriods, Word,
 };
-use lanternway_net::Endpoint;
+use lanternway_net::{Endpoint, system_time};
 use serde_json::json;
 
 use super::check_absent;
@@ -186,7 +186,7 @@ impl Void {
         file.void.push(VoidPeriods { first, last });
         let network = Network::new(file)?;
         let schedule = network.schedule();
-        let current = schedule.period_at(Timestamp::now());
+        let current = schedule.period_at(system_time());
         anyhow::ensure!(
             first > current,
             "period {first} isn't in the future: by this machine's clock it is period {current}"

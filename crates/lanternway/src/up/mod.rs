@@ -12,7 +12,8 @@ use anyhow::{Context, ensure};
 use clap::Args;
 use clap::builder::RangedU64ValueParser;
 use lanternway_client::Client;
-use lanternway_format::{Schedule, Timestamp};
+use lanternway_format::Schedule;
+use lanternway_net::system_time;
 use lanternway_server::raise_open_files_limit;
 use lanternway_testnet::swarm::{Progress, Swarm};
 use lanternway_testnet::{Cluster, Node, Ports};
@@ -142,7 +143,7 @@ fn announce(cluster: &Cluster, output: &Output) -> anyhow::Result<()> {
 
 async fn show_progress(progress: Progress, schedule: Schedule) {
     // Relays start to leave with the second period, and one that left never gets its receipt.
-    let last = schedule.valid_until(schedule.round_at(Timestamp::now()).next());
+    let last = schedule.valid_until(schedule.round_at(system_time()).next());
     loop {
         let is_done = || progress.acknowledged() >= progress.total();
         let done = async {
@@ -151,7 +152,7 @@ async fn show_progress(progress: Progress, schedule: Schedule) {
             }
         };
         let is_done = tokio::time::timeout(PROGRESS_INTERVAL, done).await.is_ok();
-        let now = Timestamp::now();
+        let now = system_time();
         let next = schedule.round_at(now).next();
         tracing::info!(
             "{} of {} relays have a receipt; the authorities vote on period {next} in {:.0} s",

@@ -7,7 +7,7 @@ use futures_util::future::select_all;
 use lanternway_client::Client;
 use lanternway_format::{Document, Period, Schedule, Timestamp, Trust};
 use lanternway_net::http::{self, StatusCode};
-use lanternway_net::{Endpoint, Tcp, wire};
+use lanternway_net::{Endpoint, Tcp, system_time, wire};
 use lanternway_testnet::Testnet;
 use tokio::task::JoinSet;
 
@@ -33,7 +33,7 @@ pub async fn report_periods(
     let mut trust = Trust::new(testnet.network().clone());
     let mut newest: Option<Document> = None;
     let mut following = JoinSet::new();
-    let started_in = schedule.round_at(Timestamp::now());
+    let started_in = schedule.round_at(system_time());
     let mut due = started_in.next();
     loop {
         let update = {
@@ -42,7 +42,7 @@ pub async fn report_periods(
                 .map(|server| Box::pin(await_update(server, &trust, newest.as_ref())));
             let mut first = select_all(waits);
             loop {
-                let patience = schedule.deadline(due).since(Timestamp::now());
+                let patience = schedule.deadline(due).since(system_time());
                 match tokio::time::timeout(patience, &mut first).await {
                     Ok((update, ..)) => break update,
                     Err(_) => output.progress(missed(due, newest.as_ref()))?,
@@ -61,7 +61,7 @@ pub async fn report_periods(
             );
             let _ = tokio::time::timeout(CLIENTS_START.min(schedule.length / 4), first_lists).await;
         }
-        let in_use = schedule.period_at(Timestamp::now());
+        let in_use = schedule.period_at(system_time());
         let is_current =
             |client: &&Client| client.directory().is_ok_and(|list| list.period() >= in_use);
         let current = clients.iter().filter(is_current).count();
@@ -144,7 +144,7 @@ async fn ask(
         2 * wire::LONG_POLL,
     )
     .await?;
-    let seen = Timestamp::now();
+    let seen = system_time();
     if reply.status() != StatusCode::OK {
         return Ok(None);
     }

@@ -11,9 +11,10 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use lanternway_format::testing::{TestNetwork, entry};
-use lanternway_format::{Document, Entry, Period, Role, Timestamp, UnknownLine};
+use lanternway_format::{Document, Entry, Period, Role, UnknownLine};
 use lanternway_net::http::StatusCode;
 use lanternway_net::seal::SealingKey;
+use lanternway_net::{Clock, system_time};
 use lanternway_server::{Archive, Limits, Server, text_reply};
 use serde_json::json;
 use support::{command, fail, succeed};
@@ -38,8 +39,13 @@ struct Site {
 impl Site {
     fn new(period: Duration) -> Self {
         let (folder, servers) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
-        let test = TestNetwork::new(Timestamp::now() - period * 9, period);
-        let archive = Archive::open(&folder.path().join("archive"), &test.network).unwrap();
+        let test = TestNetwork::new(system_time() - period * 9, period);
+        let archive = Archive::open(
+            &folder.path().join("archive"),
+            &test.network,
+            Clock::system(),
+        )
+        .unwrap();
         let taps = <[Tap; 3]>::default();
         let start = |number: u32| {
             let _runtime = servers.enter();
@@ -213,7 +219,7 @@ fn an_expired_list_is_taken_out_of_the_file_by_fetch_and_by_follow() {
 
     let schedule = site.test.network.schedule();
     // A list signed before its cut would prove the client's clock slow, and so expire sooner.
-    let last = site.publish(schedule.round_at(Timestamp::now()).0 as u32, 5);
+    let last = site.publish(schedule.round_at(system_time()).0 as u32, 5);
     let mut follow = command(dir, &FETCH.replace("fetch", "follow"));
     let mut child = follow.stdout(Stdio::null()).spawn().unwrap();
     let turns_to = |exists| {
@@ -223,7 +229,7 @@ fn an_expired_list_is_taken_out_of_the_file_by_fetch_and_by_follow() {
         })
     };
     let (came, went) = (turns_to(true), turns_to(false));
-    let (went_at, was_running) = (Timestamp::now(), child.try_wait().unwrap().is_none());
+    let (went_at, was_running) = (system_time(), child.try_wait().unwrap().is_none());
     child.kill().unwrap();
     child.wait().unwrap();
     assert_eq!((came, went, was_running), (true, true, true));
@@ -270,7 +276,7 @@ fn follow_prints_and_writes_each_list_as_it_comes_into_use() {
             .unwrap()
             .parse()
             .unwrap();
-        periods.push((Period(period), Timestamp::now()));
+        periods.push((Period(period), system_time()));
     }
     child.kill().unwrap();
     child.wait().unwrap();

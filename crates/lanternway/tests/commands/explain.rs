@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use lanternway_format::admission::params::PER_IPV4;
 use lanternway_format::testing::{self, TestNetwork};
-use lanternway_format::{Body, Document, Entry, Epoch, Flags, Height, Period, Timestamp, binary};
+use lanternway_format::{Body, Document, Entry, Epoch, Flags, Height, Period, binary};
 use lanternway_merge::{Opinion, Settings, Vote};
+use lanternway_net::system_time;
 use lanternway_protocol::message::SignedVote;
 use lanternway_protocol::{Claim, Evidence};
 use serde_json::Value;
@@ -18,7 +19,7 @@ const PARENT: u64 = 100;
 
 /// What `explain` says of `relay` after a round in which all nine vote `flags` for every entry.
 fn explain(relay: &str, flags: Flags, edit_parent: impl FnOnce(&mut Body)) -> Value {
-    let net = TestNetwork::new(Timestamp::now(), Duration::from_secs(60));
+    let net = TestNetwork::new(system_time(), Duration::from_secs(60));
     let grandparent = net.sign(net.body(Period(PARENT - 1), None, Vec::new()));
     let mut body = net.body(Period(PARENT), Some(&grandparent), Vec::new());
     body.height = Height(PARENT);

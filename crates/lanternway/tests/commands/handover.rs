@@ -5,6 +5,7 @@ use lanternway_files::config;
 use lanternway_files::keyring::{Keyring, handover_text, read_handover};
 use lanternway_format::testing::TestNetwork;
 use lanternway_format::{Period, Trust};
+use lanternway_net::system_time;
 use tempfile::{TempDir, tempdir};
 
 use crate::founding::{NAMES, found, init};
@@ -28,10 +29,7 @@ fn drafted() -> TempDir {
             .map(|name| Keyring::new(dir.join(name).join("keys")).signer().unwrap())
             .into(),
     };
-    let period = network
-        .network
-        .schedule()
-        .period_at(lanternway_format::Timestamp::now());
+    let period = network.network.schedule().period_at(system_time());
     fs::write(
         dir.join("document"),
         network.sign(network.body(period, None, Vec::new())).text(),

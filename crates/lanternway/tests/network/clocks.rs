@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use lanternway_files::config;
 use lanternway_format::{Period, Timestamp};
+use lanternway_net::system_time;
 use lanternway_testnet::{Node, Plan, Ports, Process};
 use serde_json::Value;
 
@@ -192,7 +193,7 @@ fn the_runbook_undoes_periods_that_were_signed_a_day_ahead() {
     succeed(net.dir(), &fetch("spared"));
 
     // A restart is the operator's word that the clock is right. The cache is misled too.
-    let first = net.schedule().round_at(Timestamp::now() + HOUR * 24);
+    let first = net.schedule().round_at(system_time() + HOUR * 24);
     hosts.reboot(&[&all[..6], &all[9..]].concat(), DAY_S);
     await_some("a client with a far-future list", || {
         let fetched = run(net.dir(), &format!("{} --json", fetch("misled"))).stdout;
@@ -243,7 +244,7 @@ fn the_runbook_undoes_periods_that_were_signed_a_day_ahead() {
 
 #[test]
 fn an_hourly_network_that_starts_half_a_minute_before_genesis_has_a_list_at_once() {
-    let (mut net, all) = found(HOUR, Some(Timestamp::now() + MINUTE / 2));
+    let (mut net, all) = found(HOUR, Some(system_time() + MINUTE / 2));
     net.cluster.start(&all).unwrap();
     await_health(&all[0], 200, "waiting for the first period");
     let first = await_some("period 1", || net.document(&all[9], Period(1)));
@@ -262,7 +263,7 @@ fn an_hourly_network_that_starts_half_a_minute_before_genesis_has_a_list_at_once
 
 #[test]
 fn at_hourly_periods_a_reboot_half_a_minute_before_the_cut_costs_nothing() {
-    let cut = Timestamp::now() + MINUTE * 3 / 4;
+    let cut = system_time() + MINUTE * 3 / 4;
     let (mut net, all) = found(HOUR, Some(cut - MINUTE * 35));
     net.cluster.start(&all).unwrap();
     await_health(&all[0], 503, "sitting out period 1");
@@ -284,7 +285,7 @@ fn at_hourly_periods_a_reboot_half_a_minute_before_the_cut_costs_nothing() {
 #[ignore = "needs libfaketime"]
 fn at_hourly_periods_a_late_list_is_out_as_soon_as_the_sixth_authority_is_back() {
     // Period 2 began five minutes ago. The authorities last ran before its cut.
-    let (net, all) = found(HOUR, Some(Timestamp::now() - MINUTE * 65));
+    let (net, all) = found(HOUR, Some(system_time() - MINUTE * 65));
     let mut hosts = Hosts::default();
     hosts.start(&all[..9], -40 * 60);
     all[..9]

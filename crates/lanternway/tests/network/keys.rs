@@ -7,6 +7,7 @@ use lanternway_format::{
     Document, Epoch, Handover, KeyCertificate, Member, Period, RankedHandover, Seat, SecretKey,
     Signer, Timestamp, binary,
 };
+use lanternway_net::system_time;
 use lanternway_testnet::{AuthorityPlan, Node, Ports, Process};
 
 use crate::net::{Net, PERIOD, await_document, await_some, relay_command, request, sleep_until};
@@ -336,7 +337,7 @@ fn a_pledge_that_release_0_1_stored_outlasts_a_later_approval() {
 
 /// Adds the key that `keys rotate` makes on a machine whose clock is a year ahead.
 fn rotate_a_year_ahead(node: &Node) {
-    add_key_made_at(node, Timestamp::now() + YEAR, false);
+    add_key_made_at(node, system_time() + YEAR, false);
 }
 
 /// Adds the key that a machine makes when its clock reads `then` and it remembers no other.
@@ -431,7 +432,7 @@ fn a_revocation_from_a_clock_that_was_behind_is_reported_though_a_document_recor
         document.body().keys[0].certificate == in_use
     });
     net.await_everyone(&all[0]);
-    let serial = add_key_made_at(&all[0], Timestamp::now() - 2 * YEAR, true);
+    let serial = add_key_made_at(&all[0], system_time() - 2 * YEAR, true);
     net.await_document(&all[0], "the revocation", |document| {
         document.body().keys[0].revoked_below == serial
     });

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use lanternway_format::{
     Document, Network, Period, PublicKey, Schedule, Timestamp, Trust, UnverifiedDocument,
 };
-use lanternway_net::Tcp;
 use lanternway_net::http::{self, Request, Response};
+use lanternway_net::{Tcp, system_time};
 use lanternway_testnet::{Cluster, Node, Plan, Ports, Process, Testnet};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -67,7 +67,7 @@ impl Net {
 
     /// The first period whose cut is still to come.
     pub fn next_round(&self) -> Period {
-        self.schedule().round_at(Timestamp::now()).next()
+        self.schedule().round_at(system_time()).next()
     }
 
     pub fn document(&self, node: &Node, period: Period) -> Option<Document> {
@@ -145,7 +145,7 @@ pub fn await_document(
     what: &str,
     accept: impl Fn(&Document) -> bool,
 ) -> Document {
-    let from = network.schedule().round_at(Timestamp::now()).next();
+    let from = network.schedule().round_at(system_time()).next();
     await_document_from(network, url, from, what, accept)
 }
 
@@ -157,7 +157,7 @@ fn await_document_from(
     what: &str,
     accept: impl Fn(&Document) -> bool,
 ) -> Document {
-    let round = || network.schedule().round_at(Timestamp::now());
+    let round = || network.schedule().round_at(system_time());
     let mut unseen = from;
     await_some(&format!("{what} at {url}"), || {
         (unseen.0..=round().0).find_map(|period| {
@@ -203,5 +203,5 @@ pub fn await_some<T>(what: &str, mut look: impl FnMut() -> Option<T>) -> T {
 }
 
 pub fn sleep_until(time: Timestamp) {
-    sleep(time.since(Timestamp::now()));
+    sleep(time.since(system_time()));
 }

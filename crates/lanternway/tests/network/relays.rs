@@ -4,6 +4,7 @@ use bytes::Bytes;
 use lanternway_files::config;
 use lanternway_format::{Document, Entry, Flags, Network, NetworkFile, Timestamp, testing};
 use lanternway_net::http::{self, StatusCode};
+use lanternway_net::system_time;
 use lanternway_testnet::{Listener, Plan, Ports};
 
 use crate::net::{Net, PERIOD, relay_command, request, sleep_until};
@@ -171,9 +172,9 @@ fn bad_input_is_refused_with_its_cause_and_harms_nothing() {
         (Bytes::new(), "too few"),
         (vec![1; 200].into(), "can't be read"),
         (vec![1; 5000].into(), "limit"),
-        (signed(&other, Timestamp::now()), "signature"),
+        (signed(&other, system_time()), "signature"),
         (signed(network, Timestamp(0)), "dated 1970"),
-        (signed(network, Timestamp::now()), "answer"),
+        (signed(network, system_time()), "answer"),
     ] {
         let text = refusal(body);
         assert!(text.contains(cause), "{cause}: {text}");

@@ -16,7 +16,8 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use lanternway_files::config::FileError;
-use lanternway_format::{Document, Network, Period, Schedule, Trust};
+use lanternway_format::{Document, Network, Period, Schedule, Timestamp, Trust};
+use lanternway_net::Clock;
 use tokio::sync::{oneshot, watch};
 
 use disk::Disk;
@@ -53,10 +54,11 @@ pub enum ArchiveError {
 
 impl Archive {
     /// Opens or creates the archive in `folder`. A damaged document is logged and left out.
-    pub fn open(folder: &Path, network: &Network) -> Result<Self, ArchiveError> {
+    pub fn open(folder: &Path, network: &Network, clock: Clock) -> Result<Self, ArchiveError> {
         let (disk, parents) = Disk::open(folder, network.id())?;
         let shared = Arc::new(Shared {
             disk,
+            clock,
             trust: Trust::new(network.clone()),
             index: Mutex::new(Index {
                 parents,
@@ -88,6 +90,11 @@ impl Archive {
             .spawn(move || shared.work_until_dropped(&queue))
             .map_err(|error| FileError::new(folder, error))?;
         Ok(archive)
+    }
+
+    /// The time that the archive, and whatever serves or fills it, goes by.
+    pub fn now(&self) -> Timestamp {
+        self.shared.clock.now()
     }
 
     /// Adds a document, and returns whether it was new. The first copy of a period stays.

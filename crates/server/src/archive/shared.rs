@@ -5,7 +5,8 @@ use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use lanternway_codec::{decode_lean, encode, encode_annex, encode_lean, lean_part};
-use lanternway_format::{Document, Period, Timestamp, Trust, UnverifiedDocument, UnverifiedLean};
+use lanternway_format::{Document, Period, Trust, UnverifiedDocument, UnverifiedLean};
+use lanternway_net::Clock;
 use tokio::sync::watch;
 
 use super::disk::Disk;
@@ -19,6 +20,7 @@ pub(super) type Job = Box<dyn FnOnce() + Send>;
 
 pub(super) struct Shared {
     pub(super) disk: Disk,
+    pub(super) clock: Clock,
     pub(super) trust: Trust,
     pub(super) index: Mutex<Index>,
     /// The periods whose write failed. It is held throughout an insertion.
@@ -64,7 +66,7 @@ impl Shared {
     /// Keeps replies for the document in use and later ones, and each document's way to its parent.
     pub(super) fn drop_unwanted_replies(&self) {
         let mut index = self.index();
-        let in_use = index.in_use(self.trust.network().schedule().period_at(Timestamp::now()));
+        let in_use = index.in_use(self.trust.network().schedule().period_at(self.clock.now()));
         let Index {
             parents,
             recent,

@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::{StreamExt as _, stream};
-use lanternway_format::{Document, Network, Period, Timestamp};
+use lanternway_format::{Document, Network, Period};
 use lanternway_net::Endpoint;
 use tokio::time::{Instant, sleep};
 
@@ -25,7 +25,7 @@ pub async fn ask_fallbacks(network: Arc<Network>, archive: Archive, found: impl 
     let schedule = *network.schedule();
     let give_up = Instant::now() + (schedule.length / 2).min(MAX_WAIT);
     // Before the second round, no document can list anything that the first wouldn't.
-    let is_new = schedule.round_at(Timestamp::now()) <= Period(1);
+    let is_new = schedule.round_at(archive.now()) <= Period(1);
     let follower = Follower::new(network, archive, Gate::default(), None);
     let newest = Mutex::new(follower.learn_newest());
     let newest = || newest.lock().expect("no panic under the lock");

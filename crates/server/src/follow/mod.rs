@@ -14,7 +14,7 @@ use futures_util::future::select_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use http::StatusCode;
 use lanternway_codec::DecodeError;
-use lanternway_format::{Document, Network, Period, STALE_PERIODS, Timestamp, Trust, VerifyError};
+use lanternway_format::{Document, Network, Period, STALE_PERIODS, Trust, VerifyError};
 use lanternway_net::http::{HttpError, get, send};
 use lanternway_net::{Backoff, Endpoint, Tcp, wire};
 use tokio::sync::watch;
@@ -155,8 +155,8 @@ impl Follower {
         let due = schedule.deadline(period_of(held).next());
         let is_caught_up = || *self.confirmed.borrow() || self.holds_current();
         // In parts, since a clock that is behind may be set right meanwhile.
-        while is_caught_up() && Timestamp::now() < due {
-            sleep(due.since(Timestamp::now()).min(self.longest_retry())).await;
+        while is_caught_up() && self.archive.now() < due {
+            sleep(due.since(self.archive.now()).min(self.longest_retry())).await;
         }
         sleep(step).await;
         loop {
@@ -394,7 +394,7 @@ impl Follower {
     }
 
     fn current(&self) -> Period {
-        self.archive.schedule().period_at(Timestamp::now())
+        self.archive.schedule().period_at(self.archive.now())
     }
 
     fn holds_current(&self) -> bool {

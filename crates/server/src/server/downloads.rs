@@ -132,7 +132,7 @@ impl Downloads {
                 ),
             },
             _ if !self.gate.is_open() => self.shed("catching up", true),
-            Download::Update(held) => match self.update(held, Timestamp::now()) {
+            Download::Update(held) => match self.update(held, self.archive.now()) {
                 Some(item) => {
                     self.send(item, self.while_in_use(item.target), request, Asker::Client)
                         .await
@@ -141,7 +141,7 @@ impl Downloads {
             },
             Download::Outline => self.plain_outline().await,
             Download::TextInUse => {
-                let (schedule, now) = (self.archive.schedule(), Timestamp::now());
+                let (schedule, now) = (self.archive.schedule(), self.archive.now());
                 let Some(period) = self.archive.in_use(schedule.period_at(now)) else {
                     return self.refuse(StatusCode::NOT_FOUND, "no document is in use yet");
                 };
@@ -200,7 +200,7 @@ impl Downloads {
 
     /// It is never shed, since it is how a client learns of other caches.
     async fn plain_outline(&self) -> Response<Paced> {
-        let Some(item) = self.update(Period(0), Timestamp::now()) else {
+        let Some(item) = self.update(Period(0), self.archive.now()) else {
             return self.unchanged();
         };
         let Some(snapshot) = self.archive.finished(item).await else {
@@ -422,7 +422,7 @@ impl Downloads {
             .archive
             .schedule()
             .valid_until(period)
-            .since(Timestamp::now());
+            .since(self.archive.now());
         // A proxy counts in whole seconds, and may round up.
         match left.as_secs() {
             0 | 1 => NO_STORE,

@@ -27,7 +27,6 @@ use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use lanternway_format::Timestamp;
 use lanternway_net::accept::{self, Report, Room};
 use lanternway_net::seal::SealingKey;
 use lanternway_net::wire;
@@ -344,7 +343,7 @@ where
             ..
         } = &self.downloads;
         let newest = archive.newest_period().unwrap_or_default();
-        let current = archive.schedule().period_at(Timestamp::now());
+        let current = archive.schedule().period_at(archive.now());
         let backlog_bytes: usize = uplink.backlog_bytes().iter().sum();
         metrics.connections.set(connections as i64);
         metrics

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::{Method, Response, StatusCode};
-use lanternway_format::{Period, Timestamp};
+use lanternway_format::Period;
 use lanternway_net::datagram::{self, MAX_PARTS};
 use lanternway_net::seal::{Answer, AnswerKind, Hint, Opened, SealingKey};
 
 use super::body::Paced;
 use super::downloads::Downloads;
 use super::uplink::Size;
+use crate::Archive;
 use crate::archive::Form;
 
 /// What a server has for a question.
@@ -46,17 +47,28 @@ pub(super) async fn reply(
     let reply = match offer(downloads, &opened).await {
         Offer::Delta { period, bytes } if Size::of_delta(bytes.len()) == Size::Small => {
             downloads.metrics.deltas.inc();
-            opened.reply(&delta(period, &bytes, Duration::ZERO), &bytes)
+            opened.reply(
+                &delta(&downloads.archive, period, &bytes, Duration::ZERO),
+                &bytes,
+            )
         }
         Offer::Delta { period, bytes } => match downloads.uplink.admit(Size::Medium) {
             Some(transfer) => {
                 downloads.metrics.deltas.inc();
-                let start = opened.begin_reply(&delta(period, &bytes, transfer.expected_wait));
+                let start = opened.begin_reply(&delta(
+                    &downloads.archive,
+                    period,
+                    &bytes,
+                    transfer.expected_wait,
+                ));
                 return Response::new(Paced::new(bytes, Some(transfer), sent_bytes).sealed(start));
             }
-            None => opened.reply(&answer(busy(downloads, Vec::new())), &[]),
+            None => opened.reply(
+                &answer(&downloads.archive, busy(downloads, Vec::new())),
+                &[],
+            ),
         },
-        Offer::Word(kind) => opened.reply(&answer(kind), &[]),
+        Offer::Word(kind) => opened.reply(&answer(&downloads.archive, kind), &[]),
     };
     let mut transfer = downloads.uplink.join_small();
     poll_fn(|context| transfer.poll_turn(context, reply.len())).await;
@@ -68,7 +80,10 @@ pub(super) async fn reply_for_datagrams(downloads: &Downloads, opened: &Opened) 
     let kind = match offer(downloads, opened).await {
         Offer::Delta { period, bytes } if datagram::parts_for(bytes.len()) <= MAX_PARTS => {
             downloads.metrics.deltas.inc();
-            return opened.reply(&delta(period, &bytes, Duration::ZERO), &bytes);
+            return opened.reply(
+                &delta(&downloads.archive, period, &bytes, Duration::ZERO),
+                &bytes,
+            );
         }
         Offer::Delta { period, bytes } => {
             let wait = downloads.uplink.expected_wait(Size::of_delta(bytes.len()));
@@ -80,7 +95,7 @@ pub(super) async fn reply_for_datagrams(downloads: &Downloads, opened: &Opened) 
         }
         Offer::Word(kind) => kind,
     };
-    opened.reply(&answer(kind), &[])
+    opened.reply(&answer(&downloads.archive, kind), &[])
 }
 
 async fn offer(downloads: &Downloads, opened: &Opened) -> Offer {
@@ -92,7 +107,7 @@ async fn offer(downloads: &Downloads, opened: &Opened) -> Offer {
     }
     let held = Period(opened.ask.held);
     let item = match opened.ask.annex {
-        0 => downloads.update(held, Timestamp::now()),
+        0 => downloads.update(held, archive.now()),
         target => archive.annex(Period(target), held),
     };
     let Some(item) = item else {
@@ -117,15 +132,18 @@ fn busy(downloads: &Downloads, hints: Vec<Hint>) -> AnswerKind {
     AnswerKind::Busy { hints }
 }
 
-fn delta(period: Period, bytes: &[u8], wait: Duration) -> Answer {
-    answer(AnswerKind::Body {
-        period: period.0,
-        length: bytes.len() as u32,
-        wait_ms: wait.as_millis() as u32,
-    })
+fn delta(archive: &Archive, period: Period, bytes: &[u8], wait: Duration) -> Answer {
+    answer(
+        archive,
+        AnswerKind::Body {
+            period: period.0,
+            length: bytes.len() as u32,
+            wait_ms: wait.as_millis() as u32,
+        },
+    )
 }
 
-fn answer(kind: AnswerKind) -> Answer {
-    let now_s = Timestamp::now().as_secs();
+fn answer(archive: &Archive, kind: AnswerKind) -> Answer {
+    let now_s = archive.now().as_secs();
     Answer { now_s, kind }
 }

@@ -2,6 +2,7 @@ use std::fs;
 
 use lanternway_format::testing::TestNetwork;
 use lanternway_format::{Digest, Document, Period, Timestamp};
+use lanternway_net::Clock;
 use lanternway_server::{Archive, ArchiveError, HISTORY_DOCUMENTS};
 use tempfile::TempDir;
 
@@ -25,7 +26,7 @@ fn stored(periods: impl IntoIterator<Item = u64>) -> (TempDir, Vec<Document>) {
 }
 
 fn open(folder: &TempDir) -> Result<Archive, ArchiveError> {
-    Archive::open(folder.path(), &network().network)
+    Archive::open(folder.path(), &network().network, Clock::system())
 }
 
 #[test]
@@ -128,7 +129,7 @@ fn a_document_that_cannot_be_written_is_served_and_written_on_a_later_try() {
 fn another_networks_folder_is_refused() {
     let (folder, _) = stored([1]);
     let other = TestNetwork::new(Timestamp::from_secs(1_700_000_000), HOUR);
-    let refused = Archive::open(folder.path(), &other.network);
+    let refused = Archive::open(folder.path(), &other.network, Clock::system());
     assert!(matches!(refused, Err(ArchiveError::OtherNetwork { .. })));
 }
 
@@ -184,7 +185,7 @@ fn a_flipped_bit_in_a_file_of_format_1_costs_only_that_file() {
 #[test]
 fn a_folder_of_format_1_opens() {
     let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/archive-1");
-    let archive = Archive::open(fixture.as_ref(), &network().network).unwrap();
+    let archive = Archive::open(fixture.as_ref(), &network().network, Clock::system()).unwrap();
     assert_eq!(archive.periods(), [1, 2].map(Period));
     let (stored, same) = (
         archive.newest().unwrap(),

@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use http::StatusCode;
 use lanternway_format::testing::TestNetwork;
-use lanternway_format::{Period, Role, Timestamp};
+use lanternway_format::{Period, Role};
 use lanternway_net::http::get;
 use lanternway_net::seal::AnswerKind;
-use lanternway_net::wire;
+use lanternway_net::{Clock, wire};
 use lanternway_server::Limits;
 use tempfile::TempDir;
 use tokio::process::Command;
@@ -24,7 +24,7 @@ const PERIOD: Duration = Duration::from_secs(12);
 
 /// `configure` gets a folder, the proxy's address and the server's, and gives the command to run.
 async fn check(configure: impl FnOnce(&Path, SocketAddr, SocketAddr) -> Command) -> TempDir {
-    let test = TestNetwork::new(Timestamp::now() - PERIOD, PERIOD);
+    let test = TestNetwork::new(Clock::system().now() - PERIOD, PERIOD);
     let mut entries = relays(1500);
     entries[0].profile.role = Role::Cache;
     let documents = chain(&test, 1..=3, entries);
@@ -91,7 +91,7 @@ async fn check(configure: impl FnOnce(&Path, SocketAddr, SocketAddr) -> Command)
     );
 
     let turn = test.network.schedule().valid_after(Period(3));
-    tokio::time::sleep(turn.since(Timestamp::now()) + Duration::from_millis(100)).await;
+    tokio::time::sleep(turn.since(Clock::system().now()) + Duration::from_millis(100)).await;
     assert_rebuilds(&fetch(proxy, "/v1/update/0").await, None, &documents[2]);
 
     // An error is what makes a proxy write a client's address to its log.

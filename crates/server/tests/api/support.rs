@@ -5,10 +5,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::{Request, Response, StatusCode};
 use lanternway_format::testing::{TestNetwork, entry};
-use lanternway_format::{Document, Entry, NetworkFile, Period, Timestamp};
-use lanternway_net::Tcp;
+use lanternway_format::{Document, Entry, NetworkFile, Period};
 use lanternway_net::http::{exchange, get};
 use lanternway_net::seal::SealingKey;
+use lanternway_net::{Clock, Tcp};
 use lanternway_server::{Archive, Gate, Limits, Metrics, Server, text_reply};
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
@@ -20,7 +20,7 @@ pub const PATIENCE: Duration = Duration::from_secs(30);
 /// An hourly network that is ten minutes into period `current`.
 pub fn network_at(current: u32, edit: impl FnOnce(&mut NetworkFile)) -> TestNetwork {
     TestNetwork::with(
-        Timestamp::now() - HOUR * (current - 1) - HOUR / 6,
+        Clock::system().now() - HOUR * (current - 1) - HOUR / 6,
         HOUR,
         edit,
     )
@@ -80,7 +80,7 @@ impl Host {
         limits: Limits,
     ) -> Self {
         let folder = TempDir::new().unwrap();
-        let archive = Archive::open(folder.path(), &test.network).unwrap();
+        let archive = Archive::open(folder.path(), &test.network, Clock::system()).unwrap();
         for document in documents {
             archive.insert(document.clone()).unwrap();
         }

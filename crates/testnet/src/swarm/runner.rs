@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use crate::Ports;
 use lanternway_files::config::{self, FileError};
-use lanternway_format::{Height, Network, Timestamp, Trust};
+use lanternway_format::{Height, Network, Trust};
+use lanternway_net::system_time;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
@@ -163,7 +164,7 @@ impl Swarm {
             }
         }
         loop {
-            let now = Timestamp::now();
+            let now = system_time();
             let next_top = schedule.valid_until(schedule.period_at(now));
             tokio::time::sleep(next_top.since(now) + Duration::from_millis(1)).await;
             while uploads.try_join_next().is_some() {}
@@ -196,7 +197,7 @@ impl Swarm {
             config::write_atomically(
                 path,
                 scanner
-                    .file(self.population.listed(), Timestamp::now())
+                    .file(self.population.listed(), system_time())
                     .as_bytes(),
             )?;
         }
@@ -214,7 +215,7 @@ impl Swarm {
         let (network, uploader) = (self.network.clone(), self.uploader.clone());
         async move {
             tokio::time::sleep(wait).await;
-            let descriptor = relay.descriptor(&network, Timestamp::now());
+            let descriptor = relay.descriptor(&network, system_time());
             let failed =
                 |failure: &_| tracing::debug!(relay = %relay.profile.nickname, "{failure}");
             if let (Some(_), Some(progress)) =

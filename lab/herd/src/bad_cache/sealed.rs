@@ -4,10 +4,10 @@ use bytes::Bytes;
 use futures_util::stream;
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
-use lanternway_format::Timestamp;
 use lanternway_net::http::header::CONTENT_LENGTH;
 use lanternway_net::http::{Request, Response};
 use lanternway_net::seal::{Answer, AnswerKind, Ask, Outline, QUESTION_BYTES, RECORD_BYTES};
+use lanternway_net::system_time;
 
 use super::body::{self, Body};
 use super::kind::{BadCache, Misconduct};
@@ -60,7 +60,7 @@ pub(super) async fn answer(
             )
         }
     };
-    let now_s = Timestamp::now().as_secs();
+    let now_s = system_time().as_secs();
     Ok((Answer { now_s, kind }, bytes))
 }
 

@@ -13,10 +13,8 @@ use anyhow::ensure;
 use lanternway_announce::{
     Acknowledgement, PATIENCE, UploadError, probe, upload_order, upload_to_any,
 };
-use lanternway_format::{
-    Body, PublicKey, SecretKey, SignedDescriptor, Timestamp, Trust, UnverifiedDocument,
-};
-use lanternway_net::{Tcp, http, wire};
+use lanternway_format::{Body, PublicKey, SecretKey, SignedDescriptor, Trust, UnverifiedDocument};
+use lanternway_net::{Tcp, http, system_time, wire};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -119,7 +117,7 @@ impl Running {
 
     fn answer(&self, identity: &PublicKey) -> Option<(SecretKey, SocketAddr)> {
         // Half are down at any time, which costs the most to say and rouses no authority's doubt.
-        let round = self.stage.round_at(Timestamp::now());
+        let round = self.stage.round_at(system_time());
         let is_down = self.crowd().flaps && (round + u32::from(identity.0[31])) % 4 < 2;
         let members = self.members.read().unwrap_or_else(PoisonError::into_inner);
         members.get(identity).filter(|_| !is_down).cloned()
@@ -140,7 +138,7 @@ impl Running {
                 self.deliver(&key, member, revision).await;
                 self.waiting.fetch_sub(1, Relaxed);
             }
-            let after = round.max(self.stage.round_at(Timestamp::now()));
+            let after = round.max(self.stage.round_at(system_time()));
             let changes = |round: &u32| {
                 (crowd.changes.as_ref()).is_some_and(|rounds| rounds.contains(*round))
             };
@@ -179,7 +177,7 @@ impl Running {
             let descriptor = signed.get_or_insert_with(|| {
                 (crowd.descriptor(self.index, member, key.public(), revision)).sign(network, key)
             });
-            let sent_ms = Timestamp::now();
+            let sent_ms = system_time();
             let outcome = if crowd.agents {
                 self.upload_as_agent(descriptor).await
             } else {

@@ -7,8 +7,9 @@ mod watchers;
 use std::path::Path;
 use std::sync::Arc;
 
-use lanternway_format::{Period, Timestamp};
+use lanternway_format::Period;
 use lanternway_herd::{Generator, Setup, Shard, tor_sizes};
+use lanternway_net::system_time;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
@@ -105,7 +106,7 @@ async fn clients(stage: Arc<Stage>, shard: usize) -> anyhow::Result<()> {
         let period = stage.period(round);
         // After a power loss, the waves that were due meanwhile are missing from the record.
         if stage.scenario.settings(round).clients.count == 0
-            || Timestamp::now() > stage.schedule().valid_after(period)
+            || system_time() > stage.schedule().valid_after(period)
         {
             continue;
         }

@@ -9,7 +9,7 @@ use lanternway_format::{
     MAX_DESCRIPTOR_BYTES, Network, PublicKey, Receipt, SignedDescriptor, Timestamp,
 };
 use lanternway_net::http::{self, StatusCode};
-use lanternway_net::{Tcp, wire};
+use lanternway_net::{Tcp, system_time, wire};
 use lanternway_testnet::swarm::{Relay, Responder, Uploader};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -90,7 +90,7 @@ pub async fn run(stage: &Stage, shard: usize, recorder: Recorder) -> anyhow::Res
             settings.authorities.out_of_reach,
         );
         // This host was without power then.
-        if round > 0 && Timestamp::now() > stage.begin(round + 1) {
+        if round > 0 && system_time() > stage.begin(round + 1) {
             continue;
         }
         let settings = &settings.relays;
@@ -164,7 +164,7 @@ impl Relays {
         let (relay, revision, sent_ms) = (
             descriptor.profile().identity,
             descriptor.profile().revision,
-            Timestamp::now(),
+            system_time(),
         );
         let mut is_reported = false;
         // Through an outage a relay fails again and again, and the first time says it all.

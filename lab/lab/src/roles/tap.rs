@@ -18,6 +18,7 @@ use lanternway_format::{
     UnverifiedDocument,
 };
 use lanternway_liars::{Liar, Plot};
+use lanternway_net::system_time;
 use lanternway_protocol::{
     self as protocol, Action, Authority, Input, Lane, Message, Node, Now, Signed,
 };
@@ -69,9 +70,7 @@ pub fn wrap(
                 other,
                 stage.prepared.authorities()[other].keyring().signer()?,
             )),
-            (Kind::Upgrade { back }, Start::At(time))
-                if other == seat && time <= Timestamp::now() =>
-            {
+            (Kind::Upgrade { back }, Start::At(time)) if other == seat && time <= system_time() => {
                 upgrades.insert(time, !back);
             }
             (_, Start::Step(period, step, _)) if other == seat => {
@@ -171,7 +170,7 @@ impl Supervisor {
     }
 
     fn record(&self, event: Event) {
-        self.report(&Report::Event(Timestamp::now(), event));
+        self.report(&Report::Event(system_time(), event));
     }
 }
 

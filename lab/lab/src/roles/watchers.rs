@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use lanternway_client::{Client, Directory, Refresh, RefreshError, Unusable, Via};
 use lanternway_format::{AgeError, Digest, Period, Timestamp};
+use lanternway_net::system_time;
 use tokio::task::JoinSet;
 
 use crate::record::{Event, Held, Recorder};
@@ -33,7 +34,7 @@ async fn watch(stage: Arc<Stage>, index: usize) -> anyhow::Result<()> {
     let name = format!("watcher{}", index + 1);
     let recorder = Recorder::open(&stage.launch.records, &name)?;
     let offset_ms = stage.millis(stage.scenario.run.watchers[index]);
-    let clock = move || Timestamp(Timestamp::now().0.saturating_add_signed(offset_ms));
+    let clock = move || Timestamp(system_time().0.saturating_add_signed(offset_ms));
     let open = || {
         Client::builder(stage.network.clone())
             .clock(clock)
@@ -191,7 +192,7 @@ impl<C: Fn() -> Timestamp> Answers<'_, C> {
         };
         match self.last.get_mut(&held) {
             Some((same, latest)) if *same == (period, used) => {
-                *latest = Some((Timestamp::now(), event))
+                *latest = Some((system_time(), event))
             }
             _ => {
                 if let Some((_, Some((time, latest)))) =

@@ -7,10 +7,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternway_format::{Network, SecretKey, Timestamp, testing};
+use lanternway_format::{Network, SecretKey, testing};
 use lanternway_net::datagram::Exchange;
 use lanternway_net::seal::{Ask, Question, SealingKey};
-use lanternway_net::{http, wire};
+use lanternway_net::{http, system_time, wire};
 use rand::Rng;
 use tokio::net::{TcpSocket, UdpSocket};
 use tokio::task::JoinSet;
@@ -109,10 +109,7 @@ async fn send_junk(
 
 /// The descriptor of a new key that answers no probe, or with `forged` one with a bad signature.
 fn junk_descriptor(network: &Network, server: SocketAddr, forged: bool) -> Bytes {
-    let (key, mut descriptor) = (
-        SecretKey::generate(),
-        testing::descriptor(0, Timestamp::now()),
-    );
+    let (key, mut descriptor) = (SecretKey::generate(), testing::descriptor(0, system_time()));
     // The server's own port, so that its probe goes nowhere else.
     descriptor.profile.ipv4 = server.to_string().parse().ok();
     if !forged {

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use lanternway_format::{Period, Timestamp};
+use lanternway_net::system_time;
 use lanternway_testnet::Ports;
 use serde_json::json;
 use tokio::sync::mpsc;
@@ -69,7 +70,7 @@ impl Supervisor {
         last_seen: Option<Timestamp>,
         ports: &mut Ports,
     ) -> anyhow::Result<Self> {
-        let (stage, now) = (shared.stage.clone(), Timestamp::now());
+        let (stage, now) = (shared.stage.clone(), system_time());
         let recorder = Recorder::open(&stage.launch.records, &role.name())?;
         let mut pending: Vec<Episode> = plan
             .iter()
@@ -175,7 +176,7 @@ impl Supervisor {
         if self.last_crash.replace(news.clone()).as_ref() != Some(&news) {
             tracing::warn!("{news}");
         }
-        let now = Timestamp::now();
+        let now = system_time();
         self.recorder.record(Event::fault(
             unplanned_id(now),
             "crash",
@@ -186,7 +187,7 @@ impl Supervisor {
     }
 
     fn next_change(&self) -> Timestamp {
-        let now = Timestamp::now();
+        let now = system_time();
         let starts = self
             .pending
             .iter()
@@ -209,7 +210,7 @@ impl Supervisor {
             if let Start::Step(period, step, after) = episode.start
                 && (period, step) == reached
             {
-                episode.start = Start::At(Timestamp::now() + after);
+                episode.start = Start::At(system_time() + after);
             }
         }
         self.advance()?;
@@ -218,7 +219,7 @@ impl Supervisor {
     }
 
     fn advance(&mut self) -> anyhow::Result<()> {
-        let now = Timestamp::now();
+        let now = system_time();
         if now + BEFORE_CUT >= self.stage.schedule().cut(self.next_cut) {
             self.before_cut()?;
         }

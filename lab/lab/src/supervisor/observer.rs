@@ -10,7 +10,7 @@ use lanternway_format::{
     Digest, MAX_DOCUMENT_BYTES, Period, Timestamp, UnverifiedDocument, UnverifiedLean,
 };
 use lanternway_net::http::{self, StatusCode};
-use lanternway_net::{Endpoint, Tcp, wire};
+use lanternway_net::{Endpoint, Tcp, system_time, wire};
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 
@@ -59,7 +59,7 @@ impl Observer {
         // Also in the warm-up, and after the last round while clients may still be asking.
         for period in (first.0 + 1..).map(Period) {
             sleep_until(schedule.cut(period)).await;
-            let left = schedule.cut(period.next()).since(Timestamp::now());
+            let left = schedule.cut(period.next()).since(system_time());
             let both = async {
                 tokio::try_join!(self.watch(period, &mut newest), self.ask_in_use(period))
             };
@@ -173,7 +173,7 @@ impl Observer {
             &self.server,
             http::get(&wire::next_path(newest.period.0)),
         );
-        let (reply, time) = (timeout(LONGEST_WAIT, next).await??, Timestamp::now());
+        let (reply, time) = (timeout(LONGEST_WAIT, next).await??, system_time());
         if reply.status() != StatusCode::OK
             || wire::number(reply.headers(), &wire::PERIOD) != Some(period.0)
         {
@@ -219,7 +219,7 @@ impl Observer {
             return Ok(());
         }
         sleep_until(schedule.valid_after(period) + schedule.length / 4).await;
-        let asked = Timestamp::now();
+        let asked = system_time();
         if let Ok(reply) = self.get(wire::DOCUMENT_PATH).await {
             let text = reply.map(|(_, text)| text);
             let number = |line: &[u8]| {
@@ -246,7 +246,7 @@ impl Observer {
     /// When the reply began, and its text; `None` for a 404.
     async fn get(&self, path: &str) -> anyhow::Result<Option<(Timestamp, Bytes)>> {
         let reply = http::send(&Tcp, &self.server, http::get(path)).await?;
-        let time = Timestamp::now();
+        let time = system_time();
         match reply.status() {
             StatusCode::OK => Ok(Some((
                 time,

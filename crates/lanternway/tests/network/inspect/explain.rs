@@ -1,7 +1,8 @@
 use std::fs;
 
 use lanternway_files::config;
-use lanternway_format::{Flags, PublicKey, Timestamp};
+use lanternway_format::{Flags, PublicKey};
+use lanternway_net::system_time;
 use serde_json::Value;
 
 use super::{NETWORK, assert_has, items};
@@ -36,7 +37,7 @@ fn a_weight_and_a_disputed_flag_are_traced_to_each_vote() {
         let line = format!("bw={} master_key_ed25519={id}", number * number * 4000);
         let text = format!(
             "{}\nversion=1.4.0\n=====\n{line}\n",
-            Timestamp::now().as_secs()
+            system_time().as_secs()
         );
         config::write_atomically(&node.bandwidth_file(), text.as_bytes()).unwrap();
         let (file, bad) = (

@@ -4,7 +4,8 @@ use std::net::TcpListener;
 use std::time::Duration;
 
 use lanternway_files::config;
-use lanternway_format::{KeyCertificate, Period, SecretKey, Signer, Timestamp};
+use lanternway_format::{KeyCertificate, Period, SecretKey, Signer};
+use lanternway_net::system_time;
 use serde_json::{Value, json};
 
 use super::{NETWORK, assert_has, await_alert, await_status, get, items, move_authority5};
@@ -89,7 +90,7 @@ fn paused_authorities_are_named_with_their_step_and_for_how_long() {
 pub fn give_key_with_20_days_left(node: &lanternway_testnet::Node) {
     let identity = config::read_key(&node.identity_file()).unwrap();
     let (key, day) = (SecretKey::generate(), Duration::from_secs(86_400));
-    let span = Timestamp::now() - day * 345..Timestamp::now() + day * 20;
+    let span = system_time() - day * 345..system_time() + day * 20;
     let serial = node.keyring().signer().unwrap().certificate.serial + 1;
     let certificate = KeyCertificate::issue(&identity, key.public(), serial, 0, span);
     let signer = Signer {
