@@ -1,9 +1,10 @@
 //! The one place where the time of day is read.
 
 use std::sync::{Arc, PoisonError, RwLock};
-use std::time::{Instant, SystemTime};
+use std::time::SystemTime;
 
 use lanternway_format::Timestamp;
+use tokio::time::Instant;
 
 /// What the machine's clock says.
 ///

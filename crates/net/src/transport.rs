@@ -5,9 +5,11 @@ use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::pin::Pin;
 
+use lanternway_format::PublicKey;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpSocket, UdpSocket, lookup_host};
 
+use crate::seal::{Agreement, SealError};
 use crate::{Endpoint, Host};
 
 /// Opens byte streams to servers. Implement it to refresh over the anonymity network itself.
@@ -28,7 +30,43 @@ pub trait Transport: Send + Sync {
     fn datagram_socket<'a>(&'a self, _server: &'a Endpoint) -> Binding<'a> {
         Box::pin(async { Err(io::ErrorKind::Unsupported.into()) })
     }
+
+    /// A new way to exchange datagrams with `server`: by default, the socket above.
+    fn datagrams<'a>(&'a self, server: &'a Endpoint) -> Opening<'a> {
+        Box::pin(async { Ok(Box::new(self.datagram_socket(server).await?) as _) })
+    }
+
+    /// A new key agreement for one question to the server with this key. A load generator, whose
+    /// thousands of clients share a core, hands out those that it made beforehand.
+    fn agree(&self, server: &PublicKey) -> Result<Agreement, SealError> {
+        Agreement::new(server)
+    }
 }
+
+/// Datagrams to and from one server: a connected UDP socket, or what a simulation puts in its place.
+pub trait Datagrams: Send + Sync {
+    /// Sends one datagram.
+    fn send<'a>(&'a self, datagram: &'a [u8]) -> Moving<'a>;
+
+    /// Reads one datagram. Cancelling this loses none.
+    fn recv<'a>(&'a self, buffer: &'a mut [u8]) -> Moving<'a>;
+}
+
+impl Datagrams for UdpSocket {
+    fn send<'a>(&'a self, datagram: &'a [u8]) -> Moving<'a> {
+        Box::pin(UdpSocket::send(self, datagram))
+    }
+
+    fn recv<'a>(&'a self, buffer: &'a mut [u8]) -> Moving<'a> {
+        Box::pin(UdpSocket::recv(self, buffer))
+    }
+}
+
+/// A datagram being sent or read. It ends with the datagram's length.
+pub type Moving<'a> = Pin<Box<dyn Future<Output = io::Result<usize>> + Send + 'a>>;
+
+/// [`Datagrams`] being opened by a [`Transport`].
+pub type Opening<'a> = Pin<Box<dyn Future<Output = io::Result<Box<dyn Datagrams>>> + Send + 'a>>;
 
 /// A UDP socket being made by a [`Transport`].
 pub type Binding<'a> = Pin<Box<dyn Future<Output = io::Result<UdpSocket>> + Send + 'a>>;

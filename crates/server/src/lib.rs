@@ -18,4 +18,4 @@ pub use follow::sources::{FOLLOWERS_PER_AUTHORITY, Kind, Sources, search_step};
 pub use follow::{Follower, fill_history};
 pub use metrics::Metrics;
 pub use open_files::raise_open_files_limit;
-pub use server::{Gate, Limits, MAX_HEAD_BYTES, Server, text_reply};
+pub use server::{Carrier, Gate, Limits, MAX_HEAD_BYTES, Server, text_reply};

@@ -2,11 +2,10 @@
 
 use std::io;
 
-use lanternway_net::Transport;
 use lanternway_net::datagram::{self, DATAGRAM_BYTES, Exchange, MAX_PARTS, Progress};
 use lanternway_net::http::HttpError;
-use lanternway_net::seal::{Ask, Question, SealError};
-use tokio::net::UdpSocket;
+use lanternway_net::seal::{Ask, SealError};
+use lanternway_net::{Datagrams, Transport};
 
 use super::Outbox;
 use crate::machine::{Answer, Event};
@@ -21,7 +20,7 @@ pub(super) async fn exchange(
     outbox: Outbox<'_>,
 ) -> Result<(), Offence> {
     let key = server.key.ok_or(SealError::WeakKey)?;
-    let mut exchange = Exchange::new(Question::new(&key, &Ask::update(held))?);
+    let mut exchange = Exchange::new(transport.agree(&key)?.seal(&Ask::update(held)));
     let socket = open(transport, server).await?;
     let mut sent_parts = datagram::parts_for(expected_bytes).min(MAX_PARTS);
     for part in 0..sent_parts {
@@ -88,12 +87,9 @@ pub(super) async fn probe(
 }
 
 /// A machine without IPv4 has no route to the first address, and says so at once.
-async fn open(transport: &dyn Transport, server: &Server) -> Result<UdpSocket, Offence> {
-    match (
-        transport.datagram_socket(&server.endpoint).await,
-        server.second,
-    ) {
-        (Err(_), Some(second)) => transport.datagram_socket(&second.into()).await,
+async fn open(transport: &dyn Transport, server: &Server) -> Result<Box<dyn Datagrams>, Offence> {
+    match (transport.datagrams(&server.endpoint).await, server.second) {
+        (Err(_), Some(second)) => transport.datagrams(&second.into()).await,
         (first, _) => first,
     }
     .map_err(unreachable)

@@ -5,7 +5,6 @@ use std::pin::pin;
 
 use bytes::Bytes;
 use http::StatusCode;
-use lanternway_format::PublicKey;
 use lanternway_net::http::{self as client, HttpError};
 use lanternway_net::seal::{Ask, Question, SealError};
 use lanternway_net::{Endpoint, Stream, Transport, wire};
@@ -36,7 +35,8 @@ pub(super) async fn exchange(
     // Boxed, as most spare connections never come this far.
     match request {
         Request::Sealed(held, key) => {
-            Box::pin(sealed(stream, &server.endpoint, held, &key, outbox)).await
+            let question = transport.agree(&key)?.seal(&Ask::update(held));
+            Box::pin(sealed(stream, &server.endpoint, question, outbox)).await
         }
         request => Box::pin(plain::exchange(stream, &server.endpoint, request, outbox)).await,
     }
@@ -66,11 +66,9 @@ async fn connect(
 async fn sealed(
     stream: Box<dyn Stream>,
     server: &Endpoint,
-    held: u64,
-    key: &PublicKey,
+    question: Question,
     outbox: Outbox<'_>,
 ) -> Result<(), Offence> {
-    let question = Question::new(key, &Ask::update(held))?;
     let request = client::post(wire::SEALED_PATH, Bytes::copy_from_slice(question.bytes()));
     let reply = client::send_on(stream, server, request).await?;
     portal::check_head(reply.status(), reply.headers())?;

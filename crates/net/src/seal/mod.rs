@@ -12,6 +12,8 @@ mod message;
 mod outline;
 mod reply;
 mod suite;
+#[cfg(feature = "testing")]
+mod unsealed;
 
 use std::fmt;
 
@@ -50,13 +52,21 @@ pub enum SealError {
 pub struct SealingKey {
     secret: [u8; KEY_BYTES],
     public: PublicKey,
+    open: Open,
 }
+
+/// Gives the ask of a question, and the secret for its reply.
+type Open = fn(&SealingKey, &[u8; QUESTION_BYTES]) -> Option<([u8; ASK_BYTES], [u8; KEY_BYTES])>;
 
 impl SealingKey {
     /// The key with this RFC 7748 secret.
     pub fn from_secret(secret: [u8; KEY_BYTES]) -> Self {
         let public = PublicKey(suite::public_key(&secret));
-        Self { secret, public }
+        Self {
+            secret,
+            public,
+            open: |key, question| suite::open_question(&key.secret, question),
+        }
     }
 
     /// A new key from the operating system's randomness.
@@ -72,7 +82,7 @@ impl SealingKey {
     /// Reads a question. This is the key agreement, and most of what a sealed reply costs.
     pub fn open(&self, question: &[u8]) -> Result<Opened, SealError> {
         let question = question.try_into().map_err(|_| SealError::Unreadable)?;
-        let opened = suite::open_question(&self.secret, question);
+        let opened = (self.open)(self, question);
         let (ask, exported) = opened.ok_or(SealError::Unreadable)?;
         Ok(Opened {
             ask: Ask::from_bytes(&ask),
@@ -87,6 +97,23 @@ impl fmt::Debug for SealingKey {
     }
 }
 
+/// The key agreement of one [`Question`]. It is most of the cost, and doesn't depend on the ask.
+pub struct Agreement(suite::Sealer);
+
+impl Agreement {
+    /// With the server that has this key.
+    pub fn new(server: &PublicKey) -> Result<Self, SealError> {
+        suite::agree(&server.0).map(Self).ok_or(SealError::WeakKey)
+    }
+
+    /// Seals `ask` to that server.
+    pub fn seal(self, ask: &Ask) -> Question {
+        let (bytes, exported) = self.0(&ask.to_bytes());
+        let secret = reply_secret(&bytes, exported);
+        Question { bytes, secret }
+    }
+}
+
 /// An [`Ask`] sealed to one server. Make a new one for each visit: sending it twice links the two.
 #[derive(Clone)]
 pub struct Question {
@@ -97,7 +124,7 @@ pub struct Question {
 impl Question {
     /// Seals `ask` to the server with this key.
     pub fn new(server: &PublicKey, ask: &Ask) -> Result<Self, SealError> {
-        Self::of(suite::seal_question(&server.0, &ask.to_bytes()))
+        Ok(Agreement::new(server)?.seal(ask))
     }
 
     /// For test vectors and simulations. Whoever can guess `secret` reads and forges everything.
@@ -106,17 +133,8 @@ impl Question {
         ask: &Ask,
         secret: [u8; KEY_BYTES],
     ) -> Result<Self, SealError> {
-        Self::of(suite::seal_question_with(
-            &server.0,
-            &ask.to_bytes(),
-            secret,
-        ))
-    }
-
-    fn of(sealed: Option<([u8; QUESTION_BYTES], [u8; KEY_BYTES])>) -> Result<Self, SealError> {
-        let (bytes, exported) = sealed.ok_or(SealError::WeakKey)?;
-        let secret = reply_secret(&bytes, exported);
-        Ok(Self { bytes, secret })
+        let sealer = suite::agree_with(&server.0, secret).ok_or(SealError::WeakKey)?;
+        Ok(Agreement(sealer).seal(ask))
     }
 
     /// What is sent: the body of a `POST` to [`SEALED_PATH`](crate::wire::SEALED_PATH).

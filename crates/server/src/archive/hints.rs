@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use lanternway_format::{Body, PublicKey};
 use lanternway_net::seal::Hint;
+use rand::Rng;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 
@@ -40,9 +41,9 @@ impl Hints {
     }
 
     /// A fresh draw by capacity, without repeats.
-    pub(crate) fn draw(&self) -> Vec<Hint> {
+    pub(crate) fn draw(&self, rng: &mut impl Rng) -> Vec<Hint> {
         let mut drawn = Vec::with_capacity(HINTS);
-        for index in (&self.by_capacity).sample_iter(rand::rng()).take(MAX_DRAWS) {
+        for index in (&self.by_capacity).sample_iter(rng).take(MAX_DRAWS) {
             if !drawn.contains(&index) {
                 drawn.push(index);
             }

@@ -18,7 +18,7 @@ use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 use super::downloads::Downloads;
-use super::port::{Batch, DatagramPort, DatagramSockets, Peer};
+use super::port::{Batch, DatagramPort, Peer};
 use super::sealed;
 use super::uplink::{Advice, Size, datagram_cost};
 
@@ -60,13 +60,9 @@ struct Run {
 }
 
 impl<'a> Datagrams<'a> {
-    pub(super) fn new(
-        sockets: DatagramSockets,
-        downloads: &'a Downloads,
-        key: &'a SealingKey,
-    ) -> Self {
+    pub(super) fn new(port: DatagramPort, downloads: &'a Downloads, key: &'a SealingKey) -> Self {
         Self {
-            port: DatagramPort::new(sockets),
+            port,
             downloads,
             key,
         }

@@ -2,7 +2,7 @@
 
 use std::future::poll_fn;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -13,6 +13,8 @@ use http::{HeaderMap, HeaderValue, Method, Response, StatusCode, Uri};
 use lanternway_format::{Period, Timestamp};
 use lanternway_net::seal::{Hint, Outline};
 use lanternway_net::wire::{self, BEFORE_PREFIX, NOW_QUERY};
+use rand::SeedableRng as _;
+use rand::rngs::StdRng;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -38,6 +40,8 @@ pub(super) struct Downloads {
     pub(super) gate: Gate,
     pub(super) metrics: Arc<Metrics>,
     pub(super) followers: Semaphore,
+    /// For choices that change what clients do, so that a simulation can seed them.
+    pub(super) rng: Mutex<StdRng>,
     old_texts: Arc<Semaphore>,
 }
 
@@ -104,6 +108,7 @@ impl Downloads {
             gate: Gate::default(),
             metrics: Arc::new(Metrics::new()),
             followers: Semaphore::new(max_followers),
+            rng: StdRng::from_rng(&mut rand::rng()).into(),
             old_texts: Arc::new(Semaphore::new(MAX_OLD_TEXTS)),
         }
     }
@@ -193,9 +198,9 @@ impl Downloads {
     }
 
     pub(super) fn hints(&self) -> Vec<Hint> {
-        self.archive
-            .hints()
-            .map_or_else(Vec::new, |hints| hints.draw())
+        let rng = &mut *self.rng.lock().expect("no panic under the lock");
+        let hints = self.archive.hints();
+        hints.map_or_else(Vec::new, |hints| hints.draw(rng))
     }
 
     /// It is never shed, since it is how a client learns of other caches.
@@ -469,8 +474,9 @@ impl Downloads {
     }
 
     fn add_hints(&self, headers: &mut HeaderMap) {
-        if let Some(hints) = self.archive.hints() {
-            let addresses = wire::format_hints(hints.draw().iter().map(|hint| hint.address));
+        let hints = self.hints();
+        if !hints.is_empty() {
+            let addresses = wire::format_hints(hints.iter().map(|hint| hint.address));
             headers.insert(wire::CACHES, value(addresses));
             headers.insert(CACHE_CONTROL, NO_STORE);
         }

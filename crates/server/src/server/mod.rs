@@ -1,6 +1,7 @@
 //! The public port of a cache or an authority: HTTP on TCP, and sealed datagrams on UDP.
 
 mod body;
+mod carrier;
 mod conditions;
 mod datagrams;
 mod downloads;
@@ -30,16 +31,16 @@ use hyper::service::service_fn;
 use lanternway_net::accept::{self, Report, Room};
 use lanternway_net::seal::SealingKey;
 use lanternway_net::wire;
-use socket2::SockRef;
-use tokio::io::Interest;
-use tokio::net::TcpStream;
+use rand::SeedableRng as _;
+use rand::rngs::StdRng;
 
 use crate::{Archive, Metrics, raise_open_files_limit};
 use body::Paced;
+pub use carrier::Carrier;
+use carrier::{Bound, Listener};
 use datagrams::Datagrams;
 use downloads::{Download, Downloads};
 use gauge::Gauge;
-use port::DatagramSockets;
 use progress::Progress;
 use socket::Socket;
 use uplink::{Size, Uplink};
@@ -110,8 +111,7 @@ pub fn text_reply(status: StatusCode, text: impl Display) -> Response<Bytes> {
 
 /// A listening port that serves an archive's documents, and its host's own routes.
 pub struct Server {
-    listener: socket2::Socket,
-    datagrams: DatagramSockets,
+    bound: Bound,
     address: SocketAddr,
     key: SealingKey,
     downloads: Downloads,
@@ -142,12 +142,31 @@ impl Server {
         listener.listen(BACKLOG)?;
         Ok(Self {
             address: listener.local_addr()?.as_socket().unwrap_or(address),
-            listener,
-            datagrams,
+            bound: Bound::Kernel(listener, datagrams),
             key: SealingKey::generate(),
             downloads: Downloads::new(archive, uplink, limits.max_followers()),
             limits,
         })
+    }
+
+    /// A server at `address` on a simulated network. Its random choices follow from `seed`.
+    pub fn carried(
+        carrier: Arc<dyn Carrier>,
+        address: SocketAddr,
+        archive: Archive,
+        limits: Limits,
+        seed: u64,
+    ) -> Self {
+        let uplink = Uplink::new(limits.capacity_kb_s, limits.max_connections / 4);
+        let mut downloads = Downloads::new(archive, uplink, limits.max_followers());
+        downloads.rng = StdRng::seed_from_u64(seed).into();
+        Self {
+            bound: Bound::Carried(carrier),
+            address,
+            key: SealingKey::generate(),
+            downloads,
+            limits,
+        }
     }
 
     /// Opens sealed questions with `key`. Until this is called, it has one that no client knows.
@@ -190,15 +209,14 @@ impl Server {
             limits: self.limits,
             http,
         });
-        // Only for its readiness: tokio's own listener would register every socket that it accepts.
-        let listener =
-            TcpStream::from_std(self.listener.into()).expect("the runtime takes a socket");
-        let datagrams = Datagrams::new(self.datagrams, &service.downloads, &service.key);
+        let (listener, port) = self.bound.start();
+        let datagrams = Datagrams::new(port, &service.downloads, &service.key);
         tokio::select! {
+            biased;
             never = service.downloads.uplink.run() => never,
-            never = datagrams.run() => never,
             never = service.gauge.run(&service.downloads.uplink) => never,
             never = service.accept(&listener) => never,
+            never = datagrams.run() => never,
         }
     }
 }
@@ -214,21 +232,11 @@ where
     R: Fn(Request<Bytes>) -> F + Send + Sync + 'static,
     F: Future<Output = Response<Bytes>> + Send + 'static,
 {
-    async fn accept(self: &Arc<Self>, listener: &TcpStream) -> Infallible {
+    async fn accept(self: &Arc<Self>, listener: &Listener) -> Infallible {
         let metrics = &self.downloads.metrics;
         let room = Room {
             max_connections: self.limits.max_connections,
             patience: self.limits.patience,
-        };
-        let accept = || {
-            listener.async_io(Interest::READABLE, || {
-                let flags = libc::SOCK_NONBLOCK | libc::SOCK_CLOEXEC;
-                let (socket, peer) = SockRef::from(listener).accept4(flags)?;
-                Ok((
-                    socket,
-                    peer.as_socket().ok_or(io::ErrorKind::ConnectionAborted)?,
-                ))
-            })
         };
         let serve = |socket, peer, waiting| {
             let progress = Progress::new(waiting);
@@ -240,7 +248,7 @@ where
             metrics.evicted.inc_by(report.evicted as u64);
             self.update_gauges(report.open);
         };
-        accept::run(room, accept, serve, report).await
+        accept::run(room, || listener.accept(), serve, report).await
     }
 
     async fn converse(

@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use lanternway_files::take_over;
@@ -11,6 +12,8 @@ use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use socket2::{Domain, Socket, Type};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
+
+use super::Carrier;
 
 /// The usual `net.core.rmem_max`, which only root can raise. It holds about 180 questions.
 const KERNEL_BUFFER_BYTES: usize = 212_992;
@@ -68,7 +71,11 @@ fn bind_both(address: SocketAddr) -> io::Result<(Socket, DatagramSockets)> {
 pub(super) struct DatagramSockets(Vec<(Socket, UdpSocketState)>);
 
 /// A UDP port in use.
-pub(super) struct DatagramPort(Vec<(UdpSocket, UdpSocketState)>);
+pub(super) struct DatagramPort {
+    sockets: Vec<(UdpSocket, UdpSocketState)>,
+    /// Takes the place of the sockets in a simulation.
+    carrier: Option<Arc<dyn Carrier>>,
+}
 
 /// Where a datagram came from, and which of the host's addresses it was sent to.
 #[derive(Clone, Copy)]
@@ -95,14 +102,27 @@ impl DatagramPort {
             let socket = UdpSocket::from_std(socket.into()).expect("the runtime takes a socket");
             (socket, state)
         };
-        Self(sockets.0.into_iter().map(register).collect())
+        Self {
+            sockets: sockets.0.into_iter().map(register).collect(),
+            carrier: None,
+        }
+    }
+
+    pub(super) fn carried(carrier: Arc<dyn Carrier>) -> Self {
+        Self {
+            sockets: Vec::new(),
+            carrier: Some(carrier),
+        }
     }
 
     /// Waits for datagrams. Cancelling it loses none.
     pub(super) async fn receive(&self, batch: &mut Batch) {
         let read = poll_fn(|context| {
             batch.count = 0;
-            for _ in 0..SOCKETS {
+            if let Some(carrier) = &self.carrier {
+                batch.fill_from(&**carrier, context);
+            }
+            for _ in &self.sockets {
                 if batch.count < BATCH {
                     self.read_next_socket(context, batch);
                 }
@@ -120,7 +140,7 @@ impl DatagramPort {
     fn read_next_socket(&self, context: &mut Context<'_>, batch: &mut Batch) {
         let index = batch.next_socket;
         batch.next_socket = (index + 1) % SOCKETS;
-        let (socket, state) = &self.0[index];
+        let (socket, state) = &self.sockets[index];
         while batch.count < BATCH
             && let Poll::Ready(Ok(())) = socket.poll_recv_ready(context)
         {
@@ -143,7 +163,11 @@ impl DatagramPort {
 
     /// Sends datagrams that lie end to end. One that the kernel won't take is lost, as any may be.
     pub(super) fn send(&self, peer: Peer, datagrams: &[u8]) {
-        let (socket, state) = &self.0[peer.socket];
+        if let Some(carrier) = &self.carrier {
+            let each = datagrams.chunks(DATAGRAM_BYTES);
+            return each.for_each(|datagram| carrier.send(peer.address, datagram));
+        }
+        let (socket, state) = &self.sockets[peer.socket];
         for contents in datagrams.chunks(state.max_gso_segments() * DATAGRAM_BYTES) {
             let transmit = Transmit {
                 destination: peer.address,
@@ -166,6 +190,16 @@ impl Batch {
             sockets: [0; BATCH],
             count: 0,
             next_socket: 0,
+        }
+    }
+
+    fn fill_from(&mut self, carrier: &dyn Carrier, context: &mut Context<'_>) {
+        for (slot, buffer) in (self.slots.iter_mut()).zip(self.buffer.chunks_mut(SLOT_BYTES)) {
+            let Poll::Ready((length, from)) = carrier.poll_receive(context, buffer) else {
+                return;
+            };
+            (slot.addr, slot.len, slot.stride) = (from, length, length);
+            self.count += 1;
         }
     }
 

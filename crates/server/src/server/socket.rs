@@ -11,11 +11,13 @@ use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
 use hyper::rt::ReadBufCursor;
+use lanternway_net::Stream;
 use rustix::fs::sendfile;
 use socket2::SockRef;
-use tokio::io::Interest;
+use tokio::io::{AsyncRead as _, AsyncWrite as _, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
+use super::carrier::Accepted;
 use super::gauge::{Gauge, WATCHED_FROM_BYTES};
 use super::progress::Progress;
 
@@ -27,6 +29,8 @@ pub(super) struct Socket {
     /// The socket until it first has to wait, and from then on `registered`.
     fresh: Option<socket2::Socket>,
     registered: Option<TcpStream>,
+    /// Takes the place of both in a simulation.
+    carried: Option<Box<dyn Stream>>,
     progress: Arc<Progress>,
     gauge: Arc<Gauge>,
     written_bytes: usize,
@@ -37,10 +41,15 @@ pub(super) struct Socket {
 }
 
 impl Socket {
-    pub(super) fn new(socket: socket2::Socket, progress: Arc<Progress>, gauge: Arc<Gauge>) -> Self {
+    pub(super) fn new(socket: Accepted, progress: Arc<Progress>, gauge: Arc<Gauge>) -> Self {
+        let (fresh, carried) = match socket {
+            Accepted::Kernel(socket) => (Some(socket), None),
+            Accepted::Carried(stream) => (None, Some(stream)),
+        };
         Self {
-            fresh: Some(socket),
+            fresh,
             registered: None,
+            carried,
             progress,
             gauge,
             written_bytes: 0,
@@ -54,8 +63,14 @@ impl Socket {
     pub(super) fn poll_fill(&mut self, context: &mut Context<'_>) -> Poll<io::Result<bool>> {
         if self.unread.is_empty() {
             let mut buffer = [0; READ_BYTES];
-            let read = |mut socket: &socket2::Socket| socket.read(&mut buffer);
-            let length = ready!(self.poll_io(context, Interest::READABLE, read))?;
+            let length = if let Some(stream) = &mut self.carried {
+                let mut buffer = ReadBuf::new(&mut buffer);
+                ready!(Pin::new(stream).poll_read(context, &mut buffer))?;
+                buffer.filled().len()
+            } else {
+                let read = |mut socket: &socket2::Socket| socket.read(&mut buffer);
+                ready!(self.poll_io(context, Interest::READABLE, read))?
+            };
             self.unread = Bytes::copy_from_slice(&buffer[..length]);
         }
         Poll::Ready(Ok(!self.unread.is_empty()))
@@ -126,7 +141,9 @@ impl hyper::rt::Read for Socket {
         if !ready!(self.poll_fill(context))? && self.progress.is_exchanging() {
             // A reset that follows the end of the input doesn't fail a read.
             let reset = |socket: &socket2::Socket| socket.take_error()?.map_or(Ok(0), Err);
-            ready!(self.poll_io(context, Interest::READABLE, reset))?;
+            if self.carried.is_none() {
+                ready!(self.poll_io(context, Interest::READABLE, reset))?;
+            }
             // Hyper would take this for a hang-up, but a peer may close its side and still read.
             self.progress.end_input();
             self.hides_end = true;
@@ -172,7 +189,10 @@ impl hyper::rt::Write for Socket {
                 .send_vectored_with_flags(&slices[..index], libc::MSG_NOSIGNAL | libc::MSG_MORE),
             None => socket.send_vectored_with_flags(slices, libc::MSG_NOSIGNAL | more),
         };
-        let poll = self.poll_io(context, Interest::WRITABLE, send);
+        let poll = match &mut self.carried {
+            Some(stream) => Pin::new(stream).poll_write_vectored(context, slices),
+            None => self.poll_io(context, Interest::WRITABLE, send),
+        };
         match poll {
             Poll::Ready(Ok(bytes)) => self.wrote(bytes),
             Poll::Ready(Err(_)) => {}
@@ -194,7 +214,7 @@ impl hyper::rt::Write for Socket {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        if self.progress.is_closing() {
+        if self.progress.is_closing() || self.carried.is_some() {
             return Poll::Ready(Ok(()));
         }
         // Closing with unread input resets the connection, and the peer may lose the reply.

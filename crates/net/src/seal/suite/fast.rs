@@ -6,20 +6,24 @@ use hpke::kem::X25519HkdfSha256 as Kem;
 use hpke::{Deserializable, OpModeR, OpModeS, Serializable as _};
 
 use super::{
-    AskBytes, FIXED_LENGTHS, KEY_BYTES, Key, Nonce, QUESTION_LABEL, QuestionBytes, REPLY_LABEL, Tag,
+    AskBytes, FIXED_LENGTHS, KEY_BYTES, Key, Nonce, QUESTION_LABEL, QuestionBytes, REPLY_LABEL,
+    Sealer, Tag,
 };
 
 type Aead = hpke::aead::ChaCha20Poly1305;
 
-pub fn seal_question(server: &Key, ask: &AskBytes) -> Option<(QuestionBytes, Key)> {
+pub fn agree(server: &Key) -> Option<Sealer> {
     let server = Deserializable::from_bytes(server).ok()?;
     let (ephemeral, mut hpke) =
         hpke::setup_sender::<Aead, HkdfSha256, Kem>(&OpModeS::Base, &server, QUESTION_LABEL)
             .ok()?;
-    let question = [&ephemeral.to_bytes()[..], &hpke.seal(ask, &[]).ok()?].concat();
     let mut exported = Key::default();
     hpke.export(REPLY_LABEL, &mut exported).ok()?;
-    Some((question.try_into().ok()?, exported))
+    Some(Box::new(move |ask| {
+        let sealed = hpke.seal(ask, &[]).expect(FIXED_LENGTHS);
+        let question = [&ephemeral.to_bytes()[..], &sealed].concat();
+        (question.try_into().expect(FIXED_LENGTHS), exported)
+    }))
 }
 
 pub fn open_question(secret: &Key, question: &QuestionBytes) -> Option<(AskBytes, Key)> {

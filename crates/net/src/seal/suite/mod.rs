@@ -15,7 +15,7 @@ mod small;
 pub(super) use fast::*;
 #[cfg(not(feature = "fast-sealing"))]
 pub(super) use small::*;
-pub(super) use small::{public_key, seal_question_with};
+pub(super) use small::{agree_with, public_key};
 
 use super::{ASK_BYTES, KEY_BYTES, QUESTION_BYTES, TAG_BYTES};
 
@@ -28,28 +28,24 @@ type Nonce = [u8; 12];
 type Tag = [u8; TAG_BYTES];
 type AskBytes = [u8; ASK_BYTES];
 type QuestionBytes = [u8; QUESTION_BYTES];
+/// Seals one ask, and gives the question and the secret for its reply.
+pub(super) type Sealer = Box<dyn FnOnce(&AskBytes) -> (QuestionBytes, Key) + Send>;
 
 #[cfg(all(test, feature = "fast-sealing"))]
 #[test]
 fn each_set_of_libraries_reads_what_the_other_writes() {
     let (secret, ask) = ([1; KEY_BYTES], [7; ASK_BYTES]);
-    let (question, exported) = small::seal_question(&public_key(&secret), &ask).unwrap();
+    let (question, exported) = small::agree(&public_key(&secret)).unwrap()(&ask);
     assert_eq!(
         fast::open_question(&secret, &question),
         Some((ask, exported))
     );
-    let (question, exported) = fast::seal_question(&public_key(&secret), &ask).unwrap();
+    let (question, exported) = fast::agree(&public_key(&secret)).unwrap()(&ask);
     assert_eq!(
         small::open_question(&secret, &question),
         Some((ask, exported))
     );
-    assert_eq!(
-        (
-            small::seal_question(&[0; 32], &ask),
-            fast::seal_question(&[0; 32], &ask)
-        ),
-        (None, None)
-    );
+    assert!(small::agree(&[0; 32]).is_none() && fast::agree(&[0; 32]).is_none());
 
     let (key, nonce) = small::derive(b"salt", &exported);
     assert_eq!(fast::derive(b"salt", &exported), (key, nonce));

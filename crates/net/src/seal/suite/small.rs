@@ -7,7 +7,7 @@ use orion::hazardous::kem::x25519_hkdf_sha256 as kem;
 
 use super::{
     AskBytes, FIXED_LENGTHS, KEY_BYTES, Key, Nonce, QUESTION_BYTES, QUESTION_LABEL, QuestionBytes,
-    REPLY_LABEL, Tag,
+    REPLY_LABEL, Sealer, Tag,
 };
 
 type Hpke = ModeBase<DHKEM_X25519_SHA256_CHACHA20>;
@@ -17,22 +17,21 @@ pub fn public_key(secret: &Key) -> Key {
     <&[u8]>::try_into(public.as_ref()).expect(FIXED_LENGTHS)
 }
 
-/// The question and the secret for its reply. `None` if the server's key hides nothing.
-pub fn seal_question(server: &Key, ask: &AskBytes) -> Option<(QuestionBytes, Key)> {
-    seal_question_with(server, ask, crate::seal::random_bytes())
+/// The client's key agreement. `None` if the server's key hides nothing.
+pub fn agree(server: &Key) -> Option<Sealer> {
+    agree_with(server, crate::seal::random_bytes())
 }
 
-pub fn seal_question_with(
-    server: &Key,
-    ask: &AskBytes,
-    secret: Key,
-) -> Option<(QuestionBytes, Key)> {
+pub fn agree_with(server: &Key, secret: Key) -> Option<Sealer> {
     let (mut hpke, ephemeral) =
         Hpke::new_sender_deterministic(&(*server).into(), QUESTION_LABEL, secret.into()).ok()?;
-    let mut question = [0; QUESTION_BYTES];
-    question[..KEY_BYTES].copy_from_slice(ephemeral.as_ref());
-    hpke.seal(ask, &[], &mut question[KEY_BYTES..]).ok()?;
-    Some((question, export(&hpke)))
+    Some(Box::new(move |ask| {
+        let mut question = [0; QUESTION_BYTES];
+        question[..KEY_BYTES].copy_from_slice(ephemeral.as_ref());
+        let sealed = hpke.seal(ask, &[], &mut question[KEY_BYTES..]);
+        sealed.expect(FIXED_LENGTHS);
+        (question, export(&hpke))
+    }))
 }
 
 /// The ask and the secret for its reply.

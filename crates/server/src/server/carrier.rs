@@ -1,0 +1,85 @@
+//! Where a server's connections and datagrams come from: the kernel, or a simulated network.
+
+use std::future::poll_fn;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use lanternway_net::Stream;
+use socket2::SockRef;
+use tokio::io::Interest;
+use tokio::net::TcpStream;
+
+use super::port::{DatagramPort, DatagramSockets};
+
+/// A port on some other network than the kernel's, so that a simulation can run the whole server.
+pub trait Carrier: Send + Sync {
+    /// The next connection, and its peer.
+    ///
+    /// After the end of its input, reading it again must fail once the peer has reset it.
+    fn poll_accept(&self, context: &mut Context<'_>) -> Poll<(Box<dyn Stream>, SocketAddr)>;
+
+    /// Reads the next datagram into `buffer`, and gives its length and its sender.
+    fn poll_receive(
+        &self,
+        context: &mut Context<'_>,
+        buffer: &mut [u8],
+    ) -> Poll<(usize, SocketAddr)>;
+
+    /// Sends one datagram, which may be lost.
+    fn send(&self, to: SocketAddr, datagram: &[u8]);
+}
+
+/// What a server has bound, before any runtime knows of it.
+pub(super) enum Bound {
+    Kernel(socket2::Socket, DatagramSockets),
+    Carried(Arc<dyn Carrier>),
+}
+
+pub(super) enum Listener {
+    /// Only for its readiness: tokio's own listener would register every socket that it accepts.
+    Kernel(TcpStream),
+    Carried(Arc<dyn Carrier>),
+}
+
+pub(super) enum Accepted {
+    Kernel(socket2::Socket),
+    Carried(Box<dyn Stream>),
+}
+
+impl Bound {
+    pub(super) fn start(self) -> (Listener, DatagramPort) {
+        match self {
+            Self::Kernel(listener, datagrams) => {
+                let listener =
+                    TcpStream::from_std(listener.into()).expect("the runtime takes a socket");
+                (Listener::Kernel(listener), DatagramPort::new(datagrams))
+            }
+            Self::Carried(carrier) => (
+                Listener::Carried(carrier.clone()),
+                DatagramPort::carried(carrier),
+            ),
+        }
+    }
+}
+
+impl Listener {
+    pub(super) async fn accept(&self) -> io::Result<(Accepted, SocketAddr)> {
+        match self {
+            Self::Kernel(listener) => {
+                let accept = || {
+                    let flags = libc::SOCK_NONBLOCK | libc::SOCK_CLOEXEC;
+                    let (socket, peer) = SockRef::from(listener).accept4(flags)?;
+                    let peer = peer.as_socket().ok_or(io::ErrorKind::ConnectionAborted)?;
+                    Ok((Accepted::Kernel(socket), peer))
+                };
+                listener.async_io(Interest::READABLE, accept).await
+            }
+            Self::Carried(carrier) => {
+                let (stream, peer) = poll_fn(|context| carrier.poll_accept(context)).await;
+                Ok((Accepted::Carried(stream), peer))
+            }
+        }
+    }
+}
