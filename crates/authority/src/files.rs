@@ -14,7 +14,7 @@ use std::{
 
 use lanternway_files::{config::FileError, merge_order};
 use lanternway_format::{Body, MergeOrder};
-use lanternway_merge::{is_pending, plan_after};
+use lanternway_merge::plan_after;
 use lanternway_protocol::Input;
 use tokio::sync::watch;
 use tracing::{info, warn};
@@ -160,8 +160,11 @@ impl Files {
         }
         let order = merge_order::read(&path, network)?;
         let list = self.list.borrow().clone();
-        if !is_pending(&order, &plan_after(list.as_deref())) {
-            return Ok(());
+        match plan_after(list.as_deref()).allows(&order, network.founders()) {
+            Err(lanternway_format::OrderError::CarriedOut) => return Ok(()),
+            // Without a document we can't tell yet, and each vote checks the order anew.
+            Err(cause) if list.is_some() => return Err(FileError::new(&path, cause.to_string())),
+            _ => {}
         }
         if list.is_some_and(|list| list.period >= order.until) {
             return Err(FileError::new(

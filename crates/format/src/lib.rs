@@ -50,7 +50,7 @@ pub use field::{Contact, ExitPolicy, FieldError, Nickname, Word};
 pub use keys::{Digest, Fingerprint, PublicKey, Purpose, SecretKey, Signature, Statement};
 pub use lean::{LeanBody, LeanEntry, Listed};
 pub use limits::{MAX_DESCRIPTOR_BYTES, MAX_DOCUMENT_BYTES, MAX_ENTRIES};
-pub use merge_order::{MergeOrder, MergePlan};
+pub use merge_order::{MergeOrder, MergePlan, OrderError};
 pub use network::{Network, NetworkError, NetworkFile, VoidPeriods};
 pub use rank::{Rank, RankedHandover};
 pub use receipt::{BatchHeader, MAX_BATCH_DESCRIPTORS, Receipt, ReceiptError, Stamp};

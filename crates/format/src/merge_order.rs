@@ -11,7 +11,8 @@ use crate::{
 
 /// What a document records once its network has changed merge versions, or is about to.
 ///
-/// Spelled `NEXT HIGHEST ORDERED-FROM`.
+/// Spelled `NEXT HIGHEST ORDERED-FROM`. `before` has a line of its own, since release 0.2 refuses a
+/// fourth word here and carries a line that it doesn't know.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MergePlan {
     /// The version of the next document, unless an order sets another.
@@ -20,14 +21,51 @@ pub struct MergePlan {
     pub highest: u32,
     /// The [`MergeOrder::from`] of the last order that was carried out, or 0.
     pub ordered_from: Period,
+    /// The version from which the network moved up to `next`, if its last move was up.
+    pub before: Option<u32>,
 }
 
 impl MergePlan {
+    /// How many approvals an order for this version needs.
+    ///
+    /// Liars may approve a version that they can't run. So a move up needs a quorum beyond them. A
+    /// quorum is enough to go back, since every later release keeps the version used before.
+    pub fn approvals_needed(
+        &self,
+        version: u32,
+        committee: &Committee,
+    ) -> Result<usize, OrderError> {
+        if version > self.next {
+            Ok(committee.quorum() + committee.liars())
+        } else if version == self.next || Some(version) == self.before {
+            Ok(committee.quorum())
+        } else {
+            Err(OrderError::NotUsedBefore(version))
+        }
+    }
+
+    /// Whether this order is to be carried out. It counts the approvals, and doesn't check them.
+    pub fn allows(&self, order: &MergeOrder, committee: &Committee) -> Result<(), OrderError> {
+        // An old order stays validly signed, so without this any vote could bring it back.
+        if order.from <= self.ordered_from {
+            return Err(OrderError::CarriedOut);
+        }
+        let (got, needed) = (
+            order.approvals.len(),
+            self.approvals_needed(order.version, committee)?,
+        );
+        if got < needed {
+            return Err(OrderError::TooFewApprovals { got, needed });
+        }
+        Ok(())
+    }
+
     pub(crate) fn read(fields: &mut Fields<'_>) -> Result<Self, FieldError> {
         Ok(Self {
             next: fields.next("a merge version")?,
             highest: fields.next("a merge version")?,
             ordered_from: Period(fields.next("a period")?),
+            before: None,
         })
     }
 }
@@ -36,6 +74,18 @@ impl fmt::Display for MergePlan {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} {} {}", self.next, self.highest, self.ordered_from)
     }
+}
+
+/// Why an order is passed over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message names its fields")]
+pub enum OrderError {
+    #[error("this order, or a later one, has been carried out already")]
+    CarriedOut,
+    #[error("an order can go down only to the merge version used before, and {0} is not that one")]
+    NotUsedBefore(u32),
+    #[error("the order has {got} approvals and needs {needed}")]
+    TooFewApprovals { got: usize, needed: usize },
 }
 
 /// The operators' order to use a merge version, higher or lower. It is carried out once.

@@ -54,6 +54,7 @@ fn every_kind_of_line_reads_back() {
         digest: Digest::of(b"parent"),
     });
     body.merge_plan = Some(MergePlan {
+        before: Some(2),
         next: 2,
         highest: 3,
         ordered_from: Period(4),

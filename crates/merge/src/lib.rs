@@ -26,9 +26,7 @@ use lanternway_format::{
 pub use entries::carried_flags;
 pub use position::{position_totals, position_weights};
 pub use quiet::QuietVotes;
-pub use versions::{
-    MERGE_VERSION, MergeFunction, MergeOffer, Merges, UnknownVersion, is_pending, plan_after,
-};
+pub use versions::{MERGE_VERSION, MergeFunction, MergeOffer, Merges, UnknownVersion, plan_after};
 pub use vote::{Newcomer, Opinion, Settings, Vote, VoteError, continues};
 pub use weight::round_weight;
 

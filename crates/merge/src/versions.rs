@@ -2,16 +2,19 @@
 //!
 //! The choice follows from the parent and the agreed votes alone, and is the same in every version.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{
+    cmp::{Ordering, Reverse},
+    collections::BTreeMap,
+};
 
 use lanternway_format::{Body, MergeOrder, MergePlan, Network, Period, UnverifiedDocument};
 use serde::{Deserialize, Serialize};
 
 use crate::{Ballot, Upload};
 
-/// The version of this crate's [`merge`](crate::merge). A network starts with it, and so does one
-/// whose last document is of version 1, which had no negotiation.
-pub const MERGE_VERSION: u32 = 2;
+/// The version of this crate's [`merge`](crate::merge). A network starts with it. So does one whose
+/// last document is of an earlier version, since those merged votes of another form.
+pub const MERGE_VERSION: u32 = 3;
 
 /// One version of the rules: the body that these votes and uploads make of the parent.
 pub type MergeFunction =
@@ -60,14 +63,20 @@ impl Merges {
         ballots: &[Ballot<'_>],
         uploads: &[Upload<'_>],
     ) -> Result<Body, UnknownVersion> {
-        let mut plan = plan_after(parent.map(|parent| &**parent.unverified_body()));
+        let old = parent.map(|parent| &**parent.unverified_body());
+        let mut plan = plan_after(old);
         let orders = ballots
             .iter()
             .filter_map(|ballot| ballot.vote.settings.merge.order.as_ref());
         let order = orders
-            .filter(|order| is_pending(order, &plan))
+            .filter(|order| plan.allows(order, network.founders()).is_ok())
             .max_by_key(|order| (order.from, order.until, Reverse(order.version)));
         if let Some(order) = order {
+            plan.before = match order.version.cmp(&plan.next) {
+                Ordering::Greater => Some(version_of(old)),
+                Ordering::Equal => plan.before,
+                Ordering::Less => None,
+            };
             (plan.next, plan.ordered_from) = (order.version, order.from);
         }
         let version = plan.next;
@@ -76,7 +85,7 @@ impl Merges {
         // Only a version above all earlier ones is taken up unasked. Otherwise the authorities would
         // return at once to a faulty one that they had been ordered to leave.
         if let Some(higher) = offered_by_all(network, ballots).filter(|all| *all > plan.highest) {
-            (plan.next, plan.highest) = (higher, higher);
+            (plan.next, plan.highest, plan.before) = (higher, higher, Some(version));
         }
         Ok(Body {
             merge_version: version,
@@ -107,15 +116,21 @@ pub struct UnknownVersion(pub u32);
 
 /// What holds for the round after this document, or for a network's first.
 pub fn plan_after(document: Option<&Body>) -> MergePlan {
-    let version = document.map_or(0, |body| body.merge_version);
-    let plan = document.and_then(|body| body.merge_plan);
-    plan.unwrap_or(unchanged(version.max(MERGE_VERSION)))
+    let version = version_of(document);
+    match document.and_then(|body| Some((body.merge_version, body.merge_plan?))) {
+        Some((used, plan)) if used == version => plan,
+        // The plan of an earlier version is void, but its orders must stay carried out.
+        Some((_, MergePlan { ordered_from, .. })) => MergePlan {
+            ordered_from,
+            ..unchanged(version)
+        },
+        None => unchanged(version),
+    }
 }
 
-/// Whether neither this order nor a later one has been carried out. An old order stays validly
-/// signed, so without this any vote could bring it back.
-pub fn is_pending(order: &MergeOrder, plan: &MergePlan) -> bool {
-    order.from > plan.ordered_from
+/// The version that made a document, or the oldest that this release has if that is later.
+fn version_of(document: Option<&Body>) -> u32 {
+    document.map_or(MERGE_VERSION, |body| body.merge_version.max(MERGE_VERSION))
 }
 
 fn unchanged(version: u32) -> MergePlan {
@@ -123,6 +138,7 @@ fn unchanged(version: u32) -> MergePlan {
         next: version,
         highest: version,
         ordered_from: Period(0),
+        before: None,
     }
 }
 

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use lanternway_format::{
-    Digest, MergeOrder, Period, Seat, Timestamp, UnverifiedDocument, testing::TestNetwork,
+    Digest, MergeOrder, MergePlan, Period, Seat, Signature, Timestamp, UnverifiedDocument,
+    testing::TestNetwork,
 };
 use lanternway_merge::{Ballot, MergeOffer, Merges, UnknownVersion, Vote, merge};
 
@@ -14,7 +15,7 @@ struct Chain {
 }
 
 impl Chain {
-    /// Merged by a program that has versions 2 to `highest`.
+    /// Merged by a program that has versions 3 to `highest`.
     fn new(highest: u32) -> Self {
         let add = |merges: Merges, version| {
             merges.with(version, |network, period, parent, ballots, _| {
@@ -27,18 +28,18 @@ impl Chain {
                 Duration::from_secs(60),
                 |_| {},
             ),
-            merges: (3..=highest).fold(Merges::default(), add),
+            merges: (4..=highest).fold(Merges::default(), add),
             newest: None,
         }
     }
 
-    /// The version of the next document, when each voter offers versions 2 to its element of `highest`
+    /// The version of the next document, when each voter offers versions 3 to its element of `highest`
     /// and the first ones carry `orders`.
     fn next(&mut self, highest: &[u32], orders: &[&MergeOrder]) -> Result<u32, UnknownVersion> {
         let vote = |(seat, highest): (usize, &u32)| {
             let mut vote = Vote::new(self.test.signers[seat].certificate);
             vote.settings.merge = MergeOffer {
-                versions: (2..=*highest).collect(),
+                versions: (3..=*highest).collect(),
                 order: orders.get(seat).copied().cloned(),
             };
             vote
@@ -65,62 +66,117 @@ impl Chain {
     }
 }
 
-fn order(version: u32, from: u64) -> MergeOrder {
+/// The merge counts an order's approvals, and leaves checking them to its caller.
+fn order(version: u32, from: u64, approvals: u8) -> MergeOrder {
     MergeOrder {
         version,
         from: Period(from),
         until: Period(100),
-        approvals: Vec::new(),
+        approvals: (0..approvals)
+            .map(|seat| (Seat(seat), Signature([0; 64])))
+            .collect(),
     }
 }
 
 #[test]
 fn eight_offers_do_not_move_the_version() {
-    let mut chain = Chain::new(3);
-    for offers in [&[3, 3, 3, 3, 3, 3, 3, 3, 2][..], &[3; 8], &[2; 9]] {
-        assert_eq!(chain.next(offers, &[]), Ok(2));
+    let mut chain = Chain::new(4);
+    for offers in [&[4, 4, 4, 4, 4, 4, 4, 4, 3][..], &[4; 8], &[3; 9]] {
+        assert_eq!(chain.next(offers, &[]), Ok(3));
     }
     assert_eq!(chain.newest.unwrap().unverified_body().merge_plan, None);
 }
 
 #[test]
 fn nine_offers_move_the_next_document_to_the_highest_that_all_have() {
-    let mut chain = Chain::new(4);
-    assert_eq!(chain.next(&[4, 4, 4, 4, 3, 4, 4, 4, 4], &[]), Ok(2));
-    assert_eq!(chain.next(&[2; 6], &[]), Ok(3));
-    assert_eq!(chain.next(&[2; 9], &[]), Ok(3));
+    let mut chain = Chain::new(5);
+    assert_eq!(chain.next(&[5, 5, 5, 5, 4, 5, 5, 5, 5], &[]), Ok(3));
+    assert_eq!(chain.next(&[3; 6], &[]), Ok(4));
+    assert_eq!(chain.next(&[3; 9], &[]), Ok(4));
 }
 
 #[test]
-fn one_vote_with_an_order_sets_the_version_of_its_own_round() {
-    let mut chain = Chain::new(3);
-    assert_eq!(chain.next(&[3; 6], &[&order(3, 1)]), Ok(3));
-    assert_eq!(chain.next(&[3; 6], &[]), Ok(3));
+fn an_order_up_needs_eight_approvals_and_sets_the_version_of_its_own_round() {
+    let mut chain = Chain::new(4);
+    assert_eq!(chain.next(&[4; 6], &[&order(4, 1, 7)]), Ok(3));
+    assert_eq!(chain.next(&[4; 6], &[&order(4, 1, 8)]), Ok(4));
+    assert_eq!(chain.next(&[4; 6], &[]), Ok(4));
+}
+
+#[test]
+fn six_can_order_the_version_down_only_to_the_one_used_before() {
+    let mut chain = Chain::new(7);
+    assert_eq!(chain.next(&[4; 9], &[]), Ok(3));
+    assert_eq!(chain.next(&[6; 9], &[]), Ok(4));
+    for other in [3, 5] {
+        assert_eq!(chain.next(&[6; 9], &[&order(other, 1, 9)]), Ok(6));
+    }
+    assert_eq!(chain.next(&[6; 9], &[&order(4, 1, 6)]), Ok(4));
+    // The version that it has left is above it now, and no other is sure to have been kept.
+    assert_eq!(chain.next(&[6; 9], &[&order(6, 2, 7)]), Ok(4));
+    assert_eq!(chain.next(&[6; 9], &[&order(3, 2, 9)]), Ok(4));
+}
+
+#[test]
+fn a_version_that_was_planned_and_never_used_is_not_the_one_used_before() {
+    let mut chain = Chain::new(5);
+    assert_eq!(chain.next(&[4; 9], &[]), Ok(3));
+    assert_eq!(chain.next(&[5; 8], &[&order(5, 1, 8)]), Ok(5));
+    assert_eq!(chain.next(&[5; 8], &[&order(4, 2, 6)]), Ok(5));
+    assert_eq!(chain.next(&[5; 8], &[&order(3, 2, 6)]), Ok(3));
 }
 
 #[test]
 fn an_order_down_holds_until_all_offer_a_version_never_used() {
-    let mut chain = Chain::new(4);
-    assert_eq!(chain.next(&[3; 9], &[]), Ok(2));
-    assert_eq!(chain.next(&[3; 9], &[&order(2, 2)]), Ok(2));
-    assert_eq!(chain.next(&[3; 9], &[]), Ok(2));
-    assert_eq!(chain.next(&[4; 9], &[]), Ok(2));
-    assert_eq!(chain.next(&[4; 9], &[]), Ok(4));
+    let mut chain = Chain::new(5);
+    assert_eq!(chain.next(&[4; 9], &[]), Ok(3));
+    assert_eq!(chain.next(&[4; 9], &[&order(3, 2, 6)]), Ok(3));
+    assert_eq!(chain.next(&[4; 9], &[]), Ok(3));
+    assert_eq!(chain.next(&[5; 9], &[]), Ok(3));
+    assert_eq!(chain.next(&[5; 9], &[]), Ok(5));
 }
 
 #[test]
 fn an_order_cannot_be_replayed_and_the_later_of_two_counts() {
-    let (mut chain, up, down) = (Chain::new(3), order(3, 1), order(2, 2));
-    assert_eq!(chain.next(&[3; 6], &[&up]), Ok(3));
-    assert_eq!(chain.next(&[3; 6], &[&up, &down]), Ok(2));
-    assert_eq!(chain.next(&[3; 6], &[&up]), Ok(2));
-    assert_eq!(chain.next(&[3; 6], &[&order(2, 3), &order(3, 4)]), Ok(3));
+    let (mut chain, up, down) = (Chain::new(4), order(4, 1, 8), order(3, 2, 6));
+    assert_eq!(chain.next(&[4; 6], &[&up]), Ok(4));
+    assert_eq!(chain.next(&[4; 6], &[&up, &down]), Ok(3));
+    assert_eq!(chain.next(&[4; 6], &[&up]), Ok(3));
+    assert_eq!(
+        chain.next(&[4; 6], &[&order(3, 3, 6), &order(4, 4, 8)]),
+        Ok(4)
+    );
 }
 
 #[test]
 fn a_program_without_the_version_merges_nothing_until_it_is_ordered_back() {
-    let mut chain = Chain::new(2);
-    assert_eq!(chain.next(&[3; 9], &[]), Ok(2));
-    assert_eq!(chain.next(&[3; 9], &[]), Err(UnknownVersion(3)));
-    assert_eq!(chain.next(&[3; 9], &[&order(2, 2)]), Ok(2));
+    let mut chain = Chain::new(3);
+    assert_eq!(chain.next(&[4; 9], &[]), Ok(3));
+    assert_eq!(chain.next(&[4; 9], &[]), Err(UnknownVersion(4)));
+    assert_eq!(chain.next(&[4; 9], &[&order(3, 2, 6)]), Ok(3));
+}
+
+#[test]
+fn the_child_of_an_earlier_release_is_of_version_3_whatever_its_parent_planned() {
+    let planned = |next| MergePlan {
+        next,
+        highest: next,
+        ordered_from: Period(7),
+        before: None,
+    };
+    for (used, plan) in [
+        (1, None),
+        (2, None),
+        (2, Some(planned(2))),
+        (2, Some(planned(9))),
+    ] {
+        let mut chain = Chain::new(4);
+        let mut body = chain.test.body(Period(10), None, Vec::new());
+        (body.merge_version, body.merge_plan) = (used, plan);
+        chain.newest = Some(UnverifiedDocument::new(body, Vec::new()));
+        assert_eq!(chain.next(&[3; 9], &[&order(2, 8, 9)]), Ok(3));
+        // An order that the earlier release carried out can't be brought back.
+        let replayed = chain.next(&[3; 9], &[&order(4, 7, 9)]);
+        assert_eq!(replayed, Ok(if plan.is_some() { 3 } else { 4 }));
+    }
 }

@@ -3,11 +3,9 @@
 mod world;
 
 use lanternway_format::{
-    Digest, Flags, MAX_ENTRIES, MergeOrder, Period, PublicKey, Seat, binary::BinaryError, testing,
+    Digest, Flags, MAX_ENTRIES, PublicKey, Seat, binary::BinaryError, testing,
 };
-use lanternway_merge::{
-    MERGE_VERSION, Merges, Newcomer, Opinion, Settings, Vote, VoteError, is_pending, plan_after,
-};
+use lanternway_merge::{MERGE_VERSION, Merges, Newcomer, Opinion, Settings, Vote, VoteError};
 use world::{UP, World, ballots};
 
 fn fault(edit: impl FnOnce(&mut Vote)) -> Option<VoteError> {
@@ -127,23 +125,11 @@ fn a_measured_flag_takes_a_majority_of_the_votes_and_lifting_a_sanction_one_of_t
 }
 
 #[test]
-fn this_release_runs_one_merge_and_an_order_that_was_carried_out_is_not_pending() {
+fn this_release_runs_one_merge() {
     let merges = Merges::default();
     assert_eq!(merges.versions(), [MERGE_VERSION]);
     assert_eq!(
         [MERGE_VERSION, MERGE_VERSION + 1].map(|version| merges.can_run(version)),
         [true, false]
-    );
-    let mut plan = plan_after(None);
-    plan.ordered_from = Period(5);
-    let order = |from| MergeOrder {
-        version: MERGE_VERSION,
-        from: Period(from),
-        until: Period(9),
-        approvals: Vec::new(),
-    };
-    assert_eq!(
-        [5, 6].map(|from| is_pending(&order(from), &plan)),
-        [false, true]
     );
 }

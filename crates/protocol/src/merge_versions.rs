@@ -1,7 +1,7 @@
 //! What this authority offers and carries in its votes, so that the merge's version can change.
 
 use lanternway_format::{Body, Committee, Digest, MergeOrder, Period};
-use lanternway_merge::{MergeOffer, Merges, is_pending, plan_after};
+use lanternway_merge::{MergeOffer, Merges, plan_after};
 
 #[derive(Default)]
 pub(crate) struct MergeVersions {
@@ -24,7 +24,7 @@ impl MergeVersions {
         // would stop every round that it got into.
         let is_good = |order: &&MergeOrder| {
             order.covers(period)
-                && is_pending(order, &plan_after(parent))
+                && plan_after(parent).allows(order, committee).is_ok()
                 && self.merges.can_run(order.version)
                 && order.check(committee, network).is_ok()
         };

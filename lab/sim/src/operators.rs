@@ -237,7 +237,12 @@ impl World<'_> {
             until: Period(u64::MAX),
             approvals: Vec::new(),
         };
-        for (seat, host) in (0..).zip(&self.facts.hosts).take(QUORUM) {
+        let (founders, is_up) = (
+            self.network.founders(),
+            version > lanternway_merge::MERGE_VERSION,
+        );
+        let needed = QUORUM + if is_up { founders.liars() } else { 0 };
+        for (seat, host) in (0..).zip(&self.facts.hosts).take(needed) {
             order.approve(self.network.id(), Seat(seat), &host.identity);
         }
         for host in installers.iter() {

@@ -34,6 +34,9 @@ pub(crate) fn render_header<E>(body: &Body<E>, annex: Option<Digest>) -> Vec<u8>
     line!(out, "merge {}", body.merge_version);
     if let Some(plan) = body.merge_plan {
         line!(out, "merge-plan {plan}");
+        if let Some(before) = plan.before {
+            line!(out, "merge-before {before}");
+        }
     }
     let voters: String = body.voters.iter().map(|seat| format!(" {seat}")).collect();
     line!(out, "votes {}{voters}", body.votes);
@@ -120,6 +123,12 @@ pub(super) fn read_header_line<E>(
         }
         "merge" => body.merge_version = fields.next("a merge version")?,
         "merge-plan" => body.merge_plan = Some(crate::MergePlan::read(fields)?),
+        "merge-before" => {
+            let before = fields.next("a merge version")?;
+            if let Some(plan) = &mut body.merge_plan {
+                plan.before = Some(before);
+            }
+        }
         "votes" => {
             body.votes = fields.next("a digest")?;
             while !fields.is_done() && body.voters.len() < Committee::MAX_MEMBERS {

@@ -88,7 +88,7 @@ async fn merge(
     let audited = Audited::find(&source, newest, period).await?;
     let (period, digest) = (audited.document.period(), audited.document.digest());
     let voters = audited.voters();
-    let (certificates, bytes) = if audited.is_from_first_release() {
+    let (certificates, bytes) = if audited.is_from_earlier_release() {
         (audited.check_signatures(&source).await?, None)
     } else {
         let recomputed = merged::repeat(&source, audited).await?.recomputed;
@@ -103,7 +103,7 @@ async fn merge(
         .sum();
     let verdict = match bytes {
         Some(bytes) => format!("merge to the same {bytes} bytes that were signed"),
-        None => "are properly signed. Only release 0.1 can repeat their merge".into(),
+        None => "are properly signed. Only the release that made it can repeat their merge".into(),
     };
     output.report(
         &json!({

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use anyhow::{Context, bail, ensure};
 use lanternway_authority::monitoring::Merged;
 use lanternway_format::{Digest, Document, Period, Trust, UnverifiedDocument, Word, binary};
-use lanternway_merge::Merges;
+use lanternway_merge::{MERGE_VERSION, Merges};
 use lanternway_protocol::{Certified, Evidence, EvidenceError};
 
 use super::source::Source;
@@ -59,11 +59,11 @@ impl Audited {
             .collect()
     }
 
-    /// Whether release 0.1 made it, by rules that this release doesn't have. The parent counts too, so
-    /// that a later document can't escape the audit by naming version 1.
-    pub fn is_from_first_release(&self) -> bool {
+    /// Whether an earlier release made it, by rules that this release doesn't have. The parent counts too, so
+    /// that a later document can't escape the audit by naming an old version.
+    pub fn is_from_earlier_release(&self) -> bool {
         let mut both = self.parent.iter().chain([&self.document]);
-        both.all(|document| document.body().merge_version == 1)
+        both.all(|document| document.body().merge_version < MERGE_VERSION)
     }
 
     /// Checks that its votes and uploads are signed, and returns the uploads.

@@ -1,4 +1,4 @@
-//! `lanternway merge-order`: a quorum of identity keys sets the version of the merge's rules.
+//! `lanternway merge-order`: the operators' identity keys set the version of the merge's rules.
 //!
 //! None of these commands opens a connection, so all of them work offline.
 
@@ -10,8 +10,8 @@ use clap::Subcommand;
 use lanternway_files::config::{self, FileError};
 use lanternway_files::keyring::Keyring;
 use lanternway_files::merge_order;
-use lanternway_format::{LeanDocument, MergeOrder, Period, Trust};
-use lanternway_merge::{Merges, is_pending, plan_after};
+use lanternway_format::{LeanDocument, MergeOrder, OrderError, Period, Trust};
+use lanternway_merge::{Merges, plan_after};
 use lanternway_net::system_time;
 use serde_json::json;
 
@@ -19,12 +19,12 @@ use super::check_absent;
 use super::handover::Current;
 use crate::output::Output;
 
-/// Long enough for six operators to reach their offline keys.
+/// Long enough for the operators to reach their offline keys.
 const LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
 
 pub const EXAMPLE: &str = "Example:
   lanternway merge-order draft --network network.toml --document current.txt \\
-      --merge 2 --out draft.toml";
+      --merge 3 --out draft.toml";
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -56,7 +56,7 @@ pub enum Command {
         /// The draft
         draft: PathBuf,
     },
-    /// Give a quorum of approvals to an authority, which needs no restart
+    /// Give the approvals to an authority: eight for a move up, or six to go back. It needs no restart
     #[command(after_help = "Example:
   lanternway merge-order install --network network.toml --document current.txt \\
       --keys keys *-approves.toml")]
@@ -77,6 +77,7 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     | Command::Approve { committee, .. }
     | Command::Install { committee, .. }) = &command;
     let (trust, document) = committee.load_with_document()?;
+    let is_final = matches!(command, Command::Install { .. });
     let (order, path) = match command {
         Command::Draft { merge, out, .. } => {
             check_absent(&out)?;
@@ -100,9 +101,9 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             (order, merge_order::installed_path(&keys))
         }
     };
-    check_usable(&trust, &document, &order)?;
+    let needed = check_usable(&trust, &document, &order, is_final)?;
     merge_order::write(&path, trust.network(), &order)?;
-    describe(&trust, &order, &path, output)
+    describe(&trust, &order, needed, &path, output)
 }
 
 fn draft(trust: &Trust, document: &LeanDocument, version: u32) -> MergeOrder {
@@ -146,8 +147,14 @@ fn combine(trust: &Trust, paths: &[PathBuf]) -> anyhow::Result<MergeOrder> {
     Ok(combined)
 }
 
-/// Refuses an order that an authority would pass over.
-fn check_usable(trust: &Trust, document: &LeanDocument, order: &MergeOrder) -> anyhow::Result<()> {
+/// Refuses an order that an authority would pass over, and returns how many approvals it needs.
+/// Only an order that `is_final` must have them all.
+fn check_usable(
+    trust: &Trust,
+    document: &LeanDocument,
+    order: &MergeOrder,
+    is_final: bool,
+) -> anyhow::Result<usize> {
     let merges = Merges::default();
     ensure!(
         merges.can_run(order.version),
@@ -155,22 +162,26 @@ fn check_usable(trust: &Trust, document: &LeanDocument, order: &MergeOrder) -> a
         order.version,
         merges.versions()
     );
-    ensure!(
-        is_pending(
-            order,
-            &plan_after(Some(&document.body().with_entries(Vec::new())))
-        ),
-        "this order, or a later one, has been carried out already"
-    );
+    let plan = plan_after(Some(&document.body().with_entries(Vec::new())));
+    match plan.allows(order, trust.committee()) {
+        Err(OrderError::TooFewApprovals { .. }) if !is_final => {}
+        allowed => allowed?,
+    }
     ensure!(
         order.until > document.period() && order.until >= order.from,
         "the order lapsed at {}; check the clock of the machine that drafted it",
         trust.network().schedule().valid_until(order.until)
     );
-    Ok(())
+    Ok(plan.approvals_needed(order.version, trust.committee())?)
 }
 
-fn describe(trust: &Trust, order: &MergeOrder, path: &Path, output: &Output) -> anyhow::Result<()> {
+fn describe(
+    trust: &Trust,
+    order: &MergeOrder,
+    needed: usize,
+    path: &Path,
+    output: &Output,
+) -> anyhow::Result<()> {
     let committee = trust.committee();
     let approvers = order.approvals.iter();
     let approvers = approvers.filter_map(|(seat, _)| Some(committee.member(*seat)?.name.as_str()));
@@ -185,7 +196,7 @@ fn describe(trust: &Trust, order: &MergeOrder, path: &Path, output: &Output) -> 
         order.until,
         start(order.until),
         approvers.len(),
-        committee.quorum(),
+        needed,
         approvers.join(" "),
         order.digest(),
         path.display()
@@ -196,6 +207,7 @@ fn describe(trust: &Trust, order: &MergeOrder, path: &Path, output: &Output) -> 
         "until": order.until,
         "digest": order.digest(),
         "approved_by": approvers,
+        "approvals_needed": needed,
         "file": path,
     });
     output.report(&object, text)

@@ -25,7 +25,7 @@ fn order(rig: &Rig, version: u32, (from, until): (u64, u64), approvals: u8) -> M
 
 /// Seats 1 to 6 vote, and the last carries an order for a version that this release lacks.
 fn hear_unknown_order(rig: &mut Rig) -> Vec<SignedVote> {
-    let order = order(rig, UNKNOWN, (1, 100), 6);
+    let order = order(rig, UNKNOWN, (1, 100), 8);
     let mut votes = rig.hear_votes(1..=5);
     votes.push(rig.vote(6, |vote| vote.settings.merge.order = Some(order)));
     rig.hear_vote(&votes[5]);
@@ -90,6 +90,7 @@ fn its_own_vote_carries_only_an_order_that_is_good_pending_and_within_its_power(
                 next: MERGE_VERSION,
                 highest: MERGE_VERSION,
                 ordered_from: Period(5),
+                before: None,
             })
         });
         let order = order(&rig, version, span, approvals);
@@ -103,7 +104,7 @@ fn its_own_vote_carries_only_an_order_that_is_good_pending_and_within_its_power(
     assert!(!carries(MERGE_VERSION, (6, ROUND), 5));
     assert!(!carries(MERGE_VERSION, (6, ROUND - 1), 6));
     assert!(!carries(MERGE_VERSION, (5, ROUND), 6));
-    assert!(!carries(UNKNOWN, (6, ROUND), 6));
+    assert!(!carries(UNKNOWN, (6, ROUND), 8));
 }
 
 #[test]
@@ -148,6 +149,18 @@ fn a_leader_leaves_out_a_vote_whose_order_it_can_not_follow() {
 }
 
 #[test]
+fn an_order_up_with_fewer_than_eight_approvals_leaves_the_old_release_able_to_merge() {
+    for (approvals, can_merge) in [(6, true), (7, true), (8, false)] {
+        let mut rig = Rig::voting();
+        let order = order(&rig, UNKNOWN, (1, 100), approvals);
+        let mut votes = rig.hear_votes(1..=5);
+        votes.push(rig.vote(6, |vote| vote.settings.merge.order = Some(order)));
+        let merged = (rig.evidence(&votes)).recompute(&rig.trust, rig.newest.as_deref());
+        assert_eq!(merged.is_ok(), can_merge);
+    }
+}
+
+#[test]
 fn a_vote_names_a_handover_at_most_two_periods_before_it_starts() {
     let naming =
         |from| verdict(|rig, vote| vote.next_handover = Some(rig.handover(from, 0).handover));
@@ -181,7 +194,16 @@ fn a_vote_of_the_old_committee_can_not_put_a_handover_into_effect() {
 
 /// An authority whose network has moved to a version that writes more lines than readers take.
 fn with_unreadable_merge(period: u64) -> Rig {
-    let mut rig = Rig::stopped(period, |body| body.merge_version = UNKNOWN).started();
+    let mut rig = Rig::stopped(period, |body| {
+        body.merge_version = UNKNOWN;
+        body.merge_plan = Some(MergePlan {
+            next: UNKNOWN,
+            highest: UNKNOWN,
+            ordered_from: Period(0),
+            before: Some(MERGE_VERSION),
+        });
+    })
+    .started();
     let merges = Merges::default().with(UNKNOWN, |network, period, parent, ballots, _| {
         let mut body = lanternway_merge::merge(network, period, parent, ballots, []);
         body.unknown_annex_lines = vec!["x".into(); 4097];

@@ -250,7 +250,7 @@ impl Surroundings {
             .with_file_name(format!("backup{}", episode.id))
     }
 
-    /// Installs an order that the first six authorities approved for this round or any later one.
+    /// Installs an order that just enough authorities approved for this round or any later one.
     pub fn install_merge_order(&self, version: u32, round: u32) -> anyhow::Result<()> {
         let (network, from) = (&self.stage.network, self.stage.period(round));
         let mut order = MergeOrder {
@@ -263,7 +263,9 @@ impl Surroundings {
             .founders()
             .seats()
             .zip(self.stage.prepared.authorities());
-        for (seat, operator) in operators.take(network.founders().quorum()) {
+        let needed =
+            lanternway_merge::plan_after(None).approvals_needed(version, network.founders())?;
+        for (seat, operator) in operators.take(needed) {
             order.approve(
                 network.id(),
                 seat,
