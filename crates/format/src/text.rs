@@ -105,7 +105,10 @@ pub(crate) fn format_of(bytes: &[u8]) -> Result<Format, ParseError> {
         .split_inclusive(|byte| *byte == b'\n')
         .next()
         .unwrap_or_default();
-    if first.starts_with("\u{feff}".as_bytes()) || first.ends_with(b"\r\n") {
+    let unmarked = first.strip_prefix("\u{feff}".as_bytes()).unwrap_or(first);
+    if unmarked.starts_with(FIRST_WORD.as_bytes())
+        && (unmarked != first || first.ends_with(b"\r\n"))
+    {
         return Err(ParseError::Resaved);
     }
     let version = str::from_utf8(first).ok().and_then(|line| {

@@ -103,6 +103,9 @@ fn a_resaved_or_cut_file_is_refused_by_name() {
     let parse = |text: &str| UnverifiedLean::parse(text.as_bytes()).unwrap_err();
     assert_eq!(parse(&text.replace('\n', "\r\n")), ParseError::Resaved);
     assert_eq!(parse(&format!("\u{feff}{text}")), ParseError::Resaved);
+    for other in ["\u{1}\u{9}\r\n", "\u{feff}format = 1\n"] {
+        assert_eq!(parse(other), ParseError::NotADocument);
+    }
     assert_eq!(parse(text.trim_end()), ParseError::Truncated);
     assert_eq!(
         parse(&text.replace("period 1\n", "period 01\n")),

@@ -1,6 +1,5 @@
 //! Uploads, as a relay makes them, with a bound on how many are open at once.
 
-use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
 use lanternway_announce::{Acknowledgement, NoReceipt, upload_to_any};
@@ -12,7 +11,7 @@ const FIRST_RETRY: Duration = Duration::from_millis(250);
 
 /// Uploads descriptors through the authorities' public ports, and verifies the receipts.
 pub struct Uploader {
-    trust: RwLock<Arc<Trust>>,
+    trust: Trust,
     open: Semaphore,
     patience: Duration,
 }
@@ -22,15 +21,10 @@ impl Uploader {
     /// An authority has `patience` to answer before the next is asked as well.
     pub fn new(trust: Trust, max_open: usize, patience: Duration) -> Self {
         Self {
-            trust: RwLock::new(trust.into()),
+            trust,
             open: Semaphore::new(max_open),
             patience,
         }
-    }
-
-    /// Takes up a hand-over.
-    pub fn set_trust(&self, trust: Trust) {
-        *self.trust.write().expect("no holder panics") = trust.into();
     }
 
     /// Asks the authorities in turn, from seat `first` on, and again after a pause until one gives
@@ -43,27 +37,22 @@ impl Uploader {
         first: usize,
         mut failed: impl FnMut(&NoReceipt),
     ) -> Option<Acknowledgement> {
-        let schedule = *self
-            .trust
-            .read()
-            .expect("no holder panics")
-            .network()
-            .schedule();
+        let trust = &self.trust;
+        let schedule = trust.network().schedule();
         let mut retry = Backoff::new(FIRST_RETRY, schedule.length / 4);
         loop {
             let turn = self.open.acquire().await.expect("never closed");
-            let trust = self.trust.read().expect("no holder panics").clone();
             let mut authorities: Vec<&Member> = trust.committee().members().iter().collect();
             let seats = authorities.len();
             authorities.rotate_left(first % seats);
             let failure =
-                match upload_to_any(&Tcp, &trust, &authorities, descriptor, self.patience).await {
+                match upload_to_any(&Tcp, trust, &authorities, descriptor, self.patience).await {
                     Ok(acknowledgement) => return Some(acknowledgement),
                     Err(failure) => failure,
                 };
             drop(turn);
             failed(&failure);
-            if failure.conflicts().len() > trust.committee().liars() || failure.is_refusal(&trust) {
+            if failure.conflicts().len() > trust.committee().liars() || failure.is_refusal(trust) {
                 return None;
             }
             tokio::time::sleep(retry.pause(rand::random())).await;
