@@ -8,7 +8,7 @@ use std::{
 };
 
 use lanternway_format::{
-    Digest, Document, Epoch, Network, Period, PublicKey, Seat, Timestamp, Trust,
+    Digest, Document, Epoch, Network, Period, PublicKey, Seat, Span, Timestamp, Trust,
 };
 use lanternway_protocol::{Equivocation, Event, Evidence};
 use tracing::{debug, error, info, warn};
@@ -154,8 +154,8 @@ impl Record {
                 if self.may_warn(at) {
                     let direction = if offset_ms > 0 { "ahead of" } else { "behind" };
                     warn!(
-                        "this clock is {} ms {direction} the peers'; set it right",
-                        offset_ms.unsigned_abs()
+                        "this clock is {} {direction} the peers'; set it right",
+                        Span(offset_ms.saturating_abs())
                     );
                 }
                 self.wrong_clock_ms = Some(offset_ms);

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use lanternway_format::{Period, Schedule, Timestamp};
+use lanternway_format::{Period, Schedule, Span, Timestamp};
 
 use lanternway_download::ServerTime;
 
@@ -127,42 +127,18 @@ impl fmt::Display for WrongClock {
             Self::ProvenBehind(by) => write!(
                 f,
                 "behind by at least {}, as a signed document proves",
-                Rough(by)
+                Span::from(by)
             ),
             Self::Behind(by) => write!(
                 f,
                 "behind by about {}, going by the caches' clocks",
-                Rough(by)
+                Span::from(by)
             ),
             Self::Ahead(by) => write!(
                 f,
                 "ahead by about {}, going by the caches' clocks",
-                Rough(by)
+                Span::from(by)
             ),
-        }
-    }
-}
-
-/// A length of time in the largest unit of which it has two or more.
-pub(crate) struct Rough(pub Duration);
-
-impl fmt::Display for Rough {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        const UNITS: [(f64, &str); 4] = [
-            (31_557_600.0, "years"),
-            (86_400.0, "days"),
-            (3600.0, "hours"),
-            (60.0, "minutes"),
-        ];
-        let seconds = self.0.as_secs_f64();
-        match UNITS
-            .into_iter()
-            .find(|(length, _)| seconds >= 1.95 * length)
-        {
-            Some((length, name)) => {
-                write!(f, "{} {name}", (seconds / length * 10.0).round() / 10.0)
-            }
-            None => write!(f, "{} s", seconds.ceil()),
         }
     }
 }

@@ -4,10 +4,9 @@ use std::fmt;
 use std::io::ErrorKind;
 
 use lanternway_codec::DecodeError;
-use lanternway_format::{AgeError, Timestamp, VerifyError};
+use lanternway_format::{AgeError, Span, Timestamp, VerifyError};
 
 use crate::WrongClock;
-use crate::clock::Rough;
 use lanternway_download::{Fault, Offence};
 use lanternway_net::http::HttpError;
 
@@ -108,7 +107,7 @@ impl fmt::Display for NoList {
                 write!(
                     f,
                     "{age}; if it is in use elsewhere, this machine's clock is behind by at least {}",
-                    Rough(from.since(now))
+                    Span::from(from.since(now))
                 )?;
             }
             (None, Unusable::Age(age @ AgeError::Expired { until, now, .. }))
@@ -117,7 +116,7 @@ impl fmt::Display for NoList {
                 write!(
                     f,
                     "{age}; if it is still in use elsewhere, this machine's clock is ahead by at least {}",
-                    Rough(now.since(until))
+                    Span::from(now.since(until))
                 )?;
             }
             (None, held) => {

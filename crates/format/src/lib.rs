@@ -29,6 +29,7 @@ mod rank;
 mod receipt;
 mod revocation;
 mod signed;
+mod span;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod text;
@@ -56,6 +57,7 @@ pub use rank::{Rank, RankedHandover};
 pub use receipt::{BatchHeader, MAX_BATCH_DESCRIPTORS, Receipt, ReceiptError, Stamp};
 pub use revocation::{MAX_BATCH_LEAD, Revocation, Revoked};
 pub use signed::{Document, LeanDocument, UnverifiedDocument, UnverifiedLean, Verified};
+pub use span::Span;
 pub use text::ParseError;
 pub use time::{AgeError, Period, STALE_PERIODS, Schedule, Timestamp, rfc3339};
 pub use trust::{EndorsementError, Trust, VerifyError};

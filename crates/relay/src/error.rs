@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use lanternway_announce::AddressError;
 use lanternway_files::config::FileError;
-use lanternway_format::{Fingerprint, Timestamp, Word};
+use lanternway_format::{Fingerprint, Span, Timestamp, Word};
 
 /// Why a relay's agent can't start or go on.
 #[derive(Debug, thiserror::Error)]
@@ -28,7 +28,7 @@ pub enum RelayError {
     Refused(String),
     #[error("{cause}; try again at {retry_at}")]
     Postponed { cause: String, retry_at: Timestamp },
-    #[error("gave up after {limit:?}: {cause}")]
+    #[error("gave up after {}: {cause}", Span::from(*limit))]
     TimedOut { limit: Duration, cause: String },
     #[error("the key of relay {0} has been retired for good; make a new one")]
     Retired(Fingerprint),

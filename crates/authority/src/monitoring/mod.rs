@@ -19,14 +19,13 @@ mod plot;
 mod results;
 pub(crate) mod rounds;
 mod search;
-mod span;
 mod status;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use http::{HeaderValue, Response, StatusCode, Uri, header};
-use lanternway_format::{Digest, Period, binary};
+use lanternway_format::{Digest, Period, Span, binary};
 use lanternway_net::wire::{
     ASSESSMENT_PREFIX, EVIDENCE_PREFIX, HEALTH_PATH, METRICS_PATH, PROOF_PREFIX, STATUS_PATH,
     STYLE_PATH,
@@ -46,7 +45,6 @@ pub use explanation::{Ballot, Explanation, FlagTally, Merged, WeightTally};
 pub use outlook::Outlook;
 pub use participation::{Reboot, SittingOut};
 pub use search::{Match, named_key, search};
-pub use span::Span;
 pub use status::*;
 
 const BINARY: &str = "application/octet-stream";

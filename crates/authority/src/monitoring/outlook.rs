@@ -106,11 +106,11 @@ mod tests {
     fn the_line_changes_as_the_list_goes_stale_and_expires() {
         assert_eq!(
             line(59_999, 9),
-            "Clients have the list of period 7, current until 01:00Z and usable until 04:00Z (in 3 min). The network can take 3 more failures."
+            "Clients have the list of period 7, current until 01:00Z and usable until 04:00Z (in 3 minutes). The network can take 3 more failures."
         );
         assert_eq!(
             line(60_000, 7),
-            "Clients have the stale list of period 7, usable until 04:00Z (in 3 min). The network can take 1 more failure."
+            "Clients have the stale list of period 7, usable until 04:00Z (in 3 minutes). The network can take 1 more failure."
         );
         assert_eq!(
             line(240_000, 6),

@@ -5,9 +5,9 @@ use std::{collections::BTreeMap, fmt};
 use anyhow::Context;
 use clap::Args;
 use lanternway_authority::monitoring::{
-    Alert, Level, Outcome, Peer, Reboot, Round, SittingOut, Span, Status,
+    Alert, Level, Outcome, Peer, Reboot, Round, SittingOut, Status,
 };
-use lanternway_format::{Period, PublicKey, Trust, Word};
+use lanternway_format::{Period, PublicKey, Span, Trust, Word};
 use lanternway_net::Endpoint;
 use serde::Serialize;
 

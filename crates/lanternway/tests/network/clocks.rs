@@ -119,7 +119,7 @@ fn periods_stay_on_time_when_six_clocks_jump_a_day_ahead() {
     net.await_everyone(&all[9]);
 
     set_clocks(&all[..6], DAY_S);
-    await_alert(&net, &all[0], "its system clock jumped 24 h ahead");
+    await_alert(&net, &all[0], "its system clock jumped 24 hours ahead");
     let mut newest = Period(0);
     for _ in 0..2 {
         newest = net.await_everyone(&all[9]).period();
@@ -150,11 +150,11 @@ fn a_clock_that_is_set_right_is_believed_without_a_restart() {
     // By this clock, every peer's key has expired.
     hosts.start(&all[1..2], 90 * 365 * DAY_S);
     hosts.start(&all[2..], 0);
-    await_alert(&net, &all[0], "its clock is 24 h behind its peers'");
+    await_alert(&net, &all[0], "its clock is 24 hours behind its peers'");
     await_alert(
         &net,
         &all[2],
-        "the clock of authority1 is 24 h behind this one",
+        "the clock of authority1 is 24 hours behind this one",
     );
     set_clocks(&all[..2], 0);
     net.await_everyone(&all[9]);

@@ -79,12 +79,12 @@ fn nobody_is_missing_until_the_deadline_and_then_only_at_the_step_that_stalled()
     assert_eq!(
         lapses,
         [5, 6, 7, 8]
-            .map(|seat| format!("{seat}: no commit in 14.0 s"))
+            .map(|seat| format!("{seat}: no commit in 14 s"))
             .join("; ")
     );
     let (outcome, lapses) = seen.verdict(999_000);
     assert_eq!(outcome, Outcome::Missed);
-    assert!(lapses.starts_with("5: no commit in 59.0 s"), "{lapses}");
+    assert!(lapses.starts_with("5: no commit in 59 s"), "{lapses}");
 }
 
 #[test]
@@ -98,7 +98,7 @@ fn a_silent_leader_is_missing_at_its_proposal() {
         .publish(0..9, 0..9, 3700);
     assert_eq!(
         seen.verdict(11_000),
-        (Outcome::OnTime, "7: no proposal in 10.0 s".into())
+        (Outcome::OnTime, "7: no proposal in 10 s".into())
     );
 }
 
@@ -128,7 +128,7 @@ fn those_who_held_up_a_late_round_are_named_and_those_who_waited_are_not() {
     let (outcome, lapses) = seen.verdict(30_000);
     assert_eq!(outcome, Outcome::Late);
     assert!(
-        lapses.starts_with("5: vote 20.0 s late; 6: no vote in 30.0 s"),
+        lapses.starts_with("5: vote 20 s late; 6: no vote in 30 s"),
         "{lapses}"
     );
 }
@@ -138,14 +138,14 @@ fn an_authority_that_was_paused_blames_only_itself() {
     let mut seen = Seen::new();
     assert_eq!(
         seen.verdict(20_000),
-        (Outcome::Overdue, "0: no vote in 20.0 s".into())
+        (Outcome::Overdue, "0: no vote in 20 s".into())
     );
     seen.step(Step::Vote, 0..9, 21_000)
         .step(Step::Sign, 0..9, 21_100)
         .publish(0..9, 0..9, 21_200);
     assert_eq!(
         seen.verdict(30_000),
-        (Outcome::Late, "0: vote 21.0 s late".into())
+        (Outcome::Late, "0: vote 21 s late".into())
     );
 }
 

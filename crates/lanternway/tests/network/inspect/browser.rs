@@ -307,10 +307,10 @@ fn each_alert_appears_on_the_page_and_a_mended_fault_leaves_it() {
     alert("Nothing needs attention");
 
     set_clocks(&all[..1], -7200);
-    alert("This authority: its system clock jumped 2 h back");
+    alert("This authority: its system clock jumped 2 hours back");
     hosts.start(&all[..1], -7200);
     browser.show(&all[0].url);
-    alert("This authority: its clock is 2 h behind its peers'");
+    alert("This authority: its clock is 2 hours behind its peers'");
     set_clocks(&all[..1], 0);
     alert("Nothing needs attention");
 
