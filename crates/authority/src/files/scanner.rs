@@ -4,10 +4,13 @@ use std::{path::Path, sync::Arc};
 
 use lanternway_files::config::FileError;
 use lanternway_format::Timestamp;
-use tracing::{info, warn};
+use tracing::warn;
 
 use super::version::{Version, version};
 use crate::judge::BandwidthFile;
+
+const UNMEASURED: &str =
+    "this authority votes as one without a scanner, and takes relays at their own word";
 
 /// The last good measurements. They outlast a file that is missing, unreadable or refused, so that
 /// replacing it in two steps moves no weight.
@@ -15,7 +18,8 @@ use crate::judge::BandwidthFile;
 pub struct Scanner {
     version: Option<Version>,
     refusal: Option<String>,
-    measurements: Option<Arc<BandwidthFile>>,
+    /// The last content that could be read.
+    file: Option<Arc<BandwidthFile>>,
 }
 
 impl Scanner {
@@ -30,11 +34,21 @@ impl Scanner {
             self.version = version;
             self.refusal = self.read(path).err().map(|error| error.cause);
         }
-        let is_stale = self.measurements().is_some_and(|file| !file.is_fresh(now));
-        let stale = is_stale.then_some(
-            "its last good measurements are dated more than three days from now, and are not used",
-        );
-        let causes: Vec<_> = self.refusal.as_deref().into_iter().chain(stale).collect();
+        let is_stale = self.file.as_ref().is_some_and(|file| !file.is_fresh(now));
+        let faults = [
+            (
+                is_stale,
+                "its last good content is dated more than three days from now",
+            ),
+            (
+                self.file.as_ref().is_some_and(|file| file.is_empty()),
+                "it measures no relay",
+            ),
+            (self.measurements().is_none() || is_stale, UNMEASURED),
+        ];
+        let faults = faults.into_iter().filter(|(holds, _)| *holds);
+        let refusal = self.refusal.as_deref().into_iter();
+        let causes: Vec<_> = refusal.chain(faults.map(|(_, cause)| cause)).collect();
         if causes.is_empty() {
             Ok(())
         } else {
@@ -42,8 +56,9 @@ impl Scanner {
         }
     }
 
+    /// Taken at its word, an empty file would cut every relay to the weight of an unmeasured one.
     pub fn measurements(&self) -> Option<Arc<BandwidthFile>> {
-        self.measurements.clone()
+        self.file.clone().filter(|file| !file.is_empty())
     }
 
     fn read(&mut self, path: &Path) -> Result<(), FileError> {
@@ -52,11 +67,7 @@ impl Scanner {
         if let Some((first, count)) = file.skipped() {
             warn!("{path}: {first} (lines skipped: {count})");
         }
-        if file.is_empty() {
-            info!("{path} measures no relay, so this authority votes as one without a scanner");
-        }
-        // Taken at its word, an empty file would cut every relay to the weight of an unmeasured one.
-        self.measurements = (!file.is_empty()).then(|| Arc::new(file));
+        self.file = Some(Arc::new(file));
         Ok(())
     }
 }
@@ -103,15 +114,19 @@ mod tests {
     }
 
     #[test]
-    fn a_file_that_measures_nothing_withdraws_the_measurements() {
+    fn a_file_that_measures_nothing_withdraws_the_measurements_and_says_so() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("bandwidth");
         let abstention = format!("bw=9 master_key_ed25519={RELAY} under_min_report=1 vote=0\n");
         for relays in ["", &abstention] {
             let mut scanner = measured(&path);
             fs::write(&path, format!("1800000000\nversion=1.4.0\n=====\n{relays}")).unwrap();
-            scanner.poll(Some(&path), NOW).unwrap();
+            let fault = scanner.poll(Some(&path), NOW).unwrap_err().cause;
+            assert_eq!(fault, format!("it measures no relay; {UNMEASURED}"));
             assert_eq!(scanner.measurements(), None);
+            let month = std::time::Duration::from_secs(30 * 86_400);
+            let fault = scanner.poll(Some(&path), NOW + month).unwrap_err().cause;
+            assert!(fault.contains("more than three days"), "{fault}");
         }
     }
 
