@@ -2,7 +2,6 @@
 //!
 //! None of these commands opens a connection, so all of them work offline.
 
-use std::fmt::Write as _;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -12,14 +11,14 @@ use lanternway_files::config::{self, FileError};
 use lanternway_files::founding;
 use lanternway_files::keyring::{Keyring, handover_text, read_handover};
 use lanternway_format::{
-    Handover, HandoverError, LeanDocument, MAX_DOCUMENT_BYTES, NextHandover, Period, Rank,
-    RankedHandover, Timestamp, Trust, UnverifiedLean, Word,
+    Committee, Handover, HandoverError, LeanDocument, MAX_DOCUMENT_BYTES, NextHandover, Period,
+    Rank, RankedHandover, Timestamp, Trust, UnverifiedLean, Word,
 };
 use lanternway_net::system_time;
 use serde_json::json;
 use tracing::warn;
 
-use super::check_absent;
+use super::{check_absent, consent::Consent};
 use crate::output::Output;
 
 pub const EXAMPLE: &str = "Example:
@@ -65,6 +64,8 @@ pub enum Command {
         /// The file to write
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
+        #[command(flatten)]
+        consent: Consent,
         /// The draft
         draft: PathBuf,
     },
@@ -146,6 +147,7 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             committee,
             identity,
             out,
+            consent,
             draft,
         } => {
             let (trust, document) = committee.load_with_document()?;
@@ -154,7 +156,8 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             check_not_too_late(&document, Some(&ranked.handover))?;
             (trust.committee().check_draft(&ranked.handover))
                 .map_err(|error| FileError::new(&draft, error))?;
-            let handover = approve(&trust, &identity, ranked)?;
+            check_preface(&trust, &ranked.handover, &draft)?;
+            let handover = approve(&trust, &identity, ranked, &consent)?;
             write(&trust, &handover, &out)?;
             (trust, handover, out)
         }
@@ -279,6 +282,7 @@ fn approve(
     trust: &Trust,
     identity_file: &Path,
     mut ranked: RankedHandover,
+    consent: &Consent,
 ) -> anyhow::Result<RankedHandover> {
     let network = trust.network();
     let identity = config::read_key(identity_file)?;
@@ -319,6 +323,7 @@ fn approve(
             );
         }
     }
+    consent.ask(&terms(trust, &ranked.handover))?;
     config::write_atomically(&record, handover_text(network, &ranked).as_bytes())?;
     Ok(ranked)
 }
@@ -350,7 +355,54 @@ fn combine(trust: &Trust, paths: &[PathBuf]) -> anyhow::Result<RankedHandover> {
 
 fn write(trust: &Trust, ranked: &RankedHandover, path: &Path) -> Result<(), FileError> {
     check_absent(path)?;
-    config::write_atomically(path, handover_text(trust.network(), ranked).as_bytes())
+    let text = preface(trust, &ranked.handover) + &handover_text(trust.network(), ranked);
+    config::write_atomically(path, text.as_bytes())
+}
+
+/// The terms as comments, for whoever reads the file. Its fields name the outgoing authority only by seat.
+fn preface(trust: &Trust, handover: &Handover) -> String {
+    let terms = terms(trust, handover);
+    terms.lines().map(|line| format!("# {line}\n")).collect()
+}
+
+/// No signature covers a comment, so a drafter could name one authority there and unseat another.
+fn check_preface(trust: &Trust, handover: &Handover, path: &Path) -> anyhow::Result<()> {
+    let text = config::read_text(path, config::MAX_TOML_BYTES)?;
+    let (terms, lines) = (
+        terms(trust, handover),
+        text.trim_start_matches('\u{feff}').lines(),
+    );
+    let mut comments = lines.filter_map(|line| line.trim_start().strip_prefix('#'));
+    ensure!(
+        comments.all(|comment| terms.lines().any(|line| line.trim() == comment.trim())),
+        "{}: its comments don't match what it does, so ask for a new draft. It is this:\n{terms}",
+        path.display()
+    );
+    Ok(())
+}
+
+fn committee_before<'a>(trust: &'a Trust, handover: &Handover) -> &'a Committee {
+    let before = trust.committee_at(handover.epoch.previous());
+    before.expect("the hand-over was checked against it")
+}
+
+/// What a hand-over does, for people.
+fn terms(trust: &Trust, handover: &Handover) -> String {
+    let Handover {
+        epoch, from, seat, ..
+    } = handover;
+    let network = trust.network();
+    let (name, start) = (&network.file().name, network.schedule().valid_after(*from));
+    let mut text =
+        format!("Hand-over {epoch} of network {name}: seat {seat}, from period {from} ({start})\n");
+    let outgoing = &committee_before(trust, handover).members()[seat.index()];
+    for (label, member) in [("Out", outgoing), ("In ", &handover.member)] {
+        text += &format!(
+            "  {label}  {}  {}  {}  {}\n",
+            member.name, member.identity, member.url, member.peer
+        );
+    }
+    text + &format!("Digest {}", handover.digest())
 }
 
 fn describe(
@@ -359,47 +411,26 @@ fn describe(
     written: &Path,
     output: &Output,
 ) -> anyhow::Result<()> {
-    let Handover {
-        epoch,
-        from,
-        seat,
-        member,
-        ..
-    } = handover;
-    let before = trust
-        .committee_at(epoch.previous())
-        .expect("the hand-over was checked against it");
-    let start = trust.network().schedule().valid_after(*from);
+    let before = committee_before(trust, handover);
     let approvers = handover
         .approvals
         .iter()
         .filter_map(|(seat, _)| before.member(*seat));
     let approvers: Vec<&str> = approvers.map(|approver| approver.name.as_str()).collect();
 
-    let mut text = format!("Hand-over to epoch {epoch}, from period {from} ({start})\n");
-    for (label, member) in [("Out", &before.members()[seat.index()]), ("In ", member)] {
-        writeln!(
-            text,
-            "  {label}  {}  {}  {}  {}",
-            member.name, member.identity, member.url, member.peer
-        )?;
-    }
-    writeln!(
-        text,
-        "Approved by {} of the {} needed. {}",
+    let text = format!(
+        "{}\nApproved by {} of the {} needed. {}\nWrote {}",
+        terms(trust, handover),
         approvers.len(),
         before.quorum(),
-        approvers.join(" ")
-    )?;
-    write!(
-        text,
-        "Digest {}\nWrote {}",
-        handover.digest(),
+        approvers.join(" "),
         written.display()
-    )?;
+    );
     let object = json!({
-        "epoch": epoch,
-        "from": from,
+        "epoch": handover.epoch,
+        "from": handover.from,
+        "outgoing": before.member(handover.seat),
+        "incoming": handover.member,
         "digest": handover.digest(),
         "approved_by": approvers,
         "file": written,

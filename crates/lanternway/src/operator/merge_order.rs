@@ -16,6 +16,7 @@ use lanternway_net::system_time;
 use serde_json::json;
 
 use super::check_absent;
+use super::consent::Consent;
 use super::handover::Current;
 use crate::output::Output;
 
@@ -53,6 +54,8 @@ pub enum Command {
         /// The file to write
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
+        #[command(flatten)]
+        consent: Consent,
         /// The draft
         draft: PathBuf,
     },
@@ -86,11 +89,14 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         Command::Approve {
             identity,
             out,
+            consent,
             draft,
             ..
         } => {
             check_absent(&out)?;
-            (approve(&trust, &identity, &draft)?, out)
+            let order = approve(&trust, &identity, &draft)?;
+            consent.ask(&terms(&trust, &order))?;
+            (order, out)
         }
         Command::Install {
             keys, approvals, ..
@@ -175,6 +181,20 @@ fn check_usable(
     Ok(plan.approvals_needed(order.version, trust.committee())?)
 }
 
+/// What an order does, for people.
+fn terms(trust: &Trust, order: &MergeOrder) -> String {
+    let start = |period: Period| trust.network().schedule().valid_after(period);
+    format!(
+        "Order to use merge version {}, for a period from {} ({}) to {} ({})\nDigest {}",
+        order.version,
+        order.from,
+        start(order.from),
+        order.until,
+        start(order.until),
+        order.digest()
+    )
+}
+
 fn describe(
     trust: &Trust,
     order: &MergeOrder,
@@ -186,19 +206,12 @@ fn describe(
     let approvers = order.approvals.iter();
     let approvers = approvers.filter_map(|(seat, _)| Some(committee.member(*seat)?.name.as_str()));
     let approvers: Vec<&str> = approvers.collect();
-    let start = |period: Period| trust.network().schedule().valid_after(period);
     let text = format!(
-        "Order to use merge version {}, for a period from {} ({}) to {} ({})\n\
-         Approved by {} of the {} needed. {}\nDigest {}\nWrote {}",
-        order.version,
-        order.from,
-        start(order.from),
-        order.until,
-        start(order.until),
+        "{}\nApproved by {} of the {} needed. {}\nWrote {}",
+        terms(trust, order),
         approvers.len(),
         needed,
         approvers.join(" "),
-        order.digest(),
         path.display()
     );
     let object = json!({

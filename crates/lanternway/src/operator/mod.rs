@@ -1,5 +1,6 @@
 //! What an authority's operator does away from the server: keys, founding and hand-overs.
 
+mod consent;
 mod handover;
 mod keys;
 mod merge_order;

@@ -21,9 +21,15 @@ pub const EXAMPLE: &str = "Example:
   lanternway network assemble --name lanternway --genesis 2030-01-01T00:00:00Z \\
       --fallback http://cache.example.org:9030 founders/*.toml";
 
+const FOUNDED_ONCE: &str = "Assembling again with another name, genesis, period or founder makes another network. \
+     To change a fallback or an address, edit the file; to replace an authority, use `handover`.";
+
 #[derive(Subcommand)]
 pub enum Command {
-    /// Make the network file from the files that the founders published, in any order
+    /// Found a network: make its file from those that the founders published, in any order
+    ///
+    /// Assembling again with another name, genesis, period or founder makes another network, whose
+    /// programs refuse this one's documents. To change a fallback or an address, edit the file.
     #[command(after_help = EXAMPLE)]
     Assemble(Assemble),
     /// Check a network file, and print the fingerprint that all founders compare
@@ -166,6 +172,7 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             plain.join(" ")
         )?;
     }
+    writeln!(text, "Identity    {}", network.id())?;
     write!(text, "Fingerprint {}", network.fingerprint())?;
     let object = json!({
         "fingerprint": network.fingerprint(),
@@ -205,7 +212,7 @@ impl Void {
 
 impl Assemble {
     fn run(self) -> anyhow::Result<Network> {
-        check_absent(&self.out)?;
+        check_absent(&self.out).map_err(|error| anyhow::anyhow!("{error}. {FOUNDED_ONCE}"))?;
         let founders = self
             .founders
             .iter()
@@ -252,6 +259,7 @@ impl Assemble {
         let reachable = network.check_all_reachable();
         reachable.map_err(|error| anyhow::anyhow!("{error}; to rehearse, add --test-network"))?;
         config::write_atomically(&self.out, network.file().to_toml().as_bytes())?;
+        eprintln!("{FOUNDED_ONCE}\n");
         Ok(network)
     }
 }

@@ -302,3 +302,13 @@ fn the_network_file_gets_each_sealing_key_and_names_the_servers_without() {
     let keyless = lanternway_format::Network::new(keyless).unwrap();
     assert!(keyless.id() == network.id() && keyless.fingerprint() != network.fingerprint());
 }
+
+#[test]
+fn assembling_says_what_would_make_another_network() {
+    let dir = tempdir().unwrap();
+    succeed(dir.path(), &init("a"));
+    let line = format!("{ASSEMBLE} a.toml");
+    let first = run(dir.path(), &line);
+    assert!(first.stderr.contains("makes another network"), "{first:?}");
+    fail(dir.path(), &line, 1, "makes another network");
+}

@@ -9,7 +9,7 @@ use lanternway_net::system_time;
 use tempfile::{TempDir, tempdir};
 
 use crate::founding::{NAMES, found, init};
-use crate::support::{fail, succeed};
+use crate::support::{fail, run, succeed};
 
 const CURRENT: &str = "--network network.toml --document document";
 
@@ -231,4 +231,24 @@ fn no_seat_of_a_real_network_moves_to_a_private_address() {
         1,
         "k.toml: http://192.168.1.2:9030 is a private address",
     );
+}
+
+#[test]
+fn the_draft_and_its_approver_name_the_outgoing_authority() {
+    let folder = drafted();
+    let dir = folder.path();
+    let draft = fs::read_to_string(dir.join("draft")).unwrap();
+    assert!(draft.contains("#   Out  c  "), "{draft}");
+    let shown = run(dir, &format!("{} --json", approve("a", "draft")));
+    for part in ["Out  c  ", "In   j  ", "2026-01-02T00:00:00Z"] {
+        assert!(shown.stderr.contains(part), "{shown:?}");
+    }
+    assert_eq!(
+        succeed(dir, &approve("b", "draft"))["outgoing"]["name"],
+        "c"
+    );
+
+    fs::write(dir.join("false"), draft.replace("seat = 2", "seat = 3")).unwrap();
+    fail(dir, &approve("e", "false"), 1, "comments don't match");
+    assert!(!dir.join("e/offline/identity.key.approved-1.toml").exists());
 }
