@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::{Request, StatusCode};
-use lanternway_format::{Document, LeanDocument, limits::MAX_ANNEX_BYTES};
+use lanternway_codec::DecodeError;
+use lanternway_format::{Document, LeanDocument};
 use lanternway_net::http::{HttpError, exchange, get, post};
 use lanternway_net::seal::{AnswerKind, Ask, MAX_ANSWER_BYTES, Question, ReplyWriter, SealError};
 use lanternway_net::wire;
 
 use crate::{Client, Directory};
-use lanternway_download::Server;
+use lanternway_download::{Server, SizeLimit};
 
 /// For one server's whole reply: about 330 kB at 8,000 relays.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -34,7 +35,7 @@ enum Fault {
     #[error("it is busy, or lacks that annex")]
     Declined,
     #[error(transparent)]
-    Decode(#[from] lanternway_codec::DecodeError),
+    Decode(#[from] DecodeError),
     #[error(transparent)]
     Verify(#[from] lanternway_format::VerifyError),
 }
@@ -72,8 +73,21 @@ impl Client {
             servers
         };
         let mut faults = Vec::new();
+        let mut limit = SizeLimit::new(&caches, document.text().len());
         for server in servers {
-            match self.ask_for_annex(&server, document, base).await {
+            let mut answer = self.ask_for_annex(&server, document, base, &limit).await;
+            if let Err(
+                Fault::Http(HttpError::TooLarge { .. })
+                | Fault::Decode(DecodeError::DocumentTooLarge),
+            ) = answer
+            {
+                let before = limit.text_bytes();
+                limit.handle_claim(&caches, &server.endpoint, u64::MAX);
+                if limit.text_bytes() > before {
+                    answer = self.ask_for_annex(&server, document, base, &limit).await;
+                }
+            }
+            match answer {
                 Ok(whole) => return Ok(whole),
                 Err(fault) => faults.push(format!("{}: {fault}", server.endpoint)),
             }
@@ -86,6 +100,7 @@ impl Client {
         server: &Server,
         document: &LeanDocument,
         base: Option<&Document>,
+        limit: &SizeLimit,
     ) -> Result<Document, Fault> {
         let settings = &self.0.settings;
         let ask = Ask {
@@ -96,21 +111,27 @@ impl Client {
             Some(key) => {
                 let question = Question::new(&key, &ask)?;
                 let request = post(wire::SEALED_PATH, question.bytes().to_vec().into());
-                open(&question, &self.fetch(server, request).await?)?
+                open(&question, &self.fetch(server, request, limit).await?)?
             }
             None => {
                 let request = get(&wire::annex_update_path(ask.annex, ask.held));
-                self.fetch(server, request).await?
+                self.fetch(server, request, limit).await?
             }
         };
         let base = base.map(|base| &**base.body());
-        let whole = lanternway_codec::decode_annex(document, base, &update)?;
+        let whole =
+            lanternway_codec::decode_annex_within(document, base, &update, limit.text_bytes())?;
         Ok(lanternway_format::Trust::new(settings.network.clone()).verify(whole)?)
     }
 
-    async fn fetch(&self, server: &Server, request: Request<Bytes>) -> Result<Bytes, Fault> {
+    async fn fetch(
+        &self,
+        server: &Server,
+        request: Request<Bytes>,
+        limit: &SizeLimit,
+    ) -> Result<Bytes, Fault> {
         let (transport, server) = (&*self.0.settings.transport, &server.endpoint);
-        let limit_bytes = MAX_ANSWER_BYTES + ReplyWriter::sealed_bytes(MAX_ANNEX_BYTES);
+        let limit_bytes = MAX_ANSWER_BYTES + ReplyWriter::sealed_bytes(limit.wire_bytes());
         let reply = exchange(transport, server, request, limit_bytes, PATIENCE).await?;
         match reply.status() {
             StatusCode::OK => Ok(reply.into_body()),

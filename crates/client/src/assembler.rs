@@ -4,11 +4,12 @@ use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
+use lanternway_codec::{DecodeError, decode_lean_within};
 use lanternway_format::{LeanDocument, Period, Trust};
 use serde::Serialize;
 
 use crate::Client;
-use lanternway_download::{Receiver, Rejection};
+use lanternway_download::{Outsized, Receiver, Rejection};
 
 /// No sound network has signed a document further ahead of the true time than this.
 pub(crate) const MAX_PERIODS_AHEAD: u64 = 2;
@@ -55,13 +56,16 @@ impl Assembler<'_> {
 }
 
 impl Receiver for Assembler<'_> {
-    fn check(&mut self, parts: &[Bytes]) -> Result<Period, Rejection> {
+    fn check(&mut self, parts: &[Bytes], limit_bytes: usize) -> Result<Period, Rejection> {
         let update = parts.concat();
         let via = match lanternway_codec::peek(&update)?.base {
             Some(_) => Via::Delta,
             None => Via::Snapshot,
         };
-        let document = lanternway_codec::decode_lean(self.base.as_deref(), &update)?;
+        let document = match decode_lean_within(self.base.as_deref(), &update, limit_bytes) {
+            Err(DecodeError::DocumentTooLarge) => return Err(Outsized.into()),
+            document => document?,
+        };
         let document = self.trust.verify(document)?;
         let period = document.period();
         if Some(period) <= self.newest || self.is_premature(period) {

@@ -128,7 +128,7 @@ impl Client {
 struct Nothing;
 
 impl Receiver for Nothing {
-    fn check(&mut self, _: &[Bytes]) -> Result<Period, Rejection> {
+    fn check(&mut self, _: &[Bytes], _: usize) -> Result<Period, Rejection> {
         Err("no update was asked for".into())
     }
 }

@@ -85,6 +85,7 @@ impl Client {
         let _ = self.save(saved).await;
         let job = Job {
             newest,
+            held_bytes: self.held().newest().map_or(0, |it| it.text().len()),
             witnesses: attempt.witnesses,
             time_to_top: attempt.time_to_top,
             policy: &settings.policy,

@@ -44,6 +44,17 @@ pub fn decode_annex(
     base: Option<&Body>,
     bytes: &[u8],
 ) -> Result<UnverifiedDocument, DecodeError> {
+    decode_annex_within(document, base, bytes, MAX_ANNEX_BYTES)
+}
+
+/// As [`decode_annex`], but gives [`DecodeError::DocumentTooLarge`] as soon as the fields that have
+/// no fixed length pass `limit_bytes`.
+pub fn decode_annex_within(
+    document: &UnverifiedLean,
+    base: Option<&Body>,
+    bytes: &[u8],
+    limit_bytes: usize,
+) -> Result<UnverifiedDocument, DecodeError> {
     if document.unverified_body().format == Format::V1 {
         return document.with_annex(&[]).map_err(DecodeError::Annex);
     }
@@ -51,7 +62,8 @@ pub fn decode_annex(
     if summary.period != document.period() {
         return Err(DecodeError::Invalid("period of its annex"));
     }
-    let (mut decoder, nothing) = (Decoder::new(sections), Body::default());
+    let mut decoder = Decoder::new(sections, limit_bytes.min(MAX_ANNEX_BYTES));
+    let nothing = Body::default();
     let old = named_base(base, summary.base)?.unwrap_or(&nothing);
     let body = code(&mut decoder, old, document, &nothing)?;
     decoder.finish()?;
@@ -78,7 +90,6 @@ fn code<C: Coder>(
 
     let (mut models, blank) = ([Model::new(), Model::new()], blank());
     let (mut before, mut last_newcomer) = (old.entries.iter().peekable(), blank.clone());
-    let mut long_bytes = 0;
     for (index, line) in lean.entries.iter().enumerate() {
         while before.next_if(|old| old.id() < line.id).is_some() {}
         let old = before
@@ -96,10 +107,7 @@ fn code<C: Coder>(
                 last_newcomer.clone()
             }
         };
-        long_bytes += entry.extension.as_str().len();
-        if long_bytes > MAX_ANNEX_BYTES {
-            return Err(DecodeError::DocumentTooLarge);
-        }
+        coder.spend(entry.extension.as_str().len())?;
         body.entries.push(entry.join(line));
     }
     Ok(body)

@@ -42,6 +42,12 @@ pub(crate) trait Coder {
     /// Fails if anything read so far was missing or impossible. Every loop whose length was read calls this.
     fn check(&self) -> Result<(), DecodeError>;
 
+    /// Counts `bytes` of what is being rebuilt, and fails once they pass the decoder's limit. So a
+    /// short delta that would expand to too much is refused before it is written out.
+    fn spend(&mut self, _bytes: usize) -> Result<(), DecodeError> {
+        Ok(())
+    }
+
     /// Passes the low `count` bits of `value`, each as likely 0 as 1.
     #[inline]
     fn bits(&mut self, count: u32, value: u64) -> u64 {
@@ -135,15 +141,18 @@ pub(crate) struct Decoder<'a> {
     range: DefaultRangeDecoder,
     raw: &'a [u8],
     failure: Option<DecodeError>,
+    /// How much more may be rebuilt.
+    room_bytes: usize,
 }
 
 impl<'a> Decoder<'a> {
-    pub(crate) fn new(Sections { coded, raw }: Sections<'a>) -> Self {
+    pub(crate) fn new(Sections { coded, raw }: Sections<'a>, room_bytes: usize) -> Self {
         let words: Vec<u32> = coded.iter().copied().map(u32::from_be_bytes).collect();
         Self {
             range: DefaultRangeDecoder::from_compressed(words).unwrap_infallible(),
             raw,
             failure: None,
+            room_bytes,
         }
     }
 
@@ -170,6 +179,13 @@ impl<'a> Decoder<'a> {
 
 impl Coder for Decoder<'_> {
     const ENCODING: bool = false;
+
+    #[inline]
+    fn spend(&mut self, bytes: usize) -> Result<(), DecodeError> {
+        let left = self.room_bytes.checked_sub(bytes);
+        self.room_bytes = left.ok_or(DecodeError::DocumentTooLarge)?;
+        Ok(())
+    }
 
     #[inline]
     fn symbol(&mut self, distribution: &impl Distribution, _: u16) -> u16 {

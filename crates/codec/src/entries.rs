@@ -3,7 +3,7 @@
 use lanternway_format::{Fingerprint, Flags, LeanEntry, MAX_ENTRIES};
 
 use crate::{
-    DecodeError,
+    DecodeError, ENTRY_BYTES,
     adaptive::{Bit, Nibble, Number},
     coder::{Coder, Decoder, Encoder},
     families,
@@ -61,6 +61,7 @@ pub(crate) fn decode(
     if count > decoder.raw_left() / size_of::<Fingerprint>() {
         return Err(DecodeError::Truncated);
     }
+    decoder.spend(count * ENTRY_BYTES)?;
 
     let (mut fields, mut changes) = (Fields::new(old), Changes::new());
     let mut newcomers = Newcomers::new(old, count);

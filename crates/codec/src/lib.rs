@@ -33,11 +33,12 @@ mod v1;
 
 pub use lanternway_format::limits::MAX_DELTA_BYTES;
 use lanternway_format::{
-    Body, Digest, Format, LeanBody, MAX_DOCUMENT_BYTES, Period, UnverifiedDocument, UnverifiedLean,
+    Body, Digest, Format, LeanBody, MAX_DOCUMENT_BYTES, MAX_ENTRIES, Period, UnverifiedDocument,
+    UnverifiedLean,
 };
 
 pub use crate::{
-    annex::{decode_annex, encode_annex},
+    annex::{decode_annex, decode_annex_within, encode_annex},
     error::DecodeError,
     frame::{Summary, lean_part, peek, signatures_offset},
 };
@@ -45,6 +46,12 @@ use crate::{
     coder::{Decoder, Encoder},
     frame::Frame,
 };
+
+/// What a new entry counts towards a decoder's limit, besides its policy and its extension. It is
+/// about the length of a usual line.
+const ENTRY_BYTES: usize = 160;
+/// No document that readers accept counts more than this.
+const MAX_REBUILT_BYTES: usize = MAX_DOCUMENT_BYTES + 2 * MAX_ENTRIES * ENTRY_BYTES;
 
 /// The delta from `base` to `target` with its annex, or without a base its snapshot.
 ///
@@ -80,10 +87,11 @@ pub fn encode_lean(base: Option<&UnverifiedLean>, target: &UnverifiedLean) -> Ve
 pub fn decode(base: Option<&Body>, bytes: &[u8]) -> Result<UnverifiedDocument, DecodeError> {
     let frame = Frame::read(bytes)?;
     if frame.format == Format::V1 {
-        return v1::decode(&frame);
+        return v1::decode(&frame, MAX_REBUILT_BYTES);
     }
     let old = named_base(base, frame.summary.base)?.map(Body::lean);
-    decode_annex(&rebuild(&frame, old.as_ref(), None)?, base, frame.annex)
+    let lean = rebuild(&frame, old.as_ref(), None, MAX_REBUILT_BYTES)?;
+    decode_annex(&lean, base, frame.annex)
 }
 
 /// As [`decode`] from the body of `base`, but faster, because it copies the lines that haven't changed.
@@ -103,9 +111,20 @@ pub fn decode_lean(
     base: Option<&UnverifiedLean>,
     bytes: &[u8],
 ) -> Result<UnverifiedLean, DecodeError> {
-    let frame = Frame::read(bytes)?;
+    decode_lean_within(base, bytes, MAX_REBUILT_BYTES)
+}
+
+/// As [`decode_lean`], but gives [`DecodeError::DocumentTooLarge`] as soon as the new and changed
+/// entries would take about `limit_bytes` of text. Nobody has signed a delta, and a few kilobytes of
+/// one can describe tens of megabytes.
+pub fn decode_lean_within(
+    base: Option<&UnverifiedLean>,
+    bytes: &[u8],
+    limit_bytes: usize,
+) -> Result<UnverifiedLean, DecodeError> {
+    let (frame, limit_bytes) = (Frame::read(bytes)?, limit_bytes.min(MAX_REBUILT_BYTES));
     if frame.format == Format::V1 {
-        return Ok(UnverifiedLean::clone(&*v1::decode(&frame)?));
+        return Ok(UnverifiedLean::clone(&*v1::decode(&frame, limit_bytes)?));
     }
     if !frame.annex.is_empty() {
         return Err(DecodeError::TrailingBytes);
@@ -114,7 +133,7 @@ pub fn decode_lean(
         base.map(|base| &**base.unverified_body()),
         frame.summary.base,
     )?;
-    rebuild(&frame, old, old.and(base))
+    rebuild(&frame, old, old.and(base), limit_bytes)
 }
 
 /// With the base's digest, that of a parent which is the base needn't be sent.
@@ -138,10 +157,11 @@ fn rebuild(
     frame: &Frame<'_>,
     base: Option<&LeanBody>,
     held: Option<&UnverifiedLean>,
+    limit_bytes: usize,
 ) -> Result<UnverifiedLean, DecodeError> {
     let nothing = Body::default().lean();
     let old = base.unwrap_or(&nothing);
-    let mut decoder = Decoder::new(frame.sections);
+    let mut decoder = Decoder::new(frame.sections, limit_bytes);
     let (mut body, annex) = header::code(
         &mut decoder,
         (old, held.map(UnverifiedLean::digest)),

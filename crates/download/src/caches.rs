@@ -94,6 +94,11 @@ impl Caches {
         }
     }
 
+    /// Whether the network file names this server.
+    pub(super) fn is_witness(&self, server: &Endpoint) -> bool {
+        self.fallbacks.get(server).is_some() || self.authorities.get(server).is_some()
+    }
+
     pub(super) fn is_one_server(&self) -> bool {
         self.network.is_none()
     }

@@ -4,23 +4,19 @@
 //! days. So it keeps a *sample* of at most [`Guards::MAX_SAMPLE`] caches, and asks the first four
 //! that are still listed. Nothing that a cache does takes a guard out of the sample; only age does.
 
-use std::time::Duration;
-
 use lanternway_format::Period;
 use lanternway_net::Endpoint;
 use rand::RngExt;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::{Caches, Server};
 
 /// Late lists are polled for at this many guards in turn, so that one stale guard costs one poll.
 const POLLED_GUARDS: usize = 3;
-/// After this many downloads in a row whose datagrams were dropped, they are rarely sent.
-const MISSES_BEFORE_PAUSE: u32 = 2;
-/// Then one download in this many sends one, in case the client has moved to another network.
-const DATAGRAM_RETRY_INTERVAL: u32 = 8;
 
-/// A client's directory guards, its order of the fallbacks, and what it has learnt of its path.
+/// A client's directory guards, its order of the fallbacks, and whether datagrams pass.
+///
+/// It holds no time, size or count, since a server could set one and read it back at a later visit.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Guards {
@@ -28,9 +24,11 @@ pub struct Guards {
     sample: Vec<Guard>,
     /// The servers of the network file that have been asked, in the order to ask them again.
     witnesses: Vec<Endpoint>,
-    /// Downloads since a datagram was last answered, counted from one that a stream had to finish.
+    /// Not 0 if datagrams seem to be dropped on the client's path. Release 0.2 counted downloads here.
     datagram_misses: u32,
-    round_trip_ms: Option<u32>,
+    /// Release 0.2 stored a round trip here, which a guard could set and read back. It is never used.
+    #[serde(deserialize_with = "discard")]
+    retired: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -185,28 +183,16 @@ impl Guards {
     pub(super) fn datagrams(&self) -> Datagrams {
         match self.datagram_misses {
             0 => Datagrams::Arrive,
-            misses if misses < MISSES_BEFORE_PAUSE => Datagrams::Doubtful,
-            misses if misses.is_multiple_of(DATAGRAM_RETRY_INTERVAL) => Datagrams::Doubtful,
-            _ => Datagrams::Dropped,
+            _ => Datagrams::Doubtful,
         }
     }
 
-    pub(super) fn handle_datagrams(&mut self, answered: bool) {
-        self.datagram_misses = if answered {
-            0
-        } else {
-            self.datagram_misses.wrapping_add(1)
-        };
-    }
-
-    pub(super) fn round_trip(&self) -> Option<Duration> {
-        self.round_trip_ms
-            .map(|ms| Duration::from_millis(ms.into()))
-    }
-
-    /// Kept in steps of 50 ms, so that the stored state seldom changes.
-    pub(super) fn handle_round_trip(&mut self, round_trip: Duration) {
-        self.round_trip_ms = Some((round_trip.as_millis() as u32) / 50 * 50);
+    /// Takes whether any datagram was answered, and how many of the client's own choice of servers
+    /// were sent one and accepted a connection. One server can ignore datagrams to mark a client.
+    pub(super) fn handle_datagrams(&mut self, any_answered: bool, servers_reached: usize) {
+        if any_answered || servers_reached >= 2 {
+            self.datagram_misses = u32::from(!any_answered);
+        }
     }
 
     fn usable<'a>(&'a self, caches: &'a Caches) -> impl Iterator<Item = &'a Endpoint> {
@@ -231,4 +217,8 @@ impl Guards {
         });
         true
     }
+}
+
+fn discard<'de, D: Deserializer<'de>>(stored: D) -> Result<Option<u32>, D::Error> {
+    Option::<u32>::deserialize(stored).map(|_| None)
 }

@@ -21,6 +21,7 @@ pub mod pace;
 mod policy;
 pub mod random;
 mod report;
+mod size_limit;
 
 use std::time::Duration;
 
@@ -32,6 +33,7 @@ pub use self::driver::{run, run_observed};
 pub use self::guards::Guards;
 pub use self::policy::Policy;
 pub use self::report::{Fault, Offence, Outcome, Rejection, Report, ServerTime, Way};
+pub use self::size_limit::{Outsized, SizeLimit};
 
 /// What to download, and from where.
 #[derive(Clone, Copy, Debug)]
@@ -42,6 +44,8 @@ pub struct Job<'a> {
     pub base: Option<Period>,
     /// The newest period held. It is after `base` if it came stale, on the word of too few.
     pub newest: Option<Period>,
+    /// The length of that list's text, which sets the [`SizeLimit`].
+    pub held_bytes: usize,
     /// The period to reach. If it is held already, one cache is asked to confirm that.
     pub wanted: Period,
     /// Which of the client's witnesses to ask before doing without `wanted`, by their places in its
@@ -79,6 +83,7 @@ impl<'a> Job<'a> {
             caches,
             base: held,
             newest: held,
+            held_bytes: 0,
             wanted,
             witnesses: Witnesses::ALL,
             time_to_top: None,
@@ -92,8 +97,9 @@ impl<'a> Job<'a> {
 pub trait Receiver {
     /// Checks the update that `parts` spell in order, and returns the period that it leads to.
     ///
-    /// It is a snapshot, or a delta from the job's base, whatever was accepted since.
-    fn check(&mut self, parts: &[Bytes]) -> Result<Period, Rejection>;
+    /// It is a snapshot, or a delta from the job's base, whatever was accepted since. If it would
+    /// add more than `limit_bytes` of text, the rejection is [`Outsized`].
+    fn check(&mut self, parts: &[Bytes], limit_bytes: usize) -> Result<Period, Rejection>;
 
     /// Whether the list of this period, though true, is set aside because its time hasn't come.
     /// Giving it is then no answer, or a cache could withhold the list in use by giving the next.

@@ -42,6 +42,7 @@ pub(crate) async fn run(assignment: &Assignment, library: &Library, effort: &mut
                 .map_or(&library.fallbacks, |held| &held.caches),
             base: comparer.base.as_deref().map(Held::period),
             newest: newest.as_deref().map(Held::period),
+            held_bytes: 0,
             wanted: attempt.wanted,
             witnesses: attempt.witnesses,
             time_to_top: attempt.time_to_top,
@@ -99,7 +100,7 @@ struct Comparer<'a> {
 }
 
 impl Receiver for Comparer<'_> {
-    fn check(&mut self, parts: &[Bytes]) -> Result<Period, Rejection> {
+    fn check(&mut self, parts: &[Bytes], _: usize) -> Result<Period, Rejection> {
         let base = self.base.as_deref();
         let update = match self
             .library

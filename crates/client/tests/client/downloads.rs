@@ -8,7 +8,7 @@ use lanternway_net::Endpoint;
 
 use crate::mock::{ROUND_TRIP, address};
 use crate::sim::Conduct::*;
-use crate::sim::{DELTA_BYTES, HUGE_BASE, LARGE_BASE, Net, update};
+use crate::sim::{AUTHORITY, DELTA_BYTES, HUGE_BASE, LARGE_BASE, Net, update};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -73,15 +73,16 @@ fn without_keys_requests_are_plain_and_with_keys_never() {
 }
 
 #[test]
-fn a_client_whose_datagrams_are_dropped_learns_it_and_tries_again_now_and_then() {
+fn a_client_whose_datagrams_are_dropped_learns_it_and_notices_at_once_when_they_pass() {
     let mut net = Net::of(&[StreamsOnly; 5]);
     assert_eq!(net.warm(0).took, Policy::DIRECT.patience + 2 * ROUND_TRIP);
     let runs: Vec<_> = (0..24).map(|seed| net.warm(seed)).collect();
     assert!(runs.iter().all(|run| run.took == 2 * ROUND_TRIP));
-    assert_eq!(runs.iter().map(|run| run.datagrams).sum::<usize>(), 4);
+    // Every visit looks the same, so no guard can count them.
+    assert!(runs.iter().all(|run| run.datagrams == 1));
     net.conducts.fill(Honest);
-    let ways: Vec<_> = (0..10).map(|seed| net.warm(seed).report.way).collect();
-    assert_eq!(ways[8..], [Some(Way::Datagram); 2]);
+    assert_eq!(net.warm(0).report.way, Some(Way::Datagram));
+    assert_eq!(net.warm(1).report.requests, 1);
 }
 
 #[test]
@@ -185,24 +186,27 @@ fn tries_are_bounded_when_every_cache_is_bad() {
         for held in [Some(99), None] {
             let run = Net::without_guards(&[conduct; 100]).download(held, 0);
             assert_eq!(run.report.outcome, Outcome::Exhausted, "{conduct:?}");
-            assert!(
-                run.report.requests <= 17,
-                "{conduct:?}: {} requests",
-                run.report.requests
-            );
+            let asked = |is_authority| {
+                let to = run.requests.iter().map(|(_, to, _)| *to == AUTHORITY);
+                to.filter(|it| *it == is_authority).count()
+            };
+            assert!(asked(false) <= 17 && asked(true) <= 9, "{conduct:?}");
             assert!(run.took < 60 * SECOND, "{conduct:?} took {:?}", run.took);
         }
     }
 }
 
 #[test]
-fn general_overload_is_met_with_growing_pauses_and_spares_the_authorities() {
-    let run = Net::of(&[Busy]).warm(0);
-    let [.., (before, ..), (last, ..)] = run.requests[..] else {
+fn general_overload_is_met_with_growing_pauses_before_any_authority_is_asked() {
+    let mut net = Net::of(&[Busy; 3]);
+    net.fallbacks = (0..3).collect();
+    let mut requests = net.warm(0).requests;
+    let first_authority = requests.iter().position(|(_, to, _)| *to == AUTHORITY);
+    requests.truncate(first_authority.unwrap());
+    let [.., (before, ..), (last, ..)] = requests[..] else {
         panic!()
     };
-    assert!(last - before >= ROUND_TRIP + SECOND);
-    assert!(run.requests.iter().all(|(_, cache, _)| *cache == 0));
+    assert!(last - before >= ROUND_TRIP + SECOND && requests.len() >= 15);
 }
 
 #[test]

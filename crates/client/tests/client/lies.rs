@@ -196,3 +196,54 @@ fn no_mix_of_lies_hides_the_list_or_shows_the_client_to_more_than_the_bounds() {
         }
     }
 }
+
+#[test]
+fn one_fallback_among_dead_ones_keeps_no_client_from_the_authorities() {
+    for lie in [Busy, Frozen(0), Frozen(97), Full] {
+        for (dead, seed) in [(3, 0), (3, 1), (3, 2), (12, 3)] {
+            let mut net = Net::without_guards(&[vec![lie], vec![Silent; dead]].concat());
+            (net.listed, net.fallbacks) = (Vec::new(), (0..=dead).collect());
+            net.authorities = Some(Honest);
+            let run = net.cold(seed);
+            assert_eq!(run.report.outcome, Outcome::Current, "{lie:?}, {dead} dead");
+            assert!(run.took < 20 * SECOND, "{lie:?}, {dead}: {:?}", run.took);
+        }
+    }
+}
+
+#[test]
+fn one_fallback_among_dead_ones_keeps_no_running_client_from_the_authorities() {
+    for seed in 0..20 {
+        let mut net = Net::of(&[&[Frozen(99); 5][..], &[Silent; 5]].concat());
+        (net.listed, net.fallbacks) = ((0..4).collect(), (4..10).collect());
+        net.authorities = Some(Honest);
+        let mut polls = (0..4).map(|poll| {
+            let (skip, count) = (2 * poll, 2);
+            net.witnesses = Witnesses { skip, count };
+            net.warm(seed).report.outcome
+        });
+        assert!(polls.any(|it| it == Outcome::Current), "seed {seed}");
+    }
+}
+
+#[test]
+fn fallbacks_that_all_stay_busy_only_put_the_authorities_off() {
+    let mut net = Net::without_guards(&[Busy; 4]);
+    (net.fallbacks, net.authorities) = ((0..4).collect(), Some(Honest));
+    assert_eq!(net.cold(0).report.outcome, Outcome::Current);
+}
+
+#[test]
+fn nothing_that_a_guard_does_while_it_delivers_is_remembered() {
+    let remembered = |conduct, round_trip_ms| {
+        let mut net = Net::of(&[conduct, Honest, Honest, Honest]);
+        net.round_trip = Duration::from_millis(round_trip_ms);
+        // The others are slower to answer, as far as the guard can bring that about.
+        net.conducts[1..].fill(Stalling);
+        (0..3).for_each(|seed| drop(net.warm(seed)));
+        net.guards
+    };
+    let untouched = remembered(Honest, 20);
+    assert_eq!(remembered(Honest, 300), untouched);
+    assert_eq!(remembered(StreamsOnly, 20), untouched);
+}

@@ -14,6 +14,7 @@ mod lies;
 mod mock;
 mod refreshing;
 mod sim;
+mod sizes;
 mod thrift;
 mod transports;
 mod world;

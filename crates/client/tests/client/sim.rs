@@ -85,6 +85,11 @@ pub struct Net {
     /// From this time on, this cache has this conduct.
     pub change: Option<(Duration, usize, Conduct)>,
     pub wanted: u64,
+    /// What the authorities do, unless they are down.
+    pub authorities: Option<Conduct>,
+    pub round_trip: Duration,
+    /// By default so much that the size limit stops no lie.
+    pub held_bytes: usize,
 }
 
 pub struct Run {
@@ -96,6 +101,9 @@ pub struct Run {
     pub requests: Vec<(Duration, usize, Request)>,
     pub datagrams: usize,
 }
+
+/// The number by which [`Run::requests`] names every authority.
+pub const AUTHORITY: usize = usize::MAX;
 
 impl Net {
     /// All are listed, and the last is the one fallback. The first four are the guards, in order.
@@ -123,6 +131,9 @@ impl Net {
             guards: Guards::default(),
             change: None,
             wanted: WANTED,
+            authorities: None,
+            round_trip: ROUND_TRIP,
+            held_bytes: 32 << 20,
         }
     }
 
@@ -156,6 +167,7 @@ impl Net {
         let job = Job::new(&caches, held.map(Period), Period(self.wanted));
         let job = Job {
             seed,
+            held_bytes: self.held_bytes,
             policy: &self.policy,
             witnesses: self.witnesses,
             ..job
@@ -255,7 +267,7 @@ impl<'a> Wire<'a> {
     }
 
     fn perform(&mut self, action: Action) {
-        let reply_at = self.now + ROUND_TRIP;
+        let reply_at = self.now + self.net.round_trip;
         match action {
             Action::Close(id) => drop(self.links.remove(&id)),
             Action::Connect { id, server } => match self.open(id, &server) {
@@ -288,15 +300,22 @@ impl<'a> Wire<'a> {
             }
             Action::Ask { id, request } => {
                 let opens = self.links[&id].1;
-                self.answer(id, request, false, opens.max(self.now) + ROUND_TRIP);
+                self.answer(
+                    id,
+                    request,
+                    false,
+                    opens.max(self.now) + self.net.round_trip,
+                );
             }
         }
     }
 
     fn open(&mut self, id: LinkId, server: &Server) -> Option<Conduct> {
-        // The authorities are at other ports, and are down.
         let number = usize::from(server.endpoint.port.wrapping_sub(address(0).port()));
-        self.links.insert(id, (number, self.now + ROUND_TRIP));
+        let is_cache = number < self.net.conducts.len();
+        let number = if is_cache { number } else { AUTHORITY };
+        self.links
+            .insert(id, (number, self.now + self.net.round_trip));
         self.seen_by.extend(self.conduct(number).map(|_| number));
         self.conduct(number)
     }
@@ -309,6 +328,7 @@ impl<'a> Wire<'a> {
         changed
             .map(|(.., conduct)| conduct)
             .or(self.net.conducts.get(number).copied())
+            .or(self.net.authorities)
     }
 
     fn answer(&mut self, id: LinkId, request: Request, by_datagram: bool, at: Duration) {
@@ -427,7 +447,7 @@ impl<'a> Wire<'a> {
                 window * 2
             };
             self.schedule(
-                arrival + ROUND_TRIP,
+                arrival + self.net.round_trip,
                 id,
                 Step::Send(body, window.min(1 << 20), conduct),
             );
@@ -464,7 +484,7 @@ pub fn update(held: u64, period: u64) -> Bytes {
 pub struct Comparer(pub u64);
 
 impl Receiver for Comparer {
-    fn check(&mut self, parts: &[Bytes]) -> Result<Period, Rejection> {
+    fn check(&mut self, parts: &[Bytes], _: usize) -> Result<Period, Rejection> {
         let bytes = parts.concat();
         let period = u16::from_be_bytes(*bytes.first_chunk().ok_or("empty")?).into();
         let is_true = bytes == update(self.0, period);

@@ -10,7 +10,7 @@ pub(crate) mod weight;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use lanternway_format::{
-    ExitPolicy, Extension, Fingerprint, Flags, LeanEntry, MAX_DOCUMENT_BYTES, PublicKey, Role, Word,
+    ExitPolicy, Extension, Fingerprint, Flags, LeanEntry, PublicKey, Role, Word,
 };
 
 use self::shared::{Policies, Shared};
@@ -75,8 +75,6 @@ pub(crate) struct Fields<'a> {
     family: Shared<'a, Option<Fingerprint>>,
     extension: Shared<'a, Extension>,
     policies: Policies,
-    /// The total of the long fields refuses a delta that is too large long before it is written out.
-    long_bytes: usize,
     has_family: Bit,
     new_families: usize,
     extension_length: Number,
@@ -97,7 +95,6 @@ impl<'a> Fields<'a> {
             family: Shared::with_base(base, |entry| &entry.family),
             extension: Shared::with_base(base, |entry| &entry.extension),
             policies: Policies::new(),
-            long_bytes: 0,
             has_family: Bit::NEW,
             new_families: 0,
             extension_length: Number::NEW,
@@ -152,7 +149,7 @@ impl<'a> Fields<'a> {
     ) -> Result<ExitPolicy, DecodeError> {
         let spell = |coder: &mut C, policy: &ExitPolicy| self.policies.code(coder, policy);
         let policy = self.policy.code(coder, context, like, new, spell)?;
-        self.count_long(policy.as_str())?;
+        coder.spend(policy.as_str().len())?;
         Ok(policy)
     }
 
@@ -196,7 +193,7 @@ impl<'a> Fields<'a> {
         let extension = self
             .extension
             .code(coder, (likeness, false), like, new, spell)?;
-        self.count_long(extension.as_str())?;
+        coder.spend(extension.as_str().len())?;
         check_flags(flags, &extension)?;
         Ok(extension)
     }
@@ -204,14 +201,6 @@ impl<'a> Fields<'a> {
     /// Lets the model of new policies learn the ports of a known one.
     pub(crate) fn rehearse_spelling(&mut self, policy: &ExitPolicy) -> Result<(), DecodeError> {
         self.policies.code(&mut Rehearsal, policy).map(drop)
-    }
-
-    fn count_long(&mut self, field: &str) -> Result<(), DecodeError> {
-        self.long_bytes += field.len();
-        if self.long_bytes > MAX_DOCUMENT_BYTES {
-            return Err(DecodeError::DocumentTooLarge);
-        }
-        Ok(())
     }
 }
 

@@ -8,7 +8,7 @@ use lanternway_format::{
 };
 
 use crate::{
-    DecodeError,
+    DecodeError, ENTRY_BYTES,
     adaptive::{Bit, Number},
     coder::Coder,
     model::{Fields, Likeness, flags, nickname, shared::Shared},
@@ -29,6 +29,8 @@ pub(super) fn code<C: Coder>(
     if count > MAX_ENTRIES as u64 {
         return Err(DecodeError::DocumentTooLarge);
     }
+    // An entry of this format holds its annex too.
+    coder.spend(count as usize * 2 * ENTRY_BYTES)?;
     let (mut model, blank, mut coded) = (Model::new(height), blank(), Vec::new());
     for index in 0..count as usize {
         let entry = model.code(

@@ -25,14 +25,17 @@ pub(crate) fn encode(target: &UnverifiedDocument) -> Vec<u8> {
     frame::write(summary, encoder, target)
 }
 
-pub(crate) fn decode(frame: &Frame<'_>) -> Result<UnverifiedDocument, DecodeError> {
+pub(crate) fn decode(
+    frame: &Frame<'_>,
+    limit_bytes: usize,
+) -> Result<UnverifiedDocument, DecodeError> {
     if frame.summary.base.is_some() {
         return Err(DecodeError::OldDelta);
     }
     if !frame.annex.is_empty() {
         return Err(DecodeError::TrailingBytes);
     }
-    let mut decoder = Decoder::new(frame.sections);
+    let mut decoder = Decoder::new(frame.sections, limit_bytes);
     let mut body = header::code(&mut decoder, frame.summary.period, &Body::default())?;
     let signatures = frame.signatures(&body.keys)?;
     // A line break in a hand-over's address could swallow signed lines, and keep the signatures good.

@@ -38,13 +38,18 @@ impl Body {
         }
     }
 
-    pub fn push(&mut self, bytes: &[u8], wire_bytes: usize) -> Result<(), Offence> {
+    pub fn push(
+        &mut self,
+        bytes: &[u8],
+        wire_bytes: usize,
+        limit_bytes: usize,
+    ) -> Result<(), Offence> {
         let total = self.bytes.len() + bytes.len();
         if self.length.is_some_and(|length| total as u64 > length) {
             return Err(Offence::WrongRange);
         }
-        if total > MAX_UPDATE_BYTES {
-            return Err(TOO_LARGE);
+        if total > limit_bytes {
+            return Err(Offence::Outsized);
         }
         if self.bytes.is_empty() {
             self.bytes

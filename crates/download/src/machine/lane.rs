@@ -83,7 +83,8 @@ impl Lane {
         self.lost =
             (self.lost + time_earned(wire_bytes)).min(now + session.job.policy.silence_limit);
         self.promised.ok_or(Offence::WrongRange)?;
-        self.body.push(bytes, wire_bytes)
+        self.body
+            .push(bytes, wire_bytes, session.limit.wire_bytes())
     }
 
     /// When its body is to start, if it waits in a cache's queue.

@@ -19,7 +19,9 @@ pub(super) struct Links {
     count: u32,
     /// The shortest in this download.
     pub measured_round_trip: Option<Duration>,
-    pub remembered_round_trip: Option<Duration>,
+    /// Who was sent a datagram, and who of those then accepted a connection.
+    sent_datagram: Vec<SourceId>,
+    pub only_connected: Vec<SourceId>,
     /// Whether any datagram has been answered, if only with a refusal.
     pub datagram_answered: bool,
 }
@@ -50,6 +52,7 @@ impl Links {
     ) -> LinkId {
         let id = self.add(source, Kind::Datagram, now);
         self.actions.push_back(action(id));
+        self.sent_datagram.push(source);
         id
     }
 
@@ -112,13 +115,17 @@ impl Links {
                     .map_or(took, |least| least.min(took)),
             );
             self.datagram_answered |= link.kind == Kind::Datagram;
+            if self.sent_datagram.contains(&link.source)
+                && !self.only_connected.contains(&link.source)
+            {
+                self.only_connected.push(link.source);
+            }
         }
         Some(link.source)
     }
 
     pub fn round_trip(&self, policy: &Policy) -> Duration {
-        let known = self.measured_round_trip.or(self.remembered_round_trip);
-        known
+        self.measured_round_trip
             .unwrap_or_default()
             .min(policy.patience * MAX_STRETCH / 2)
     }

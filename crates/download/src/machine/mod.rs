@@ -27,8 +27,7 @@ pub use self::roster::MAX_SEEN_BY;
 use self::roster::{SourceId, SourceState};
 use self::search::{Finding, Search};
 use self::session::{Delivery, Session};
-use super::guards::Datagrams;
-use super::{Guards, Job, Offence, Outcome, Receiver, Report, ServerTime};
+use super::{Guards, Job, Offence, Outcome, Outsized, Receiver, Report, ServerTime};
 
 /// The last call is this many times the patience before the top.
 const LAST_CALL: u32 = 5;
@@ -179,6 +178,9 @@ impl<'a> Download<'a> {
                 self.search.ask_opinion(session);
             }
         } else if !self.search.advance(session) {
+            if session.job.newest.is_none() {
+                session.limit.believe_any_witness();
+            }
             self.race.advance(true, session);
             if !self.race.is_running() {
                 let is_current = session.report.held >= Some(session.job.wanted);
@@ -222,8 +224,16 @@ impl<'a> Download<'a> {
 
     fn check(&mut self, delivery: Delivery, suspects: Vec<SourceId>, receiver: &mut dyn Receiver) {
         let (session, source) = (&mut self.session, delivery.source);
-        let period = match receiver.check(&delivery.parts) {
+        let limit_bytes = session.limit.text_bytes();
+        let period = match receiver.check(&delivery.parts, limit_bytes) {
             Ok(period) => period,
+            Err(rejection) if rejection.is::<Outsized>() => {
+                session.handle_claim(source, u64::MAX);
+                return match session.limit.text_bytes() > limit_bytes {
+                    true => self.check(delivery, suspects, receiver),
+                    false => session.blame(source, Offence::Outsized),
+                };
+            }
             Err(rejection) => return session.blame(source, Offence::Wrong(rejection)),
         };
         suspects
@@ -265,16 +275,11 @@ impl<'a> Download<'a> {
             roster,
             links,
             report,
-            datagrams,
             ..
         } = &mut self.session;
-        if let Some(round_trip) = links.measured_round_trip {
-            roster.guards.handle_round_trip(round_trip);
-            let was_missed = self.search.datagram_missed || *datagrams == Datagrams::Dropped;
-            if job.policy.datagrams && (links.datagram_answered || was_missed) {
-                roster.guards.handle_datagrams(links.datagram_answered);
-            }
-        }
+        let connected = links.only_connected.iter();
+        let connected = connected.filter(|source| roster.guide(**source).is_none());
+        (roster.guards).handle_datagrams(links.datagram_answered, connected.count());
         let Some(source) = self.deliverer.filter(|_| report.held >= Some(job.wanted)) else {
             if report.stale_answers() > 0 {
                 roster.guards.handle_absence(job.caches);

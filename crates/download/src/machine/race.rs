@@ -433,6 +433,7 @@ impl Race {
 
 fn is_useful(plan: &Plan, session: &Session) -> bool {
     plan.is_alive()
+        && plan.length <= Some(session.limit.wire_bytes() as u64)
         && plan.period.is_none_or(|period| {
             Some(period) > session.report.held && !session.premature.contains(&period)
         })

@@ -197,8 +197,7 @@ impl<'a> Roster<'a> {
     /// Whether the client would ask this server without any hint.
     pub fn is_own_choice(&self, server: &Endpoint) -> bool {
         let is_guard = |source: &Source| source.is_guard && source.server.endpoint == *server;
-        self.caches.fallbacks.get(server).is_some()
-            || self.caches.authorities.get(server).is_some()
+        self.caches.is_witness(server)
             || self.unseen_guards.contains(server)
             || self.sources.iter().any(is_guard)
     }
@@ -249,9 +248,20 @@ impl<'a> Roster<'a> {
         // An outage mustn't send every client to every fallback. Only once someone has said that
         // there is no list can this be one, and then refusals and open questions count too.
         let in_outage = self.independent().any(Source::is_absent);
+        // A few fallbacks among many dead ones may all be liars, and mustn't have the last word.
+        let asked = self
+            .sources
+            .iter()
+            .filter(|source| source.role == Role::Fallback && source.state != SourceState::Unasked);
+        let failed = asked
+            .clone()
+            .filter(|source| source.state == SourceState::Failed)
+            .count();
+        let has_fallbacks_enough =
+            self.caches.fallbacks.len() >= failed + FALLBACKS_ENOUGH && 2 * failed <= asked.count();
         let counts = |source: &&Source| match source.state {
             SourceState::Unasked => false,
-            SourceState::Failed => witnesses != Witnesses::ALL,
+            SourceState::Failed => witnesses != Witnesses::ALL && has_fallbacks_enough,
             _ => true,
         };
         let counted = || {
@@ -265,11 +275,12 @@ impl<'a> Roster<'a> {
         if in_outage && counted().count() >= witnesses.count {
             return None;
         }
-        let spares_authorities = self
-            .sources
-            .iter()
-            .any(|source| source.role == Role::Fallback && source.is_busy())
-            || in_outage && self.caches.fallbacks.len() >= FALLBACKS_ENOUGH
+        let is_overloaded = self.retries < MAX_RETRIES
+            && self
+                .sources
+                .iter()
+                .any(|source| source.role == Role::Fallback && source.is_busy());
+        let spares_authorities = has_fallbacks_enough && (in_outage || is_overloaded)
             || in_outage
                 && counted()
                     .filter(|source| source.role == Role::Authority)

@@ -43,8 +43,6 @@ pub(super) struct Search {
     refusals: u32,
     silences: u32,
     paused_until: Duration,
-    /// Whether a stream was needed for want of an answer by datagram.
-    pub datagram_missed: bool,
 }
 
 /// One request for the update.
@@ -210,12 +208,17 @@ impl Search {
             self.open_stream(source, Stage::OnTime, true, session);
         }
         // A refusal would otherwise cost two round trips more, and not one.
-        if !by_datagram
-            && session.report.requests == 1
+        let is_doubtful = by_datagram && session.datagrams == Datagrams::Doubtful;
+        if (!by_datagram || is_doubtful)
+            && session.report.requests == 1 + u32::from(is_doubtful)
             && session.job.policy.spare_connections
             && let Some(next) = session.roster.next_guard()
         {
             session.prepare(next);
+            if is_doubtful {
+                let server = session.roster[next].server.clone();
+                (session.links).send(next, session.now, |id| Action::Probe { id, server });
+            }
         }
     }
 
@@ -237,7 +240,9 @@ impl Search {
         self.add(id, source, Way::Datagram, Stage::OnTime, session);
         if session.datagrams == Datagrams::Doubtful && !session.links.datagram_answered {
             self.fall_back_on_stream(source, Stage::OnTime, session);
-        } else if expected_bytes > MAX_REPLY_BYTES {
+        } else if expected_bytes > MAX_REPLY_BYTES
+            || self.silences > 0 && !session.links.datagram_answered
+        {
             session.prepare(source);
         }
     }
@@ -248,7 +253,6 @@ impl Search {
             .iter()
             .any(|visit| visit.source == source && visit.way == Way::Stream)
         {
-            self.datagram_missed = true;
             self.open_stream(source, stage, false, session);
         }
     }
@@ -316,11 +320,11 @@ impl Search {
             Event::Answer(answer) => return self.handle_answer(index, answer, session),
             Event::Bytes { body, wire_bytes } => {
                 visit.lost += time_earned(wire_bytes);
-                visit
-                    .body
-                    .as_mut()
-                    .ok_or(Offence::WrongRange)?
-                    .push(&body, wire_bytes)?;
+                visit.body.as_mut().ok_or(Offence::WrongRange)?.push(
+                    &body,
+                    wire_bytes,
+                    session.limit.wire_bytes(),
+                )?;
             }
             Event::End => {
                 let bytes = visit.body.as_mut().ok_or(Offence::WrongRange)?.finish()?;
@@ -433,6 +437,7 @@ impl Search {
         if is_too_large(&head) {
             return Err(TOO_LARGE);
         }
+        session.handle_claim(source, head.length.unwrap_or(0));
         if matches!(shape, Shape::Whole(Some(_))) {
             if head.length.is_some_and(|length| length <= SHORT_BYTES) {
                 self.begin_body(index, head, session);

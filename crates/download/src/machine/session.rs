@@ -11,7 +11,7 @@ use super::links::Links;
 use super::message::{LinkId, Request};
 use super::roster::{Roster, SourceId, SourceState};
 use crate::guards::Datagrams;
-use crate::{Fault, Guards, Job, Offence, Report, Way};
+use crate::{Fault, Guards, Job, Offence, Report, SizeLimit, Way};
 
 pub(super) struct Session<'a> {
     pub job: Job<'a>,
@@ -20,6 +20,7 @@ pub(super) struct Session<'a> {
     pub roster: Roster<'a>,
     pub links: Links,
     pub report: Report,
+    pub limit: SizeLimit,
     pub datagrams: Datagrams,
     /// The periods of the lists that the receiver has set aside. None is read twice.
     pub premature: Vec<Period>,
@@ -38,11 +39,10 @@ pub(super) struct Delivery {
 
 impl<'a> Session<'a> {
     pub fn new(job: Job<'a>, guards: &'a mut Guards) -> Self {
-        let mut links = Links::default();
-        links.remembered_round_trip = guards.round_trip();
         Self {
             now: Duration::ZERO,
-            links,
+            links: Links::default(),
+            limit: SizeLimit::new(job.caches, job.held_bytes),
             report: Report {
                 held: job.newest,
                 ..Report::default()
@@ -109,6 +109,14 @@ impl<'a> Session<'a> {
         if self.job.policy.spare_connections && !self.links.has_spare(source) {
             self.links
                 .prepare(source, &self.roster[source].server, self.now);
+        }
+    }
+
+    /// Notes the length of an update that `source` described. A hinted cache's word counts for nothing.
+    pub fn handle_claim(&mut self, source: SourceId, wire_bytes: u64) {
+        if self.roster.guide(source).is_none() {
+            let server = &self.roster[source].server.endpoint;
+            self.limit.handle_claim(self.job.caches, server, wire_bytes);
         }
     }
 

@@ -7,8 +7,9 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::Args;
 use lanternway_client::download::{Policy, Way};
-use lanternway_client::{AnnexError, Client, Directory, Via};
-use lanternway_format::{Document, Timestamp};
+use lanternway_client::{Client, Directory, Via};
+use lanternway_files::config;
+use lanternway_format::{Digest, Document, Timestamp, limits::MAX_ANNEX_BYTES};
 use lanternway_net::{Endpoint, Socks5};
 use serde::Serialize;
 
@@ -54,6 +55,7 @@ struct Fetched {
     faults: Vec<String>,
     clock: Option<String>,
     upgrade: Option<String>,
+    annex: bool,
 }
 
 pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
@@ -69,12 +71,13 @@ pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
     refresh.log();
     // The list first, or withholding the annex would keep an old one in the file.
     let summary = options.deliver(&refresh.directory)?;
-    options
+    let annex = options
         .deliver_annex(&client, &refresh.directory, &mut None)
         .await?;
     let report = &refresh.report;
     let fetched = Fetched {
         summary,
+        annex,
         via: refresh.via,
         wire_bytes: report.wire_bytes,
         requests: report.requests,
@@ -145,10 +148,9 @@ async fn deliver_annexes(client: &Client, options: &Options) -> anyhow::Result<I
     loop {
         let directory = client.directory_after(period).await;
         period = Some(directory.period());
-        match options.deliver_annex(client, &directory, &mut whole).await {
-            Err(error) if error.is::<AnnexError>() => tracing::warn!("{error}"),
-            written => written?,
-        }
+        options
+            .deliver_annex(client, &directory, &mut whole)
+            .await?;
     }
 }
 
@@ -189,17 +191,31 @@ impl Options {
         Ok(has_expired)
     }
 
+    /// Returns whether the annex is now beside the list. The list is usable without it.
     async fn deliver_annex(
         &self,
         client: &Client,
         directory: &Directory,
         held: &mut Option<Document>,
-    ) -> anyhow::Result<()> {
-        let Some(path) = self.out.as_ref().filter(|_| self.annex) else {
-            return Ok(());
+    ) -> anyhow::Result<bool> {
+        let (Some(out), true, Ok(document)) = (&self.out, self.annex, directory.document()) else {
+            return Ok(false);
         };
-        let whole = client.with_annex(directory, held.as_ref()).await?;
-        out::write(&annex_beside(path), &held.insert(whole).annex_text())
+        let path = annex_beside(out);
+        if path.is_file()
+            && config::read_bytes(&path, MAX_ANNEX_BYTES as u64)
+                .is_ok_and(|text| Some(Digest::of(&text)) == document.annex_digest())
+        {
+            return Ok(true);
+        }
+        match client.with_annex(directory, held.as_ref()).await {
+            Ok(whole) => out::write(&path, &held.insert(whole).annex_text()).map(|()| true),
+            Err(error) => {
+                tracing::warn!("{error}");
+                // Whatever is there belongs to another list.
+                out::remove(&path).map(|()| false)
+            }
+        }
     }
 
     fn deliver(&self, directory: &Directory) -> anyhow::Result<Summary> {

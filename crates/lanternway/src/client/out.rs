@@ -24,18 +24,20 @@ pub fn expiry(path: &Path, network: &Network) -> Option<Timestamp> {
         .then(|| network.schedule().usable_until(document.period()))
 }
 
-/// Removes the file and its annex. A link stays, and what it points to is emptied.
+/// Removes the file and its annex.
 pub fn withdraw(path: &Path) -> anyhow::Result<()> {
-    for path in [path, &annex_beside(path)]
-        .into_iter()
-        .filter(|path| path.is_file())
-    {
-        match path.is_symlink() {
-            true => fs::write(path, ""),
-            false => fs::remove_file(path),
-        }
-        .with_context(|| format!("can't remove the expired list {}", path.display()))?;
-    }
+    remove(path)?;
+    remove(&annex_beside(path))?;
     tracing::warn!("removed {}: its list has expired", path.display());
     Ok(())
+}
+
+/// A link stays, and what it points to is emptied. A pipe or a device is left alone.
+pub fn remove(path: &Path) -> anyhow::Result<()> {
+    match (path.is_file(), path.is_symlink()) {
+        (false, _) => Ok(()),
+        (true, true) => fs::write(path, ""),
+        (true, false) => fs::remove_file(path),
+    }
+    .with_context(|| format!("can't remove the outdated file {}", path.display()))
 }

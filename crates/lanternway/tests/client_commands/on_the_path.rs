@@ -5,10 +5,10 @@ use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 use std::time::Duration;
 
-use lanternway_net::datagram::DATAGRAM_BYTES;
+use lanternway_net::datagram::{DATAGRAM_BYTES, Incoming};
 use lanternway_net::seal::QUESTION_BYTES;
 
-use crate::support::{command, fail, succeed};
+use crate::support::{command, succeed};
 use crate::tap::{OnDatagrams, OnStreams, Seen, split};
 use crate::{FETCH, HOUR, Site};
 
@@ -48,7 +48,10 @@ fn questions(site: &Site) -> Vec<Vec<u8>> {
             question.to_vec()
         }
     };
-    site.seen().into_iter().map(question).collect()
+    // A probe holds nothing but a random id.
+    let is_probe = |seen: &Seen| matches!(seen, Seen::Datagram { bytes, .. } if matches!(Incoming::parse(bytes), Some(Incoming::Probe(_))));
+    let seen = site.seen().into_iter();
+    seen.filter(|seen| !is_probe(seen)).map(question).collect()
 }
 
 #[test]
@@ -104,10 +107,21 @@ fn no_forgery_brings_plain_text_or_leaves_it_stale_while_one_stream_is_untouched
 }
 
 #[test]
+fn an_annex_that_is_on_disk_is_kept_while_no_server_gives_it() {
+    let (site, fetch) = (one_period_behind(), format!("{FETCH} --annex"));
+    assert_eq!(succeed(site.folder.path(), &fetch)["annex"], true);
+    site.meddle(OnDatagrams::Pass, OnStreams::Say(404));
+    assert_eq!(succeed(site.folder.path(), &fetch)["annex"], true);
+}
+
+#[test]
 fn a_withheld_annex_keeps_no_old_list_in_the_file() {
     let site = one_period_behind();
     site.meddle(OnDatagrams::Pass, OnStreams::Say(404));
-    fail(site.folder.path(), &format!("{FETCH} --annex"), 1, "annex");
+    let annex = site.folder.path().join("list.txt.annex");
+    std::fs::write(&annex, "of an older list").unwrap();
+    let fetched = succeed(site.folder.path(), &format!("{FETCH} --annex"));
+    assert!(fetched["annex"] == false && !annex.exists(), "{fetched}");
     assert!(site.list() == site.archive.newest().unwrap().text()[..]);
 
     let site = Site::new(Duration::from_secs(1));

@@ -1,0 +1,79 @@
+//! How large an update may be.
+//!
+//! Nothing in an update is signed until all of it has been read and expanded. So one server's word
+//! is good only for a few times the list held, and a larger update needs a second source.
+
+use lanternway_net::Endpoint;
+use lanternway_net::wire::MAX_UPDATE_BYTES;
+
+use crate::Caches;
+
+/// One server is believed about a list up to this many times the one held.
+const GROWTH: usize = 4;
+/// A client with a shorter list, or none, counts as holding this much: about 10,000 relays.
+const LEAST_HELD_BYTES: usize = 3 << 19;
+/// A snapshot is two fifths of its text, so a quarter of the limit is well over the list held.
+const TEXT_PER_WIRE_BYTE: usize = 4;
+
+/// What one download may read and expand, given what servers have claimed so far.
+#[derive(Clone, Debug)]
+pub struct SizeLimit {
+    text_bytes: usize,
+    /// Each server that described more, whether the network file names it, and how much text.
+    claims: Vec<(Endpoint, bool, usize)>,
+}
+
+/// The [`Rejection`](crate::Rejection) of an update that would expand past the limit.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("it expands to far more than the list held")]
+pub struct Outsized;
+
+impl SizeLimit {
+    /// For a client whose list has `held_bytes` of text. A client that was told to ask one server
+    /// has nobody to compare with, and only the format's own limits hold.
+    pub fn new(caches: &Caches, held_bytes: usize) -> Self {
+        Self {
+            text_bytes: match caches.is_one_server() {
+                true => usize::MAX,
+                false => held_bytes.max(LEAST_HELD_BYTES) * GROWTH,
+            },
+            claims: Vec::new(),
+        }
+    }
+
+    /// The most text that an update may add to the list held.
+    pub fn text_bytes(&self) -> usize {
+        self.text_bytes
+    }
+
+    /// The longest update that may be read.
+    pub fn wire_bytes(&self) -> usize {
+        (self.text_bytes / TEXT_PER_WIRE_BYTE).min(MAX_UPDATE_BYTES)
+    }
+
+    /// Notes that a server which the client chose by itself described an update of this length.
+    /// One that expanded too far has no known size, and counts as `u64::MAX`.
+    ///
+    /// Anyone can list caches, so one of two sources that agree must be a witness.
+    pub fn handle_claim(&mut self, caches: &Caches, server: &Endpoint, wire_bytes: u64) {
+        let wire_bytes = usize::try_from(wire_bytes).unwrap_or(usize::MAX);
+        if wire_bytes <= self.wire_bytes() {
+            return;
+        }
+        // Twice as much, since the two updates may differ in their signatures and their padding.
+        let claimed = wire_bytes.saturating_mul(2 * TEXT_PER_WIRE_BYTE);
+        let is_witness = caches.is_witness(server);
+        for (other, other_is_witness, other_claimed) in &self.claims {
+            if other != server && (is_witness || *other_is_witness) {
+                self.text_bytes = self.text_bytes.max(claimed.min(*other_claimed));
+            }
+        }
+        self.claims.push((server.clone(), is_witness, claimed));
+    }
+
+    /// Takes a lone witness's word, for a client that has no list and has found nobody else.
+    pub(crate) fn believe_any_witness(&mut self) {
+        let witnessed = self.claims.iter().filter(|(_, is_witness, _)| *is_witness);
+        self.text_bytes = witnessed.fold(self.text_bytes, |most, (.., bytes)| most.max(*bytes));
+    }
+}
