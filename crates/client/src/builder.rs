@@ -8,7 +8,7 @@ use lanternway_format::{LeanDocument, Network, Timestamp, Trust};
 
 use crate::clock::Clock;
 use crate::store::Store;
-use crate::{Client, Progress};
+use crate::{Client, Progress, Reach};
 use lanternway_download::Policy;
 use lanternway_net::{Endpoint, Tcp, Transport, system_time};
 
@@ -18,6 +18,7 @@ pub struct Builder {
     settings: Settings,
     state_dir: Option<PathBuf>,
     holding: Option<LeanDocument>,
+    reach: Reach,
 }
 
 pub(crate) struct Settings {
@@ -47,6 +48,7 @@ impl Builder {
             settings,
             state_dir: None,
             holding: None,
+            reach: Reach::default(),
         }
     }
 
@@ -82,6 +84,12 @@ impl Builder {
         self
     }
 
+    /// Starts paths only at guards that this program can connect to.
+    pub fn reach(mut self, reach: Reach) -> Self {
+        self.reach = reach;
+        self
+    }
+
     /// Calls `observe` as the bytes of a long download come, as in a cold start. It must not block.
     pub fn on_progress(mut self, observe: impl Fn(Progress) + Send + Sync + 'static) -> Self {
         self.settings.on_progress = Box::new(observe);
@@ -114,6 +122,6 @@ impl Builder {
     pub fn build(mut self) -> Result<Client, FileError> {
         let trust = Trust::new(self.settings.network.clone());
         self.settings.store = self.state_dir.map(Store::open).transpose()?;
-        Client::new(self.settings, trust, self.holding)
+        Client::new(self.settings, trust, self.holding, self.reach)
     }
 }

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use crate::builder::{Builder, Settings};
 use crate::memory::{Base, Memory};
-use crate::{Directory, Unusable};
+use crate::{Directory, Reach, Unusable};
 use lanternway_download::Caches;
 
 /// Fetches, verifies and holds the list. Clones share one state.
@@ -44,6 +44,7 @@ pub(crate) struct Held {
     pub memory: Memory,
     /// The newest list that path guards have been drawn from.
     guarded: Option<Period>,
+    reach: Reach,
     /// Until then the witnesses aren't asked again about a list of the far future.
     pub next_doubt: Option<Instant>,
     /// The periods of such lists that were given up.
@@ -60,6 +61,7 @@ impl Client {
         settings: Settings,
         trust: Trust,
         given: Option<LeanDocument>,
+        reach: Reach,
     ) -> Result<Self, FileError> {
         let (mut stored, mut memory, mut earlier_base) = (Vec::new(), Memory::default(), None);
         if let Some(store) = &settings.store {
@@ -89,6 +91,7 @@ impl Client {
             earlier_base,
             memory,
             guarded: None,
+            reach,
             next_doubt: None,
             forsaken: Vec::new(),
         });
@@ -116,6 +119,16 @@ impl Client {
         };
         let current = held.current.as_ref().map_or(Err(Unusable::Missing), judge);
         current.or_else(|unusable| held.next.as_ref().map_or(Err(unusable), judge))
+    }
+
+    /// Changes what [`Builder::reach`] set, as when a phone moves to another network. It holds for
+    /// each [`directory`](Self::directory) from now on, even if new guards could not be saved.
+    pub async fn set_reach(&self, reach: Reach) -> Result<(), FileError> {
+        {
+            let mut held = self.held();
+            (held.reach, held.guarded) = (reach, None);
+        }
+        self.tidy().await
     }
 
     pub(crate) fn adopt(&self, document: LeanDocument) {
@@ -174,6 +187,7 @@ impl Client {
             network: network.clone(),
             clock: clock.clone(),
             guards: held.memory.path_guards.clone(),
+            reach: held.reach.clone(),
         }
     }
 

@@ -21,7 +21,9 @@ mod follow;
 mod future;
 mod memory;
 mod network;
+mod path;
 mod path_guards;
+mod reach;
 mod refresh;
 mod store;
 
@@ -32,7 +34,7 @@ pub use assembler::Via;
 pub use builder::Builder;
 pub use client::Client;
 pub use clock::WrongClock;
-pub use directory::{ChoiceError, Directory, Hop, Path};
+pub use directory::Directory;
 pub use error::{NoList, RefreshError, Unusable};
 pub use lanternway_files::config::FileError;
 pub use lanternway_format::{self as format, Fingerprint, LeanEntry, Period};
@@ -40,6 +42,8 @@ pub use lanternway_net::{
     Binding, Connecting, Endpoint, EndpointError, Host, ProxyError, Socks5, Stream, Tcp, Transport,
 };
 pub use network::Network;
+pub use path::{ChoiceError, Hop, Path, Route};
+pub use reach::{Family, Reach};
 pub use refresh::{Progress, Refresh};
 
 /// How a download is set up, and its account of what happened.

@@ -214,16 +214,20 @@ impl PositionWeights {
     /// The whole of a relay's weight.
     pub const SCALE: u16 = 10_000;
 
-    /// Whether a relay with these flags can be a guard, and whether an exit.
+    /// Whether a relay with these flags counts among the guards, and whether among the exits.
     pub fn ends(flags: Flags) -> (bool, bool) {
-        (
-            flags.contains(Flags::GUARD),
-            flags.contains(Flags::EXIT) && !flags.contains(Flags::BAD_EXIT),
-        )
+        let earned = |flag| flags.contains(flag) && !flags.contains(Flags::BAD_EXIT);
+        (earned(Flags::GUARD), earned(Flags::EXIT))
     }
 
     /// The share that a relay with these flags gives to this position.
     pub fn share(&self, flags: Flags, position: Position) -> u16 {
+        if flags.contains(Flags::BAD_EXIT) && position == Position::Middle {
+            // What it no longer gives to the ends goes nowhere, or being caught would gain it paths.
+            let kinds = [Flags::GUARD, Flags::EXIT, Flags::GUARD | Flags::EXIT];
+            let shares = kinds.map(|kind| self.share(kind, position));
+            return shares.into_iter().fold(Self::SCALE, u16::min);
+        }
         let (guard, exit) = match Self::ends(flags) {
             (true, true) => (self.both_as_guard, self.both_as_exit),
             (true, false) => (self.guard_as_guard, 0),

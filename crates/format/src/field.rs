@@ -156,6 +156,15 @@ impl ExitPolicy {
         port != 0 && named == (verb == "accept")
     }
 
+    /// Whether the relay connects to any port at all.
+    pub fn allows_any(&self) -> bool {
+        let Some(ports) = self.0.strip_prefix("reject:") else {
+            return true;
+        };
+        let ranges = ports.split(',').filter_map(port_range);
+        ranges.map(|range| range.len()).sum::<usize>() < u16::MAX.into()
+    }
+
     /// Its text.
     pub fn as_str(&self) -> &str {
         &self.0

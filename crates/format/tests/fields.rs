@@ -132,7 +132,8 @@ fn the_middle_gets_what_a_relay_does_not_give_to_the_ends_and_a_bad_exit_is_no_e
         ("Guard", [6000, 4000, 0]),
         ("Exit", [0, 3000, 7000]),
         ("Exit,Guard", [1000, 7000, 2000]),
-        ("BadExit,Exit,Guard", [6000, 4000, 0]),
+        ("BadExit,Exit,Guard", [0, 3000, 0]),
+        ("BadExit,Guard", [0, 3000, 0]),
     ] {
         let flags: Flags = flags.parse().unwrap();
         assert_eq!(
@@ -145,4 +146,23 @@ fn the_middle_gets_what_a_relay_does_not_give_to_the_ends_and_a_bad_exit_is_no_e
 #[test]
 fn naming_a_flag_twice_does_not_clear_it() {
     assert_eq!("Fast,Fast".parse(), Ok(Flags::FAST));
+}
+
+#[test]
+fn only_a_policy_that_rejects_every_port_allows_none() {
+    let allows_any = |text: &str| {
+        text.parse::<lanternway_format::ExitPolicy>()
+            .unwrap()
+            .allows_any()
+    };
+    assert!(
+        ["accept:22", "reject:2-65535", "reject:1-21,23-65535"]
+            .into_iter()
+            .all(allows_any)
+    );
+    assert!(
+        !["reject:1-65535", "reject:1-21,22-65535"]
+            .into_iter()
+            .any(allows_any)
+    );
 }

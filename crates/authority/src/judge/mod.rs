@@ -358,7 +358,12 @@ impl Case<'_> {
             },
             addresses: [profile.address(), second.map(SocketAddr::V6)],
             in_use,
-            positions: [self.age >= rules.get(GUARD_AGE), true, is_exit],
+            // Clients exit wherever a policy allows their port, with or without the flag.
+            positions: [
+                self.age >= rules.get(GUARD_AGE),
+                true,
+                profile.policy.allows_any(),
+            ],
         }
     }
 }

@@ -237,7 +237,7 @@ async fn path_guards_drawn_from_a_list_of_the_far_future_leave_in_the_usual_time
 fn list_of_guards(world: &World, period: u64, count: u32) -> Document {
     let mut relays: Vec<_> = (0..count).map(entry).collect();
     for relay in &mut relays {
-        relay.flags = Flags::all() - Flags::EXIT;
+        relay.flags = Flags::all() - Flags::EXIT - Flags::BAD_EXIT;
     }
     world
         .test

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use lanternway_client::{ChoiceError, Client, Directory, Fingerprint, Hop};
+use lanternway_client::{ChoiceError, Client, Directory, Family, Fingerprint, Hop, Reach, Route};
 use lanternway_format::testing::{TestNetwork, entry, key};
 use lanternway_format::{Entry, Flags, LeanEntry, Period, Role};
 use lanternway_net::system_time;
@@ -21,19 +21,50 @@ fn relay(number: u8, flags: Flags, weight: u32) -> Entry {
     };
     relay.flags |= flags;
     relay.profile.ipv4 = Some(format!("127.{number}.0.1:9001").parse().unwrap());
-    relay.profile.policy = "accept:443".parse().unwrap();
+    if flags.contains(Flags::EXIT) {
+        relay.profile.policy = "accept:443".parse().unwrap();
+    }
     relay
 }
 
 fn directory(entries: Vec<Entry>) -> Directory {
+    client(entries).directory().unwrap()
+}
+
+fn client(entries: Vec<Entry>) -> Client {
     let test = TestNetwork::with(system_time(), PERIOD, |file| file.test_network = false);
     let document = test.sign(test.body(Period(1), None, entries));
     Client::builder(test.network)
         .holding(document)
         .build()
         .unwrap()
-        .directory()
-        .unwrap()
+}
+
+fn with_ipv6(mut relay: Entry, keeps_ipv4: bool) -> Entry {
+    let number = relay.profile.ipv4.unwrap().ip().octets()[1];
+    relay.profile.ipv6 = Some(format!("[fd00:{number}::1]:443").parse().unwrap());
+    relay.profile.ipv4 = relay.profile.ipv4.filter(|_| keeps_ipv4);
+    relay
+}
+
+fn many_guards() -> Vec<Entry> {
+    (0..200)
+        .map(|n| relay(n, Flags::GUARD | Flags::EXIT, 1000))
+        .collect()
+}
+
+/// The guards that a client goes through when it can reach none.
+fn guards_tried(directory: &Directory) -> Vec<Fingerprint> {
+    let mut tried = Vec::new();
+    loop {
+        match directory.path_avoiding(&tried, 443) {
+            Ok(path) => tried.push(path.guard.id),
+            Err(error) => {
+                assert_eq!(error, ChoiceError::NoGuard);
+                return tried;
+            }
+        }
+    }
 }
 
 /// How often in 10,000 draws each of the relays numbered from 0 is chosen.
@@ -163,4 +194,136 @@ async fn a_guard_that_stops_running_is_stood_in_for_by_one_other_and_used_again_
     assert_ne!(first, second);
     assert_eq!(guards_used(99, Some(first)).await, second);
     assert_eq!(guards_used(100, None).await, first);
+}
+
+#[tokio::test]
+async fn a_client_that_reaches_no_guard_tries_sixteen_and_the_same_after_a_restart() {
+    let (world, state) = (World::new([]), tempfile::tempdir().unwrap());
+    let document = world
+        .test
+        .sign(world.test.body(Period(100), None, many_guards()));
+    let run = async || {
+        let client = world
+            .client()
+            .state_dir(state.path())
+            .holding(document.clone());
+        let client = client.build().unwrap();
+        client.set_reach(Reach::default()).await.unwrap();
+        guards_tried(&client.directory().unwrap())
+    };
+    let tried = run().await;
+    assert_eq!(HashSet::<_>::from_iter(&tried).len(), 16);
+    assert_eq!(run().await, tried);
+}
+
+#[tokio::test]
+async fn guards_are_within_reach_and_the_old_ones_return_with_the_old_reach() {
+    let mut entries = many_guards();
+    for entry in &mut entries[..20] {
+        *entry = with_ipv6(entry.clone(), true);
+    }
+    let client = client(entries);
+    let at_home = guards_tried(&client.directory().unwrap());
+    let narrow = [
+        Reach::default().family(Family::Ipv6),
+        Reach::default().ports([80, 443]),
+    ];
+    for reach in narrow {
+        client.set_reach(reach).await.unwrap();
+        let directory = client.directory().unwrap();
+        let has_ipv6 = |id: &_| directory.relay(*id).unwrap().unwrap().ipv6.is_some();
+        let tried = guards_tried(&directory);
+        assert!(tried.len() == 16 && tried.iter().all(has_ipv6));
+    }
+    client.set_reach(Reach::default()).await.unwrap();
+    assert_eq!(guards_tried(&client.directory().unwrap()), at_home);
+}
+
+#[test]
+fn each_hop_has_an_address_family_in_common_with_the_next() {
+    let ipv6_only = |n, flags| with_ipv6(relay(n, flags, 1000), false);
+    let mut entries = vec![
+        relay(0, Flags::GUARD, 1000),
+        relay(1, Flags::empty(), 1000),
+        relay(2, Flags::EXIT, 1000),
+        ipv6_only(3, Flags::empty()),
+        ipv6_only(4, Flags::EXIT),
+    ];
+    let unbridged = directory(entries.clone());
+    for _ in 0..200 {
+        let path = unbridged.path(443).unwrap();
+        assert!(path.middle.ipv4.is_some() && path.exit.ipv4.is_some());
+    }
+    let to_ipv6 = Route::to(443).exiting_by(Family::Ipv6);
+    assert_eq!(
+        unbridged.path_for(to_ipv6).unwrap_err(),
+        ChoiceError::NoRelay(Hop::Middle)
+    );
+
+    entries[1] = with_ipv6(entries[1].clone(), true);
+    let bridged = directory(entries);
+    let path = bridged.path_for(to_ipv6).unwrap();
+    assert!(path.middle.addresses().count() == 2 && path.exit.ipv6.is_some());
+}
+
+#[test]
+fn a_relay_that_is_not_fast_is_used_only_where_no_fast_one_fits() {
+    let mut entries: Vec<_> = (0..2).map(|n| relay(n, Flags::EXIT, 1000)).collect();
+    entries[0].flags |= Flags::FAST;
+    entries[1].flags -= Flags::FAST;
+    entries[1].profile.policy = "accept:22,443".parse().unwrap();
+    let directory = directory(entries);
+    assert_eq!(tally(&directory, WEB, &[]), [10_000, 0]);
+    assert_eq!(tally(&directory, Hop::Exit { port: 22 }, &[]), [0, 10_000]);
+}
+
+#[test]
+fn a_stable_path_has_only_stable_relays() {
+    let mut entries = many_guards();
+    for (n, entry) in entries.iter_mut().enumerate() {
+        entry.flags.set(Flags::STABLE, n % 8 > 0);
+    }
+    let directory = directory(entries);
+    for _ in 0..200 {
+        let path = directory.path_for(Route::to(443).stable()).unwrap();
+        let hops = [path.guard, path.middle, path.exit];
+        assert!(hops.iter().all(|hop| hop.flags.contains(Flags::STABLE)));
+    }
+}
+
+#[test]
+fn a_relay_without_the_exit_flag_exits_to_the_ports_of_its_policy() {
+    let mut entries = vec![relay(0, Flags::empty(), 1000), relay(1, Flags::EXIT, 1000)];
+    entries[0].profile.policy = "accept:22,6667".parse().unwrap();
+    entries[1].profile.policy = "accept:22,80,443".parse().unwrap();
+    let directory = directory(entries);
+    assert_eq!(
+        tally(&directory, Hop::Exit { port: 6667 }, &[]),
+        [10_000, 0]
+    );
+    let [unflagged, _] = tally(&directory, Hop::Exit { port: 22 }, &[]);
+    assert!((4500..5500).contains(&unflagged), "{unflagged}");
+}
+
+#[test]
+fn a_bad_exit_gains_no_position() {
+    // Exits are scarce, so until it is caught the last relay is nothing but an exit.
+    let flags = [
+        Flags::GUARD,
+        Flags::GUARD,
+        Flags::empty(),
+        Flags::EXIT,
+        Flags::GUARD | Flags::EXIT,
+    ];
+    let weights = [5000, 5000, 5000, 1000, 1000];
+    let mut entries: Vec<_> = (0..)
+        .zip(flags)
+        .zip(weights)
+        .map(|((n, f), w)| relay(n, f, w))
+        .collect();
+    entries[4].flags |= Flags::BAD_EXIT;
+    let directory = directory(entries);
+    for hop in [Hop::Guard, Hop::Middle, WEB] {
+        assert_eq!(tally::<5>(&directory, hop, &[])[4], 0, "{hop}");
+    }
 }

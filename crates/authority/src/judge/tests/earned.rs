@@ -96,6 +96,22 @@ fn aged(age: u64) -> impl Fn(&mut Entry) {
 }
 
 #[test]
+fn a_range_that_exits_without_the_flag_is_held_to_its_share_of_the_exits() {
+    let weight = |policy: &'static str| {
+        let mut court = Court::founded(200);
+        let party = court.add(64, 201, 10_000, |entry| {
+            entry.profile.policy = policy.parse().unwrap()
+        });
+        (0..5).for_each(|_| drop(court.round()));
+        court.entries[party]
+            .iter()
+            .map(|entry| entry.weight)
+            .sum::<u32>()
+    };
+    assert!(weight("accept:443") < weight("reject:1-65535"));
+}
+
+#[test]
 fn guard_needs_192_documents_and_newcomers_do_not_lower_the_bar() {
     let mut court = Court::founded(200);
     let [young, old] =

@@ -1,0 +1,268 @@
+//! The choice of relays for a path.
+
+use std::fmt;
+use std::net::{IpAddr, SocketAddr};
+
+use lanternway_format::{AgeError, Fingerprint, Flags, LeanEntry, Position, PositionWeights, Role};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+
+use crate::path_guards::FIRST_GUARDS;
+use crate::{Directory, Family};
+
+/// A place in a path that a relay is wanted for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hop {
+    /// The first hop.
+    Guard,
+    /// The second hop.
+    Middle,
+    /// The last hop.
+    Exit {
+        /// The destination port, which the relay's policy must allow.
+        port: u16,
+    },
+}
+
+/// Three relays of different families and subnets, each of which can connect to the next.
+#[derive(Clone, Copy, Debug)]
+pub struct Path<'a> {
+    /// The first hop.
+    pub guard: &'a LeanEntry,
+    /// The second hop.
+    pub middle: &'a LeanEntry,
+    /// The last hop.
+    pub exit: &'a LeanEntry,
+}
+
+/// What a path is wanted for, such as `Route::to(22).stable()`.
+#[derive(Clone, Copy, Debug)]
+#[must_use]
+pub struct Route<'a> {
+    port: u16,
+    needed: Flags,
+    family: Option<Family>,
+    unreachable: &'a [Fingerprint],
+}
+
+impl<'a> Route<'a> {
+    /// Any path to this destination port.
+    pub fn to(port: u16) -> Self {
+        Self {
+            port,
+            needed: Flags::empty(),
+            family: None,
+            unreachable: &[],
+        }
+    }
+
+    /// Only over `Stable` relays, as a long-lived connection wants.
+    pub fn stable(self) -> Self {
+        let needed = Flags::STABLE;
+        Self { needed, ..self }
+    }
+
+    /// To a destination that has only an address of this family, so the exit needs one too.
+    pub fn exiting_by(self, family: Family) -> Self {
+        let family = Some(family);
+        Self { family, ..self }
+    }
+
+    /// Not from these guards, which the program has failed to reach.
+    pub fn avoiding(self, unreachable: &'a [Fingerprint]) -> Self {
+        Self {
+            unreachable,
+            ..self
+        }
+    }
+}
+
+/// Why no relay was chosen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ChoiceError {
+    /// The list may not be used.
+    #[error(transparent)]
+    Age(#[from] AgeError),
+    /// No usable relay fits the hop, apart from the families and subnets already in the path.
+    #[error("no running, valid relay that fits the rest of the path can be {0}")]
+    NoRelay(Hop),
+    /// None of the client's 16 guards may be used. Others are not tried, or whoever can cut a client
+    /// off from its guards could lead it to their own.
+    #[error(
+        "none of this client's guards is running and within its reach, or all were passed over"
+    )]
+    NoGuard,
+}
+
+impl Directory {
+    /// The three guards that the client prefers among those that it can use, the best first.
+    pub fn guards(&self) -> Result<impl Iterator<Item = &LeanEntry>, AgeError> {
+        self.document()?;
+        Ok(self.guards.usable(self).take(FIRST_GUARDS))
+    }
+
+    /// A path to this destination port, from the client's first usable guard.
+    pub fn path(&self, port: u16) -> Result<Path<'_>, ChoiceError> {
+        self.path_for(Route::to(port))
+    }
+
+    /// The same, from the first guard that isn't among the `unreachable`.
+    pub fn path_avoiding(
+        &self,
+        unreachable: &[Fingerprint],
+        port: u16,
+    ) -> Result<Path<'_>, ChoiceError> {
+        self.path_for(Route::to(port).avoiding(unreachable))
+    }
+
+    /// A path from the first of the client's guards that fits `route`.
+    pub fn path_for(&self, route: Route<'_>) -> Result<Path<'_>, ChoiceError> {
+        self.document()?;
+        let fits = |guard: &&LeanEntry| {
+            guard.flags.contains(route.needed) && !route.unreachable.contains(&guard.id)
+        };
+        let mut error = ChoiceError::NoGuard;
+        // A later guard is used only if no path at all goes on from this one.
+        for guard in self.guards.usable(self).filter(fits) {
+            match self.complete(guard, route) {
+                Ok(path) => return Ok(path),
+                Err(cause) => error = cause,
+            }
+        }
+        Err(error)
+    }
+
+    /// A path from a guard that the program has chosen and keeps by itself.
+    pub fn path_from<'a>(
+        &'a self,
+        guard: &'a LeanEntry,
+        port: u16,
+    ) -> Result<Path<'a>, ChoiceError> {
+        self.document()?;
+        self.complete(guard, Route::to(port))
+    }
+
+    /// A relay for `hop`, in proportion to the weight that it gives to that position.
+    ///
+    /// It shares no family key, IPv4 /16 or IPv6 /32 with any relay of `apart_from`. A test
+    /// network, which may have only one subnet, has no rule on subnets. A middle relay also has
+    /// an address family in common with each of them, as it must connect them.
+    pub fn choose(&self, hop: Hop, apart_from: &[&LeanEntry]) -> Result<&LeanEntry, ChoiceError> {
+        self.document()?;
+        let candidates = self.candidates(hop, apart_from);
+        self.draw(hop, &candidates, &mut crate::random::rng())
+    }
+
+    fn complete<'a>(
+        &'a self,
+        guard: &'a LeanEntry,
+        route: Route<'_>,
+    ) -> Result<Path<'a>, ChoiceError> {
+        let (last, rng) = (Hop::Exit { port: route.port }, &mut crate::random::rng());
+        let [mut middles, mut exits] = [Hop::Middle, last].map(|hop| {
+            let mut candidates = self.candidates(hop, &[guard]);
+            candidates.retain(|relay| relay.flags.contains(route.needed));
+            candidates
+        });
+        exits.retain(|exit| route.family.is_none_or(|family| family.is_of(exit)));
+        let lacking = if exits.is_empty() { last } else { Hop::Middle };
+        // The exit is scarcer than the middle, so it is chosen first, among those that a middle leads to.
+        exits.retain(|exit| {
+            middles
+                .iter()
+                .any(|middle| self.fits(Hop::Middle, middle, exit))
+        });
+        let exit = self
+            .draw(last, &exits, rng)
+            .or(Err(ChoiceError::NoRelay(lacking)))?;
+        middles.retain(|middle| self.fits(Hop::Middle, middle, exit));
+        let middle = self.draw(Hop::Middle, &middles, rng)?;
+        Ok(Path {
+            guard,
+            middle,
+            exit,
+        })
+    }
+
+    /// The relays that can be `hop` in a path with these others.
+    pub(crate) fn candidates(&self, hop: Hop, others: &[&LeanEntry]) -> Vec<&LeanEntry> {
+        let fits = |relay: &&LeanEntry| {
+            self.admits(hop, relay) && others.iter().all(|other| self.fits(hop, relay, other))
+        };
+        self.document.body().entries.iter().filter(fits).collect()
+    }
+
+    pub(crate) fn admits(&self, hop: Hop, relay: &LeanEntry) -> bool {
+        relay.role == Role::Relay
+            && relay.is_usable()
+            && match hop {
+                Hop::Guard => PositionWeights::ends(relay.flags).0 && self.reach.includes(relay),
+                Hop::Middle => true,
+                Hop::Exit { port } => {
+                    !relay.flags.contains(Flags::BAD_EXIT) && relay.policy.allows(port)
+                }
+            }
+    }
+
+    /// Whether `relay` can be `hop` in a path that has `other`.
+    pub(crate) fn fits(&self, hop: Hop, relay: &LeanEntry, other: &LeanEntry) -> bool {
+        let have = |family: Family| family.is_of(relay) && family.is_of(other);
+        (hop != Hop::Middle || have(Family::Ipv4) || have(Family::Ipv6))
+            && !self.are_related(relay, other)
+    }
+
+    /// One of the candidates, by weight. A relay that isn't `Fast` would slow the whole path down,
+    /// so it is drawn only where there is no other.
+    pub(crate) fn draw<'a>(
+        &self,
+        hop: Hop,
+        candidates: &[&'a LeanEntry],
+        rng: &mut impl RngExt,
+    ) -> Result<&'a LeanEntry, ChoiceError> {
+        let is_fast = |relay: &&LeanEntry| relay.flags.contains(Flags::FAST);
+        let fast: Vec<_> = candidates.iter().copied().filter(is_fast).collect();
+        let candidates = if fast.is_empty() { candidates } else { &fast };
+        let shares = &self.document.body().position_weights;
+        let weight = |relay: &&LeanEntry| {
+            let share = match hop {
+                Hop::Guard => shares.share(relay.flags, Position::Guard),
+                Hop::Middle => shares.share(relay.flags, Position::Middle),
+                // The flag speaks only of the web's ports. For this port, the relay is an exit.
+                Hop::Exit { .. } => shares.share(relay.flags | Flags::EXIT, Position::Exit),
+            };
+            u64::from(relay.weight) * u64::from(share)
+        };
+        // If none gives any weight to this position, an even choice is better than no path.
+        let chosen = candidates.choose_weighted(rng, weight).ok();
+        let chosen = chosen.or_else(|| candidates.choose(rng));
+        chosen.copied().ok_or(ChoiceError::NoRelay(hop))
+    }
+
+    fn are_related(&self, a: &LeanEntry, b: &LeanEntry) -> bool {
+        let neighbours = || {
+            a.addresses()
+                .any(|x| b.addresses().any(|y| share_subnet(x, y)))
+        };
+        a.id == b.id
+            || a.family.is_some() && a.family == b.family
+            || !self.network.is_test() && neighbours()
+    }
+}
+
+fn share_subnet(a: SocketAddr, b: SocketAddr) -> bool {
+    match (a.ip(), b.ip()) {
+        (IpAddr::V4(a), IpAddr::V4(b)) => a.octets()[..2] == b.octets()[..2],
+        (IpAddr::V6(a), IpAddr::V6(b)) => a.octets()[..4] == b.octets()[..4],
+        _ => false,
+    }
+}
+
+impl fmt::Display for Hop {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Guard => f.write_str("a guard"),
+            Self::Middle => f.write_str("a middle relay"),
+            Self::Exit { port } => write!(f, "an exit to port {port}"),
+        }
+    }
+}
