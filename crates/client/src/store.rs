@@ -10,7 +10,8 @@ use std::{fs, io};
 use lanternway_files::checked;
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{
-    LeanDocument, MAX_DOCUMENT_BYTES, Period, Timestamp, Trust, UnverifiedLean, VerifyError, binary,
+    LeanDocument, MAX_DOCUMENT_BYTES, Period, Purpose, Statement, Timestamp, Trust, UnverifiedLean,
+    VerifyError, binary,
 };
 
 use crate::memory::Memory;
@@ -138,17 +139,30 @@ impl Store {
 fn read(path: &Path, trust: &Trust) -> Result<Option<LeanDocument>, FileError> {
     let parsed = config::read_bytes(path, MAX_DOCUMENT_BYTES as u64)
         .and_then(|text| UnverifiedLean::parse(&text).map_err(|error| FileError::new(path, error)));
-    let damage = match parsed.map(|document| trust.verify(document)) {
-        Ok(Ok(document)) => return Ok(Some(document)),
-        Ok(Err(error @ VerifyError::OtherNetwork { .. })) => {
-            return Err(FileError::new(
-                path,
-                format!("{error}; give each network its own state folder"),
-            ));
-        }
-        Ok(Err(error)) => FileError::new(path, error),
+    let damage = match parsed {
+        Ok(document) => match trust.verify(document.clone()) {
+            Ok(document) => return Ok(Some(document)),
+            Err(error @ VerifyError::OtherNetwork { .. }) if is_as_signed(&document) => {
+                let cause = format!("{error}; give each network its own state folder");
+                return Err(FileError::new(path, cause));
+            }
+            Err(error) => FileError::new(path, error),
+        },
         Err(error) => error,
     };
     tracing::warn!("ignoring a damaged file: {damage}");
     Ok(None)
+}
+
+/// Whether the keys that a document names signed these very bytes, whoever those keys belong to.
+/// That tells another network's document from one of ours whose `network` line is damaged.
+fn is_as_signed(document: &UnverifiedLean) -> bool {
+    let statement = Statement {
+        purpose: Purpose::Document,
+        network: document.unverified_body().network,
+        period: document.unverified_body().period,
+        subject: document.digest(),
+    };
+    let mut signatures = document.signatures().iter();
+    signatures.any(|each| each.certificate.key.verify(&statement, &each.signature))
 }

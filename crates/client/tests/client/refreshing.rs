@@ -218,6 +218,22 @@ async fn a_second_client_in_the_folder_cannot_set_it_back() {
     assert_eq!(client(lagging).directory().unwrap().period(), Period(100));
 }
 
+#[test]
+fn no_flipped_bit_in_a_stored_documents_header_keeps_a_client_from_starting() {
+    let (world, state) = (World::new([]), tempfile::tempdir().unwrap());
+    let text = world.document(100).text().to_vec();
+    let header_bytes = String::from_utf8_lossy(&text)
+        .find("\nvalid-until")
+        .unwrap();
+    for bit in 0..header_bytes * 8 {
+        let mut damaged = text.clone();
+        damaged[bit / 8] ^= 1 << (bit % 8);
+        fs::write(state.path().join("document-100"), damaged).unwrap();
+        let client = world.client().state_dir(state.path()).build().unwrap();
+        assert_eq!(client.newest_period(), None);
+    }
+}
+
 #[tokio::test]
 async fn another_networks_state_is_refused_and_left_alone() {
     let (world, state) = (World::new([]), tempfile::tempdir().unwrap());
