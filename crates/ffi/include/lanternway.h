@@ -1,7 +1,11 @@
 /* The client of the Lanternway directory. Link with lanternway_ffi.
  *
  * Strings are UTF-8 and end with a zero. Pass each returned string to lanternway_free.
- * Any thread may call any function, but none may be using a client when it is closed. */
+ * Any thread may call any function, but none may be using a client when it is closed.
+ * The library raises no SIGPIPE, and changes no signal handler.
+ *
+ * A client doesn't survive fork. In the child, lanternway_wait and the path functions give an error
+ * at once, lanternway_document gives NULL, and lanternway_close does nothing. Open another there. */
 
 #ifndef LANTERNWAY_H
 #define LANTERNWAY_H
@@ -34,6 +38,16 @@ char *lanternway_wait(const lanternway_client *client, uint64_t after_period, ui
  * or the ids of guards to pass over, with spaces between them.
  * Gives JSON: either error, or guard, middle and exit, each with id, onion_key and addresses. */
 char *lanternway_path(const lanternway_client *client, const char *unreachable, uint16_t port);
+
+/* The same. needs is NULL, or some of these words with spaces between them:
+ *   stable      use only relays that stay up for long, as a long-lived connection should
+ *   ipv4, ipv6  the destination has only an address of that family, so the exit needs one too */
+char *lanternway_path_with(const lanternway_client *client, const char *unreachable, uint16_t port, const char *needs);
+
+/* Says what this program can connect to, so that paths start at such a guard: address families and
+ * ports, such as "ipv6 80 443". With no family both are allowed, with no port all are, and NULL allows
+ * everything again. Gives NULL, or why the text was refused. */
+char *lanternway_set_reach(const lanternway_client *client, const char *reach);
 
 /* The signed text of the list in use, or NULL if there is none. */
 char *lanternway_document(const lanternway_client *client);

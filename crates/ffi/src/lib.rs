@@ -4,9 +4,10 @@
 #![expect(clippy::missing_safety_doc, reason = "the header states the rules")]
 
 mod session;
+mod signals;
 
 use std::ffi::{CStr, CString, c_char};
-use std::ptr::null_mut;
+use std::ptr::{null, null_mut};
 use std::time::Duration;
 
 use serde_json::json;
@@ -51,12 +52,32 @@ pub unsafe extern "C" fn lanternway_path(
     unreachable: *const c_char,
     port: u16,
 ) -> *mut c_char {
+    // SAFETY: the rules for the pointer are the same.
+    unsafe { lanternway_path_with(client, unreachable, port, null()) }
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lanternway_path_with(
+    client: &Session,
+    unreachable: *const c_char,
+    port: u16,
+    needs: *const c_char,
+) -> *mut c_char {
+    // SAFETY: each is null or a C string that outlives this call.
+    let (unreachable, needs) = unsafe { (borrow(unreachable), borrow(needs)) };
+    let path = || client.path(unreachable?, port, needs?);
+    let reply = path().unwrap_or_else(|cause| json!({ "error": cause.to_string() }));
+    give(reply.to_string())
+}
+
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn lanternway_set_reach(
+    client: &Session,
+    reach: *const c_char,
+) -> *mut c_char {
     // SAFETY: it is null or a C string that outlives this call.
-    let path = unsafe { borrow(unreachable) }.and_then(|ids| client.path(ids, port));
-    give(
-        path.unwrap_or_else(|cause| json!({ "error": cause.to_string() }))
-            .to_string(),
-    )
+    let outcome = unsafe { borrow(reach) }.and_then(|reach| client.set_reach(reach));
+    outcome.map_or_else(|cause| give(cause.to_string()), |()| null_mut())
 }
 
 #[unsafe(no_mangle)]

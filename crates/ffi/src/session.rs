@@ -6,7 +6,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use lanternway_client::download::Policy;
-use lanternway_client::{Client, Fingerprint, LeanEntry, Network, Period, Progress, Socks5};
+use lanternway_client::{
+    Client, Family, Fingerprint, LeanEntry, Network, Period, Progress, Reach, Route, Socks5,
+};
 use serde_json::{Value, json};
 use tokio::runtime::{Builder, Runtime};
 
@@ -17,6 +19,8 @@ pub(crate) type Failure = Box<dyn std::error::Error>;
 
 /// What C knows as `lanternway_client`.
 pub struct Session {
+    /// The process that has the runtime's thread.
+    process: u32,
     runtime: Runtime,
     client: Client,
     news: Arc<Mutex<News>>,
@@ -52,6 +56,7 @@ impl Session {
             .build()?;
         let runtime = Builder::new_multi_thread()
             .worker_threads(1)
+            .on_thread_start(crate::signals::block_broken_pipe)
             .enable_all()
             .build()?;
         runtime.spawn(client.clone().follow_with(move |outcome| {
@@ -64,37 +69,71 @@ impl Session {
             };
         }));
         Ok(Self {
+            process: std::process::id(),
             runtime,
             client,
             news,
         })
     }
 
+    /// The client, unless this process is a fork of the one that opened it. A fork has no thread
+    /// to keep time or fetch lists, and may have copied a lock that it can never take.
+    fn client(&self) -> Result<&Client, Failure> {
+        if self.process != std::process::id() {
+            return Err(
+                "this client was opened before a fork; open another in this process".into(),
+            );
+        }
+        Ok(&self.client)
+    }
+
     pub(crate) fn wait(&self, after_period: u64, limit: Duration) -> Value {
-        let newer = self.client.directory_after(Some(Period(after_period)));
-        let _ = self
-            .runtime
-            .block_on(async { tokio::time::timeout(limit, newer).await });
-        let (directory, news) = (self.client.directory().ok(), lock(&self.news).clone());
+        let waited = self.client().map(|client| {
+            let newer = client.directory_after(Some(Period(after_period)));
+            let _ = (self.runtime).block_on(async { tokio::time::timeout(limit, newer).await });
+            let news = lock(&self.news).clone();
+            (client.directory().ok(), client.is_dormant(), news)
+        });
+        let (directory, dormant, news) = waited.unwrap_or_else(|cause| {
+            let error = Some(cause.to_string());
+            (
+                None,
+                false,
+                News {
+                    error,
+                    ..News::default()
+                },
+            )
+        });
         json!({
             "period": directory.as_ref().map(|directory| directory.period().0),
             "stale": directory.map(|directory| directory.is_stale()),
             "received_bytes": news.progress.received_bytes,
             "total_bytes": news.progress.total_bytes,
-            "dormant": self.client.is_dormant(),
+            "dormant": dormant,
             "error": news.error,
             "unsaved": news.unsaved,
         })
     }
 
-    pub(crate) fn path(&self, unreachable: Option<&str>, port: u16) -> Result<Value, Failure> {
-        let ids = unreachable
-            .unwrap_or_default()
-            .split_whitespace()
-            .map(str::parse);
+    pub(crate) fn path(
+        &self,
+        unreachable: Option<&str>,
+        port: u16,
+        needs: Option<&str>,
+    ) -> Result<Value, Failure> {
+        let ids = words(unreachable).map(str::parse);
         let unreachable: Vec<Fingerprint> = ids.collect::<Result<_, _>>()?;
-        let directory = self.client.directory()?;
-        let path = directory.path_avoiding(&unreachable, port)?;
+        let mut route = Route::to(port).avoiding(&unreachable);
+        for need in words(needs) {
+            route = match (need, family(need)) {
+                ("stable", _) => route.stable(),
+                (_, Some(family)) => route.exiting_by(family),
+                _ => return Err(format!("{need:?} is not stable, ipv4 or ipv6").into()),
+            };
+        }
+        let directory = self.client()?.directory()?;
+        let path = directory.path_for(route)?;
         let hop = |relay: &LeanEntry| {
             let addresses: Vec<_> = relay.addresses().collect();
             json!({ "id": relay.id, "onion_key": relay.onion_key, "addresses": addresses })
@@ -102,17 +141,58 @@ impl Session {
         Ok(json!({ "guard": hop(path.guard), "middle": hop(path.middle), "exit": hop(path.exit) }))
     }
 
+    pub(crate) fn set_reach(&self, text: Option<&str>) -> Result<(), Failure> {
+        let mut reach = Reach::default();
+        let families: Vec<_> = words(text).filter_map(family).collect();
+        if let [first, rest @ ..] = &families[..]
+            && rest.iter().all(|other| other == first)
+        {
+            reach = reach.family(*first);
+        }
+        let port = |word: &str| {
+            let port = word.parse::<u16>().ok().filter(|port| *port != 0);
+            port.ok_or_else(|| format!("{word:?} is not ipv4, ipv6 or a port"))
+        };
+        let ports = words(text).filter(|word| family(word).is_none()).map(port);
+        let ports: Vec<_> = ports.collect::<Result<_, _>>()?;
+        if !ports.is_empty() {
+            reach = reach.ports(ports);
+        }
+        if let Err(unsaved) = self.runtime.block_on(self.client()?.set_reach(reach)) {
+            lock(&self.news).unsaved = Some(unsaved.to_string());
+        }
+        Ok(())
+    }
+
     pub(crate) fn document(&self) -> Option<String> {
-        let directory = self.client.directory().ok()?;
+        let directory = self.client().ok()?.directory().ok()?;
         Some(String::from_utf8_lossy(directory.document().ok()?.text()).into())
     }
 
     pub(crate) fn set_dormant(&self, dormant: bool) {
-        self.client.set_dormant(dormant);
+        if let Ok(client) = self.client() {
+            client.set_dormant(dormant);
+        }
     }
 
     pub(crate) fn close(self) {
-        self.runtime.shutdown_timeout(CLOSING_TIME);
+        match self.client() {
+            Ok(_) => self.runtime.shutdown_timeout(CLOSING_TIME),
+            // A fork shares its sockets and their poller with the parent, which still needs them.
+            Err(_) => std::mem::forget(self),
+        }
+    }
+}
+
+fn words(text: Option<&str>) -> impl Iterator<Item = &str> {
+    text.unwrap_or_default().split_whitespace()
+}
+
+fn family(word: &str) -> Option<Family> {
+    match word {
+        "ipv4" => Some(Family::Ipv4),
+        "ipv6" => Some(Family::Ipv6),
+        _ => None,
     }
 }
 

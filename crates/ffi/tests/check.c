@@ -4,11 +4,31 @@
 #include <lanternway.h>
 #include <stddef.h>
 #include <string.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 static bool has(char *text, const char *words) {
     bool found = strstr(text, words) != NULL;
     lanternway_free(text);
     return found;
+}
+
+/* A child's calls fail at once, whatever their timeout, and it can open a client of its own. */
+static void check_fork(lanternway_client *client, const char *network) {
+    int status = 0;
+    if (fork() == 0) {
+        alarm(100);
+        assert(has(lanternway_wait(client, UINT64_MAX, UINT32_MAX), "before a fork"));
+        assert(has(lanternway_path(client, NULL, 443), "before a fork"));
+        assert(has(lanternway_set_reach(client, NULL), "before a fork"));
+        assert(!lanternway_document(client));
+        lanternway_set_dormant(client, true);
+        lanternway_close(client);
+        client = lanternway_open(network, NULL, NULL, NULL);
+        assert(has(lanternway_wait(client, 0, 60000), "\"stale\":false"));
+        _exit(0);
+    }
+    assert(wait(&status) > 0 && status == 0);
 }
 
 int main(int count, char **arguments) {
@@ -24,6 +44,13 @@ int main(int count, char **arguments) {
     assert(has(lanternway_path(client, NULL, 443), "\"onion_key\""));
     assert(has(lanternway_path(client, "nobody", 443), "\"error\""));
     assert(has(lanternway_path(client, NULL, 25), "an exit to port 25"));
+    assert(has(lanternway_path_with(client, NULL, 443, "ipv4"), "\"onion_key\""));
+    assert(has(lanternway_path_with(client, NULL, 443, "ipv6"), "an exit to port 443"));
+    assert(has(lanternway_path_with(client, NULL, 443, "quick"), "is not stable"));
+    assert(has(lanternway_set_reach(client, "ipv4 https"), "or a port"));
+    assert(!lanternway_set_reach(client, "ipv6 443") && has(lanternway_path(client, NULL, 443), "guards"));
+    assert(!lanternway_set_reach(client, NULL) && has(lanternway_path(client, NULL, 443), "\"onion_key\""));
+    check_fork(client, arguments[1]);
     lanternway_set_dormant(client, true);
     assert(has(lanternway_wait(client, 0, 0), "\"dormant\":true"));
     lanternway_close(client);

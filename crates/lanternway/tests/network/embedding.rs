@@ -1,9 +1,14 @@
 //! The client's C library, from Python and from C, against a real network.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
+use lanternway_format::testing::TestNetwork;
+use lanternway_net::system_time;
 use lanternway_testnet::Process;
 use serde_json::Value;
 
@@ -64,20 +69,53 @@ fn python_and_c_choose_paths_through_the_library() {
     ids.dedup();
     assert_eq!(ids.len(), 3, "{path}");
 
+    let network = fs::read_to_string(net.dir().join("network.toml")).unwrap();
+    let checked = Command::new(compile("check", net.dir()))
+        .arg(network)
+        .status();
+    assert!(checked.unwrap().success());
+}
+
+#[test]
+fn a_proxy_that_resets_its_connections_does_not_kill_a_c_program() {
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = format!("socks5h://{}", proxy.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for (mut stream, pause_us) in proxy.incoming().flatten().zip((0..200).step_by(5).cycle()) {
+            for reply in [&[5, 0][..], &[5, 0, 0, 1, 0, 0, 0, 0, 0, 0]] {
+                let _ = stream.read(&mut [0; 512]).and_then(|_| stream.write(reply));
+            }
+            // The reset must fall between the client's last read and its request, so each comes later.
+            let granted = Instant::now();
+            while granted.elapsed() < Duration::from_micros(pause_us) {}
+            let _ = socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO));
+            let _ = stream.shutdown(Shutdown::Write);
+        }
+    });
+    let folder = tempfile::tempdir().unwrap();
+    let network = TestNetwork::new(system_time(), Duration::from_secs(60)).network;
+    let mut program = Command::new(compile("resets", folder.path()));
+    let status = program
+        .args([network.file().to_toml(), address])
+        .status()
+        .unwrap();
+    assert!(status.success(), "{status}");
+}
+
+/// Builds one of the library's test programs in `folder`.
+fn compile(name: &str, folder: &Path) -> PathBuf {
     let compiled = Command::new("cc")
         .args([
             "-Wall",
             "-Werror",
             "-o",
-            "check",
+            name,
             &format!("-I{BINDING}/include"),
-            &format!("{BINDING}/tests/check.c"),
         ])
+        .arg(format!("{BINDING}/tests/{name}.c"))
         .arg(library_folder().join("liblanternway_ffi.so"))
-        .current_dir(net.dir())
+        .current_dir(folder)
         .status();
     assert!(compiled.unwrap().success());
-    let network = fs::read_to_string(net.dir().join("network.toml")).unwrap();
-    let checked = Command::new(net.dir().join("check")).arg(network).status();
-    assert!(checked.unwrap().success());
+    folder.join(name)
 }
