@@ -12,7 +12,7 @@ use std::{
 
 use ipnet::IpNet;
 use lanternway_files::config::{self, FileError};
-use lanternway_format::{FieldError, Fingerprint, Profile, PublicKey, Word};
+use lanternway_format::{FieldError, Fingerprint, Profile, PublicKey, Word, is_release};
 use lanternway_merge::Settings;
 use lanternway_net::Endpoint;
 use serde::{Deserialize, Serialize};
@@ -53,8 +53,10 @@ pub struct Config {
     /// Relays that get `BadExit`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub bad_exits: Vec<Pattern>,
-    /// The software versions to recommend. Without the key, the authority abstains.
+    /// The releases of Lanternway to recommend. Without the key, the authority abstains.
     pub recommended_versions: Option<BTreeSet<Word>>,
+    /// The same for the software that relays run.
+    pub recommended_relay_versions: Option<BTreeSet<Word>>,
     /// The oldest release to go on supporting, and from when. Without the key, the authority abstains.
     pub required_version: Option<lanternway_format::RequiredVersion>,
     /// Values for network parameters; zero unsets one. It abstains on all others.
@@ -89,6 +91,7 @@ impl Config {
             reject: Vec::new(),
             bad_exits: Vec::new(),
             recommended_versions: None,
+            recommended_relay_versions: None,
             required_version: None,
             params: BTreeMap::new(),
             peer_addresses: BTreeMap::new(),
@@ -127,7 +130,7 @@ impl Config {
         if !self.settings().fit() {
             let most = Settings::MAX_NAMES;
             return Err(format!(
-                "`params` and `recommended_versions` may each have at most {most} names"
+                "`params`, `recommended_versions` and `recommended_relay_versions` may each have at most {most} names"
             ));
         }
         let positive = [
@@ -153,9 +156,17 @@ impl Config {
     }
 
     pub(crate) fn settings(&self) -> Settings {
+        // Release 0.2 had one key for both lists, and its files keep their meaning.
+        let (releases, others): (BTreeSet<_>, BTreeSet<_>) =
+            (self.recommended_versions.iter().flatten().cloned()).partition(is_release);
+        let mut for_relays = self.recommended_relay_versions.clone();
+        if !others.is_empty() {
+            for_relays.get_or_insert_default().extend(others);
+        }
         Settings {
             params: self.params.clone(),
-            recommended_versions: self.recommended_versions.clone(),
+            recommended_versions: self.recommended_versions.is_some().then_some(releases),
+            recommended_relay_versions: for_relays,
             required_version: self.required_version.clone(),
             ..Settings::default()
         }

@@ -34,10 +34,7 @@ impl Directory {
 
     /// What the authorities say of this release, unless they recommend it. Its text is fit for a user.
     pub fn upgrade_advice(&self) -> Option<Advice> {
-        let advice = self
-            .document
-            .body()
-            .advice(&env!("CARGO_PKG_VERSION").parse().ok()?);
+        let advice = self.document.body().release_advice();
         (advice != Advice::Recommended).then_some(advice)
     }
 

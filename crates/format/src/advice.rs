@@ -39,31 +39,58 @@ pub enum Advice {
 }
 
 impl<E> Body<E> {
-    /// The advice for this release, in a program that goes by version `own`. A relay's own version
-    /// needn't be the directory's, so only the recommendations are held against it.
-    pub fn advice(&self, own: &Word) -> Advice {
-        let recommended = &self.recommended_versions;
+    /// The advice for this release of the directory's code.
+    pub fn release_advice(&self) -> Advice {
         let is_unmet =
             |required: &RequiredVersion| numbers(RELEASE) < numbers(required.version.as_str());
         match self.required_version.clone().filter(is_unmet) {
             Some(required) if required.from <= self.valid_after => Advice::TooOld(required),
             Some(required) => Advice::SoonTooOld(required),
-            None if recommended.is_empty() || recommended.contains(own) => Advice::Recommended,
-            None => Advice::NotRecommended {
-                own: own.clone(),
-                better: recommended.iter().cloned().collect(),
-            },
+            // Release 0.2 put the versions of relay software in this list too.
+            None => Advice::among(
+                self.recommended_versions
+                    .iter()
+                    .filter(|word| is_release(word)),
+                &RELEASE.parse().expect("a version is a word"),
+            ),
+        }
+    }
+
+    /// The advice for the software of a relay that announces `version`. An agent that was given no
+    /// version announces its own, which says nothing of the relay's.
+    pub fn relay_advice(&self, version: &Word) -> Advice {
+        match version.as_str() {
+            RELEASE => Advice::Recommended,
+            _ => Advice::among(&self.recommended_relay_versions, version),
         }
     }
 }
 
+impl Advice {
+    fn among<'a>(recommended: impl IntoIterator<Item = &'a Word>, own: &Word) -> Self {
+        let better: Vec<_> = recommended.into_iter().cloned().collect();
+        if better.is_empty() || better.contains(own) {
+            return Self::Recommended;
+        }
+        let own = own.clone();
+        Self::NotRecommended { own, better }
+    }
+}
+
+/// Whether this could be a release of Lanternway, all of which start with exactly three numbers.
+pub fn is_release(version: &Word) -> bool {
+    let parts = || leading_parts(version.as_str());
+    parts().count() == 3 && parts().all(|part| part.parse::<u64>().is_ok())
+}
+
+fn leading_parts(version: &str) -> impl Iterator<Item = &str> {
+    let leading = version.split(['-', '+']).next();
+    leading.unwrap_or_default().split('.')
+}
+
 /// The numbers that a version starts with, without final zeros: `0.10.0-rc1` gives 0 and 10.
 fn numbers(version: &str) -> Vec<u64> {
-    let parts = version
-        .split(['-', '+'])
-        .next()
-        .unwrap_or_default()
-        .split('.');
+    let parts = leading_parts(version);
     let mut numbers: Vec<u64> = parts.map_while(|part| part.parse().ok()).collect();
     while numbers.pop_if(|last| *last == 0).is_some() {}
     numbers

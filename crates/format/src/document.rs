@@ -56,8 +56,10 @@ pub struct Body<E = Entry> {
     pub votes: Digest,
     /// Network parameters. None is zero: zero means unset.
     pub params: BTreeMap<Word, u32>,
-    /// The software versions that a majority recommends.
+    /// The releases of Lanternway that the authorities recommend.
     pub recommended_versions: BTreeSet<Word>,
+    /// The versions of relay software that they recommend.
+    pub recommended_relay_versions: BTreeSet<Word>,
     /// The oldest release that the authorities will go on supporting.
     pub required_version: Option<RequiredVersion>,
     /// How relays' weights are shared between positions in a path.
@@ -97,6 +99,7 @@ impl Default for Body {
             votes: Default::default(),
             params: Default::default(),
             recommended_versions: Default::default(),
+            recommended_relay_versions: Default::default(),
             required_version: None,
             position_weights: Default::default(),
             handovers: Default::default(),
@@ -163,6 +166,7 @@ impl<E> Body<E> {
             votes: self.votes,
             params: self.params.clone(),
             recommended_versions: self.recommended_versions.clone(),
+            recommended_relay_versions: self.recommended_relay_versions.clone(),
             required_version: self.required_version.clone(),
             position_weights: self.position_weights,
             handovers: self.handovers.clone(),

@@ -36,7 +36,7 @@ mod text;
 mod time;
 mod trust;
 
-pub use advice::{Advice, RequiredVersion};
+pub use advice::{Advice, RequiredVersion, is_release};
 pub use annex::AnnexEntry;
 pub use certificate::{Endorsement, KeyCertificate, KeyRecord, Signer};
 pub use committee::{

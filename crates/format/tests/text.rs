@@ -178,21 +178,20 @@ fn a_contact_is_one_short_line_that_cannot_steer_a_terminal() {
 
 #[test]
 fn a_release_is_recommended_or_not_and_then_too_old_from_the_time_named() {
-    let (mut body, own) = (body(Vec::new()), "7.1".parse().unwrap());
-    assert_eq!(body.advice(&own), Advice::Recommended);
-    body.recommended_versions.insert("7.2".parse().unwrap());
+    let (mut body, release) = (body(Vec::new()), env!("CARGO_PKG_VERSION"));
+    assert_eq!(body.release_advice(), Advice::Recommended);
+    body.recommended_versions.insert("7.2.0".parse().unwrap());
     assert_eq!(
-        body.advice(&own).to_string(),
-        "version 7.1 is not recommended; move to 7.2"
+        body.release_advice().to_string(),
+        format!("version {release} is not recommended; move to 7.2.0")
     );
-    body.recommended_versions.insert(own.clone());
+    body.recommended_versions.insert(release.parse().unwrap());
 
     let (now, soon) = (body.valid_after, body.valid_until);
     let required = |version: &str, from| RequiredVersion {
         version: version.parse().unwrap(),
         from,
     };
-    let release = env!("CARGO_PKG_VERSION");
     for (required, advice) in [
         (required(release, now), Advice::Recommended),
         (required(&format!("{release}.0"), now), Advice::Recommended),
@@ -208,7 +207,7 @@ fn a_release_is_recommended_or_not_and_then_too_old_from_the_time_named() {
     ] {
         body.required_version = Some(required);
         let read = UnverifiedLean::parse(UnverifiedDocument::new(body.clone(), Vec::new()).text());
-        assert_eq!(read.unwrap().unverified_body().advice(&own), advice);
+        assert_eq!(read.unwrap().unverified_body().release_advice(), advice);
     }
 }
 
@@ -226,4 +225,21 @@ fn a_document_whose_lines_were_copied_can_be_copied_from_in_turn() {
         like = UnverifiedLean::new(body, annex, Vec::new(), Some(&like));
         assert_eq!(like.text(), fresh.text());
     }
+}
+
+#[test]
+fn advice_for_relay_software_and_for_this_release_is_kept_apart() {
+    let (mut body, word) = (body(Vec::new()), |text: &str| text.parse().unwrap());
+    body.recommended_versions.insert(word("0.4.9.11"));
+    body.recommended_relay_versions.insert(word("1.4.0"));
+    let read = UnverifiedLean::parse(UnverifiedDocument::new(body, Vec::new()).text()).unwrap();
+    let body = read.unverified_body();
+    assert_eq!(body.release_advice(), Advice::Recommended);
+    for version in ["1.4.0", env!("CARGO_PKG_VERSION")] {
+        assert_eq!(body.relay_advice(&word(version)), Advice::Recommended);
+    }
+    assert_eq!(
+        body.relay_advice(&word("1.3.0")).to_string(),
+        "version 1.3.0 is not recommended; move to 1.4.0"
+    );
 }

@@ -7,7 +7,7 @@ use lanternway_format::{
     limits::MAX_PARAMS,
 };
 
-use crate::{Ballot, MERGE_VERSION, tally};
+use crate::{Ballot, MERGE_VERSION, Settings, tally};
 
 pub(crate) fn merge(network: &Network, period: Period, old: &Body, ballots: &[Ballot<'_>]) -> Body {
     let height = old.height.next();
@@ -28,7 +28,15 @@ pub(crate) fn merge(network: &Network, period: Period, old: &Body, ballots: &[Ba
         voters: ballots.iter().map(|ballot| ballot.seat).collect(),
         votes: Digest::of_value(&digests),
         params: params(old, ballots, needed),
-        recommended_versions: versions(old, ballots, needed),
+        recommended_versions: versions(&old.recommended_versions, ballots, needed, |said| {
+            &said.recommended_versions
+        }),
+        recommended_relay_versions: versions(
+            &old.recommended_relay_versions,
+            ballots,
+            needed,
+            |said| &said.recommended_relay_versions,
+        ),
         required_version: required_version(old, ballots, needed),
         handovers: old.handovers.iter().chain(handover).cloned().collect(),
         keys,
@@ -75,20 +83,21 @@ fn required_version(old: &Body, ballots: &[Ballot<'_>], needed: usize) -> Option
         .cloned()
 }
 
-fn versions(old: &Body, ballots: &[Ballot<'_>], needed: usize) -> BTreeSet<Word> {
+fn versions(
+    old: &BTreeSet<Word>,
+    ballots: &[Ballot<'_>],
+    needed: usize,
+    list: fn(&Settings) -> &Option<BTreeSet<Word>>,
+) -> BTreeSet<Word> {
     let opinions = || {
         ballots
             .iter()
-            .map(|ballot| ballot.vote.settings.recommended_versions.as_ref())
+            .map(|ballot| list(&ballot.vote.settings).as_ref())
     };
-    let named: BTreeSet<&Word> = opinions()
-        .flatten()
-        .flatten()
-        .chain(&old.recommended_versions)
-        .collect();
+    let named: BTreeSet<&Word> = opinions().flatten().flatten().chain(old).collect();
     let recommended = |version: &&Word| {
         let votes = opinions().map(|versions| Some(versions?.contains(*version)));
-        tally::choice(old.recommended_versions.contains(*version), votes, needed)
+        tally::choice(old.contains(*version), votes, needed)
     };
     named.into_iter().filter(recommended).cloned().collect()
 }

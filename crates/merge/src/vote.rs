@@ -82,8 +82,10 @@ impl Opinion {
 pub struct Settings {
     /// Network parameters; zero votes to unset one.
     pub params: BTreeMap<Word, u32>,
-    /// Every version that it recommends.
+    /// Every release of Lanternway that it recommends.
     pub recommended_versions: Option<BTreeSet<Word>>,
+    /// Every version of relay software that it recommends.
+    pub recommended_relay_versions: Option<BTreeSet<Word>>,
     /// The oldest release to support; version `0` votes to name none.
     pub required_version: Option<RequiredVersion>,
     /// On the version of the merge itself.
@@ -99,6 +101,11 @@ impl Settings {
         self.params
             .len()
             .max(self.recommended_versions.as_ref().map_or(0, BTreeSet::len))
+            .max(
+                self.recommended_relay_versions
+                    .as_ref()
+                    .map_or(0, BTreeSet::len),
+            )
             <= Self::MAX_NAMES
     }
 }
@@ -111,6 +118,7 @@ struct Wire {
     newcomers: Vec<(PublicKey, Option<SocketAddr>)>,
     params: Names<(Word, u32)>,
     recommended_versions: Option<Names<Word>>,
+    recommended_relay_versions: Option<Names<Word>>,
     /// With its time in seconds, so that every value has a spelling in a document.
     required_version: Option<(Word, u32)>,
     merge: MergeOffer,
@@ -229,6 +237,8 @@ impl Vote {
             params: Names(Vec::from_iter(self.settings.params.clone())),
             recommended_versions: (self.settings.recommended_versions.clone())
                 .map(|versions| Names(Vec::from_iter(versions))),
+            recommended_relay_versions: (self.settings.recommended_relay_versions.clone())
+                .map(|versions| Names(Vec::from_iter(versions))),
             required_version: self.settings.required_version.clone().map(|required| {
                 (
                     required.version,
@@ -252,6 +262,10 @@ impl Vote {
         let settings = Settings {
             params: wire.params.collect()?,
             recommended_versions: wire.recommended_versions.map(Names::collect).transpose()?,
+            recommended_relay_versions: wire
+                .recommended_relay_versions
+                .map(Names::collect)
+                .transpose()?,
             required_version: wire
                 .required_version
                 .map(|(version, seconds)| RequiredVersion {

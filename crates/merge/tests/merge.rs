@@ -252,6 +252,7 @@ fn four_of_six_votes_do_not_change_a_setting_and_five_do() {
         world.advance(&six_votes(&world, count, |vote| {
             vote.settings.params = BTreeMap::from([("x".parse().unwrap(), value)]);
             vote.settings.recommended_versions = Some([version(value)].into());
+            vote.settings.recommended_relay_versions = Some([version(value)].into());
             vote.settings.required_version = Some(required(value));
         }));
         let body = world.parent.unverified_body();
@@ -259,6 +260,10 @@ fn four_of_six_votes_do_not_change_a_setting_and_five_do() {
         assert_eq!(body.required_version, expected.map(required));
         assert_eq!(
             body.recommended_versions,
+            expected.map(version).into_iter().collect()
+        );
+        assert_eq!(
+            body.recommended_relay_versions,
             expected.map(version).into_iter().collect()
         );
     }

@@ -49,6 +49,9 @@ pub(crate) fn render_header<E>(body: &Body<E>, annex: Option<Digest>) -> Vec<u8>
     for version in &body.recommended_versions {
         line!(out, "recommended-version {version}");
     }
+    for version in &body.recommended_relay_versions {
+        line!(out, "recommended-relay-version {version}");
+    }
     if let Some(RequiredVersion { version, from }) = &body.required_version {
         line!(out, "required-version {version} {from}");
     }
@@ -141,6 +144,10 @@ pub(super) fn read_header_line<E>(
         }
         "recommended-version" => {
             body.recommended_versions.insert(fields.next("a version")?);
+        }
+        "recommended-relay-version" => {
+            body.recommended_relay_versions
+                .insert(fields.next("a version")?);
         }
         "required-version" => {
             body.required_version = Some(RequiredVersion {
