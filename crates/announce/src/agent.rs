@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use lanternway_format::admission::MAX_DATE_ERROR;
 use lanternway_format::{
-    Advice, Descriptor, Document, Flags, Network, Period, Schedule, SignedDescriptor, Timestamp,
-    Trust, Word,
+    Advice, Descriptor, Document, Flags, Network, Period, Role, Schedule, SignedDescriptor,
+    Timestamp, Trust, Word,
 };
 use lanternway_net::{Tcp, Transport, system_time};
 use tokio::sync::watch;
@@ -129,7 +129,7 @@ impl Agent {
             if let Some(document) = newest() {
                 self.trust.learn(&document);
                 if self.is_withdrawn(&document) {
-                    match self.stand_down(newest, report).await? {}
+                    match self.stand_down(Event::Withdrawn, newest, report).await? {}
                 }
             }
             let error = match self.upload().await {
@@ -140,6 +140,11 @@ impl Agent {
                 }
                 Err(error) => error,
             };
+            if error.is_retirement(&self.trust) {
+                let period = self.trust.network().schedule().period_at(system_time());
+                report(Event::Retired(period))?;
+                match self.stand_down(Event::Retired, newest, report).await? {}
+            }
             let mut pause = retry.pause(rand::random());
             if let Some(told) = error.wait(&self.trust) {
                 pause += told.min(period_length * MAX_WAIT_PERIODS);
@@ -166,7 +171,8 @@ impl Agent {
         newest: &impl Fn() -> Option<Document>,
         report: &mut impl FnMut(Event<'_>) -> ControlFlow<T>,
     ) -> ControlFlow<T> {
-        let (mut told_flags, mut told_advice) = (None::<Flags>, Advice::Recommended);
+        let (mut told_flags, mut told_advice) = (None::<Flags>, Vec::new());
+        let mut told_reason = None;
         loop {
             let Some(document) = newest().filter(|document| document.period() >= unseen) else {
                 if self.changes_within(self.look_interval()).await {
@@ -175,13 +181,24 @@ impl Agent {
                 continue;
             };
             if self.is_withdrawn(&document) {
-                match self.stand_down(newest, report).await? {}
+                match self.stand_down(Event::Withdrawn, newest, report).await? {}
             }
             let (period, own) = (document.period(), self.signed.profile());
             unseen = period.next();
-            let advice = document.body().advice(&own.version);
-            if advice != told_advice && advice != Advice::Recommended {
-                report(Event::Outdated(&advice))?;
+            self.trust.learn(&document);
+            let body = document.body();
+            let for_relay = (own.role == Role::Relay).then(|| body.relay_advice(&own.version));
+            let advice: Vec<_> = for_relay
+                .into_iter()
+                .chain([body.release_advice()])
+                .collect();
+            for advice in advice
+                .iter()
+                .filter(|advice| !told_advice.contains(*advice))
+            {
+                if *advice != Advice::Recommended {
+                    report(Event::Outdated(advice))?;
+                }
             }
             told_advice = advice;
             match Listing::find(&document, own) {
@@ -204,15 +221,19 @@ impl Agent {
                         return ControlFlow::Continue(());
                     }
                 }
-                Listing::Own { flags, weight } if told_flags != Some(flags) => {
-                    told_flags = Some(flags);
-                    report(Event::Listed(period, flags, weight))?;
-                    let reason = Unusable::diagnose(own, flags, &self.probes, &*self.transport);
-                    if let Some(reason) = reason.await {
+                Listing::Own { flags, weight } => {
+                    if told_flags.replace(flags) != Some(flags) {
+                        report(Event::Listed(period, flags, weight))?;
+                    }
+                    let (probes, transport) = (&self.probes, &*self.transport);
+                    let reason =
+                        Unusable::diagnose(own, flags, probes, &self.trust, transport).await;
+                    let kind = reason.as_ref().map(std::mem::discriminant);
+                    if let Some(reason) = reason.filter(|_| kind != told_reason) {
                         report(Event::Unusable(period, reason))?;
                     }
+                    told_reason = kind;
                 }
-                Listing::Own { .. } => {}
             }
         }
     }
@@ -228,6 +249,7 @@ impl Agent {
     /// would start it again, and that would undo what the operator asked for.
     async fn stand_down<T>(
         &self,
+        why: fn(Period) -> Event<'static>,
         newest: &impl Fn() -> Option<Document>,
         report: &mut impl FnMut(Event<'_>) -> ControlFlow<T>,
     ) -> ControlFlow<T, Infallible> {
@@ -237,7 +259,7 @@ impl Agent {
                 told = Some(document.period());
                 report(match Listing::find(&document, self.signed.profile()) {
                     Listing::Retired => Event::Retired(document.period()),
-                    _ => Event::Withdrawn(document.period()),
+                    _ => why(document.period()),
                 })?;
             }
             tokio::time::sleep(self.look_interval()).await;

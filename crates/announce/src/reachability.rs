@@ -1,27 +1,84 @@
 //! Why clients don't use an entry, as far as its own host can tell.
 
+use std::collections::VecDeque;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use lanternway_format::{Flags, Profile, Timestamp};
+use lanternway_format::{Flags, Profile, Timestamp, Trust, Word};
 use lanternway_net::{Transport, system_time};
+use tokio::time::Instant;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// When a probe last came.
+/// Anyone can send a probe under any name, so only the latest names are kept.
+const MAX_PROBERS: usize = 64;
+
+/// Which authorities' probes have come lately, and whether they are being answered.
+#[derive(Debug)]
+pub struct ProbeLog {
+    opened: Instant,
+    state: Mutex<State>,
+}
+
 #[derive(Debug, Default)]
-pub struct ProbeLog(AtomicU64);
+struct State {
+    last: Option<Timestamp>,
+    /// The latest first.
+    probers: VecDeque<(Word, Instant)>,
+    withheld: Option<String>,
+}
+
+impl Default for ProbeLog {
+    fn default() -> Self {
+        Self {
+            opened: Instant::now(),
+            state: Mutex::default(),
+        }
+    }
+}
 
 impl ProbeLog {
-    /// Notes that one has just come.
-    pub fn record(&self) {
-        self.0.store(system_time().as_secs(), Ordering::Relaxed);
+    /// Notes that a probe has just come, with the name that its sender gave.
+    pub fn record(&self, prober: Option<&str>) {
+        let mut state = self.state();
+        state.last = Some(Timestamp::from_secs(system_time().as_secs()));
+        if let Some(name) = prober.and_then(|name| name.parse().ok()) {
+            state.probers.retain(|(earlier, _)| *earlier != name);
+            state.probers.push_front((name, Instant::now()));
+            state.probers.truncate(MAX_PROBERS);
+        }
     }
 
-    fn last(&self) -> Option<Timestamp> {
-        let seconds = self.0.load(Ordering::Relaxed);
-        (seconds > 0).then(|| Timestamp::from_secs(seconds))
+    /// Notes why probes are left unanswered on purpose, or that they no longer are.
+    pub fn withhold(&self, cause: Option<String>) {
+        self.state().withheld = cause;
+    }
+
+    /// The cause that was last given to [`withhold`](Self::withhold).
+    pub fn withheld(&self) -> Option<String> {
+        self.state().withheld.clone()
+    }
+
+    fn diagnose(&self, address: SocketAddr, trust: &Trust) -> Unusable {
+        // A list is seen up to half a period after its vote, which rests on a period of probes.
+        let window = trust.network().schedule().length * 3 / 2;
+        let (state, members) = (self.state(), trust.committee().members());
+        let is_recent = |(name, at): &&(Word, Instant)| {
+            at.elapsed() <= window && members.iter().any(|member| member.name == *name)
+        };
+        match state.probers.iter().filter(is_recent).count() {
+            authorities if authorities > members.len() / 2 => Unusable::Reached { authorities },
+            _ if self.opened.elapsed() < window => Unusable::JustStarted,
+            _ => Unusable::Unreached {
+                address,
+                last_probe: state.last,
+            },
+        }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder panics")
     }
 }
 
@@ -31,8 +88,17 @@ impl ProbeLog {
 pub enum Unusable {
     #[error("it lacks Valid, since most authorities have its key or address on their reject lists")]
     Rejected,
+    #[error("it lacks Running, since this agent answers no probes: {cause}")]
+    Withheld { cause: String },
     #[error("it lacks Running, and the relay's own port, {address}, takes no connection: {cause}")]
     PortClosed { address: SocketAddr, cause: String },
+    #[error(
+        "it lacks Running, though probes from {authorities} authorities arrive; if the next list is \
+         no better, `lanternway explain` says why"
+    )]
+    Reached { authorities: usize },
+    #[error("it lacks Running, and has started too lately for all authorities to have probed it")]
+    JustStarted,
     #[error(
         "it lacks Running, since most authorities' probes of {address} fail{}; check the address, \
          firewall and port forwarding",
@@ -49,6 +115,7 @@ impl Unusable {
         profile: &Profile,
         flags: Flags,
         probes: &ProbeLog,
+        trust: &Trust,
         transport: &dyn Transport,
     ) -> Option<Self> {
         if !flags.contains(Flags::VALID) {
@@ -57,6 +124,9 @@ impl Unusable {
         let mut address = profile
             .address()
             .filter(|_| !flags.contains(Flags::RUNNING))?;
+        if let Some(cause) = probes.withheld() {
+            return Some(Self::Withheld { cause });
+        }
         if let Some(probe_port) = profile.probe_port {
             let endpoint = address.into();
             let cause =
@@ -69,9 +139,6 @@ impl Unusable {
             }
             address.set_port(probe_port);
         }
-        Some(Self::Unreached {
-            address,
-            last_probe: probes.last(),
-        })
+        Some(probes.diagnose(address, trust))
     }
 }

@@ -123,6 +123,7 @@ pub async fn upload(
                 wait: Duration::from_secs(seconds.unwrap_or(0)),
             })
         }
+        (StatusCode::GONE, _) => Err(UploadError::Retired),
         (StatusCode::REQUEST_TIMEOUT, _) => Err(UploadError::Unavailable(cause())),
         (status, _) if status.is_client_error() => Err(UploadError::Refused(cause())),
         _ => Err(UploadError::Unavailable(cause())),
@@ -152,6 +153,9 @@ pub enum UploadError {
     /// It finds fault with the descriptor.
     #[error("refused: {0}")]
     Refused(String),
+    /// It says that the key has been retired.
+    #[error("the key has been retired")]
+    Retired,
     /// It takes no more from this relay or its neighbours for now.
     #[error("postponed: {cause}")]
     Postponed {
@@ -214,13 +218,20 @@ impl NoReceipt {
         waits.get(trust.committee().liars()).copied()
     }
 
+    /// Whether more authorities than can lie say that the key has been retired.
+    pub fn is_retirement(&self, trust: &Trust) -> bool {
+        let failures = self.failures.iter();
+        let said = failures.filter(|(_, error)| matches!(error, UploadError::Retired));
+        said.count() > trust.committee().liars()
+    }
+
     /// Whether so many refused the descriptor that the rest are no quorum.
     pub fn is_refusal(&self, trust: &Trust) -> bool {
         let committee = trust.committee();
         let refusals = self
             .failures
             .iter()
-            .filter(|(_, error)| matches!(error, UploadError::Refused(_)));
+            .filter(|(_, error)| matches!(error, UploadError::Refused(_) | UploadError::Retired));
         refusals.count() > committee.members().len() - committee.quorum()
     }
 }

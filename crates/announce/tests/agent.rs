@@ -433,3 +433,49 @@ async fn an_upload_that_was_postponed_does_not_undo_leaving() {
     let seen = agent.run(|| newest.lock().unwrap().clone(), report).await;
     assert_eq!(seen, LISTED_FROM);
 }
+
+#[tokio::test(start_paused = true)]
+async fn three_authorities_end_the_uploads_of_a_retired_key_and_two_do_not() {
+    const GONE: Answer = Answer::Status(410, "retired");
+    const BUSY: Answer = Answer::Status(503, "busy");
+    let two = Authorities::new(|seat, _| if seat < 2 { GONE } else { BUSY });
+    assert!(two.first_outcome().await.is_err());
+
+    let three = Authorities::new(|seat, _| if seat < 3 { GONE } else { BUSY });
+    let mut events = Vec::new();
+    let report = |event: Event<'_>| {
+        events.push(matches!(event, Event::Retired(_)));
+        ControlFlow::<()>::Continue(())
+    };
+    let run = three.agent().run(|| None, report);
+    let _ = tokio::time::timeout(Duration::from_secs(3600), run).await;
+    assert_eq!(events, [true]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_firewall_is_blamed_only_once_probes_have_had_time_and_do_not_come() {
+    let authorities = Authorities::new(|_, _| GOOD);
+    let (network, start) = (&authorities.network, tokio::time::Instant::now());
+    let agent = authorities.agent();
+    let probes = agent.probe_log();
+    let idle = Entry {
+        flags: Flags::VALID,
+        ..testing::entry(0)
+    };
+    let newest = || {
+        let passed = start.elapsed().as_secs() / 60;
+        let reaching = if passed < 4 { 4 } else { 5 };
+        (0..reaching).for_each(|seat| probes.record(Some(&format!("authority{seat}"))));
+        probes.record(Some("stranger"));
+        Some(network.sign(network.body(Period(LISTED_FROM.0 + passed), None, vec![idle.clone()])))
+    };
+    let mut blames_firewall = Vec::new();
+    let report = |event: Event<'_>| {
+        if let Event::Unusable(period, reason) = event {
+            blames_firewall.push((period.0, reason.to_string().contains("firewall")));
+        }
+        ControlFlow::<()>::Continue(())
+    };
+    let _ = tokio::time::timeout(Duration::from_secs(400), agent.run(newest, report)).await;
+    assert_eq!(blames_firewall, [(5, false), (7, true), (9, false)]);
+}

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use lanternway_announce::AddressError;
@@ -30,8 +31,10 @@ pub enum RelayError {
     Postponed { cause: String, retry_at: Timestamp },
     #[error("gave up after {}: {cause}", Span::from(*limit))]
     TimedOut { limit: Duration, cause: String },
-    #[error("the key of relay {0} has been retired for good; make a new one")]
-    Retired(Fingerprint),
+    #[error("the key of relay {id} has been retired for good; make a new one, and delete {}", note.display())]
+    Retired { id: Fingerprint, note: PathBuf },
+    #[error("{} now holds another identity key; start the agent again to list that one", .0.display())]
+    OtherIdentity(PathBuf),
     #[error(
         "the address of relay {0} is not in this folder, nor in a current list that could be fetched; give it with --address"
     )]

@@ -36,6 +36,11 @@ impl Folder {
         self.dir.join("documents")
     }
 
+    /// Holds the id of a key that is known to be retired. The systemd units don't start while it exists.
+    pub fn retired_file(&self) -> PathBuf {
+        self.dir.join("retired")
+    }
+
     /// The public half of `onion.key`, which is made if it is missing.
     pub fn onion_key(&self) -> Result<PublicKey, FileError> {
         let secret = config::read_or_create_key(&self.dir.join("onion.key"))?.expose_seed();

@@ -1,5 +1,7 @@
 //! The key files of relay software that isn't ours. No error quotes a file.
 
+use std::fs::File;
+use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -21,7 +23,7 @@ const TOR_HEADER_BYTES: usize = 32;
 
 /// Reads an Ed25519 secret key: ours, PKCS#8, or Tor's `ed25519_master_id_secret_key`.
 pub fn read_identity(path: &Path) -> Result<Arc<dyn Identity>, FileError> {
-    let bytes = config::read_bytes(path, MAX_KEY_FILE_BYTES)?;
+    let bytes = read(path)?;
     match config::read_key(path) {
         Ok(key) => Ok(Arc::new(key)),
         Err(error) if bytes.starts_with(b"format = ") => Err(error),
@@ -62,8 +64,7 @@ fn not_an_identity(text: &str) -> &'static str {
 
 /// Reads an X25519 public key: PEM, base64, hexadecimal, or from Tor's `secret_onion_key_ntor`.
 pub fn read_onion_key(path: &Path) -> Result<PublicKey, FileError> {
-    parse_onion_key(&config::read_bytes(path, MAX_KEY_FILE_BYTES)?)
-        .map_err(|cause| FileError::new(path, cause))
+    parse_onion_key(&read(path)?).map_err(|cause| FileError::new(path, cause))
 }
 
 /// [`read_onion_key`], from a file's content.
@@ -89,6 +90,16 @@ pub fn parse_onion_key(bytes: &[u8]) -> Result<PublicKey, &'static str> {
     key.filter(|key| *key != [0; 32]).map(PublicKey).ok_or(
         "not an X25519 public key in PEM, base64 or hexadecimal, nor Tor's secret_onion_key_ntor",
     )
+}
+
+fn read(path: &Path) -> Result<Vec<u8>, FileError> {
+    config::read_bytes(path, MAX_KEY_FILE_BYTES).map_err(|mut error| {
+        if File::open(path).is_err_and(|error| error.kind() == ErrorKind::PermissionDenied) {
+            error.cause +=
+                "; run the agent as the user who owns this key, since Tor undoes any other access";
+        }
+        error
+    })
 }
 
 fn x25519_in(pem: &str) -> Option<[u8; 32]> {

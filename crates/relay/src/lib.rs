@@ -6,6 +6,7 @@
 
 mod error;
 mod folder;
+mod key_watch;
 pub mod keys;
 mod relay;
 mod settings;

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::ops::ControlFlow;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -22,15 +22,16 @@ use tokio::sync::watch;
 use tracing::{debug, info, warn};
 
 use crate::folder::Folder;
+use crate::key_watch::{await_other_identity, follow_onion_key};
 use crate::{RelayError, Settings, keys};
-
-const KEY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One relay's folder and key.
 pub struct Relay {
     network: Arc<Network>,
     folder: Folder,
     key: Arc<dyn Identity>,
+    /// Where the key is, if it is another program's.
+    key_file: Option<PathBuf>,
     client: OnceLock<Client>,
     /// The newest document whose annex has come.
     newest: watch::Sender<Option<Document>>,
@@ -68,6 +69,7 @@ impl Relay {
         }
         Ok(Self {
             key: keys::read_identity(identity_key.unwrap_or(&own))?,
+            key_file: identity_key.map(Path::to_owned),
             client: OnceLock::new(),
             network,
             folder,
@@ -127,7 +129,7 @@ impl Relay {
                     report(Outcome::new(signed.descriptor(), acknowledgement));
                 }
                 Event::Retired(_) => {
-                    return ControlFlow::Break(Err(RelayError::Retired(self.id())));
+                    return ControlFlow::Break(Err(self.retired()));
                 }
                 _ => event.log(),
             }
@@ -189,6 +191,10 @@ impl Relay {
     where
         F: Future<Output = Result<T, RelayError>>,
     {
+        let noted = std::fs::read_to_string(self.folder.retired_file()).unwrap_or_default();
+        if noted.trim() == self.id().to_string() {
+            return Err(self.retired());
+        }
         let cannot_listen = |cause| RelayError::Listen {
             address: settings.listen.clone(),
             cause,
@@ -209,15 +215,18 @@ impl Relay {
             Description::from(self.descriptor(settings, addresses.current(), listening)?);
         let agent = self.agent(description.clone());
         let (key, announced, log) = (self.key.clone(), description.clone(), agent.probe_log());
-        let probes = probe::serve(listener, self.network.clone(), move |probed, _| {
-            (*probed == key.public()).then(|| log.record())?;
+        let probes = probe::serve(listener, self.network.clone(), move |probed, prober| {
+            (*probed == key.public() && log.withheld().is_none()).then(|| log.record(prober))?;
             Some((key.clone(), announced.address()?))
         });
+        let (onion_key, log) = (settings.onion_key.as_deref(), agent.probe_log());
+        let period = self.network.schedule().length;
         tokio::select! {
             never = probes => match never {},
             never = self.follow(self.client()?) => match never {},
             never = addresses.follow(&description) => match never {},
-            never = follow_onion_key(settings.onion_key.as_deref(), &description) => match never {},
+            never = follow_onion_key(onion_key, &description, &log, period) => match never {},
+            error = await_other_identity(self.key_file.as_deref(), self.key.public()) => Err(error),
             result = work(agent) => result,
         }
     }
@@ -261,7 +270,7 @@ impl Relay {
         }
         if let Some(last) = self.folder.last(&self.network, identity)? {
             if last.profile.standing == Standing::Retired {
-                return Err(RelayError::Retired(self.id()));
+                return Err(self.retired());
             }
             profile.revision = last.profile.revision.saturating_add(1);
         }
@@ -269,6 +278,15 @@ impl Relay {
             descriptor.join_family(&self.network, &config::read_or_create_key(path)?);
         }
         Ok(descriptor)
+    }
+
+    /// Notes the retirement in the folder, so that a supervisor's restarts bother no authority.
+    fn retired(&self) -> RelayError {
+        let (id, path) = (self.id(), self.folder.retired_file());
+        if let Err(error) = config::write_atomically(&path, format!("{id}\n").as_bytes()) {
+            warn!("{error}");
+        }
+        RelayError::Retired { id, note: path }
     }
 
     fn agent(&self, description: Description) -> Agent {
@@ -303,6 +321,7 @@ impl Relay {
                 cause = error.to_string();
                 ControlFlow::Continue(())
             }
+            Event::Retired(_) => ControlFlow::Break(Err(self.retired())),
             _ => ControlFlow::Continue(()),
         };
         let outcome = tokio::time::timeout(limit, agent.run(|| self.newest(), handle)).await;
@@ -358,26 +377,6 @@ impl Relay {
                 }
             }
         }
-    }
-}
-
-/// Announces each new key. While the file is missing or half written, the last good key stays.
-async fn follow_onion_key(path: Option<&Path>, description: &Description) -> Infallible {
-    let Some(path) = path else {
-        return std::future::pending().await;
-    };
-    let mut is_failing = false;
-    loop {
-        tokio::time::sleep(KEY_POLL_INTERVAL).await;
-        let key = keys::read_onion_key(path);
-        match &key {
-            Ok(key) if description.edit(|descriptor| descriptor.profile.onion_key = *key) => {
-                info!("announcing the new onion key {key}");
-            }
-            Err(error) if !is_failing => warn!("{error}; the last onion key stays"),
-            _ => {}
-        }
-        is_failing = key.is_err();
     }
 }
 

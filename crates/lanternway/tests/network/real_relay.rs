@@ -8,7 +8,7 @@ use lanternway_format::{Entry, Period, PublicKey};
 use lanternway_testnet::{Ports, Process};
 
 use crate::net::{Net, await_some, relay_command};
-use crate::support::{command, fail, succeed};
+use crate::support::{command, fail, run, succeed};
 
 const KEYS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../relay/tests/fixtures");
 
@@ -97,11 +97,19 @@ fn it_runs_beside_a_server_that_owns_the_relays_port() {
         !net.dir().join("tor/identity.key").exists() && !net.dir().join("tor/onion.key").exists()
     );
     agent.await_log("version 0.4.8.1 is not recommended; move to 0.4.9.11");
+    let fetched = run(net.dir(), "fetch --network network.toml --state client");
+    assert!(fetched.code == Some(0) && !format!("{fetched:?}").contains("recommended"));
+    assert_eq!(agent.log().matches("not recommended").count(), 1);
+
+    // Whatever key the relay has now, the agent can't know it.
+    fs::remove_file(net.dir().join("onion.pub.pem")).unwrap();
+    await_entry(&net, "the loss of Running", |entry| !entry.is_usable());
+    agent.await_log("since this agent answers no probes: onion.pub.pem");
 
     let rotated = PublicKey([9; 32]);
     fs::write(net.dir().join("onion.pub.pem"), rotated.to_string()).unwrap();
     await_entry(&net, "the new onion key", |entry| {
-        entry.profile.onion_key == rotated
+        entry.profile.onion_key == rotated && entry.is_usable()
     });
 
     drop(server);
@@ -125,6 +133,10 @@ fn it_runs_beside_a_server_that_owns_the_relays_port() {
         authority.configure(settings).unwrap();
     }
     agent.await_log("has been too old since 2020");
+
+    let identity = net.dir().join("ed25519_master_id_secret_key");
+    fs::copy(Path::new(KEYS).join("identity.pem"), identity).unwrap();
+    agent.await_log("now holds another identity key");
 }
 
 #[test]
@@ -161,6 +173,10 @@ fn a_relay_leaves_returns_and_is_retired() {
     withdraw(&format!("{retire} {}", entry.id()));
     thief.await_log("retired for good");
     drop(thief);
+    // Only the authorities can tell one that starts from an empty folder.
+    let late = Agent::start(&net, "late", "--identity-key mine/identity.key");
+    late.await_log("error: the key of relay");
+    assert!(net.dir().join("late/retired").exists());
     fail(
         net.dir(),
         &format!("{} --once", relay_command("mine")),

@@ -1,0 +1,66 @@
+//! Keeps what the agent announces in step with the key files of the relay beside it.
+
+use std::path::Path;
+use std::time::Duration;
+
+use lanternway_announce::{Description, ProbeLog};
+use lanternway_format::PublicKey;
+use tokio::time::{Instant, sleep};
+use tracing::{error, info};
+
+use crate::{RelayError, keys};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A file that is being replaced may be missing or half written for this long.
+const GRACE: Duration = Duration::from_secs(3);
+
+/// Announces each new onion key.
+///
+/// While the file can't be read, the listed key may be one that the relay has discarded. So probes
+/// go unanswered, which takes the relay out of use, and the log says why in each `period`.
+pub async fn follow_onion_key(
+    path: Option<&Path>,
+    description: &Description,
+    probes: &ProbeLog,
+    period: Duration,
+) -> std::convert::Infallible {
+    let Some(path) = path else {
+        return std::future::pending().await;
+    };
+    let mut next_complaint = Instant::now() + GRACE;
+    loop {
+        sleep(POLL_INTERVAL).await;
+        match keys::read_onion_key(path) {
+            Ok(key) => {
+                if description.edit(|descriptor| descriptor.profile.onion_key = key) {
+                    info!("announcing the new onion key {key}");
+                }
+                if probes.withheld().is_some() {
+                    info!("the onion key can be read again, so probes are answered");
+                }
+                probes.withhold(None);
+                next_complaint = Instant::now() + GRACE;
+            }
+            Err(error) if Instant::now() >= next_complaint => {
+                error!(
+                    "{error}. The listed onion key may be out of date, so probes go unanswered and the relay loses Running"
+                );
+                probes.withhold(Some(error.to_string()));
+                next_complaint = Instant::now() + period;
+            }
+            Err(_) => {}
+        }
+    }
+}
+
+/// Ends when the file holds another key. One that is missing may only have been taken offline.
+pub async fn await_other_identity(path: Option<&Path>, identity: PublicKey) -> RelayError {
+    let Some(path) = path else {
+        return std::future::pending().await;
+    };
+    while keys::read_identity(path).map_or(true, |key| key.public() == identity) {
+        sleep(POLL_INTERVAL).await;
+    }
+    RelayError::OtherIdentity(path.into())
+}
