@@ -7,7 +7,7 @@ use http::{Request, StatusCode};
 use lanternway_codec::DecodeError;
 use lanternway_format::{Document, LeanDocument};
 use lanternway_net::http::{HttpError, exchange, get, post};
-use lanternway_net::seal::{AnswerKind, Ask, MAX_ANSWER_BYTES, Question, ReplyWriter, SealError};
+use lanternway_net::seal::{Ask, MAX_ANSWER_BYTES, Question, ReplyWriter, SealError};
 use lanternway_net::wire;
 
 use crate::{Client, Directory};
@@ -103,10 +103,7 @@ impl Client {
         limit: &SizeLimit,
     ) -> Result<Document, Fault> {
         let settings = &self.0.settings;
-        let ask = Ask {
-            held: base.map_or(0, |base| base.period().0),
-            annex: document.period().0,
-        };
+        let ask = Ask::annex(document.period().0, base.map_or(0, |base| base.period().0));
         let update = match server.key.filter(|_| settings.policy.sealed) {
             Some(key) => {
                 let question = Question::new(&key, &ask)?;
@@ -143,9 +140,8 @@ impl Client {
 fn open(question: &Question, reply: &[u8]) -> Result<Bytes, Fault> {
     let mut reader = question.reader();
     reader.push(reply)?;
-    match reader.answer().map(|answer| &answer.kind) {
-        _ if !reader.is_complete() => Err(SealError::Forged.into()),
-        Some(AnswerKind::Body { .. }) => Ok(reader.take_body()),
-        _ => Err(Fault::Declined),
+    match reader.is_complete() {
+        true => reader.take_delta().ok_or(Fault::Declined),
+        false => Err(SealError::Forged.into()),
     }
 }

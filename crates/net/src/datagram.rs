@@ -18,6 +18,8 @@ pub const DATAGRAM_BYTES: usize = 1216;
 pub const MAX_PARTS: u8 = 4;
 /// The longest sealed reply that goes in datagrams.
 pub const MAX_REPLY_BYTES: usize = MAX_FRAGMENTS * FRAGMENT_BYTES;
+/// How much of a sealed reply one part carries.
+pub const PART_BYTES: usize = FRAGMENTS_PER_PART * FRAGMENT_BYTES;
 /// The length of a [`probe`].
 pub const PROBE_BYTES: usize = 16;
 
@@ -33,18 +35,20 @@ const SEALING_BYTES: usize = 96;
 // A datagram's first byte. No reply is a request, so two servers can't be set answering each other.
 const QUESTION: u8 = 0x01;
 const PROBE: u8 = 0x02;
+pub(crate) const PULL: u8 = 0x03;
 const FRAGMENT: u8 = 0x81;
 const WAIT: u8 = 0x82;
 const BUSY: u8 = 0x83;
 const UNREADABLE: u8 = 0x84;
+pub(crate) const PIECE: u8 = 0x85;
+pub(crate) const STATUS: u8 = 0x86;
 
 /// Ties a reply to its request: random bytes that someone off the path can't guess.
 pub type Id = [u8; 8];
 
-/// How many parts to send for a delta of this length. Past [`MAX_PARTS`], it needs a stream.
+/// How many parts to send for a delta of this length. Past [`MAX_PARTS`], the rest is pulled.
 pub fn parts_for(body_bytes: usize) -> u8 {
-    let parts =
-        (body_bytes.saturating_add(SEALING_BYTES)).div_ceil(FRAGMENTS_PER_PART * FRAGMENT_BYTES);
+    let parts = (body_bytes.saturating_add(SEALING_BYTES)).div_ceil(PART_BYTES);
     parts.try_into().unwrap_or(u8::MAX)
 }
 
@@ -58,6 +62,13 @@ pub fn probe(id: Id) -> [u8; PROBE_BYTES] {
     let mut datagram = [0; PROBE_BYTES];
     datagram[0] = PROBE;
     datagram[1..REPLY_HEAD_BYTES].copy_from_slice(&id);
+    datagram
+}
+
+/// A probe that goes with a first pull. Only a server that takes no pulls answers it.
+pub fn probe_beside_pull(id: Id) -> [u8; PROBE_BYTES] {
+    let mut datagram = probe(id);
+    datagram[REPLY_HEAD_BYTES] = 1;
     datagram
 }
 
@@ -107,6 +118,11 @@ impl Exchange {
             edition: 0,
             fragments: Vec::new(),
         }
+    }
+
+    /// What it asks.
+    pub fn question(&self) -> &Question {
+        &self.question
     }
 
     /// What [`reply_id`] gives for its replies.
@@ -188,14 +204,16 @@ pub enum Incoming<'a> {
 }
 
 impl<'a> Incoming<'a> {
-    /// `None` for anything that gets no reply, such as a request without its padding.
+    /// `None` for anything else: a [pull](crate::pull::Pull::parse), or what gets no reply.
     pub fn parse(datagram: &'a [u8]) -> Option<Self> {
         match (datagram, datagram.len()) {
             ([QUESTION, part @ ..MAX_PARTS, rest @ ..], DATAGRAM_BYTES) => Some(Self::Question {
                 question: rest.first_chunk()?,
                 part: *part,
             }),
-            ([PROBE, rest @ ..], PROBE_BYTES) => Some(Self::Probe(*rest.first_chunk()?)),
+            ([PROBE, rest @ ..], PROBE_BYTES) if datagram[REPLY_HEAD_BYTES] != 1 => {
+                Some(Self::Probe(*rest.first_chunk()?))
+            }
             _ => None,
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! An [`Endpoint`] names a server, a [`Transport`] opens a stream to it, and [`http`] makes a
 //! request on that stream. [`wire`] is the one home of every path and header. [`seal`] hides a
-//! request from the path, on a stream or in a [`datagram`].
+//! request from the path, on a stream or in a [`datagram`]. A long body is [`pull`]ed.
 
 #![warn(missing_docs)]
 
@@ -13,6 +13,7 @@ pub mod datagram;
 mod endpoint;
 pub mod http;
 pub mod probe;
+pub mod pull;
 pub mod seal;
 mod socks;
 mod transport;

@@ -191,7 +191,9 @@ fn no_mix_of_lies_hides_the_list_or_shows_the_client_to_more_than_the_bounds() {
             match request {
                 Request::Sealed(named, _) => assert_eq!(named, held.unwrap_or(0), "{case}"),
                 Request::Plain(named) => assert_eq!(named, 0, "{case}"),
-                Request::Outline | Request::Range(_) => assert_eq!(held, None, "{case}"),
+                Request::Outline | Request::Range(_) | Request::SealedRange { .. } => {
+                    assert_eq!(held, None, "{case}")
+                }
             }
         }
     }

@@ -298,6 +298,7 @@ impl<'a> Wire<'a> {
                     Some(_) => self.answer(id, Request::Sealed(held, KEY), true, reply_at),
                 }
             }
+            Action::Pull { .. } | Action::Withdraw { .. } => unreachable!("no pulls"),
             Action::Ask { id, request } => {
                 let opens = self.links[&id].1;
                 self.answer(

@@ -1,67 +1,127 @@
-//! Sealed questions and probes by datagram. Each has a socket of its own, so no port links two.
+//! Questions and probes by datagram. Each link has a socket of its own, so no port ties two together.
 
 use std::io;
+use std::time::Duration;
 
-use lanternway_net::datagram::{self, DATAGRAM_BYTES, Exchange, MAX_PARTS, Progress};
+use bytes::Bytes;
+use lanternway_net::datagram::{self, DATAGRAM_BYTES, Exchange, Progress};
 use lanternway_net::http::HttpError;
-use lanternway_net::seal::{Ask, SealError};
+use lanternway_net::pull::FirstFlight;
+use lanternway_net::seal::{self, AnswerKind, Ask, SealError};
 use lanternway_net::{Datagrams, Transport};
+use tokio::time::{Instant, timeout_at};
 
 use super::Outbox;
+use super::pull::{self, Outgoing};
 use crate::machine::{Answer, Event};
 use crate::{Offence, Server};
 
-/// Nothing is sent twice: after a loss, asking the next guard is as quick, and survives a dead one.
+/// A server's queue may put this long between two parts of a reply.
+const PAUSE_BETWEEN_PARTS: Duration = Duration::from_millis(40);
+/// How often the gaps in one reply are asked for again.
+const MAX_REPEATS: usize = 2;
+
+/// Sends `parts` parts of a question. If only the start of a delta comes, the link stays open for pulls.
 pub(super) async fn exchange(
     transport: &dyn Transport,
     server: &Server,
-    held: u64,
-    expected_bytes: usize,
+    (ask, parts): (Ask, u8),
+    outgoing: Outgoing,
     outbox: Outbox<'_>,
 ) -> Result<(), Offence> {
     let key = server.key.ok_or(SealError::WeakKey)?;
-    let mut exchange = Exchange::new(transport.agree(&key)?.seal(&Ask::update(held)));
+    let mut exchange = Exchange::new(transport.agree(&key)?.seal(&ask));
     let socket = open(transport, server).await?;
-    let mut sent_parts = datagram::parts_for(expected_bytes).min(MAX_PARTS);
-    for part in 0..sent_parts {
-        socket
-            .send(&exchange.request(part))
-            .await
-            .map_err(unreachable)?;
+    let (answer, body, flight) = ask_in_parts(&mut exchange, parts, &*socket, outbox).await?;
+    let wire_bytes = body.len();
+    let body = match &answer.kind {
+        AnswerKind::Blocks(blocks) => {
+            let Some(delta) = blocks.whole(&body).filter(|_| super::is_for_all(&ask)) else {
+                pull::continue_delta(exchange.question(), blocks, flight, outbox);
+                let (offset, bytes) = (blocks.range.start.into(), body);
+                outbox.tell_sealed(answer);
+                if !bytes.is_empty() {
+                    outbox.tell(Event::Chunk { offset, bytes });
+                }
+                return pull::run(&*socket, outgoing, None, outbox).await;
+            };
+            outbox.tell_sealed(super::as_body(&answer));
+            delta
+        }
+        _ => {
+            outbox.tell_sealed(answer);
+            body
+        }
+    };
+    if !body.is_empty() {
+        outbox.tell(Event::Bytes { body, wire_bytes });
+        outbox.tell(Event::End);
     }
+    Ok(())
+}
+
+/// A question that gets no reply isn't repeated: asking the next guard is as quick, and survives a
+/// dead one. But a reply with a gap is from a server that is alive, so the gap is asked for again.
+async fn ask_in_parts(
+    exchange: &mut Exchange,
+    mut sent_parts: u8,
+    socket: &dyn Datagrams,
+    outbox: Outbox<'_>,
+) -> Result<(seal::Answer, Bytes, FirstFlight), Offence> {
+    let sent = outbox.mailbox.now();
+    send_parts(socket, exchange, 0..sent_parts).await?;
     let (mut buffer, mut was_refused) = ([0; DATAGRAM_BYTES], false);
+    let (mut flight, mut repeat_at, mut repeats) = (None::<FirstFlight>, None, 0);
     loop {
-        let length = socket.recv(&mut buffer).await.map_err(unreachable)?;
+        let received = match repeat_at.filter(|_| repeats < MAX_REPEATS) {
+            Some(deadline) => timeout_at(deadline, socket.recv(&mut buffer)).await.ok(),
+            None => Some(socket.recv(&mut buffer).await),
+        };
+        let Some(length) = received.transpose().map_err(unreachable)? else {
+            flight.iter_mut().for_each(|flight| flight.has_gap = true);
+            let missing: Vec<_> = exchange.missing_parts().collect();
+            send_parts(socket, exchange, missing).await?;
+            (repeat_at, repeats) = (None, repeats + 1);
+            continue;
+        };
+        let mut measure = || {
+            let now = outbox.mailbox.now();
+            let flight = flight.get_or_insert_with(|| FirstFlight::new(sent, now));
+            flight.add(now, length);
+            *flight
+        };
         match exchange.handle(&buffer[..length]) {
             Progress::Partial => {
+                let round_trip = measure().round_trip();
+                let mut patience = PAUSE_BETWEEN_PARTS + round_trip / 2;
+                // A server of release 0.2 sends a reply whole, however few parts came.
                 let needed_parts = exchange.missing_parts().max().map_or(0, |last| last + 1);
                 if needed_parts > sent_parts {
                     outbox.tell(Event::Continued);
+                    send_parts(socket, exchange, sent_parts..needed_parts).await?;
+                    (sent_parts, patience) = (needed_parts, patience + round_trip);
                 }
-                while sent_parts < needed_parts {
-                    socket
-                        .send(&exchange.request(sent_parts))
-                        .await
-                        .map_err(unreachable)?;
-                    sent_parts += 1;
-                }
+                repeat_at = repeat_at.max(Some(Instant::now() + patience));
             }
             Progress::Busy if !std::mem::replace(&mut was_refused, true) => {
                 outbox.tell(Event::Answer(Answer::Busy(Vec::new())))
             }
             Progress::Busy | Progress::Ignored => {}
             Progress::Unreadable => return Err(SealError::Unreadable.into()),
-            Progress::Done(answer, body) => {
-                outbox.tell_sealed(answer);
-                if !body.is_empty() {
-                    let wire_bytes = body.len();
-                    outbox.tell(Event::Bytes { body, wire_bytes });
-                    outbox.tell(Event::End);
-                }
-                return Ok(());
-            }
+            Progress::Done(answer, body) => return Ok((answer, body, measure())),
         }
     }
+}
+
+async fn send_parts(
+    socket: &dyn Datagrams,
+    exchange: &Exchange,
+    parts: impl IntoIterator<Item = u8>,
+) -> Result<(), Offence> {
+    for part in parts {
+        send(socket, &exchange.request(part)).await?;
+    }
+    Ok(())
 }
 
 pub(super) async fn probe(
@@ -70,10 +130,7 @@ pub(super) async fn probe(
     outbox: Outbox<'_>,
 ) -> Result<(), Offence> {
     let (socket, id) = (open(transport, server).await?, crate::random::random());
-    socket
-        .send(&datagram::probe(id))
-        .await
-        .map_err(unreachable)?;
+    send(&*socket, &datagram::probe(id)).await?;
     let mut buffer = [0; datagram::PROBE_BYTES];
     loop {
         let length = socket.recv(&mut buffer).await.map_err(unreachable)?;
@@ -87,7 +144,10 @@ pub(super) async fn probe(
 }
 
 /// A machine without IPv4 has no route to the first address, and says so at once.
-async fn open(transport: &dyn Transport, server: &Server) -> Result<Box<dyn Datagrams>, Offence> {
+pub(super) async fn open(
+    transport: &dyn Transport,
+    server: &Server,
+) -> Result<Box<dyn Datagrams>, Offence> {
     match (transport.datagrams(&server.endpoint).await, server.second) {
         (Err(_), Some(second)) => transport.datagrams(&second.into()).await,
         (first, _) => first,
@@ -95,6 +155,10 @@ async fn open(transport: &dyn Transport, server: &Server) -> Result<Box<dyn Data
     .map_err(unreachable)
 }
 
-fn unreachable(error: io::Error) -> Offence {
+pub(super) async fn send(socket: &dyn Datagrams, datagram: &[u8]) -> Result<(), Offence> {
+    socket.send(datagram).await.map(drop).map_err(unreachable)
+}
+
+pub(super) fn unreachable(error: io::Error) -> Offence {
     HttpError::Connect(error).into()
 }

@@ -3,23 +3,30 @@
 mod datagram;
 mod plain;
 mod portal;
+mod pull;
 mod stream;
 
 use std::future::poll_fn;
+use std::ops::Range;
 use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use lanternway_format::Period;
 use lanternway_net::Transport;
-use lanternway_net::seal::{self, AnswerKind};
-use tokio::sync::oneshot;
+use lanternway_net::datagram::{MAX_PARTS, parts_for};
+use lanternway_net::pull::Puller;
+use lanternway_net::seal::{self, AnswerKind, Ask, Extent};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
-use super::machine::{Action, Answer, Download, Event, Head, LinkId, Request};
-use super::{Guards, Job, Offence, Policy, Receiver, Report};
+use super::machine::{Action, Answer, Download, Event, Head, LinkId, Request, Subject};
+use super::{Guards, Job, Offence, Policy, Receiver, Report, Server};
+
+/// Whether the machine reads [`Answer::Blocks`], so that deltas may be padded and pulled.
+const ASKS_FOR_BLOCKS: bool = false;
 
 /// Downloads until `receiver` holds the wanted period, or no source is left.
 ///
@@ -46,7 +53,13 @@ pub async fn run_observed(
         datagrams: job.policy.datagrams && transport.carries_datagrams(),
         ..job.policy.clone()
     };
-    let (start, mailbox) = (Instant::now(), Mailbox::default());
+    let start = Instant::now();
+    let mailbox = Mailbox {
+        start,
+        wanted: job.wanted,
+        news: Mutex::default(),
+        puller: Mutex::default(),
+    };
     let mut download = Download::new(Job { policy, ..job }, guards);
     let mut links = Vec::new();
     let mut timer = pin!(tokio::time::sleep_until(start));
@@ -54,7 +67,10 @@ pub async fn run_observed(
         while let Some(action) = download.poll_action() {
             perform(action, &mut links, transport, policy, &mailbox);
         }
-        timer.as_mut().reset(start + timeout);
+        let pull_timeout = send_pulls(&links, &mailbox);
+        timer
+            .as_mut()
+            .reset(start + pull_timeout.map_or(timeout, |at| at.min(timeout)));
         let news = poll_fn(|context| {
             links.retain_mut(|link: &mut Link<'_>| link.poll(context).is_pending());
             let news = mailbox.take();
@@ -78,12 +94,34 @@ pub async fn run_observed(
     download.finish()
 }
 
+/// Hands the links the pulls that are due, and returns when more may be.
+fn send_pulls(links: &[Link<'_>], mailbox: &Mailbox) -> Option<Duration> {
+    let mut puller = mailbox.puller();
+    for (id, pull) in puller.poll_transmit(mailbox.now()) {
+        if let Some(Input::Pulls(sender)) = links
+            .iter()
+            .find(|link| link.id == id)
+            .map(|link| &link.input)
+        {
+            let _ended_meanwhile = sender.send(pull);
+        }
+    }
+    puller.poll_timeout()
+}
+
 /// A connection or an exchange. Dropping it closes its socket.
 struct Link<'a> {
     id: LinkId,
     work: Pin<Box<dyn Future<Output = ()> + Send + 'a>>,
-    request: Option<oneshot::Sender<Request>>,
+    input: Input,
     bell: Arc<Bell>,
+}
+
+/// What a link can still be told.
+enum Input {
+    Nothing,
+    Request(oneshot::Sender<Request>),
+    Pulls(mpsc::UnboundedSender<Vec<u8>>),
 }
 
 impl Link<'_> {
@@ -130,6 +168,14 @@ fn perform<'a>(
     policy: &'a Policy,
     mailbox: &'a Mailbox,
 ) {
+    let ask_by_datagram = |id, server: Server, held, parts, range| {
+        let (outbox, (sender, pulls)) = (Outbox { id, mailbox }, mpsc::unbounded_channel());
+        let ask = (mailbox.ask(held, parts, range), parts);
+        mailbox.puller().open_sealed(id, crate::random::random());
+        outbox.link(Input::Pulls(sender), async move {
+            datagram::exchange(transport, &server, ask, pulls, outbox).await
+        })
+    };
     match action {
         Action::Datagram {
             id,
@@ -137,32 +183,84 @@ fn perform<'a>(
             held,
             expected_bytes,
         } => {
-            let outbox = Outbox { id, mailbox };
-            links.push(outbox.link(None, async move {
-                datagram::exchange(transport, &server, held, expected_bytes, outbox).await
-            }));
+            let parts = parts_for(expected_bytes).min(MAX_PARTS);
+            links.push(ask_by_datagram(id, server, held, parts, Extent::ALL));
         }
+        Action::Pull {
+            id,
+            server,
+            subject,
+            range,
+        } => {
+            let range = narrow(range);
+            match subject {
+                // A link that has ended isn't opened again: why it ended is in the mailbox.
+                _ if mailbox.puller().has_opened(id) => {}
+                Subject::Delta { held, .. } => {
+                    links.push(ask_by_datagram(id, server, held, 1, range.clone()));
+                }
+                Subject::Snapshot { period } => {
+                    let (outbox, (sender, pulls)) =
+                        (Outbox { id, mailbox }, mpsc::unbounded_channel());
+                    mailbox.puller().open(id, crate::random::random(), period);
+                    links.push(outbox.link(Input::Pulls(sender), async move {
+                        pull::snapshot(transport, &server, pulls, outbox).await
+                    }));
+                }
+            }
+            mailbox.puller().want(id, range);
+        }
+        Action::Withdraw { id, range } => mailbox.puller().withdraw(id, narrow(range)),
         Action::Probe { id, server } => {
             let outbox = Outbox { id, mailbox };
-            links.push(outbox.link(None, async move {
+            links.push(outbox.link(Input::Nothing, async move {
                 datagram::probe(transport, &server, outbox).await
             }));
         }
         Action::Connect { id, server } => {
             let (outbox, (sender, request)) = (Outbox { id, mailbox }, oneshot::channel());
-            links.push(outbox.link(Some(sender), async move {
+            links.push(outbox.link(Input::Request(sender), async move {
                 stream::exchange(transport, &server, policy, request, outbox).await
             }));
         }
         Action::Ask { id, request } => {
-            let link = links.iter_mut().find(|link| link.id == id);
             // If the connection has failed, that is in the mailbox already.
-            let _ = link
-                .and_then(|link| link.request.take())
-                .map(|sender| sender.send(request));
+            if let Some(link) = links.iter_mut().find(|link| link.id == id)
+                && let Input::Request(sender) = std::mem::replace(&mut link.input, Input::Nothing)
+            {
+                let _ = sender.send(request);
+            }
         }
-        Action::Close(id) => links.retain(|link| link.id != id),
+        Action::Close(id) => {
+            links.retain(|link| link.id != id);
+            mailbox.puller().close(id);
+        }
     }
+}
+
+/// No body is longer than 96 MiB.
+fn narrow(range: Range<u64>) -> Range<u32> {
+    let narrow = |offset: u64| offset.try_into().unwrap_or(u32::MAX);
+    narrow(range.start)..narrow(range.end)
+}
+
+fn is_for_all(ask: &Ask) -> bool {
+    ask.extent
+        .as_ref()
+        .is_none_or(|extent| extent.range == Extent::ALL)
+}
+
+/// An answer of blocks as the machine sees it when they are few: the delta follows, unpadded.
+fn as_body(answer: &seal::Answer) -> seal::Answer {
+    let AnswerKind::Blocks(seal::Blocks { outline, .. }) = &answer.kind else {
+        return answer.clone();
+    };
+    let kind = AnswerKind::Body {
+        period: outline.period,
+        length: outline.length - outline.padding + outline.tail.len() as u32,
+        wait_ms: 0,
+    };
+    seal::Answer { kind, ..*answer }
 }
 
 enum News {
@@ -170,13 +268,32 @@ enum News {
     Time(SystemTime),
 }
 
-/// What the links have to tell the download.
-#[derive(Default)]
-struct Mailbox(Mutex<Vec<(LinkId, News)>>);
+/// What the links have to tell the download, and what they share.
+struct Mailbox {
+    start: Instant,
+    wanted: Period,
+    news: Mutex<Vec<(LinkId, News)>>,
+    puller: Mutex<Puller<LinkId>>,
+}
 
 impl Mailbox {
     fn take(&self) -> Vec<(LinkId, News)> {
-        std::mem::take(&mut self.0.lock().unwrap_or_else(PoisonError::into_inner))
+        std::mem::take(&mut self.news.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    fn puller(&self) -> MutexGuard<'_, Puller<LinkId>> {
+        self.puller.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn now(&self) -> Duration {
+        self.start.elapsed()
+    }
+
+    fn ask(&self, held: u64, parts: u8, range: Range<u32>) -> Ask {
+        match ASKS_FOR_BLOCKS {
+            true => Ask::update(held).padded(self.wanted.0, parts, range),
+            false => Ask::update(held),
+        }
     }
 }
 
@@ -190,13 +307,14 @@ struct Outbox<'a> {
 impl<'a> Outbox<'a> {
     fn link(
         self,
-        request: Option<oneshot::Sender<Request>>,
+        input: Input,
         work: impl Future<Output = Result<(), Offence>> + Send + 'a,
     ) -> Link<'a> {
         let work = Box::pin(async move {
             if let Err(offence) = work.await {
                 self.tell(Event::Failed(offence));
             }
+            self.mailbox.puller().close(self.id);
         });
         let bell = Arc::new(Bell {
             has_rung: true.into(),
@@ -205,7 +323,7 @@ impl<'a> Outbox<'a> {
         Link {
             id: self.id,
             work,
-            request,
+            input,
             bell,
         }
     }
@@ -214,10 +332,14 @@ impl<'a> Outbox<'a> {
         self.post(News::Event(event));
     }
 
-    fn tell_sealed(self, answer: seal::Answer) {
+    fn tell_time(self, answer: &seal::Answer) {
         if let Some(time) = UNIX_EPOCH.checked_add(Duration::from_secs(answer.now_s)) {
             self.post(News::Time(time));
         }
+    }
+
+    fn tell_sealed(self, answer: seal::Answer) {
+        self.tell_time(&answer);
         let head = |period, length: u32, wait_ms: u32| Head {
             period: Some(Period(period)),
             length: Some(length.into()),
@@ -238,6 +360,9 @@ impl<'a> Outbox<'a> {
                 wait_ms,
             } => Answer::TooLarge(head(period, length, wait_ms)),
             AnswerKind::Outline(outline) => Answer::Outline(outline),
+            AnswerKind::Blocks(blocks) => {
+                Answer::Blocks(blocks.outline, Duration::from_millis(blocks.wait_ms.into()))
+            }
             AnswerKind::Busy { hints } => Answer::Busy(hints),
         }));
     }
@@ -245,7 +370,7 @@ impl<'a> Outbox<'a> {
     fn post(self, news: News) {
         let mut mailbox = self
             .mailbox
-            .0
+            .news
             .lock()
             .unwrap_or_else(PoisonError::into_inner);
         mailbox.push((self.id, news));

@@ -2,17 +2,19 @@
 
 use std::io;
 use std::pin::pin;
+use std::time::Duration;
 
 use bytes::Bytes;
 use http::StatusCode;
+use lanternway_format::Period;
 use lanternway_net::http::{self as client, HttpError};
-use lanternway_net::seal::{Ask, Question, SealError};
+use lanternway_net::seal::{self, AnswerKind, Extent, Question, RECORD_BYTES, SealError};
 use lanternway_net::{Endpoint, Stream, Transport, wire};
 use tokio::io::AsyncReadExt;
 use tokio::sync::oneshot;
 
 use super::{Outbox, plain, portal};
-use crate::machine::{Answer, Event, Request};
+use crate::machine::{Answer, Event, Head, Request};
 use crate::{Offence, Policy, Server};
 
 pub(super) async fn exchange(
@@ -33,13 +35,22 @@ pub(super) async fn exchange(
         _ = stream.read_u8() => return Err(HttpError::Connect(io::ErrorKind::ConnectionAborted.into()).into()),
     };
     // Boxed, as most spare connections never come this far.
-    match request {
-        Request::Sealed(held, key) => {
-            let question = transport.agree(&key)?.seal(&Ask::update(held));
-            Box::pin(sealed(stream, &server.endpoint, question, outbox)).await
+    let (held, key, period, range) = match request {
+        Request::Sealed(held, key) => (held, key, None, Extent::ALL),
+        Request::SealedRange {
+            held,
+            period,
+            key,
+            range,
+        } => (held, key, Some(period), super::narrow(range)),
+        request => {
+            return Box::pin(plain::exchange(stream, &server.endpoint, request, outbox)).await;
         }
-        request => Box::pin(plain::exchange(stream, &server.endpoint, request, outbox)).await,
-    }
+    };
+    let question = transport
+        .agree(&key)?
+        .seal(&outbox.mailbox.ask(held, 0, range));
+    Box::pin(sealed(stream, &server.endpoint, question, period, outbox)).await
 }
 
 /// Tries the second address when the first fails, or is silent for long.
@@ -63,10 +74,12 @@ async fn connect(
     }
 }
 
+/// `range_of` is the period that the delta leads to, if only a range of it is asked for.
 async fn sealed(
     stream: Box<dyn Stream>,
     server: &Endpoint,
     question: Question,
+    range_of: Option<u64>,
     outbox: Outbox<'_>,
 ) -> Result<(), Offence> {
     let request = client::post(wire::SEALED_PATH, Bytes::copy_from_slice(question.bytes()));
@@ -90,15 +103,48 @@ async fn sealed(
             portal::check_start(&chunk)?;
         }
         reader.push(&chunk)?;
-        if let Some(answer) = reader.answer().filter(|_| !had_answer) {
-            outbox.tell_sealed(answer.clone());
+        let Some(answer) = reader.answer() else {
+            continue;
+        };
+        let is_short = range_of.is_none() && is_one_record(answer);
+        let body_bytes = answer.body_bytes();
+        match (&answer.kind, range_of) {
+            _ if had_answer => {}
+            (AnswerKind::Blocks(blocks), Some(period)) => {
+                outbox.tell_time(answer);
+                if blocks.outline.period != period {
+                    outbox.tell(Event::Answer(Answer::Unchanged(None)));
+                    return Ok(());
+                }
+                let head = Head {
+                    period: Some(Period(period)),
+                    length: Some(blocks.outline.length.into()),
+                    wait: Duration::from_millis(blocks.wait_ms.into()),
+                };
+                let range = blocks.range.start.into()..blocks.range.end.into();
+                outbox.tell(Event::Answer(Answer::Range(head, range)));
+            }
+            (AnswerKind::Blocks(blocks), None) if !blocks.is_whole() => {
+                return Err(Offence::WrongRange);
+            }
+            _ if is_short => outbox.tell_sealed(super::as_body(answer)),
+            _ => outbox.tell_sealed(answer.clone()),
         }
-        let body = reader.take_body();
+        let body = match is_short {
+            true => reader.take_delta().unwrap_or_default(),
+            false => reader.take_body(),
+        };
         if had_answer || !body.is_empty() {
-            let wire_bytes = if had_answer { chunk.len() } else { body.len() };
+            let first_bytes = if is_short { body_bytes } else { body.len() };
+            let wire_bytes = if had_answer { chunk.len() } else { first_bytes };
             outbox.tell(Event::Bytes { body, wire_bytes });
         }
     }
     outbox.tell(Event::End);
     Ok(())
+}
+
+/// Blocks are of no use for a delta that is read all at once.
+fn is_one_record(answer: &seal::Answer) -> bool {
+    matches!(&answer.kind, AnswerKind::Blocks(blocks) if blocks.range.len() <= RECORD_BYTES)
 }

@@ -10,7 +10,7 @@ use lanternway_net::seal::{Hint, Outline};
 use crate::{Offence, Server};
 
 /// Names one connection, datagram exchange or probe.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u32);
 
 /// Something for the driver to do.
@@ -34,6 +34,25 @@ pub enum Action {
         /// To whom.
         server: Server,
     },
+    /// Fetch these bytes by datagram, after any that the link has been asked for. The driver paces
+    /// them and repeats what is lost. The first on an id opens the link, unless a question did.
+    Pull {
+        /// The link.
+        id: LinkId,
+        /// To whom. For a delta it has a key.
+        server: Server,
+        /// What the bytes are of. It is the same throughout a link.
+        subject: Subject,
+        /// Which bytes.
+        range: Range<u64>,
+    },
+    /// Take back these bytes of a link's pulls. Some may be on their way.
+    Withdraw {
+        /// The link, which stays open.
+        id: LinkId,
+        /// Which bytes.
+        range: Range<u64>,
+    },
     /// Open a stream.
     Connect {
         /// The new connection.
@@ -52,12 +71,40 @@ pub enum Action {
     Close(LinkId),
 }
 
+/// A long body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Subject {
+    /// A snapshot, which goes in plain text.
+    Snapshot {
+        /// The period of its document.
+        period: u64,
+    },
+    /// A padded delta, which is only ever asked for under seal.
+    Delta {
+        /// The period that it starts from.
+        held: u64,
+        /// The period that it leads to.
+        period: u64,
+    },
+}
+
 /// A request on a stream.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
     /// The update from a period, or from 0, sealed to the server's key.
     Sealed(u64, PublicKey),
-    /// The same as plain HTTP.
+    /// These bytes of the padded delta from `held` to `period`, sealed to the server's key.
+    SealedRange {
+        /// The period that it starts from.
+        held: u64,
+        /// The period that it leads to.
+        period: u64,
+        /// The server's.
+        key: PublicKey,
+        /// Which bytes.
+        range: Range<u64>,
+    },
+    /// The update from a period, or from 0, as plain HTTP.
     Plain(u64),
     /// The snapshot's outline, as plain HTTP.
     Outline,
@@ -70,8 +117,17 @@ pub enum Request {
 pub enum Event {
     /// The connection is open.
     Connected,
-    /// The probe's answer.
+    /// How long the server expects to pass before it starts on a long body.
     Queue(Duration),
+    /// The server takes no pulls, and the link has ended.
+    StreamsOnly,
+    /// Bytes that were pulled, or that came with an answer of blocks by datagram. Any order is possible.
+    Chunk {
+        /// Where they start in the body.
+        offset: u64,
+        /// The bytes.
+        bytes: Bytes,
+    },
     /// The reply in datagrams is longer than expected, and the rest has been asked for.
     Continued,
     /// What the server says. A body may follow.
@@ -98,6 +154,9 @@ pub enum Answer {
     Busy(Vec<Hint>),
     /// The client needs a snapshot, and this describes it.
     Outline(Outline),
+    /// This describes the padded delta, for which there is this wait. On a stream all of it follows.
+    /// By datagram its start follows, and the rest is to be pulled.
+    Blocks(Outline, Duration),
     /// The update doesn't fit in datagrams.
     TooLarge(Head),
     /// The whole update follows.

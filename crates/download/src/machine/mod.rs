@@ -21,7 +21,7 @@ mod session;
 
 use std::time::{Duration, Instant, SystemTime};
 
-pub use self::message::{Action, Answer, Event, Head, LinkId, Request};
+pub use self::message::{Action, Answer, Event, Head, LinkId, Request, Subject};
 use self::race::Race;
 pub use self::roster::MAX_SEEN_BY;
 use self::roster::{SourceId, SourceState};

@@ -236,7 +236,7 @@ impl Plan {
             }
             Event::End => self.handle_end(index, session),
             Event::Failed(offence) => Err(offence),
-            Event::Queue(_) | Event::Continued => Ok(()),
+            Event::Queue(_) | Event::Continued | Event::StreamsOnly | Event::Chunk { .. } => Ok(()),
         };
         if let Err(offence) = handled {
             self.blame(source, offence, session);
@@ -295,7 +295,9 @@ impl Plan {
             Answer::Unchanged(newest) => return self.handle_lack(source, newest, session),
             Answer::Body(head) => (head, None),
             Answer::Range(head, sent) => (head, Some(sent)),
-            Answer::Outline(_) | Answer::TooLarge(_) => return Err(Offence::WrongRange),
+            Answer::Outline(_) | Answer::TooLarge(_) | Answer::Blocks(..) => {
+                return Err(Offence::WrongRange);
+            }
         };
         if head.period.is_some() && head.period < self.period {
             return self.handle_lack(source, head.period, session);

@@ -339,7 +339,7 @@ impl Search {
                 })));
             }
             Event::Failed(offence) => self.handle_failure(index, offence, session)?,
-            Event::Queue(_) => {}
+            Event::Queue(_) | Event::StreamsOnly | Event::Chunk { .. } => {}
         }
         Ok(None)
     }
@@ -396,6 +396,7 @@ impl Search {
                 (head, None)
             }
             Answer::TooLarge(head) => (head, Some(Shape::Whole(None))),
+            Answer::Blocks(..) => return Err(Offence::WrongRange),
             Answer::Body(head) => (head, Some(Shape::Whole(Some(id)))),
             Answer::Outline(outline) => {
                 let (period, length) = (Some(Period(outline.period)), Some(outline.length.into()));

@@ -1,10 +1,14 @@
 //! What a question asks and what a reply answers, before sealing.
 
+use std::ops::{Range, RangeInclusive};
+
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Hint, Outline};
+use crate::pull::Token;
 
-/// Every ask has this length, so that it tells nothing. All but 16 bytes are kept for later releases.
+/// Every ask has this length, so that it tells nothing.
 pub(super) const ASK_BYTES: usize = 32;
 
 /// What a client wants: the sealed form of `GET /v1/update/HELD`, or of `/v1/annex-update/ANNEX/HELD`.
@@ -14,25 +18,97 @@ pub struct Ask {
     pub held: u64,
     /// The period whose annex is wanted, or 0 for the list itself.
     pub annex: u64,
+    /// With this, the client can read an answer of [`Blocks`], and its delta is padded.
+    pub extent: Option<Extent>,
+}
+
+/// How much of a delta to send, and how to pad it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Extent {
+    /// How many periods the client thinks that it is behind. The padding follows from this and not
+    /// from the server's clock, or replaying a question in later periods would show the period held.
+    pub lag: u16,
+    /// How many parts of the question are sent by datagram, or 0 on a stream.
+    pub parts: u8,
+    /// The bytes of the padded delta that are wanted. The end may be past the delta's.
+    pub range: Range<u32>,
+}
+
+/// The lags that the path can't tell from `lag`: 1, 2 to 3, 4 to 6, 7 to 12, and so on.
+/// Twelve periods' changes are about the most that one flight of datagrams carries.
+pub fn lags(lag: u64) -> RangeInclusive<u64> {
+    if lag <= 1 {
+        return lag..=lag;
+    }
+    let last = lag.div_ceil(3).min(1 << 62).next_power_of_two() * 3;
+    last / 2 + 1..=last
+}
+
+impl Extent {
+    /// Every byte, however many there are.
+    pub const ALL: Range<u32> = 0..u32::MAX;
 }
 
 impl Ask {
-    /// Asks for the update from period `held`, or from nothing if it is 0.
+    /// Asks for the update from period `held`, or from nothing if it is 0, whole and unpadded.
     pub fn update(held: u64) -> Self {
-        Self { held, annex: 0 }
+        Self {
+            held,
+            annex: 0,
+            extent: None,
+        }
+    }
+
+    /// Asks on a stream for the annex of `period`, as a padded delta from that of `held`.
+    pub fn annex(period: u64, held: u64) -> Self {
+        let ask = Self {
+            annex: period,
+            ..Self::update(held)
+        };
+        ask.padded(period, 0, Extent::ALL)
+    }
+
+    /// The same, padded for a client that is after period `wanted`. See [`Extent`].
+    #[must_use]
+    pub fn padded(self, wanted: u64, parts: u8, range: Range<u32>) -> Self {
+        let lag = wanted
+            .saturating_sub(self.held)
+            .try_into()
+            .unwrap_or(u16::MAX);
+        let extent = Some(Extent { lag, parts, range });
+        Self { extent, ..self }
+    }
+
+    /// The periods that the client may hold, for all that the path is to learn.
+    pub fn bases(&self) -> RangeInclusive<u64> {
+        let lag = self.extent.as_ref().map_or(0, |extent| extent.lag.into());
+        let lags = lags(lag);
+        self.held.saturating_sub(lags.end() - lag)..=self.held.saturating_add(lag - lags.start())
     }
 
     pub(super) fn to_bytes(&self) -> [u8; ASK_BYTES] {
         let mut bytes = [0; ASK_BYTES];
         bytes[..8].copy_from_slice(&self.held.to_be_bytes());
         bytes[8..16].copy_from_slice(&self.annex.to_be_bytes());
+        if let Some(Extent { lag, parts, range }) = &self.extent {
+            bytes[16..18].copy_from_slice(&[1, *parts]);
+            bytes[18..20].copy_from_slice(&lag.to_be_bytes());
+            bytes[20..24].copy_from_slice(&range.start.to_be_bytes());
+            bytes[24..28].copy_from_slice(&range.end.to_be_bytes());
+        }
         bytes
     }
 
     pub(super) fn from_bytes(bytes: &[u8; ASK_BYTES]) -> Self {
+        let offset = |index: usize| u32::from_be_bytes(bytes.as_chunks().0[index]);
         Self {
             held: u64::from_be_bytes(bytes.as_chunks().0[0]),
             annex: u64::from_be_bytes(bytes.as_chunks().0[1]),
+            extent: (bytes[16] != 0).then(|| Extent {
+                parts: bytes[17],
+                lag: u16::from_be_bytes([bytes[18], bytes[19]]),
+                range: offset(5)..offset(6),
+            }),
         }
     }
 }
@@ -79,6 +155,37 @@ pub enum AnswerKind {
         /// Other caches, for a client that may know none.
         hints: Vec<Hint>,
     },
+    /// Some or all of a padded delta follows. Only an ask with an [`Extent`] gets this.
+    Blocks(Blocks),
+}
+
+/// Describes a padded delta, and the bytes of it that follow.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Blocks {
+    /// Of the delta before its signatures, and the padding after that. It has no hints.
+    #[serde(with = "super::outline::with_padding")]
+    pub outline: Outline,
+    /// How long the server expects to pass before it starts on the rest.
+    pub wait_ms: u32,
+    /// For [pulling](crate::pull) the rest. On a stream it is zeros.
+    pub token: Token,
+    /// The bytes that follow.
+    pub range: Range<u32>,
+}
+
+impl Blocks {
+    /// The delta itself, if `body`, which followed this answer, is all of it.
+    pub fn whole(&self, body: &[u8]) -> Option<Bytes> {
+        let length = self.outline.length.checked_sub(self.outline.padding)?;
+        let delta = body.get(..length as usize)?;
+        self.is_whole()
+            .then(|| [delta, &self.outline.tail].concat().into())
+    }
+
+    /// Whether every byte follows.
+    pub fn is_whole(&self) -> bool {
+        self.range == (0..self.outline.length)
+    }
 }
 
 impl Answer {
@@ -86,6 +193,7 @@ impl Answer {
     pub fn body_bytes(&self) -> usize {
         match self.kind {
             AnswerKind::Body { length, .. } => length as usize,
+            AnswerKind::Blocks(ref blocks) => blocks.range.len(),
             _ => 0,
         }
     }
@@ -95,6 +203,9 @@ impl Answer {
         match &self.kind {
             AnswerKind::Body { length, .. } => *length as usize <= crate::wire::MAX_UPDATE_BYTES,
             AnswerKind::Outline(outline) => outline.is_well_formed(),
+            AnswerKind::Blocks(Blocks { outline, range, .. }) => {
+                outline.is_well_formed() && range.start <= range.end && range.end <= outline.length
+            }
             AnswerKind::Busy { hints } => hints.len() <= crate::wire::MAX_HINTS,
             AnswerKind::Unchanged { .. } | AnswerKind::TooLarge { .. } => true,
         }

@@ -10,6 +10,7 @@
 
 mod message;
 mod outline;
+mod pieces;
 mod reply;
 mod suite;
 #[cfg(feature = "testing")]
@@ -20,8 +21,9 @@ use std::fmt;
 use lanternway_format::PublicKey;
 
 use message::ASK_BYTES;
-pub use message::{Answer, AnswerKind, Ask};
+pub use message::{Answer, AnswerKind, Ask, Blocks, Extent, lags};
 pub use outline::{Hint, Outline};
+pub use pieces::PieceKey;
 use reply::ReplySecret;
 pub use reply::{MAX_ANSWER_BYTES, RECORD_BYTES, ReplyReader, ReplyWriter};
 
@@ -29,7 +31,7 @@ pub use reply::{MAX_ANSWER_BYTES, RECORD_BYTES, ReplyReader, ReplyWriter};
 pub const QUESTION_BYTES: usize = KEY_BYTES + ASK_BYTES + TAG_BYTES;
 
 const KEY_BYTES: usize = 32;
-const TAG_BYTES: usize = 16;
+pub(crate) const TAG_BYTES: usize = 16;
 
 /// Why a question can't be made or opened, or a reply can't be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -146,6 +148,11 @@ impl Question {
     pub fn reader(&self) -> ReplyReader {
         ReplyReader::new(self.secret.clone())
     }
+
+    /// The key of the pieces that are pulled of the delta with this outline.
+    pub fn piece_key(&self, outline: &Outline) -> PieceKey {
+        PieceKey::new(&self.secret, outline)
+    }
 }
 
 impl fmt::Debug for Question {
@@ -174,6 +181,11 @@ impl Opened {
         writer.append(body, &mut reply);
         reply
     }
+
+    /// The key of the pieces that are pulled of the delta with this outline.
+    pub fn piece_key(&self, outline: &Outline) -> PieceKey {
+        PieceKey::new(&self.secret, outline)
+    }
 }
 
 fn reply_secret(question: &[u8; QUESTION_BYTES], exported: [u8; KEY_BYTES]) -> ReplySecret {
@@ -183,7 +195,7 @@ fn reply_secret(question: &[u8; QUESTION_BYTES], exported: [u8; KEY_BYTES]) -> R
     }
 }
 
-fn random_bytes() -> [u8; KEY_BYTES] {
+pub(crate) fn random_bytes() -> [u8; KEY_BYTES] {
     let mut bytes = [0; KEY_BYTES];
     getrandom::fill(&mut bytes).expect("the system has randomness");
     bytes

@@ -1,4 +1,4 @@
-//! What a client with no list needs, to fetch a snapshot from several caches at once.
+//! What a client needs to fetch a long body in checked blocks, from several servers at once.
 
 use std::net::SocketAddr;
 
@@ -24,13 +24,13 @@ pub struct Hint {
     pub key: Option<PublicKey>,
 }
 
-/// Describes a snapshot, which is `length` bytes that every server sends alike and then `tail`.
+/// Describes a snapshot or a delta, which is `length` bytes that every server sends alike and then `tail`.
 ///
 /// With it a false range is found as it arrives, and costs only itself. If the outline is what is
 /// false, every source seems to lie, or the signatures fail in the end.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outline {
-    /// The period of the snapshot's document.
+    /// The period of the document that it rebuilds.
     pub period: u64,
     /// How many bytes are to be fetched as ranges.
     pub length: u32,
@@ -42,6 +42,10 @@ pub struct Outline {
     pub tail: Vec<u8>,
     /// Where to fetch the ranges.
     pub hints: Vec<Hint>,
+    /// How many zeros at the end of those bytes are no part of a delta. They must be fetched too,
+    /// or the path would see the delta's length.
+    #[serde(skip)]
+    pub padding: u32,
 }
 
 impl Outline {
@@ -52,6 +56,15 @@ impl Outline {
     pub fn of(period: u64, snapshot: &[u8]) -> Self {
         let length = lanternway_codec::signatures_offset(snapshot).unwrap_or(snapshot.len());
         let (shared, tail) = snapshot.split_at(length);
+        Self::of_parts(period, shared, 0, tail)
+    }
+
+    /// The outline of `shared`, which ends in `padding` zeros, and then `tail`.
+    ///
+    /// # Panics
+    /// If `shared` is longer than 4 GiB.
+    pub fn of_parts(period: u64, shared: &[u8], padding: usize, tail: &[u8]) -> Self {
+        let length = shared.len();
         let block_bytes = length.div_ceil(MAX_BLOCKS * BLOCK_STEP_BYTES).max(1) * BLOCK_STEP_BYTES;
         Self {
             period,
@@ -60,6 +73,7 @@ impl Outline {
             blocks: shared.chunks(block_bytes).map(block_digest).collect(),
             tail: tail.to_vec(),
             hints: Vec::new(),
+            padding: padding as u32,
         }
     }
 
@@ -93,6 +107,24 @@ impl Outline {
             && self.blocks.len() == self.length.div_ceil(self.block_bytes) as usize
             && self.blocks.len() <= MAX_BLOCKS
             && self.hints.len() <= MAX_HINTS
+            && self.padding <= self.length
+    }
+}
+
+/// An outline and then its padding, in four bytes: a varint's length would hint at the delta's.
+pub(super) mod with_padding {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use super::Outline;
+
+    pub fn serialize<S: Serializer>(outline: &Outline, to: S) -> Result<S::Ok, S::Error> {
+        (outline, outline.padding.to_be_bytes()).serialize(to)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Outline, D::Error> {
+        let (outline, padding) = <(Outline, _)>::deserialize(from)?;
+        let padding = u32::from_be_bytes(padding);
+        Ok(Outline { padding, ..outline })
     }
 }
 

@@ -6,7 +6,7 @@
 use bytes::{Buf as _, Bytes, BytesMut};
 use lanternway_format::binary;
 
-use super::{Answer, KEY_BYTES, SealError, TAG_BYTES, suite};
+use super::{Answer, AnswerKind, KEY_BYTES, SealError, TAG_BYTES, suite};
 
 /// How much of a body each record but the last holds.
 pub const RECORD_BYTES: usize = 16 * 1024;
@@ -88,6 +88,11 @@ impl ReplyWriter {
         body_bytes + body_bytes.div_ceil(RECORD_BYTES) * TAG_BYTES
     }
 
+    /// How much of a body fits after `answer` in a reply of this length, if that is one record.
+    pub fn room_after(answer: &Answer, reply_bytes: usize) -> usize {
+        reply_bytes.saturating_sub(PREFIX_BYTES + binary::encode(answer).len() + 2 * TAG_BYTES)
+    }
+
     /// Seals the body's next bytes onto `out`: a multiple of [`RECORD_BYTES`], or all the rest.
     pub fn append(&mut self, body: &[u8], out: &mut Vec<u8>) {
         out.reserve(Self::sealed_bytes(body.len()));
@@ -141,6 +146,16 @@ impl ReplyReader {
     /// The bytes of the body that have come since the last call.
     pub fn take_body(&mut self) -> Bytes {
         self.body.split().freeze()
+    }
+
+    /// The whole delta of a complete reply that has one, without any padding.
+    pub fn take_delta(&mut self) -> Option<Bytes> {
+        let body = self.take_body();
+        match &self.answer.as_ref().filter(|_| self.is_complete())?.kind {
+            AnswerKind::Body { .. } => Some(body),
+            AnswerKind::Blocks(blocks) => blocks.whole(&body),
+            _ => None,
+        }
     }
 
     /// Whether the answer and all of its body have come.

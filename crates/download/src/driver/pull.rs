@@ -1,0 +1,99 @@
+//! Carries one link's share of the download's [`Puller`](lanternway_net::pull::Puller).
+
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use lanternway_net::datagram::{self, DATAGRAM_BYTES};
+use lanternway_net::pull::{FirstFlight, News, Verdict};
+use lanternway_net::seal::{Blocks, Question};
+use lanternway_net::{Datagrams, Transport};
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use super::Outbox;
+use super::datagram::{open, send, unreachable};
+use crate::machine::{Answer, Event};
+use crate::{Offence, Server};
+
+/// What the puller wants sent on a link.
+pub(super) type Outgoing = UnboundedReceiver<Vec<u8>>;
+
+/// Pulls from a snapshot. A server of release 0.2 ignores pulls, and answers the probe instead.
+pub(super) async fn snapshot(
+    transport: &dyn Transport,
+    server: &Server,
+    outgoing: Outgoing,
+    outbox: Outbox<'_>,
+) -> Result<(), Offence> {
+    let (socket, probe) = (open(transport, server).await?, crate::random::random());
+    send(&*socket, &datagram::probe_beside_pull(probe)).await?;
+    run(&*socket, outgoing, Some(probe), outbox).await
+}
+
+/// Gives the puller what it needs to fetch more of the delta that `question` began.
+pub(super) fn continue_delta(
+    question: &Question,
+    blocks: &Blocks,
+    flight: FirstFlight,
+    outbox: Outbox<'_>,
+) {
+    let (now, mut puller) = (outbox.mailbox.now(), outbox.mailbox.puller());
+    puller.handle_answer(now, outbox.id, question, blocks, flight);
+}
+
+pub(super) async fn run(
+    socket: &dyn Datagrams,
+    mut outgoing: Outgoing,
+    probe: Option<datagram::Id>,
+    outbox: Outbox<'_>,
+) -> Result<(), Offence> {
+    let _farewell = Farewell { socket, outbox };
+    let mut buffer = [0; DATAGRAM_BYTES];
+    loop {
+        let length = tokio::select! {
+            biased;
+            Some(pull) = outgoing.recv() => {
+                send(socket, &pull).await?;
+                continue;
+            }
+            length = socket.recv(&mut buffer) => length.map_err(unreachable)?,
+        };
+        let (now, bytes) = (outbox.mailbox.now(), &buffer[..length]);
+        if let Some((_, wait)) = datagram::read_wait(bytes).filter(|(id, _)| Some(*id) == probe) {
+            outbox.tell(Event::Queue(wait));
+            outbox.tell(Event::StreamsOnly);
+            return Ok(());
+        }
+        let news = outbox
+            .mailbox
+            .puller()
+            .handle_datagram(now, outbox.id, bytes);
+        outbox.tell(match news {
+            Some(News::Bytes { offset, bytes }) => Event::Chunk {
+                offset: offset.into(),
+                bytes,
+            },
+            Some(News::Verdict(Verdict::Wait(ms))) => {
+                Event::Queue(Duration::from_millis(ms.into()))
+            }
+            Some(News::Verdict(Verdict::Busy)) => Event::Answer(Answer::Busy(Vec::new())),
+            Some(News::Verdict(Verdict::Lacks)) => Event::Answer(Answer::Unchanged(None)),
+            None => continue,
+        });
+    }
+}
+
+/// Tells the server to stop, however the link ends. If that is lost, the lease runs out.
+struct Farewell<'a> {
+    socket: &'a dyn Datagrams,
+    outbox: Outbox<'a>,
+}
+
+impl Drop for Farewell<'_> {
+    fn drop(&mut self) {
+        let cancel = self.outbox.mailbox.puller().close(self.outbox.id);
+        if let Some(cancel) = cancel {
+            let context = &mut Context::from_waker(Waker::noop());
+            let _sent_unless_full = self.socket.send(&cancel).as_mut().poll(context);
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! Ranges of a long body, *pulled* by datagram. Nothing here touches a socket or a clock.
+//!
+//! The client cuts what it wants into numbered *pieces*, and each [`Pull`] lists all that are still
+//! to be sent, with a rate. So one message asks, repeats, changes the rate, keeps a place in the queue
+//! and cancels, and it doesn't matter which of them are lost. The server sends each number once,
+//! in order, so a gap is a loss. The client asks for a lost piece under a new number.
+//!
+//! A source address can be forged. So a pull without a good [`Token`] earns at most three times its
+//! length, and a [`Status`] that has the token.
+//!
+//! A client drives one [`Puller`] for each download, and a server one [`Sender`] for each client.
+
+mod link;
+mod pace;
+mod puller;
+mod sender;
+mod token;
+
+use std::ops::Range;
+use std::time::Duration;
+
+use lanternway_format::binary;
+use serde::{Deserialize, Serialize};
+
+use crate::datagram::{DATAGRAM_BYTES, PIECE, PULL, STATUS};
+use crate::seal::{PieceKey, TAG_BYTES};
+
+pub use link::News;
+pub use puller::{FirstFlight, Puller};
+pub use sender::Sender;
+pub use token::{Token, Tokens};
+
+/// What the first pull to a server earns: three pieces, and a quarter of the usual block.
+pub const FIRST_BYTES: u32 = 3584;
+/// A server forgets a client that it hasn't heard from for this long.
+pub const LEASE: Duration = Duration::from_millis(1500);
+
+/// The kind, the [`Id`] and the number.
+const PIECE_HEAD_BYTES: usize = 9;
+/// How much of a snapshot a full piece has. A delta's has a tag in the place of some.
+const PIECE_BYTES: u32 = (DATAGRAM_BYTES - PIECE_HEAD_BYTES) as u32;
+/// The longest [`Status`].
+const STATUS_BYTES: usize = 22;
+/// So many always fit in a datagram.
+const MAX_RUNS: usize = 64;
+
+/// With the client's port, this is what someone off the path would have to guess.
+pub type Id = [u8; 4];
+
+/// All that a client wants of one server at present.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pull {
+    /// Repeated in every reply.
+    pub id: Id,
+    /// Counts the pulls with this id, so that one that was overtaken is ignored.
+    pub serial: u32,
+    /// From the server's last word, or zeros.
+    pub token: Token,
+    /// The period of the document that the body rebuilds.
+    pub period: u64,
+    /// For a delta, the sealed question that its outline answered. For a snapshot, nothing.
+    pub question: Vec<u8>,
+    /// The fastest that the body may be sent.
+    pub bytes_per_s: u32,
+    /// Asks for a status at once.
+    pub status_now: bool,
+    /// Asks for a status after the last piece, which shows at once if that piece was lost.
+    pub status_after: bool,
+    /// The pieces, in order of their numbers.
+    pub runs: Vec<Run>,
+}
+
+/// Consecutive bytes of a body, cut into pieces with consecutive numbers. Only the last is short.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    /// The number of its first piece.
+    pub number: u32,
+    /// Where it starts in the body.
+    pub start: u32,
+    /// How many bytes it has.
+    pub length: u32,
+}
+
+/// A server's word on a pull. Anyone on the path could forge it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// The pull's.
+    pub id: Id,
+    /// Good for the address that this is sent to.
+    pub token: Token,
+    /// Every piece with a lower number has been sent.
+    pub sent_below: u32,
+    /// What becomes of the rest.
+    pub verdict: Verdict,
+}
+
+/// What a server will do with the pieces that it hasn't sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// It expects to start on them after this many milliseconds.
+    Wait(u16),
+    /// It has no room, or is catching up.
+    Busy,
+    /// It doesn't serve that body.
+    Lacks,
+}
+
+impl Pull {
+    /// Reads a datagram, and ignores its padding.
+    pub fn parse(datagram: &[u8]) -> Option<Self> {
+        let pull: Self = binary::peek(datagram).filter(|_| datagram[0] == PULL)?;
+        let mut free_number = 0;
+        for run in &pull.runs {
+            if run.number < free_number || run.length == 0 {
+                return None;
+            }
+            run.start.checked_add(run.length)?;
+            free_number = run.number.checked_add(run.pieces(pull.piece_bytes()))?;
+        }
+        (pull.runs.len() <= MAX_RUNS && datagram.len() <= DATAGRAM_BYTES).then_some(pull)
+    }
+
+    /// The datagram, without padding.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        binary::encode(&(PULL, self))
+    }
+
+    /// Whether all that it asks for lies in a body of this length.
+    pub fn fits(&self, body_bytes: usize) -> bool {
+        self.runs.iter().all(|run| run.bytes().end <= body_bytes)
+    }
+
+    /// What is sent for it without a good token, if it came in a datagram of this length: the
+    /// start of its first run. With a status, that is at most three times the datagram.
+    pub fn unproved_run(&self, datagram_bytes: usize) -> Option<Run> {
+        let earned_bytes = (3 * datagram_bytes).saturating_sub(STATUS_BYTES + 3 * PIECE_HEAD_BYTES);
+        let first = self.runs.first()?;
+        let is_earned = self.question.is_empty() && first.length as usize <= earned_bytes;
+        Some(*first).filter(|_| is_earned && first.length <= FIRST_BYTES)
+    }
+
+    fn piece_bytes(&self) -> u32 {
+        piece_bytes(!self.question.is_empty())
+    }
+}
+
+impl Run {
+    /// Where it lies in the body.
+    pub fn bytes(&self) -> Range<usize> {
+        self.start as usize..self.start as usize + self.length as usize
+    }
+
+    /// Its pieces, end to end: all but the last have [`DATAGRAM_BYTES`]. A delta's have a `key`.
+    ///
+    /// # Panics
+    /// If the run doesn't [fit](Pull::fits) in `body`.
+    pub fn datagrams(&self, id: Id, body: &[u8], key: Option<&PieceKey>) -> Vec<u8> {
+        let piece_bytes = piece_bytes(key.is_some());
+        let mut datagrams = Vec::with_capacity(self.pieces(piece_bytes) as usize * DATAGRAM_BYTES);
+        for (piece, index) in body[self.bytes()].chunks(piece_bytes as usize).zip(0..) {
+            datagrams.push(PIECE);
+            datagrams.extend(id);
+            datagrams.extend((self.number + index).to_be_bytes());
+            match key {
+                Some(key) => key.seal(self.start + index * piece_bytes, piece, &mut datagrams),
+                None => datagrams.extend_from_slice(piece),
+            }
+        }
+        datagrams
+    }
+
+    /// The number after that of its last piece, if it is of a snapshot.
+    pub fn next_number(&self) -> u32 {
+        self.number + self.pieces(PIECE_BYTES)
+    }
+
+    fn pieces(&self, piece_bytes: u32) -> u32 {
+        self.length.div_ceil(piece_bytes)
+    }
+}
+
+impl Status {
+    /// Reads a datagram.
+    pub fn parse(datagram: &[u8]) -> Option<Self> {
+        binary::decode(datagram.strip_prefix(&[STATUS])?).ok()
+    }
+
+    /// The datagram.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        binary::encode(&(STATUS, self))
+    }
+}
+
+impl Verdict {
+    /// A wait, or a refusal if there is none to promise.
+    pub fn after(wait: Option<Duration>) -> Self {
+        let wait_ms = wait.and_then(|wait| wait.as_millis().try_into().ok());
+        wait_ms.map_or(Self::Busy, Self::Wait)
+    }
+}
+
+fn piece_bytes(is_sealed: bool) -> u32 {
+    PIECE_BYTES - u32::from(is_sealed) * TAG_BYTES as u32
+}
+
+/// A piece's id, number and content.
+fn split_piece(datagram: &[u8]) -> Option<(Id, u32, &[u8])> {
+    let (id, rest) = datagram.strip_prefix(&[PIECE])?.split_first_chunk()?;
+    let (number, content) = rest.split_first_chunk()?;
+    Some((*id, u32::from_be_bytes(*number), content))
+}

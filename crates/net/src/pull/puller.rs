@@ -1,0 +1,213 @@
+//! All the pulls of one download, and the line that they share.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use super::Id;
+use super::link::{Link, News};
+use super::pace::Line;
+use crate::datagram::MAX_REPLY_BYTES;
+use crate::seal::{Blocks, Question};
+
+/// A faster line can't be told from a client that read several datagrams at once. It is 100 Mbit/s.
+const FASTEST_MEASURED: f64 = 12_500_000.0;
+/// No more is asked for ahead than this multiple of what has arrived. A usual snapshot then
+/// follows at once on the first flights of four servers.
+const MAX_LEAP: f64 = 32.0;
+
+/// A client's side of a download's pulls, each under a name `K`. Times are since any fixed moment.
+///
+/// [`open`](Self::open) a link, say what you [`want`](Self::want), and give it the server's
+/// datagrams. After any of these, and at [`poll_timeout`](Self::poll_timeout), send what
+/// [`poll_transmit`](Self::poll_transmit) gives. What is lost is asked for again, for ever.
+#[derive(Debug)]
+pub struct Puller<K> {
+    links: BTreeMap<K, Link>,
+    /// The links that have been closed, with what they measured.
+    closed: BTreeMap<K, Option<FirstFlight>>,
+    arrived_bytes: usize,
+    /// When the links that have been proved may go on, without the other first flights.
+    settles: Option<Duration>,
+}
+
+/// The few datagrams that a server sends at once to an unproved address. The slowest link of the
+/// path spreads them out, which measures it.
+#[derive(Clone, Copy, Debug)]
+pub struct FirstFlight {
+    pub(super) round_trip: Duration,
+    began: Duration,
+    spread: Duration,
+    first_bytes: usize,
+    later_bytes: usize,
+    /// Whether a datagram was lost.
+    pub has_gap: bool,
+}
+
+impl FirstFlight {
+    /// Starts when the first reply comes to a request that was `sent`.
+    pub fn new(sent: Duration, now: Duration) -> Self {
+        Self {
+            round_trip: now.saturating_sub(sent),
+            began: now,
+            spread: Duration::ZERO,
+            first_bytes: 0,
+            later_bytes: 0,
+            has_gap: false,
+        }
+    }
+
+    /// Notes a datagram, the first included.
+    pub fn add(&mut self, now: Duration, bytes: usize) {
+        match self.first_bytes {
+            0 => (self.began, self.first_bytes) = (now, bytes),
+            _ => (self.spread, self.later_bytes) = (now - self.began, self.later_bytes + bytes),
+        }
+    }
+
+    /// How long the first reply took.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    /// In bytes a second, unless it was too short to say. After a loss it says nothing for the line.
+    fn speed(&self) -> Option<f64> {
+        let speed = self.later_bytes as f64 / self.spread.as_secs_f64();
+        match self.has_gap {
+            true => Some(0.0),
+            false => (self.later_bytes > 0).then(|| speed.min(FASTEST_MEASURED)),
+        }
+    }
+}
+
+impl<K> Default for Puller<K> {
+    fn default() -> Self {
+        Self {
+            links: BTreeMap::new(),
+            closed: BTreeMap::new(),
+            arrived_bytes: 0,
+            settles: None,
+        }
+    }
+}
+
+impl<K: Copy + Ord> Puller<K> {
+    /// Opens a link for the snapshot of `period`. `id` must be random.
+    pub fn open(&mut self, link: K, id: Id, period: u64) {
+        self.links.insert(link, Link::new(id, period, false));
+    }
+
+    /// Opens a link for a delta. It sends nothing until [`handle_answer`](Self::handle_answer).
+    pub fn open_sealed(&mut self, link: K, id: Id) {
+        self.links.insert(link, Link::new(id, 0, true));
+    }
+
+    /// Whether a link of this name is open, or has been.
+    pub fn has_opened(&self, link: K) -> bool {
+        self.links.contains_key(&link) || self.closed.contains_key(&link)
+    }
+
+    /// Takes the answer to a question, and the datagrams that it came in. The bytes that followed
+    /// the answer are wanted no more.
+    pub fn handle_answer(
+        &mut self,
+        now: Duration,
+        link: K,
+        question: &Question,
+        blocks: &Blocks,
+        flight: FirstFlight,
+    ) {
+        if let Some(link) = self.links.get_mut(&link) {
+            link.handle_answer(now, question, blocks);
+            link.first_flight = Some(flight);
+            self.arrived_bytes += blocks.range.len();
+        }
+    }
+
+    /// Asks a link for these bytes, after all that it has been asked for.
+    pub fn want(&mut self, link: K, range: Range<u32>) {
+        if let Some(link) = self.links.get_mut(&link) {
+            link.want(range);
+        }
+    }
+
+    /// Takes that back, as far as it isn't on its way.
+    pub fn withdraw(&mut self, link: K, range: Range<u32>) {
+        if let Some(link) = self.links.get_mut(&link) {
+            link.withdraw(range);
+        }
+    }
+
+    /// Ends a link, and gives the datagram that stops its server, if that may be sending.
+    pub fn close(&mut self, name: K) -> Option<Vec<u8>> {
+        let link = self.links.remove(&name)?;
+        self.closed.insert(name, link.first_flight);
+        link.close()
+    }
+
+    /// Takes a datagram from a link's server. `None` if it is malformed, repeated or not ours.
+    pub fn handle_datagram(&mut self, now: Duration, link: K, datagram: &[u8]) -> Option<News> {
+        let line = self.line(now, link)?;
+        let link = self.links.get_mut(&link)?;
+        let news = link.handle_datagram(now, datagram, line)?;
+        match &news {
+            News::Bytes { bytes, .. } => self.arrived_bytes += bytes.len(),
+            // A policer passes the first of the first flights, and drops the others a moment later.
+            News::Verdict(_) => _ = self.settles.get_or_insert(now + link.round_trip() / 16),
+        }
+        Some(news)
+    }
+
+    /// The datagrams to send now.
+    pub fn poll_transmit(&mut self, now: Duration) -> Vec<(K, Vec<u8>)> {
+        if self.links.values().all(Link::is_proved) || self.settles.is_some_and(|at| at <= now) {
+            self.settles = self.settles.map(|_| Duration::ZERO);
+        }
+        if self.is_settling() {
+            return Vec::new();
+        }
+        let most_bytes = (self.arrived_bytes as f64 * MAX_LEAP).max(MAX_REPLY_BYTES as f64);
+        let names: Vec<K> = self.links.keys().copied().collect();
+        let transmit = |name| {
+            let (line, link) = (self.line(now, name)?, self.links.get_mut(&name)?);
+            link.handle_timeout(now, line);
+            Some((
+                name,
+                link.poll_transmit(now, line, most_bytes / line.senders)?,
+            ))
+        };
+        names.into_iter().filter_map(transmit).collect()
+    }
+
+    /// When to call [`poll_transmit`](Self::poll_transmit) again, if nothing else happens.
+    pub fn poll_timeout(&self) -> Option<Duration> {
+        match self.is_settling() {
+            true => self.settles,
+            false => self.links.values().filter_map(Link::poll_timeout).min(),
+        }
+    }
+
+    fn is_settling(&self) -> bool {
+        self.settles.is_some_and(|at| !at.is_zero())
+    }
+
+    fn line(&self, now: Duration, name: K) -> Option<Line> {
+        let round_trip = self.links.get(&name)?.round_trip();
+        let flights = self.links.values().filter_map(|link| link.first_flight);
+        let flights = flights.chain(self.closed.values().flatten().copied());
+        let mut speeds: Vec<f64> = flights.filter_map(|flight| flight.speed()).collect();
+        speeds.sort_by(f64::total_cmp);
+        // Neither one slow server nor a few lucky readings decide.
+        let measured = speeds.get(speeds.len().saturating_sub(1) / 3);
+        // Without a measurement, it is what TCP would start with.
+        let unmeasured = MAX_REPLY_BYTES as f64 / round_trip.as_secs_f64();
+        let others = self.links.iter().filter(|(other, _)| **other != name);
+        Some(Line {
+            speed: measured
+                .copied()
+                .filter(|speed| *speed > 0.0)
+                .unwrap_or(unmeasured),
+            senders: 1.0 + others.filter(|(_, link)| link.is_sending(now)).count() as f64,
+        })
+    }
+}

@@ -1,0 +1,120 @@
+//! A server's side of a pull: which pieces come next, and when.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::{LEASE, PIECE_BYTES, Pull, Run};
+
+/// Pieces go in bursts of this much of the client's rate, which saves the server most of its
+/// system calls and is too short to fill a router's queue.
+const BURST: Duration = Duration::from_millis(10);
+/// And no burst is longer than what TCP sends before it first waits.
+const MAX_BURST_PIECES: u32 = 12;
+
+/// What one proved client has asked for. Times are since any fixed moment.
+///
+/// Give it each pull, and from [`due`](Self::due) on, [`take`](Self::take) pieces and send them.
+/// Drop it at its [`expiry`](Self::expiry), and not sooner: it knows which pieces are on their way.
+#[derive(Debug)]
+pub struct Sender {
+    piece_bytes: u32,
+    serial: u32,
+    heard: Duration,
+    runs: VecDeque<Run>,
+    sent_below: u32,
+    bytes_per_s: u32,
+    /// When the last burst went, and its length.
+    last_burst: (Duration, u32),
+    owes_status: bool,
+}
+
+impl Sender {
+    /// Starts with a client's first proved pull.
+    pub fn new(now: Duration, pull: &Pull) -> Self {
+        let mut sender = Self {
+            piece_bytes: pull.piece_bytes(),
+            serial: 0,
+            heard: now,
+            runs: VecDeque::new(),
+            sent_below: 0,
+            bytes_per_s: 0,
+            last_burst: (now, 0),
+            owes_status: false,
+        };
+        sender.handle(now, pull);
+        sender
+    }
+
+    /// Takes a later pull for the same body, in the place of all before it.
+    pub fn handle(&mut self, now: Duration, pull: &Pull) {
+        if pull.serial < self.serial || pull.piece_bytes() != self.piece_bytes {
+            return;
+        }
+        (self.serial, self.heard) = (pull.serial, now);
+        self.bytes_per_s = pull.bytes_per_s.max(PIECE_BYTES);
+        self.runs = pull
+            .runs
+            .iter()
+            .filter_map(|run| self.unsent(run))
+            .collect();
+        self.owes_status = pull.status_after && !self.runs.is_empty();
+    }
+
+    /// When the client counts as gone.
+    pub fn expiry(&self) -> Duration {
+        self.heard + LEASE
+    }
+
+    /// When the client's rate allows the next burst. `None` while nothing is asked for.
+    pub fn due(&self) -> Option<Duration> {
+        let (sent, bytes) = self.last_burst;
+        let pause = Duration::from_secs(bytes.into()) / self.bytes_per_s;
+        (!self.runs.is_empty()).then_some(sent + pause)
+    }
+
+    /// How much is asked for and not yet sent.
+    pub fn left_bytes(&self) -> usize {
+        self.runs.iter().map(|run| run.length as usize).sum()
+    }
+
+    /// The length of the next burst.
+    pub fn burst_bytes(&self) -> usize {
+        let pieces = BURST.as_secs_f64() * f64::from(self.bytes_per_s / self.piece_bytes);
+        let bytes = (pieces as u32).clamp(1, MAX_BURST_PIECES) * self.piece_bytes;
+        self.runs.front().map_or(0, |run| run.length.min(bytes)) as usize
+    }
+
+    /// The next burst, which the caller sends now.
+    pub fn take(&mut self, now: Duration) -> Option<Run> {
+        let (due, length) = (self.due()?, self.burst_bytes() as u32);
+        let run = self.runs.pop_front()?;
+        let burst = Run { length, ..run };
+        self.sent_below = burst.number + burst.pieces(self.piece_bytes);
+        if let Some(rest) = self.unsent(&run) {
+            self.runs.push_front(rest);
+        }
+        // A timer that fires a little late is made up for, but a wait in the queue is not.
+        self.last_burst = (due.max(now.saturating_sub(BURST / 2)), length);
+        Some(burst)
+    }
+
+    /// Whether a status should follow the burst just taken.
+    pub fn owes_status(&self) -> bool {
+        self.owes_status && self.runs.is_empty()
+    }
+
+    /// For a status.
+    pub fn sent_below(&self) -> u32 {
+        self.sent_below
+    }
+
+    fn unsent(&self, run: &Run) -> Option<Run> {
+        let sent_pieces = self.sent_below.saturating_sub(run.number);
+        let sent_bytes = sent_pieces.saturating_mul(self.piece_bytes);
+        (sent_bytes < run.length).then(|| Run {
+            number: run.number + sent_pieces,
+            start: run.start + sent_bytes,
+            length: run.length - sent_bytes,
+        })
+    }
+}
