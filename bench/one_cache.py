@@ -4,8 +4,6 @@
 rate     replies a second beside stock nginx serving the same bytes, in alternating runs
 sealed   CPU and goodput for sealed deltas on 100 Mbit/s: at full load, at four times that, and
          under a flood of junk datagrams
-uplink   waits for deltas beside downloads, on a link with a quarter of the stated capacity;
-         needs unshare, ip and tc
 memory   resident memory and disk over many periods, with full history and under load
 """
 
@@ -15,7 +13,6 @@ import re
 import socket
 import statistics
 import subprocess
-import sys
 import tempfile
 import time
 import urllib.request
@@ -202,38 +199,6 @@ def sealed(stack: ExitStack, options: argparse.Namespace) -> None:
         )
 
 
-def uplink(stack: ExitStack, options: argparse.Namespace) -> None:
-    if "IN_OWN_NAMESPACE" not in os.environ:
-        os.environ["IN_OWN_NAMESPACE"] = "1"
-        os.execvp("unshare", ["unshare", "-rn", sys.executable, *sys.argv])
-    subprocess.run(
-        ["ip", "link", "set", "lo", "up", "mtu", "1500", "gso_max_segs", "4"],
-        check=True,
-    )
-    rig = Rig(stack, options.first_cpu, 3, LINK_KB_S)
-    rig.publish()
-    rig.publish()
-    shaper = f"tc qdisc add dev lo root tbf rate {LINK_KB_S // 4}kbps burst 16k latency 100ms"
-    subprocess.run(shaper.split(), check=True)
-    wrk = (
-        "wrk",
-        "-t1",
-        "-c64",
-        "-d1h",
-        "-HConnection: close",
-        "-HRange: bytes=0-99999",
-    )
-    stack.enter_context(running(rig.load_cpus, *wrk, f"http://{rig.cache}/v1/update/0"))
-    for _ in range(options.repeats):
-        counts = ask(rig, 2, "datagram", 100, 0, options.seconds)
-        pace = re.findall(rb"\nlanternway_pace_kb_s (\d+)", fetch(rig.cache, "/metrics"))
-        print(
-            f"deltas wait {counts['p50_ms']} ms, p99 {counts['p99_ms']} ms; "
-            f"paced to {int(pace[0])} of {LINK_KB_S // 4} kB/s",
-            flush=True,
-        )
-
-
 def memory(stack: ExitStack, options: argparse.Namespace) -> None:
     # Periods pass hundreds of times too fast here. On a slow link each queued reply would keep a
     # different period's snapshot in memory, where in real time they all share one.
@@ -259,10 +224,10 @@ def memory(stack: ExitStack, options: argparse.Namespace) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("what", choices=["rate", "sealed", "uplink", "memory"])
+    parser.add_argument("what", choices=["rate", "sealed", "memory"])
     parser.add_argument("--first-cpu", type=int, default=0, help="first of the six CPUs to use")
     parser.add_argument("--seconds", type=int, default=3, help="length of a run")
-    parser.add_argument("--repeats", type=int, default=3, help="runs of `rate` and `uplink`")
+    parser.add_argument("--repeats", type=int, default=3, help="runs of `rate`")
     parser.add_argument("--periods", type=int, default=1000, help="length of `memory`")
     parser.add_argument("--every-delta", action="store_true", help="ask from every base in `memory`")
     options = parser.parse_args()
@@ -272,7 +237,7 @@ def main() -> None:
     ):
         subprocess.run(["cargo", "build", "--quiet", "--release", *target], cwd=ROOT, check=True)
     with ExitStack() as stack:
-        measures = {"rate": rate, "sealed": sealed, "uplink": uplink, "memory": memory}
+        measures = {"rate": rate, "sealed": sealed, "memory": memory}
         measures[options.what](stack, options)
 
 

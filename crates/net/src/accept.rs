@@ -1,30 +1,34 @@
 //! Accepts connections, and bounds those held in number and in time.
 //!
 //! A connection is either waiting on its peer, for a request or for room to write, or on us. Only
-//! the first kind times out, and when the table is full some of that kind make way: the oldest from
-//! the busiest address. So idle sockets and slow readers can't lock a newcomer out, and a request
-//! being handled is never cut.
+//! the first kind times out. A listener never stops accepting: when it is full, the range of
+//! addresses that holds the most loses some, whatever they are waiting for.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
 use std::io;
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 use std::task::{Context, Waker};
 use std::time::Duration;
 
+use lanternway_format::admission::{Prefix, Width};
 use tokio::task::{AbortHandle, JoinSet, yield_now};
 use tokio::time::Instant;
 
 /// Finding victims scans the table, so this part of it is cleared at once.
 const EVICTED_ONE_IN: usize = 32;
+/// This part of the table, the newest, goes after the rest of its host's. A request has to arrive
+/// and be answered in the time that it takes to fill.
+const SPARED_ONE_IN: usize = 2;
 /// How many connections are accepted before those already open get a turn.
 const ACCEPTS_IN_A_ROW: usize = 32;
 const NO_ROOM_PAUSE: Duration = Duration::from_millis(5);
 const NOT_WAITING: u64 = u64::MAX;
+const BEING_HANDLED: u64 = u64::MAX - 1;
 
 /// What a listener allows.
 #[derive(Clone, Copy, Debug)]
@@ -53,12 +57,18 @@ pub struct PeerWait {
     /// Milliseconds after `accepted`.
     since_ms: AtomicU64,
     is_first_try: AtomicBool,
+    pool: AtomicU8,
 }
 
 impl PeerWait {
-    /// The next step is ours, so the connection is kept however long it takes.
+    /// The next step is ours, so the connection doesn't time out.
     pub fn stop(&self) {
         self.since_ms.store(NOT_WAITING, Relaxed);
+    }
+
+    /// The same, for work that would be lost with the connection. It is its host's last to be cut.
+    pub fn stop_for_work(&self) {
+        self.since_ms.store(BEING_HANDLED, Relaxed);
     }
 
     /// The next step is the peer's. If it was already, the time keeps running.
@@ -71,6 +81,11 @@ impl PeerWait {
         self.since_ms.store(self.age_ms(), Relaxed);
     }
 
+    /// Moves it from pool 0 to another. Pools share the listener equally, however many addresses each has.
+    pub fn join_pool(&self, pool: u8) {
+        self.pool.store(pool, Relaxed);
+    }
+
     /// Whether this is the poll made on the spot, after which another always follows unasked.
     pub fn is_first_try(&self) -> bool {
         self.is_first_try.load(Relaxed)
@@ -78,7 +93,8 @@ impl PeerWait {
 
     fn has_lasted(&self, patience: Duration, now: Instant) -> bool {
         let since_ms = self.since_ms.load(Relaxed);
-        since_ms != NOT_WAITING && self.accepted + Duration::from_millis(since_ms) + patience <= now
+        since_ms < BEING_HANDLED
+            && self.accepted + Duration::from_millis(since_ms) + patience <= now
     }
 
     fn age_ms(&self) -> u64 {
@@ -145,7 +161,7 @@ struct Table {
 
 struct Open {
     task: AbortHandle,
-    host: IpAddr,
+    peer: IpAddr,
     waiting: Arc<PeerWait>,
 }
 
@@ -159,6 +175,7 @@ impl Table {
             accepted: Instant::now(),
             since_ms: AtomicU64::new(0),
             is_first_try: AtomicBool::new(true),
+            pool: AtomicU8::new(0),
         });
         let mut connection = Box::pin(serve(waiting.clone()));
         let context = &mut Context::from_waker(Waker::noop());
@@ -172,14 +189,9 @@ impl Table {
             connection.await;
             age
         });
-        let host = match peer.ip().to_canonical() {
-            // One host commonly has a whole /64.
-            IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
-            ip => ip,
-        };
         let open = Open {
             task,
-            host,
+            peer: peer.ip(),
             waiting,
         };
         self.by_age.insert(age, open);
@@ -205,23 +217,56 @@ impl Table {
             .count()
     }
 
-    /// Drops a few that are waiting on their peer, and counts them.
+    /// Drops a few from the heaviest ranges, and counts them.
+    ///
+    /// Among one host's, the oldest that wait on their peer go first. Then come the newest that
+    /// wait on us, since the oldest are about to be served.
     fn evict(&mut self) -> usize {
-        let (now, mut newer_by_host) = (Instant::now(), HashMap::new());
-        let mut victims = Vec::new();
-        for (age, open) in self.by_age.iter().rev() {
-            if open.waiting.has_lasted(Duration::ZERO, now) {
-                let newer: &mut usize = newer_by_host.entry(open.host).or_default();
-                victims.push((Reverse(*newer), *age));
-                *newer += 1;
-            }
-        }
-        victims.sort_unstable();
-        victims.truncate(self.by_age.len().div_ceil(EVICTED_ONE_IN));
-        victims
-            .iter()
-            .filter_map(|(_, age)| self.by_age.remove(age))
+        let count = self.by_age.len();
+        let mut holders: Vec<_> = (self.by_age.iter().rev().enumerate())
+            .map(|(newer, (&age, open))| {
+                let is_spared = newer < count / SPARED_ONE_IN;
+                let worth = match open.waiting.since_ms.load(Relaxed) {
+                    BEING_HANDLED => (true, true, true, newer),
+                    NOT_WAITING => (false, is_spared, true, newer),
+                    _ => (false, is_spared, false, count - newer),
+                };
+                (open.waiting.pool.load(Relaxed), open.peer, (worth, age))
+            })
+            .collect();
+        holders.sort_unstable_by_key(|(_, _, (worth, _))| Reverse(*worth));
+        heaviest_first(holders)
+            .take(count.div_ceil(EVICTED_ONE_IN))
+            .filter_map(|(_, age)| self.by_age.remove(&age))
             .map(|open| open.task.abort())
             .count()
     }
+}
+
+/// The order in which places are taken away when there are too few.
+///
+/// Each place has a pool and an address, and they are given with the most worth keeping first.
+/// The largest pool loses first, within it the wide range that holds the most, within that the
+/// narrow range, and within that the host.
+pub fn heaviest_first<T>(mut places: Vec<(u8, IpAddr, T)>) -> impl Iterator<Item = T> {
+    // Each pass deals out one group's places in turn with every other's, and keeps their order.
+    for width in [
+        Some(Width::Host),
+        Some(Width::Narrow),
+        Some(Width::Wide),
+        None,
+    ] {
+        let mut held = HashMap::<_, usize>::new();
+        let mut ranked: Vec<_> = (places.into_iter())
+            .map(|place| {
+                let range = width.map(|width| Prefix::of(place.1.to_canonical(), width));
+                let rank = held.entry((place.0, range)).or_default();
+                *rank += 1;
+                (*rank, place)
+            })
+            .collect();
+        ranked.sort_by_key(|(rank, _)| *rank);
+        places = ranked.into_iter().map(|(_, place)| place).collect();
+    }
+    places.into_iter().rev().map(|(_, _, place)| place)
 }

@@ -60,6 +60,9 @@ pub const PROBER: HeaderName = HeaderName::from_static("lanternway-prober");
 pub const MAX_HINTS: usize = 16;
 /// The longest delta or snapshot that a client reads.
 pub const MAX_UPDATE_BYTES: usize = lanternway_codec::MAX_DELTA_BYTES;
+/// The longest delta that counts as small, and goes ahead of longer replies. About this much
+/// arrives before TCP first waits.
+pub const SMALL_BYTES: usize = 16 * 1024;
 /// More of a snapshot or a text queues as a large reply, so that cold clients can't crowd out deltas.
 pub const MAX_SMALL_RANGE_BYTES: usize = 12 * 1024;
 /// The longest that a server holds a request for [`NEXT_PREFIX`] before it answers 204.

@@ -3,11 +3,11 @@
 use std::sync::Mutex;
 use std::time::Duration;
 
-use lanternway_net::accept::{self, Room};
+use lanternway_net::accept::{self, PeerWait, Room};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
 /// Connects from each host in turn to a listener with room for three. Says which are left open.
-async fn survivors(hosts: &[&str], is_ours: impl Fn(usize) -> bool, after: Duration) -> Vec<usize> {
+async fn survivors(hosts: &[&str], mark: impl Fn(usize, &PeerWait), after: Duration) -> Vec<usize> {
     let (mut arriving, mut ends) = (Vec::new(), Vec::new());
     for (number, host) in hosts.iter().enumerate() {
         let (open, end) = oneshot::channel::<()>();
@@ -22,10 +22,8 @@ async fn survivors(hosts: &[&str], is_ours: impl Fn(usize) -> bool, after: Durat
             None => std::future::pending().await,
         }
     };
-    let serve = |(number, open), _, waiting: std::sync::Arc<accept::PeerWait>| {
-        if is_ours(number) {
-            waiting.stop();
-        }
+    let serve = |(number, open), _, waiting: std::sync::Arc<PeerWait>| {
+        mark(number, &waiting);
         async move {
             let _open = open;
             std::future::pending().await
@@ -52,14 +50,55 @@ const SECOND: Duration = Duration::from_secs(1);
 #[tokio::test(start_paused = true)]
 async fn the_oldest_from_the_busiest_host_makes_way() {
     let hosts = ["127.0.0.1", "[::1]", "[::2]", "[::3]", "[::4]"];
-    assert_eq!(survivors(&hosts, |_| false, SECOND).await, [0, 3, 4]);
+    assert_eq!(survivors(&hosts, |_, _| {}, SECOND).await, [0, 3, 4]);
     let hosts = ["127.0.0.1", "127.0.0.2", "127.0.0.3", "127.0.0.4"];
-    assert_eq!(survivors(&hosts, |_| false, SECOND).await, [1, 2, 3]);
+    assert_eq!(survivors(&hosts, |_, _| {}, SECOND).await, [1, 2, 3]);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_connection_that_waits_on_us_is_never_cut() {
-    let (hosts, is_ours) = (["127.0.0.1"; 5], |number| number == 0);
-    assert_eq!(survivors(&hosts, is_ours, 9 * SECOND).await, [0, 3, 4]);
-    assert_eq!(survivors(&hosts, is_ours, 12 * SECOND).await, [0]);
+async fn a_connection_that_waits_on_us_outlasts_idle_ones_and_never_times_out() {
+    let hosts = ["127.0.0.1"; 5];
+    let mark = |number, waiting: &PeerWait| {
+        if number == 0 {
+            waiting.stop();
+        }
+    };
+    assert_eq!(survivors(&hosts, mark, 9 * SECOND).await, [0, 3, 4]);
+    assert_eq!(survivors(&hosts, mark, 12 * SECOND).await, [0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_whose_connections_all_wait_on_us_still_makes_way() {
+    let floods = [
+        ["10.0.0.1", "10.0.0.1", "10.0.0.1"],
+        ["10.0.0.1", "10.0.0.2", "10.0.0.3"],
+        ["10.0.1.1", "10.0.2.1", "10.0.3.1"],
+    ];
+    for flood in floods {
+        let hosts = [&flood[..], &["10.1.0.1"], &flood, &flood].concat();
+        let mark = |number, waiting: &PeerWait| {
+            if number != 3 {
+                waiting.stop_for_work();
+            }
+        };
+        assert!(survivors(&hosts, mark, SECOND).await.contains(&3));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_gets_in_among_its_own_hosts_long_waits() {
+    let mark = |number, waiting: &PeerWait| {
+        if number < 4 {
+            waiting.stop();
+        }
+    };
+    assert_eq!(survivors(&["10.0.0.1"; 5], mark, SECOND).await, [0, 3, 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pool_keeps_its_place_against_any_number_of_ranges() {
+    let hosts: Vec<_> = (1..50).map(|range| format!("{range}.0.0.1")).collect();
+    let hosts: Vec<_> = hosts.iter().map(String::as_str).collect();
+    let mark = |number, waiting: &PeerWait| waiting.join_pool(u8::from(number == 0));
+    assert_eq!(survivors(&hosts, mark, SECOND).await, [0, 47, 48]);
 }

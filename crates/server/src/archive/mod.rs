@@ -186,6 +186,11 @@ impl Archive {
         self.shared.trust.network().schedule()
     }
 
+    /// What the network file alone says to trust.
+    pub(crate) fn trust(&self) -> &Trust {
+        &self.shared.trust
+    }
+
     pub(crate) fn newest_period(&self) -> Option<Period> {
         *self.shared.newest.borrow()
     }

@@ -6,7 +6,6 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
-use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,8 +18,8 @@ use tokio::time::Instant;
 
 use super::downloads::Downloads;
 use super::port::{Batch, DatagramPort, Peer};
+use super::scheduler::{Class, Party, Refusal, Unqueued, datagram_cost};
 use super::sealed;
-use super::uplink::{Advice, Size, datagram_cost};
 
 /// After this many key agreements without the socket running dry, the rest are turned away until
 /// it does. They take about as long as a small reply may wait for the link.
@@ -82,7 +81,7 @@ impl<'a> Datagrams<'a> {
                 let (question, part) = match Incoming::parse(bytes) {
                     Some(Incoming::Question { question, part }) => (question, part),
                     Some(Incoming::Probe(id)) => {
-                        self.advise(peer, Advice::Wait, &datagram::wait(id, self.large_wait()));
+                        self.advise(peer, Unqueued::Wait, &datagram::wait(id, self.large_wait()));
                         continue;
                     }
                     None => continue,
@@ -93,7 +92,7 @@ impl<'a> Datagrams<'a> {
                 };
                 match admitted {
                     Ok(exchange) => waiting.push(self.send_part(peer, exchange, part)),
-                    Err(refusal) => self.advise(peer, Advice::Refusal, &refusal),
+                    Err(refusal) => self.advise(peer, Unqueued::Refusal, &refusal),
                 }
                 // It goes, or joins the backlog, before the next question is judged by that.
                 while let Some(Some(())) = waiting.next().now_or_never() {}
@@ -124,10 +123,13 @@ impl<'a> Datagrams<'a> {
             (None, 1..) => 0.5,
             (_, 0) => 1.0,
         };
-        if !uplink.has_small_room(room) {
+        if let Err(refusal) = uplink.wait_within(Party::Unproved, Class::Unproved, room) {
             metrics.shed.inc();
             metrics.datagrams_unread.inc();
-            return Err(datagram::busy(question));
+            return Err(match refusal {
+                Refusal::Busy => datagram::busy(question),
+                Refusal::UseStream => datagram::unreadable(question),
+            });
         }
         if let Some(exchange) = known {
             return Ok(exchange.clone());
@@ -155,24 +157,28 @@ impl<'a> Datagrams<'a> {
         let reply = exchange.reply.get_or_init(seal).await;
         let datagrams = datagram::reply_part(&exchange.question, reply, part);
         if !datagrams.is_empty() {
-            let mut transfer = self.downloads.uplink.join_datagrams();
-            poll_fn(|context| transfer.poll_turn(context, datagram_cost(datagrams.len()))).await;
+            let mut transfer = self.downloads.uplink.join(Party::Unproved, Class::Unproved);
+            transfer.turn(datagram_cost(datagrams.len())).await;
             self.port.send(peer, &datagrams);
             let sent_bytes = &self.downloads.metrics.sent_bytes;
             sent_bytes.inc_by(datagrams.len() as u64);
         }
     }
 
-    fn advise(&self, peer: Peer, advice: Advice, datagram: &[u8]) {
+    fn advise(&self, peer: Peer, advice: Unqueued, datagram: &[u8]) {
         let cost_bytes = datagram_cost(datagram.len());
-        if self.downloads.uplink.charge_advice(advice, cost_bytes) {
+        if self.downloads.uplink.charge(advice, cost_bytes) {
             self.port.send(peer, datagram);
         }
     }
 
     fn large_wait(&self) -> Duration {
-        let wait = self.downloads.uplink.expected_wait(Size::Large);
-        wait.filter(|_| self.downloads.gate.is_open())
+        let wait = self
+            .downloads
+            .uplink
+            .expected_wait(Party::Unproved, Class::Large);
+        wait.ok()
+            .filter(|_| self.downloads.gate.is_open())
             .unwrap_or(datagram::NEVER)
     }
 }

@@ -4,7 +4,6 @@ use std::future::poll_fn;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::task::Poll;
-use std::time::Duration;
 
 use bytes::Bytes;
 use http::header::{ACCEPT_RANGES, ALLOW, CACHE_CONTROL, CONTENT_RANGE, CONTENT_TYPE, ETAG};
@@ -13,24 +12,22 @@ use http::{HeaderMap, HeaderValue, Method, Response, StatusCode, Uri};
 use lanternway_format::{Period, Timestamp};
 use lanternway_net::seal::{Hint, Outline};
 use lanternway_net::wire::{self, BEFORE_PREFIX, NOW_QUERY};
+use prometheus::IntGauge;
 use rand::SeedableRng as _;
 use rand::rngs::StdRng;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::body::Paced;
 use super::conditions::{self, Selection};
+use super::old_texts::OldTexts;
 use super::progress::Progress;
-use super::uplink::{Size, Uplink};
+use super::roll::Roll;
+use super::scheduler::{Class, Party};
+use super::uplink::Uplink;
 use super::{Gate, NO_STORE, PLAIN_TEXT, text_reply};
 use crate::archive::{Finished, Form, Item};
 use crate::{Archive, Metrics};
 
-/// Each is megabytes, and stays in memory for as long as its reader takes.
-const MAX_OLD_TEXTS: usize = 4;
-const OLD_TEXT_WAIT: Duration = Duration::from_secs(5);
-/// A follower's delta counts as small up to this length, which holds a third more relays.
-const MAX_FOLLOWERS_DELTA_BYTES: usize = 384 * 1024;
 const LOST: &str = "a stored document was lost; ask again";
 const FOR_EVER: HeaderValue = HeaderValue::from_static("max-age=31536000, immutable");
 
@@ -39,10 +36,10 @@ pub(super) struct Downloads {
     pub(super) uplink: Arc<Uplink>,
     pub(super) gate: Gate,
     pub(super) metrics: Arc<Metrics>,
-    pub(super) followers: Semaphore,
+    pub(super) roll: Roll,
     /// For choices that change what clients do, so that a simulation can seed them.
     pub(super) rng: Mutex<StdRng>,
-    old_texts: Arc<Semaphore>,
+    old_texts: OldTexts,
 }
 
 #[derive(Clone, Copy)]
@@ -58,13 +55,11 @@ pub(super) enum Download {
     NoPeriod,
 }
 
+/// A request for a download, and who made it.
 #[derive(Clone, Copy)]
-enum Asker {
-    Client,
-    /// One that asks for the next document, and may have waited for it to be published.
-    Follower {
-        has_waited: bool,
-    },
+struct Asking<'a> {
+    head: &'a Parts,
+    party: Party,
 }
 
 impl Download {
@@ -101,25 +96,27 @@ impl Download {
 }
 
 impl Downloads {
-    pub(super) fn new(archive: Archive, uplink: Arc<Uplink>, max_followers: usize) -> Self {
+    pub(super) fn new(archive: Archive, uplink: Arc<Uplink>) -> Self {
         Self {
             archive,
             uplink,
             gate: Gate::default(),
             metrics: Arc::new(Metrics::new()),
-            followers: Semaphore::new(max_followers),
+            roll: Roll::default(),
             rng: StdRng::from_rng(&mut rand::rng()).into(),
-            old_texts: Arc::new(Semaphore::new(MAX_OLD_TEXTS)),
+            old_texts: OldTexts::new(),
         }
     }
 
     pub(super) async fn reply(
         &self,
         download: Download,
-        request: &Parts,
+        head: &Parts,
         progress: &Progress,
     ) -> Response<Paced> {
-        if request.method != Method::GET && request.method != Method::HEAD {
+        let party = progress.party;
+        let request = Asking { head, party };
+        if head.method != Method::GET && head.method != Method::HEAD {
             return self.refuse_method("downloads use GET", "GET, HEAD");
         }
         match download {
@@ -130,7 +127,7 @@ impl Downloads {
             // Caches ask each other while they are all catching up.
             Download::Next { held, wait } => self.next(held, wait, request, progress).await,
             Download::Before(child) => match self.archive.before(child) {
-                Some(item) => self.send(item, FOR_EVER, request, Asker::Client).await,
+                Some(item) => self.send(item, FOR_EVER, request).await,
                 None => self.refuse(
                     StatusCode::NOT_FOUND,
                     "that document or its parent is not held",
@@ -139,7 +136,7 @@ impl Downloads {
             _ if !self.gate.is_open() => self.shed("catching up", true),
             Download::Update(held) => match self.update(held, self.archive.now()) {
                 Some(item) => {
-                    self.send(item, self.while_in_use(item.target), request, Asker::Client)
+                    self.send(item, self.while_in_use(item.target), request)
                         .await
                 }
                 None => self.unchanged(),
@@ -163,7 +160,7 @@ impl Downloads {
                 self.text(period, Form::AnnexText, FOR_EVER, request).await
             }
             Download::AnnexUpdate { target, held } => match self.archive.annex(target, held) {
-                Some(item) => self.send(item, FOR_EVER, request, Asker::Client).await,
+                Some(item) => self.send(item, FOR_EVER, request).await,
                 None => self.refuse(
                     StatusCode::NOT_FOUND,
                     "only the annexes of the newest two documents are sent as deltas",
@@ -221,14 +218,11 @@ impl Downloads {
         &self,
         held: Period,
         wait: bool,
-        request: &Parts,
+        request: Asking<'_>,
         progress: &Progress,
     ) -> Response<Paced> {
-        let has_waited = wait && self.archive.after(held).is_none();
-        if has_waited {
-            let Ok(_place) = self.followers.try_acquire() else {
-                return self.shed("too many followers", false);
-            };
+        if wait && self.archive.after(held).is_none() {
+            let _counted = Counted::among(&self.metrics.followers);
             // Uneven, so that one follower's polls aren't all between requests at the same time.
             let patience = wire::LONG_POLL.mul_f64(rand::random_range(0.7..1.0));
             let mut newest = self.archive.subscribe();
@@ -243,10 +237,7 @@ impl Downloads {
             }
         }
         match self.archive.after(held) {
-            Some(item) => {
-                self.send(item, NO_STORE, request, Asker::Follower { has_waited })
-                    .await
-            }
+            Some(item) => self.send(item, NO_STORE, request).await,
             None if self.gate.is_open() => self.unchanged(),
             None => self.shed("catching up", false),
         }
@@ -257,21 +248,20 @@ impl Downloads {
         period: Period,
         form: Form,
         lifetime: HeaderValue,
-        request: &Parts,
+        request: Asking<'_>,
     ) -> Response<Paced> {
         let item = Item {
             target: period,
             form,
         };
         if self.archive.is_in_memory(period) {
-            return self.send(item, lifetime, request, Asker::Client).await;
+            return self.send(item, lifetime, request).await;
         }
         let missing = || self.refuse(StatusCode::NOT_FOUND, "no document of that period is held");
         if !self.archive.holds(period) {
             return missing();
         }
-        let Ok(Ok(permit)) = timeout(OLD_TEXT_WAIT, self.old_texts.clone().acquire_owned()).await
-        else {
+        let Some(slot) = self.old_texts.slot(request.party).await else {
             return self.shed("busy", false);
         };
         let load = move |archive: &Archive| {
@@ -280,19 +270,10 @@ impl Downloads {
                 Form::AnnexText => document.annex_text().into(),
                 _ => document.text().clone(),
             };
-            Some(Finished::new(
-                period,
-                Bytes::from_owner(OldText {
-                    text,
-                    _permit: permit,
-                }),
-            ))
+            Some(Finished::new(period, slot.hold(text)))
         };
         match self.archive.work(load).await {
-            Some(finished) => {
-                self.send_finished(item, &finished, lifetime, request, Asker::Client)
-                    .await
-            }
+            Some(finished) => self.send_finished(item, &finished, lifetime, request).await,
             None => missing(),
         }
     }
@@ -301,14 +282,10 @@ impl Downloads {
         &self,
         item: Item,
         lifetime: HeaderValue,
-        request: &Parts,
-        asker: Asker,
+        request: Asking<'_>,
     ) -> Response<Paced> {
         match self.archive.finished(item).await {
-            Some(finished) => {
-                self.send_finished(item, &finished, lifetime, request, asker)
-                    .await
-            }
+            Some(finished) => self.send_finished(item, &finished, lifetime, request).await,
             None => self.shed(LOST, false),
         }
     }
@@ -318,15 +295,14 @@ impl Downloads {
         item: Item,
         finished: &Arc<Finished>,
         lifetime: HeaderValue,
-        request: &Parts,
-        asker: Asker,
+        request: Asking<'_>,
     ) -> Response<Paced> {
         let total = finished.bytes.len();
         let mut headers = HeaderMap::with_capacity(8);
         headers.insert(wire::PERIOD, finished.period.clone());
         headers.insert(ETAG, finished.etag.clone());
         headers.insert(CACHE_CONTROL, lifetime);
-        let range = match conditions::select(request, &finished.etag, total) {
+        let range = match conditions::select(request.head, &finished.etag, total) {
             Selection::Whole => None,
             Selection::Range(range) => Some(range),
             Selection::NotModified => return self.without_body(StatusCode::NOT_MODIFIED, headers),
@@ -344,34 +320,24 @@ impl Downloads {
         let bytes = finished.bytes.slice(range.clone().unwrap_or(0..total));
         // A client that is sent a delta holds a list, and with it every cache's address.
         let is_cold = matches!(item.form, Form::Snapshot | Form::WholeFrom(None));
-        let sent_bytes = if request.method == Method::HEAD {
+        let sent_bytes = if request.head.method == Method::HEAD {
             0
         } else {
             bytes.len()
         };
-        let is_delta = matches!(
-            item.form,
-            Form::DeltaFrom(_) | Form::WholeFrom(Some(_)) | Form::AnnexFrom(Some(_))
-        );
-        let size = match is_delta || sent_bytes <= wire::MAX_SMALL_RANGE_BYTES {
-            true => Size::of_delta(sent_bytes),
-            false => Size::Large,
+        let class = class_of(item, sent_bytes, request.party);
+        let admitted = match (class, request.party) {
+            // Its share bounds it, and no crowd of listed caches may take its place.
+            (Class::Follow, Party::Fallback(_)) => Ok(self.uplink.join(request.party, class)),
+            _ => self.uplink.admit(request.party, class),
         };
-        let ahead_of_clients = match asker {
-            Asker::Follower { has_waited }
-                if size != Size::Large && sent_bytes <= MAX_FOLLOWERS_DELTA_BYTES =>
-            {
-                self.uplink.admit_follower(sent_bytes, has_waited)
-            }
-            _ => None,
-        };
-        let admitted = ahead_of_clients.or_else(|| self.uplink.admit(size));
-        let Some(mut transfer) = admitted else {
+        let Ok(mut transfer) = admitted else {
             return self.shed("busy", is_cold);
         };
-        if transfer.is_small() {
+        let is_large = !class.goes_whole();
+        if !is_large {
             // The head waits too, so that the whole reply is one write.
-            poll_fn(|context| transfer.poll_turn(context, sent_bytes)).await;
+            transfer.turn(sent_bytes).await;
         }
 
         match &range {
@@ -382,16 +348,16 @@ impl Downloads {
                 );
                 // Advice holds for one client at one moment, so a proxy must not keep it. Proxies
                 // fill their stores with whole replies, which therefore carry none.
-                if !transfer.is_small() {
-                    let wait_ms = transfer.expected_wait.as_millis() as u64;
+                if is_large {
+                    let wait_ms = transfer.ticket.expected_wait.as_millis() as u64;
                     headers.insert(wire::WAIT, wait_ms.into());
                     headers.insert(CACHE_CONTROL, NO_STORE);
                 }
-                if is_cold && *start == 0 && transfer.is_small() {
+                if is_cold && *start == 0 && !is_large {
                     self.add_hints(&mut headers);
                 }
             }
-            None if is_cold || !transfer.is_small() => {
+            None if is_cold || is_large => {
                 headers.insert(ACCEPT_RANGES, HeaderValue::from_static("bytes"));
             }
             None => {}
@@ -408,7 +374,6 @@ impl Downloads {
                 headers.insert(CONTENT_TYPE, PLAIN_TEXT);
             }
         }
-        let is_large = !transfer.is_small();
         let transfer = is_large.then_some(transfer);
         let mut reply = Response::new(Paced::new(bytes, transfer, self.metrics.sent_bytes.clone()));
         *reply.headers_mut() = headers;
@@ -483,17 +448,34 @@ impl Downloads {
     }
 }
 
+fn class_of(item: Item, sent_bytes: usize, party: Party) -> Class {
+    let is_server = matches!(party, Party::Cache(_) | Party::Fallback(_));
+    match item.form {
+        Form::WholeFrom(Some(base)) if is_server && base < item.target => Class::Follow,
+        Form::DeltaFrom(_) | Form::WholeFrom(Some(_)) | Form::AnnexFrom(Some(_)) => {
+            Class::of_delta(sent_bytes)
+        }
+        _ if sent_bytes <= wire::MAX_SMALL_RANGE_BYTES => Class::Small,
+        _ => Class::Large,
+    }
+}
+
 fn value(text: String) -> HeaderValue {
     text.try_into().expect("printable ASCII")
 }
 
-struct OldText {
-    text: Bytes,
-    _permit: OwnedSemaphorePermit,
+/// Adds one to a gauge for as long as it lives.
+struct Counted<'a>(&'a IntGauge);
+
+impl<'a> Counted<'a> {
+    fn among(gauge: &'a IntGauge) -> Self {
+        gauge.inc();
+        Self(gauge)
+    }
 }
 
-impl AsRef<[u8]> for OldText {
-    fn as_ref(&self) -> &[u8] {
-        &self.text
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.0.dec();
     }
 }

@@ -5,9 +5,11 @@ mod carrier;
 mod conditions;
 mod datagrams;
 mod downloads;
-mod gauge;
+mod old_texts;
 mod port;
 mod progress;
+mod roll;
+mod scheduler;
 mod sealed;
 mod socket;
 mod uplink;
@@ -40,10 +42,10 @@ pub use carrier::Carrier;
 use carrier::{Bound, Listener};
 use datagrams::Datagrams;
 use downloads::{Download, Downloads};
-use gauge::Gauge;
 use progress::Progress;
+use scheduler::{Class, Unqueued};
 use socket::Socket;
-use uplink::{Size, Uplink};
+use uplink::Uplink;
 
 /// The longest request line and headers.
 pub const MAX_HEAD_BYTES: usize = 16 * 1024;
@@ -56,6 +58,8 @@ const MAX_UNQUEUED_BYTES: usize = 48 * 1024;
 const BACKLOG: i32 = 65_535;
 /// The status line, and the date and length that hyper adds.
 const FIXED_HEAD_BYTES: usize = 100;
+/// The packets that open, acknowledge and close a connection.
+const HANDSHAKE_BYTES: usize = 300;
 
 /// What a server allows.
 #[derive(Clone, Copy, Debug)]
@@ -119,7 +123,6 @@ pub struct Server {
 }
 
 struct Service<R> {
-    gauge: Arc<Gauge>,
     key: SealingKey,
     downloads: Downloads,
     routes: R,
@@ -133,7 +136,7 @@ impl Server {
         let half = usize::try_from(raise_open_files_limit() / 2).unwrap_or(usize::MAX);
         limits.max_connections = limits.max_connections.min(half);
 
-        let uplink = Uplink::new(limits.capacity_kb_s, limits.max_connections / 4);
+        let uplink = Uplink::new(limits.capacity_kb_s);
         let (listener, datagrams) = port::bind(address)?;
         // Accepted sockets inherit these three. The last frees a closed one that isn't being read.
         listener.set_tcp_nodelay(true)?;
@@ -144,7 +147,7 @@ impl Server {
             address: listener.local_addr()?.as_socket().unwrap_or(address),
             bound: Bound::Kernel(listener, datagrams),
             key: SealingKey::generate(),
-            downloads: Downloads::new(archive, uplink, limits.max_followers()),
+            downloads: Downloads::new(archive, uplink),
             limits,
         })
     }
@@ -157,8 +160,8 @@ impl Server {
         limits: Limits,
         seed: u64,
     ) -> Self {
-        let uplink = Uplink::new(limits.capacity_kb_s, limits.max_connections / 4);
-        let mut downloads = Downloads::new(archive, uplink, limits.max_followers());
+        let uplink = Uplink::new(limits.capacity_kb_s);
+        let mut downloads = Downloads::new(archive, uplink);
         downloads.rng = StdRng::seed_from_u64(seed).into();
         Self {
             bound: Bound::Carried(carrier),
@@ -193,7 +196,7 @@ impl Server {
     /// Serves for ever. Dropping the future closes the port and every connection.
     ///
     /// `routes` gets each request that isn't a download, with its whole body, and the peer's
-    /// [`SocketAddr`] among its extensions. Its small replies are never queued or shed.
+    /// [`SocketAddr`] among its extensions. Its small replies go first, and are never shed.
     pub async fn serve<R, F>(self, routes: R) -> Infallible
     where
         R: Fn(Request<Bytes>) -> F + Send + Sync + 'static,
@@ -202,7 +205,6 @@ impl Server {
         let mut http = http1::Builder::new();
         http.max_buf_size(MAX_HEAD_BYTES).header_read_timeout(None);
         let service = Arc::new(Service {
-            gauge: Arc::new(Gauge::new()),
             key: self.key,
             downloads: self.downloads,
             routes,
@@ -214,16 +216,10 @@ impl Server {
         tokio::select! {
             biased;
             never = service.downloads.uplink.run() => never,
-            never = service.gauge.run(&service.downloads.uplink) => never,
+            never = service.downloads.roll.keep(&service.downloads.archive) => never,
             never = service.accept(&listener) => never,
             never = datagrams.run() => never,
         }
-    }
-}
-
-impl Limits {
-    fn max_followers(&self) -> usize {
-        self.max_connections / 4
     }
 }
 
@@ -238,9 +234,12 @@ where
             max_connections: self.limits.max_connections,
             patience: self.limits.patience,
         };
-        let serve = |socket, peer, waiting| {
-            let progress = Progress::new(waiting);
-            let socket = Socket::new(socket, progress.clone(), self.gauge.clone());
+        let serve = |socket, peer: SocketAddr, waiting| {
+            self.downloads
+                .uplink
+                .charge(Unqueued::Handshake, HANDSHAKE_BYTES);
+            let progress = Progress::new(self.downloads.roll.party(peer.ip()), waiting);
+            let socket = Socket::new(socket, progress.clone());
             self.clone().converse(socket, peer, progress)
         };
         let report = |report: Report| {
@@ -266,9 +265,10 @@ where
                 .headers()
                 .iter()
                 .map(|(name, value)| name.as_str().len() + value.len() + 4);
-            self.downloads.uplink.charge_exchange(
-                FIXED_HEAD_BYTES + headers.sum::<usize>() + reply.body().unpaced_bytes(),
-            );
+            let bytes = FIXED_HEAD_BYTES + headers.sum::<usize>() + reply.body().unpaced_bytes();
+            // Even this takes a turn, or a flood of requests for nothing much would fill the link.
+            let mut notice = self.downloads.uplink.join(progress.party, Class::Notice);
+            notice.turn(bytes).await;
             progress.set_snapshot(reply.extensions_mut().remove());
             reply.body_mut().report_to(progress.clone());
             Ok::<_, Infallible>(reply)
@@ -303,8 +303,10 @@ where
         };
         progress.begin_reply(is_last);
         if head.uri.path() == wire::SEALED_PATH {
-            return sealed::reply(&self.downloads, &self.key, &head.method, &body).await;
+            let (downloads, party) = (&self.downloads, progress.party);
+            return sealed::reply(downloads, &self.key, party, &head.method, &body).await;
         }
+        progress.begin_work();
         if progress.is_first_try() {
             // The host's work, such as checking a signature, must not hold up accepting.
             tokio::task::yield_now().await;
@@ -317,9 +319,9 @@ where
             return reply.map(Paced::at_once);
         }
         let sent_bytes = self.downloads.metrics.sent_bytes.clone();
-        match self.downloads.uplink.admit(Size::Large) {
-            Some(transfer) => reply.map(|bytes| Paced::new(bytes, Some(transfer), sent_bytes)),
-            None => self.downloads.shed("busy", false),
+        match self.downloads.uplink.admit(progress.party, Class::Large) {
+            Ok(transfer) => reply.map(|bytes| Paced::new(bytes, Some(transfer), sent_bytes)),
+            Err(_) => self.downloads.shed("busy", false),
         }
     }
 
@@ -347,18 +349,12 @@ where
             archive,
             uplink,
             metrics,
-            followers,
             ..
         } = &self.downloads;
         let newest = archive.newest_period().unwrap_or_default();
         let current = archive.schedule().period_at(archive.now());
-        let backlog_bytes: usize = uplink.backlog_bytes().iter().sum();
         metrics.connections.set(connections as i64);
-        metrics
-            .followers
-            .set((self.limits.max_followers() - followers.available_permits()) as i64);
-        metrics.backlog_bytes.set(backlog_bytes as i64);
-        metrics.pace_kb_s.set(uplink.pace_kb_s().round() as i64);
+        metrics.backlog_bytes.set(uplink.backlog_bytes() as i64);
         metrics.reply_bytes.set(archive.reply_bytes() as i64);
         metrics.documents.set(archive.periods().len() as i64);
         metrics.newest_period.set(newest.0 as i64);

@@ -6,9 +6,11 @@ use std::sync::{Arc, Mutex};
 
 use lanternway_net::accept::PeerWait;
 
+use super::scheduler::Party;
 use crate::archive::Finished;
 
 pub(super) struct Progress {
+    pub(super) party: Party,
     waiting: Arc<PeerWait>,
     replying: AtomicBool,
     last_exchange: AtomicBool,
@@ -19,8 +21,14 @@ pub(super) struct Progress {
 }
 
 impl Progress {
-    pub(super) fn new(waiting: Arc<PeerWait>) -> Arc<Self> {
+    pub(super) fn new(party: Party, waiting: Arc<PeerWait>) -> Arc<Self> {
+        waiting.join_pool(match party {
+            Party::Unproved | Party::Client(_) => 0,
+            Party::Cache(_) => 1,
+            Party::Fallback(_) => 2,
+        });
         Arc::new(Self {
+            party,
             waiting,
             replying: AtomicBool::new(false),
             last_exchange: AtomicBool::new(false),
@@ -59,6 +67,11 @@ impl Progress {
         self.waiting.stop();
     }
 
+    /// The host has the request, and may be storing an upload.
+    pub(super) fn begin_work(&self) {
+        self.waiting.stop_for_work();
+    }
+
     /// Names the snapshot that the reply's body is a slice of, if any.
     pub(super) fn set_snapshot(&self, snapshot: Option<Arc<Finished>>) {
         *self.snapshot.lock().expect("no panic under the lock") = snapshot;
@@ -81,10 +94,6 @@ impl Progress {
     /// Whether all that remains is to write what has been handed over, and close.
     pub(super) fn is_closing(&self) -> bool {
         self.last_exchange.load(Relaxed) && !self.replying.load(Relaxed)
-    }
-
-    pub(super) fn is_replying(&self) -> bool {
-        self.replying.load(Relaxed)
     }
 
     pub(super) fn wrote(&self) {

@@ -1,6 +1,5 @@
 //! Answers sealed questions: what to say, whatever carries it, and how it goes on a stream.
 
-use std::future::poll_fn;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,7 +10,7 @@ use lanternway_net::seal::{Answer, AnswerKind, Hint, Opened, SealingKey};
 
 use super::body::Paced;
 use super::downloads::Downloads;
-use super::uplink::Size;
+use super::scheduler::{Class, Party};
 use crate::Archive;
 use crate::archive::Form;
 
@@ -29,6 +28,7 @@ enum Offer {
 pub(super) async fn reply(
     downloads: &Downloads,
     key: &SealingKey,
+    party: Party,
     method: &Method,
     question: &[u8],
 ) -> Response<Paced> {
@@ -36,7 +36,7 @@ pub(super) async fn reply(
         return downloads.refuse_method("a sealed question is posted", "POST");
     }
     // Before the key agreement, which costs far more than all else in a refusal.
-    if downloads.uplink.expected_wait(Size::Small).is_none() {
+    if downloads.uplink.expected_wait(party, Class::Small).is_err() {
         return downloads.shed("busy", false);
     }
     let opened = match key.open(question) {
@@ -45,33 +45,33 @@ pub(super) async fn reply(
     };
     let sent_bytes = downloads.metrics.sent_bytes.clone();
     let reply = match offer(downloads, &opened).await {
-        Offer::Delta { period, bytes } if Size::of_delta(bytes.len()) == Size::Small => {
+        Offer::Delta { period, bytes } if Class::of_delta(bytes.len()) == Class::Small => {
             downloads.metrics.deltas.inc();
             opened.reply(
                 &delta(&downloads.archive, period, &bytes, Duration::ZERO),
                 &bytes,
             )
         }
-        Offer::Delta { period, bytes } => match downloads.uplink.admit(Size::Medium) {
-            Some(transfer) => {
+        Offer::Delta { period, bytes } => match downloads.uplink.admit(party, Class::Medium) {
+            Ok(transfer) => {
                 downloads.metrics.deltas.inc();
                 let start = opened.begin_reply(&delta(
                     &downloads.archive,
                     period,
                     &bytes,
-                    transfer.expected_wait,
+                    transfer.ticket.expected_wait,
                 ));
                 return Response::new(Paced::new(bytes, Some(transfer), sent_bytes).sealed(start));
             }
-            None => opened.reply(
+            Err(_) => opened.reply(
                 &answer(&downloads.archive, busy(downloads, Vec::new())),
                 &[],
             ),
         },
         Offer::Word(kind) => opened.reply(&answer(&downloads.archive, kind), &[]),
     };
-    let mut transfer = downloads.uplink.join_small();
-    poll_fn(|context| transfer.poll_turn(context, reply.len())).await;
+    let mut transfer = downloads.uplink.join(party, Class::Small);
+    transfer.turn(reply.len()).await;
     Response::new(Paced::new(reply.into(), None, sent_bytes))
 }
 
@@ -86,7 +86,9 @@ pub(super) async fn reply_for_datagrams(downloads: &Downloads, opened: &Opened) 
             );
         }
         Offer::Delta { period, bytes } => {
-            let wait = downloads.uplink.expected_wait(Size::of_delta(bytes.len()));
+            let wait = downloads
+                .uplink
+                .expected_wait(Party::Unproved, Class::of_delta(bytes.len()));
             AnswerKind::TooLarge {
                 period: period.0,
                 length: bytes.len() as u32,

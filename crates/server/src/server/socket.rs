@@ -18,7 +18,6 @@ use tokio::io::{AsyncRead as _, AsyncWrite as _, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
 use super::carrier::Accepted;
-use super::gauge::{Gauge, WATCHED_FROM_BYTES};
 use super::progress::Progress;
 
 const READ_BYTES: usize = 4096;
@@ -32,8 +31,6 @@ pub(super) struct Socket {
     /// Takes the place of both in a simulation.
     carried: Option<Box<dyn Stream>>,
     progress: Arc<Progress>,
-    gauge: Arc<Gauge>,
-    written_bytes: usize,
     unread: Bytes,
     /// Whether hyper has yet to be told that the input has ended.
     hides_end: bool,
@@ -41,7 +38,7 @@ pub(super) struct Socket {
 }
 
 impl Socket {
-    pub(super) fn new(socket: Accepted, progress: Arc<Progress>, gauge: Arc<Gauge>) -> Self {
+    pub(super) fn new(socket: Accepted, progress: Arc<Progress>) -> Self {
         let (fresh, carried) = match socket {
             Accepted::Kernel(socket) => (Some(socket), None),
             Accepted::Carried(stream) => (None, Some(stream)),
@@ -51,8 +48,6 @@ impl Socket {
             registered: None,
             carried,
             progress,
-            gauge,
-            written_bytes: 0,
             unread: Bytes::new(),
             hides_end: false,
             discarded_bytes: None,
@@ -74,23 +69,6 @@ impl Socket {
             self.unread = Bytes::copy_from_slice(&buffer[..length]);
         }
         Poll::Ready(Ok(!self.unread.is_empty()))
-    }
-
-    fn wrote(&mut self, bytes: usize) {
-        self.progress.wrote();
-        let before = self.written_bytes;
-        self.written_bytes = before.saturating_add(bytes);
-        let registered = self.registered.as_ref().map(SockRef::from);
-        let Some(socket) = self.fresh.as_ref().or(registered.as_deref()) else {
-            return;
-        };
-        let is_long = self.written_bytes >= WATCHED_FROM_BYTES;
-        if before == 0 && (is_long || self.progress.is_replying()) {
-            self.gauge.note_handshake(socket);
-        }
-        if before < WATCHED_FROM_BYTES && is_long {
-            self.gauge.watch(socket);
-        }
     }
 
     fn poll_io(
@@ -194,7 +172,7 @@ impl hyper::rt::Write for Socket {
             None => self.poll_io(context, Interest::WRITABLE, send),
         };
         match poll {
-            Poll::Ready(Ok(bytes)) => self.wrote(bytes),
+            Poll::Ready(Ok(_)) => self.progress.wrote(),
             Poll::Ready(Err(_)) => {}
             Poll::Pending => self.progress.blocked(),
         }

@@ -24,7 +24,12 @@ fn host(limits: Limits) -> (Host, Vec<Document>) {
 
 /// Sends `bytes` and reads nothing, with as little room for a reply as the kernel allows.
 async fn stall(address: SocketAddr, bytes: &[u8]) -> TcpStream {
+    stall_from([127, 0, 0, 1], address, bytes).await
+}
+
+async fn stall_from(source: [u8; 4], address: SocketAddr, bytes: &[u8]) -> TcpStream {
     let socket = TcpSocket::new_v4().unwrap();
+    socket.bind((source, 0).into()).unwrap();
     socket.set_recv_buffer_size(1).unwrap();
     let mut stream = socket.connect(address).await.unwrap();
     let _maybe_evicted = stream.write_all(bytes).await;
@@ -250,8 +255,39 @@ async fn uploads_get_through_a_port_that_is_saturated() {
     }
     assert_eq!(uploads.join_all().await.len(), 20);
     assert!(host.metric("connections_dropped_total{cause=\"room\"}") > 400);
-    assert!(host.metric("downloads_total{result=\"shed\"}") > 0);
+    assert!(host.metric("backlog_bytes") > 2_000_000);
     assert!(host.metric("connections") <= 128);
+}
+
+#[tokio::test]
+async fn one_address_cannot_close_the_port_with_requests_that_wait_on_the_server() {
+    let test = network_at(4, |_| {});
+    let documents = chain(&test, 1..=4, relays(2000));
+    let limits = Limits {
+        max_connections: 64,
+        patience: PATIENCE,
+        ..Limits::default()
+    };
+    for path in ["/v1/document/1", "/v1/next/4", "/slow"] {
+        let host = Host::open(&test, &documents, limits);
+        let request = format!("GET {path} HTTP/1.1\r\n\r\n").repeat(100);
+        let mut early = TcpStream::connect(host.address).await.unwrap();
+        let mut flood = Vec::new();
+        for _ in 0..200 {
+            flood.push(stall_from([127, 66, 0, 1], host.address, request.as_bytes()).await);
+        }
+        eventually("the flood makes way", async || {
+            host.metric("connections_dropped_total{cause=\"room\"}") >= 200 - 64
+        })
+        .await;
+        let upload = b"POST /echo HTTP/1.1\r\nconnection: close\r\ncontent-length: 4\r\n\r\nkept";
+        early.write_all(upload).await.unwrap();
+        let mut reply = String::new();
+        early.read_to_string(&mut reply).await.unwrap();
+        assert!(reply.ends_with("kept"), "{path}: {reply}");
+        let old = fetch(host.address, "/v1/document/2").await;
+        assert_eq!(old.body(), documents[1].text(), "{path}");
+    }
 }
 
 #[tokio::test]

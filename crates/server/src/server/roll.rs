@@ -1,0 +1,83 @@
+//! Knows the addresses of the network's other servers, which have places of their own.
+
+use std::collections::{BTreeMap, HashSet};
+use std::convert::Infallible;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Mutex;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use lanternway_format::Document;
+use lanternway_format::admission::{Prefix, Width};
+use lanternway_net::Endpoint;
+use tokio::net::lookup_host;
+use tokio::time::timeout;
+
+use super::scheduler::Party;
+use crate::Archive;
+
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Roll {
+    fallbacks: Mutex<HashSet<Prefix>>,
+    caches: Mutex<HashSet<Prefix>>,
+}
+
+impl Roll {
+    /// Who the peer of a connection is.
+    pub(super) fn party(&self, address: IpAddr) -> Party {
+        let is_among = |hosts: &Mutex<HashSet<Prefix>>| {
+            (hosts.lock().expect("no panic under the lock")).contains(&host(address))
+        };
+        if is_among(&self.fallbacks) {
+            Party::Fallback(address)
+        } else if is_among(&self.caches) {
+            Party::Cache(address)
+        } else {
+            Party::Client(address)
+        }
+    }
+
+    /// Reads the addresses again whenever there is a new document.
+    pub(super) async fn keep(&self, archive: &Archive) -> Infallible {
+        let (mut newest, mut trust) = (archive.subscribe(), archive.trust().clone());
+        let mut found = BTreeMap::<Endpoint, Vec<SocketAddr>>::new();
+        loop {
+            if let Some(document) = archive.newest() {
+                trust.learn(&document);
+                *self.caches.lock().expect("no panic under the lock") = tested_caches(&document);
+            }
+            let members = trust.committee().members().iter().map(|member| &member.url);
+            let urls = trust.network().fallbacks().iter().chain(members);
+            let look_up = async |name: Endpoint| {
+                let addresses = match timeout(LOOKUP_TIMEOUT, lookup_host(name.to_string())).await {
+                    Ok(Ok(addresses)) => addresses.collect(),
+                    // A name that can't be looked up just now keeps the addresses that it had.
+                    _ => found.get(&name).cloned().unwrap_or_default(),
+                };
+                (name, addresses)
+            };
+            let names = urls.filter_map(|url| url.parse().ok());
+            found = join_all(names.map(look_up)).await.into_iter().collect();
+            let hosts = found.values().flatten().map(|address| host(address.ip()));
+            *self.fallbacks.lock().expect("no panic under the lock") = hosts.collect();
+            let _never_closed = newest.changed().await;
+        }
+    }
+}
+
+/// Authorities give no weight to a cache that fails its test download.
+fn tested_caches(document: &Document) -> HashSet<Prefix> {
+    let caches = document.body().caches();
+    let tested = caches.filter(|cache| cache.is_usable() && cache.weight > 0);
+    let addresses = tested.flat_map(|cache| {
+        let confirmed = 1 + usize::from(cache.second_confirmed);
+        cache.profile.addresses().take(confirmed)
+    });
+    addresses.map(|address| host(address.ip())).collect()
+}
+
+fn host(address: IpAddr) -> Prefix {
+    Prefix::of(address.to_canonical(), Width::Host)
+}

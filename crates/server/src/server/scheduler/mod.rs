@@ -1,0 +1,434 @@
+//! Shares out the server's outgoing link. It has no sockets and no clock.
+//!
+//! Bytes are released at just under the link's rate, so the queue forms here, where it can be
+//! reordered and measured, and not in the kernel or a router. A reply waits only while it could
+//! be sent, so one whose reader is slow neither holds others up nor counts as backlog.
+//!
+//! Most replies wait in the *common line*, whoever asked for them. A range of addresses that has
+//! taken more than its share gets a *side line* of its own. That line moves at the range's share,
+//! and has whatever the common line leaves unused, the lightest range first. So a flood waits
+//! behind itself and is refused when its own line is full, while one address can still have the
+//! whole of an idle link.
+
+mod line;
+mod shares;
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::time::Duration;
+
+use lanternway_net::datagram::DATAGRAM_BYTES;
+use lanternway_net::seal::RECORD_BYTES;
+use lanternway_net::wire::SMALL_BYTES;
+
+use line::{Line, Waiter};
+pub(super) use shares::Range;
+use shares::Shares;
+
+/// How often [`Scheduler::poll`] is called while anything waits.
+pub(super) const TICK: Duration = Duration::from_millis(1);
+/// Left unused, so that the link's own queue drains.
+const HEADROOM: f64 = 0.03;
+/// Ethernet, IP and TCP headers on each full segment.
+const FRAMING: f64 = 1514.0 / 1448.0;
+/// Ethernet, IPv4 and UDP headers.
+const DATAGRAM_FRAMING_BYTES: usize = 42;
+/// How much unused time is remembered, which covers a late timer on a busy machine. A reply that
+/// goes whole may also run this far ahead of the link, so that it needn't wait for a tick.
+const SLACK_S: f64 = 0.010;
+/// Bounds the memory of the common line. The side lines divide as much again.
+const MAX_WAITING: usize = 16_384;
+/// The most of the link that each kind of [`Unqueued`] is counted for.
+const UNQUEUED_SHARES: [f64; 3] = [0.5, 0.25, 0.05];
+const UNQUEUED_BURST_BYTES: f64 = 64.0 * 1024.0;
+
+/// Who a reply is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Party {
+    /// The sender of a datagram whose source may be forged. All of those are one pool.
+    Unproved,
+    Client(IpAddr),
+    /// A listed cache that passes its test downloads.
+    Cache(IpAddr),
+    /// A fallback or an authority.
+    Fallback(IpAddr),
+}
+
+/// The kind of a reply. An earlier one goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Class {
+    /// A head, a refusal or a receipt on a stream. Each holds a connection, so none is refused.
+    Notice,
+    /// A new document for another server.
+    Follow,
+    Small,
+    /// Any reply to [`Party::Unproved`].
+    Unproved,
+    /// A longer delta. It is still a fraction of a snapshot, and its client expects to wait less.
+    Medium,
+    Large,
+}
+
+/// Why there is no room for a reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Refusal {
+    Busy,
+    /// Unproved datagrams have been over their share for seconds, and a stream would pass them.
+    UseStream,
+}
+
+/// Packets that can't wait for a turn. No kind can take the whole link.
+#[derive(Clone, Copy)]
+pub(super) enum Unqueued {
+    /// The packets that open and close a connection, which the kernel sends regardless.
+    Handshake,
+    /// A datagram that turns a question away. A client that hears none waits and then opens a
+    /// stream, which costs nine times as much to refuse.
+    Refusal,
+    /// The answer to a probe. Probes are cheap to send, so they must not use up the refusals' share.
+    Wait,
+}
+
+/// An admitted reply's place in line, which it keeps from turn to turn.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Ticket {
+    /// How long the link will be busy with earlier replies.
+    pub(super) expected_wait: Duration,
+    /// The most that one turn is worth.
+    pub(super) turn_bytes: usize,
+    pub(super) class: Class,
+    party: Party,
+    number: u64,
+    /// What was left of the reply when it last came to the common line.
+    whole_bytes: usize,
+}
+
+/// Decides when each reply is sent. Times count from any fixed instant.
+///
+/// A reply gets a [`Ticket`] from [`admit`](Self::admit), and [`request`](Self::request)s a turn
+/// whenever it could send. If it has to wait, [`poll`](Self::poll) gives its `T` back later.
+pub(super) struct Scheduler<T> {
+    bytes_per_s: f64,
+    now_s: f64,
+    ticked_s: f64,
+    credit_bytes: f64,
+    unqueued_credit_bytes: [f64; 3],
+    issued_tickets: u64,
+    shares: Shares,
+    common: Line<T>,
+    /// None of these is empty.
+    aside: BTreeMap<Range, Line<T>>,
+}
+
+/// The side line of a range, or with `None` the common line.
+type Place = Option<Range>;
+
+impl Class {
+    const COUNT: usize = Self::Large as usize + 1;
+
+    pub(super) fn of_delta(bytes: usize) -> Self {
+        if bytes <= SMALL_BYTES {
+            Self::Small
+        } else {
+            Self::Medium
+        }
+    }
+
+    /// Whether such a reply is sent in one turn.
+    pub(super) fn goes_whole(self) -> bool {
+        matches!(self, Self::Notice | Self::Small | Self::Unproved)
+    }
+}
+
+/// What datagrams that are `bytes` long in all take of the link, in a stream's bytes.
+pub(super) fn datagram_cost(bytes: usize) -> usize {
+    ((bytes + bytes.div_ceil(DATAGRAM_BYTES) * DATAGRAM_FRAMING_BYTES) as f64 / FRAMING) as usize
+}
+
+impl<T> Scheduler<T> {
+    pub(super) fn new(capacity_kb_s: u32) -> Self {
+        let bytes_per_s = f64::from(capacity_kb_s.max(1)) * 1000.0 * (1.0 - HEADROOM) / FRAMING;
+        Self {
+            bytes_per_s,
+            now_s: 0.0,
+            ticked_s: 0.0,
+            credit_bytes: bytes_per_s * SLACK_S,
+            unqueued_credit_bytes: [UNQUEUED_BURST_BYTES; 3],
+            issued_tickets: 0,
+            shares: Shares::new(bytes_per_s),
+            common: Line::new(0.0),
+            aside: BTreeMap::new(),
+        }
+    }
+
+    /// The most that a long reply is given at once: a whole number of sealed records.
+    pub(super) fn chunk_bytes(&self) -> usize {
+        let two_ticks = (self.bytes_per_s * 2.0 * TICK.as_secs_f64()) as usize;
+        (two_ticks / RECORD_BYTES).max(1) * RECORD_BYTES
+    }
+
+    /// The bytes that wait for the link.
+    pub(super) fn backlog_bytes(&self) -> usize {
+        self.common.bytes() + self.aside.values().map(Line::bytes).sum::<usize>()
+    }
+
+    /// Whether nothing waits, so that there is no need to [`poll`](Self::poll).
+    pub(super) fn is_idle(&self) -> bool {
+        self.common.len() == 0 && self.aside.is_empty()
+    }
+
+    /// How long a new reply would wait, unless its line holds more than `room` times its limit.
+    pub(super) fn expected_wait(
+        &mut self,
+        now: Duration,
+        party: Party,
+        class: Class,
+        room: f64,
+    ) -> Result<Duration, Refusal> {
+        self.advance(now);
+        let place = self.place(party, class, 0, None);
+        let (bytes_per_s, max_waiting) = match place {
+            None => (self.bytes_per_s, MAX_WAITING),
+            Some(range) => {
+                let sharers = self.aside.len() + usize::from(!self.aside.contains_key(&range));
+                let unused = (self.bytes_per_s - self.common.recent_bytes_per_s()).max(0.0);
+                let bytes_per_s = self.shares.bytes_per_s(range) + unused / sharers as f64;
+                (bytes_per_s.min(self.bytes_per_s), MAX_WAITING / sharers)
+            }
+        };
+        let line = place.map_or(Some(&self.common), |range| self.aside.get(&range));
+        let has_room =
+            |line: &Line<T>| line.fullness(class, bytes_per_s) <= room && line.len() < max_waiting;
+        if line.is_none_or(has_room) {
+            let own_s = line.map_or(0.0, |line| line.wait_s(class, bytes_per_s));
+            let common_s = self.common.wait_s(class, self.bytes_per_s);
+            return Ok(Duration::from_secs_f64(own_s.max(common_s)));
+        }
+        Err(match place {
+            Some(Range::Unproved) => Refusal::UseStream,
+            _ => Refusal::Busy,
+        })
+    }
+
+    /// A place for a reply, unless it would wait too long.
+    pub(super) fn admit(
+        &mut self,
+        now: Duration,
+        party: Party,
+        class: Class,
+    ) -> Result<Ticket, Refusal> {
+        Ok(Ticket {
+            expected_wait: self.expected_wait(now, party, class, 1.0)?,
+            ..self.join(party, class)
+        })
+    }
+
+    /// A place for a reply that has been let in already.
+    pub(super) fn join(&mut self, party: Party, class: Class) -> Ticket {
+        self.issued_tickets += 1;
+        Ticket {
+            expected_wait: Duration::ZERO,
+            turn_bytes: match class.goes_whole() {
+                true => usize::MAX,
+                false => self.chunk_bytes(),
+            },
+            party,
+            class,
+            number: self.issued_tickets,
+            whole_bytes: 0,
+        }
+    }
+
+    /// Asks for a turn for a reply that has `left_bytes` to go. Says how many may be sent now, or
+    /// else keeps `token` for [`poll`](Self::poll).
+    pub(super) fn request(
+        &mut self,
+        now: Duration,
+        ticket: &mut Ticket,
+        left_bytes: usize,
+        token: T,
+    ) -> Option<usize> {
+        self.advance(now);
+        ticket.whole_bytes = ticket.whole_bytes.max(left_bytes);
+        let own_bytes = ticket.whole_bytes - left_bytes;
+        let place = self.place(ticket.party, ticket.class, own_bytes, None);
+        if place.is_some() {
+            ticket.whole_bytes = 0;
+        }
+        let overdraft = match ticket.class.goes_whole() {
+            true => self.bytes_per_s * SLACK_S / 2.0 + self.chunk_bytes() as f64,
+            false => 0.0,
+        };
+        let has_credit = self.credit_bytes > -overdraft;
+        if has_credit && self.is_idle() {
+            return Some(self.spend(place, ticket, left_bytes));
+        }
+        let waiter = Waiter {
+            ticket: *ticket,
+            left_bytes,
+            token,
+        };
+        self.insert(place, waiter);
+        let (place, _) = self
+            .first()
+            .filter(|(_, first)| has_credit && first.number == ticket.number)?;
+        self.grant(place, ticket).map(|(_, bytes)| bytes)
+    }
+
+    /// Takes a reply out of line until it next asks for a turn. `None` if it wasn't waiting.
+    pub(super) fn cancel(&mut self, ticket: &Ticket) -> Option<T> {
+        let place = self.find(ticket)?;
+        Some(self.remove(place, ticket)?.token)
+    }
+
+    /// What a reply left with [`request`](Self::request), if it is still waiting.
+    pub(super) fn token(&mut self, ticket: &Ticket) -> Option<&mut T> {
+        let place = self.find(ticket)?;
+        Some(&mut self.line(place)?.get(ticket)?.token)
+    }
+
+    /// The next reply that may be sent now, and how many of its bytes.
+    pub(super) fn poll(&mut self, now: Duration) -> Option<(T, usize)> {
+        self.advance(now);
+        let (place, ticket) = self.first().filter(|_| self.credit_bytes > 0.0)?;
+        self.grant(place, &ticket)
+    }
+
+    /// Accounts for packets that go at once, and says whether their kind had room.
+    pub(super) fn charge(&mut self, now: Duration, kind: Unqueued, bytes: usize) -> bool {
+        self.advance(now);
+        let credit_bytes = &mut self.unqueued_credit_bytes[kind as usize];
+        let has_room = *credit_bytes > 0.0;
+        if has_room {
+            *credit_bytes -= bytes as f64;
+            self.credit_bytes -= bytes as f64;
+            self.common.spend(Class::Notice, bytes);
+        }
+        has_room
+    }
+
+    /// Where a reply waits: with the narrowest of its ranges that is over its share, or that still
+    /// has a line which the reply must not jump. It is `leaving` the front of one such line.
+    fn place(&self, party: Party, class: Class, own_bytes: usize, leaving: Place) -> Place {
+        let wait_s = self.common.wait_s(class, self.bytes_per_s);
+        // The narrower ranges let it pass when it joined that line.
+        let is_passed = |range: &Range| leaving.is_some_and(|leaving| leaving != *range);
+        let mut ranges = party.ranges().skip_while(is_passed);
+        ranges.find(|&range| {
+            (Some(range) != leaving && self.aside.contains_key(&range))
+                || (self.shares).is_over(self.now_s, range, class, wait_s, own_bytes)
+        })
+    }
+
+    /// The front of the common line, or else of the lightest range's.
+    fn first(&self) -> Option<(Place, Ticket)> {
+        if let Some(waiter) = self.common.first() {
+            return Some((None, waiter.ticket));
+        }
+        let weighed = (self.aside.iter()).map(|entry| (self.shares.settled_s(*entry.0), entry));
+        let (_, (range, line)) = weighed.min_by(|one, other| one.0.total_cmp(&other.0))?;
+        Some((Some(*range), line.first()?.ticket))
+    }
+
+    fn grant(&mut self, place: Place, ticket: &Ticket) -> Option<(T, usize)> {
+        let waiter = self.remove(place, ticket)?;
+        Some((waiter.token, self.spend(place, ticket, waiter.left_bytes)))
+    }
+
+    /// Charges for one turn, and says how long it is.
+    fn spend(&mut self, place: Place, ticket: &Ticket, left_bytes: usize) -> usize {
+        let bytes = left_bytes.min(ticket.turn_bytes);
+        self.credit_bytes -= bytes as f64;
+        if let Some(line) = self.line(place) {
+            line.spend(ticket.class, bytes);
+        }
+        for range in ticket.party.ranges() {
+            self.shares.charge(self.now_s, range, bytes);
+            // Nobody else wanted these bytes, so they don't count against the range's neighbours.
+            if Some(range) == place {
+                break;
+            }
+        }
+        bytes
+    }
+
+    fn insert(&mut self, place: Place, waiter: Waiter<T>) {
+        let Ticket { party, class, .. } = waiter.ticket;
+        if let Some(range) = place {
+            let line = self.aside.entry(range);
+            return line.or_insert_with(|| Line::new(self.now_s)).insert(waiter);
+        }
+        for range in party.ranges() {
+            *self.shares.queued_bytes(range, class) += waiter.left_bytes;
+        }
+        self.common.insert(waiter);
+    }
+
+    fn remove(&mut self, place: Place, ticket: &Ticket) -> Option<Waiter<T>> {
+        let line = self.line(place)?;
+        let waiter = line.remove(ticket)?;
+        match place {
+            Some(range) if line.len() == 0 => drop(self.aside.remove(&range)),
+            Some(_) => {}
+            None => ticket.party.ranges().for_each(|range| {
+                *self.shares.queued_bytes(range, ticket.class) -= waiter.left_bytes;
+            }),
+        }
+        Some(waiter)
+    }
+
+    fn find(&mut self, ticket: &Ticket) -> Option<Place> {
+        let mut places = [None].into_iter().chain(ticket.party.ranges().map(Some));
+        places.find(|place| {
+            self.line(*place)
+                .is_some_and(|line| line.get(ticket).is_some())
+        })
+    }
+
+    fn line(&mut self, place: Place) -> Option<&mut Line<T>> {
+        match place {
+            Some(range) => self.aside.get_mut(&range),
+            None => Some(&mut self.common),
+        }
+    }
+
+    fn advance(&mut self, now: Duration) {
+        let elapsed_s = (now.as_secs_f64() - self.now_s).max(0.0);
+        self.now_s += elapsed_s;
+        let earned_bytes = elapsed_s * self.bytes_per_s;
+        self.credit_bytes = (self.credit_bytes + earned_bytes).min(self.bytes_per_s * SLACK_S);
+        for (credit, share) in self.unqueued_credit_bytes.iter_mut().zip(UNQUEUED_SHARES) {
+            *credit = (*credit + earned_bytes * share).min(UNQUEUED_BURST_BYTES);
+        }
+        if self.now_s >= self.ticked_s + TICK.as_secs_f64() / 2.0 {
+            self.ticked_s = self.now_s;
+            self.common.decay(self.now_s);
+            for range in self.aside.keys().copied().collect::<Vec<_>>() {
+                self.move_up(range);
+            }
+        }
+    }
+
+    /// Moves replies out of a side line, for as long as its range is within its share.
+    fn move_up(&mut self, range: Range) {
+        let (from, now_s) = (Some(range), self.now_s);
+        self.line(from)
+            .into_iter()
+            .for_each(|line| line.decay(now_s));
+        while let Some(first) = self.aside.get(&range).and_then(Line::first) {
+            let (ticket, left_bytes) = (first.ticket, first.left_bytes);
+            let to = self.place(ticket.party, ticket.class, 0, from);
+            if to == from {
+                return;
+            }
+            let waiter = self.remove(from, &ticket).expect("it is first in line");
+            if let Some(line) = self.line(from) {
+                line.spend(ticket.class, left_bytes.min(ticket.turn_bytes));
+            }
+            self.insert(to, waiter);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

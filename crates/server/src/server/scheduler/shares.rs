@@ -1,0 +1,129 @@
+//! What each range of addresses has taken of the link, against its share.
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+
+use lanternway_format::admission::{Prefix, Width};
+
+use super::{Class, Party};
+
+/// The part of the link that a host, a narrow range and a wide one are sure of. A wider range has
+/// more, so that one greedy host doesn't use up its neighbours' share.
+const SHARES: [(Width, f64); 3] = [
+    (Width::Host, 1.0 / 32.0),
+    (Width::Narrow, 1.5 / 32.0),
+    (Width::Wide, 2.0 / 32.0),
+];
+/// Most honest clients ask by datagram, so the pool's share is large.
+const UNPROVED_SHARE: f64 = 0.5;
+/// A range may take this many seconds of its share at once. That is about one wave of clients.
+const BURST_S: f64 = 4.0;
+/// A range that had an idle link to itself is forgiven this long after it stops.
+const MAX_DEBT_S: f64 = 10.0;
+
+/// Something that has a share of the link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(in crate::server) enum Range {
+    Unproved,
+    Clients(Prefix),
+    /// Counted apart from clients, so that a flood from next door doesn't make a cache late.
+    Caches(Prefix),
+    Fallback(Prefix),
+}
+
+pub(super) struct Shares {
+    link_bytes_per_s: f64,
+    accounts: HashMap<Range, Account>,
+    /// Settled accounts are dropped when there are this many.
+    sweep_at: usize,
+}
+
+#[derive(Default)]
+struct Account {
+    /// When its share will have made up for all that has left.
+    settled_s: f64,
+    /// What it has waiting in the common line, for each class.
+    queued_bytes: [usize; Class::COUNT],
+}
+
+impl Party {
+    /// The ranges that it is part of, narrowest first.
+    pub(in crate::server) fn ranges(self) -> impl Iterator<Item = Range> {
+        let prefix = |address: IpAddr, width| Prefix::of(address.to_canonical(), width);
+        SHARES.into_iter().map_while(move |(width, _)| match self {
+            Self::Client(address) => Some(Range::Clients(prefix(address, width))),
+            Self::Cache(address) => Some(Range::Caches(prefix(address, width))),
+            _ if width != Width::Host => None,
+            Self::Fallback(address) => Some(Range::Fallback(prefix(address, width))),
+            Self::Unproved => Some(Range::Unproved),
+        })
+    }
+}
+
+impl Range {
+    fn share(self) -> f64 {
+        match self {
+            Self::Unproved => UNPROVED_SHARE,
+            Self::Clients(prefix) | Self::Caches(prefix) | Self::Fallback(prefix) => {
+                SHARES[prefix.width() as usize].1
+            }
+        }
+    }
+}
+
+impl Shares {
+    pub(super) fn new(link_bytes_per_s: f64) -> Self {
+        Self {
+            link_bytes_per_s,
+            accounts: HashMap::new(),
+            sweep_at: 0,
+        }
+    }
+
+    pub(super) fn bytes_per_s(&self, range: Range) -> f64 {
+        self.link_bytes_per_s * range.share()
+    }
+
+    /// The later this is, the heavier the range.
+    pub(super) fn settled_s(&self, range: Range) -> f64 {
+        (self.accounts.get(&range)).map_or(0.0, |account| account.settled_s)
+    }
+
+    /// Whether a range has had more than its share, or will have had once its replies of this class
+    /// have left the common line, which takes `wait_s`. A reply's `own_bytes` don't count against
+    /// it, so that one client's long download is never put aside halfway.
+    pub(super) fn is_over(
+        &self,
+        now_s: f64,
+        range: Range,
+        class: Class,
+        wait_s: f64,
+        own_bytes: usize,
+    ) -> bool {
+        let Some(account) = self.accounts.get(&range) else {
+            return false;
+        };
+        let seconds = |bytes: usize| bytes as f64 / self.bytes_per_s(range);
+        let debt_s = account.settled_s - now_s - seconds(own_bytes);
+        let coming_s = seconds(account.queued_bytes[class as usize]) - wait_s;
+        debt_s.max(0.0) + coming_s.max(0.0) > BURST_S
+    }
+
+    /// Notes that `bytes` have left.
+    pub(super) fn charge(&mut self, now_s: f64, range: Range, bytes: usize) {
+        if self.accounts.len() >= self.sweep_at {
+            self.accounts.retain(|_, account| {
+                account.settled_s > now_s || account.queued_bytes != [0; Class::COUNT]
+            });
+            self.sweep_at = 2 * self.accounts.len() + 64;
+        }
+        let cost_s = bytes as f64 / self.bytes_per_s(range);
+        let settled_s = &mut self.accounts.entry(range).or_default().settled_s;
+        *settled_s = (settled_s.max(now_s) + cost_s).min(now_s + MAX_DEBT_S);
+    }
+
+    /// What a range has waiting in the common line.
+    pub(super) fn queued_bytes(&mut self, range: Range, class: Class) -> &mut usize {
+        &mut self.accounts.entry(range).or_default().queued_bytes[class as usize]
+    }
+}

@@ -1,0 +1,147 @@
+//! Runs the [scheduler](super::scheduler) on the runtime's clock, and wakes replies at their turns.
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use super::scheduler::{Class, Party, Refusal, Scheduler, TICK, Ticket, Unqueued};
+
+pub(super) struct Uplink {
+    scheduler: Mutex<Scheduler<Waker>>,
+    started: Instant,
+    queued: Notify,
+}
+
+/// An admitted reply. Dropping it gives up its place, and nothing unsent is charged.
+pub(super) struct Transfer {
+    uplink: Arc<Uplink>,
+    pub(super) ticket: Ticket,
+    waiting: bool,
+}
+
+impl Uplink {
+    pub(super) fn new(capacity_kb_s: u32) -> Arc<Self> {
+        Arc::new(Self {
+            scheduler: Mutex::new(Scheduler::new(capacity_kb_s)),
+            started: Instant::now(),
+            queued: Notify::new(),
+        })
+    }
+
+    pub(super) fn chunk_bytes(&self) -> usize {
+        self.scheduler().chunk_bytes()
+    }
+
+    pub(super) fn backlog_bytes(&self) -> usize {
+        self.scheduler().backlog_bytes()
+    }
+
+    /// What [`admit`](Self::admit) would promise.
+    pub(super) fn expected_wait(&self, party: Party, class: Class) -> Result<Duration, Refusal> {
+        self.wait_within(party, class, 1.0)
+    }
+
+    /// The same, if the line were allowed to be `room` times as long.
+    pub(super) fn wait_within(
+        &self,
+        party: Party,
+        class: Class,
+        room: f64,
+    ) -> Result<Duration, Refusal> {
+        let now = self.started.elapsed();
+        self.scheduler().expected_wait(now, party, class, room)
+    }
+
+    /// A place for a reply, unless it would wait too long.
+    pub(super) fn admit(self: &Arc<Self>, party: Party, class: Class) -> Result<Transfer, Refusal> {
+        let now = self.started.elapsed();
+        let ticket = self.scheduler().admit(now, party, class)?;
+        Ok(self.transfer(ticket))
+    }
+
+    /// A place for a reply that has been let in already.
+    pub(super) fn join(self: &Arc<Self>, party: Party, class: Class) -> Transfer {
+        let ticket = self.scheduler().join(party, class);
+        self.transfer(ticket)
+    }
+
+    /// Accounts for packets that go at once, and says whether their kind had room.
+    pub(super) fn charge(&self, kind: Unqueued, bytes: usize) -> bool {
+        self.scheduler().charge(self.started.elapsed(), kind, bytes)
+    }
+
+    /// Releases waiting replies as the link has room, for ever.
+    pub(super) async fn run(&self) -> Infallible {
+        loop {
+            self.queued.notified().await;
+            while self.release() {
+                tokio::time::sleep(TICK).await;
+            }
+        }
+    }
+
+    /// Returns whether any reply still waits.
+    fn release(&self) -> bool {
+        let (mut scheduler, now) = (self.scheduler(), self.started.elapsed());
+        while let Some((waker, _)) = scheduler.poll(now) {
+            waker.wake();
+        }
+        !scheduler.is_idle()
+    }
+
+    fn transfer(self: &Arc<Self>, ticket: Ticket) -> Transfer {
+        Transfer {
+            uplink: self.clone(),
+            ticket,
+            waiting: false,
+        }
+    }
+
+    fn scheduler(&self) -> MutexGuard<'_, Scheduler<Waker>> {
+        self.scheduler.lock().expect("no panic under the lock")
+    }
+}
+
+impl Transfer {
+    /// Waits until some of `left_bytes` may be sent, and says how many.
+    pub(super) async fn turn(&mut self, left_bytes: usize) -> usize {
+        poll_fn(|context| self.poll_turn(context, left_bytes)).await
+    }
+
+    pub(super) fn poll_turn(&mut self, context: &Context<'_>, left_bytes: usize) -> Poll<usize> {
+        let mut scheduler = self.uplink.scheduler();
+        if self.waiting {
+            if let Some(waker) = scheduler.token(&self.ticket) {
+                waker.clone_from(context.waker());
+                return Poll::Pending;
+            }
+            self.waiting = false;
+            return Poll::Ready(left_bytes.min(self.ticket.turn_bytes));
+        }
+        let (now, waker) = (self.uplink.started.elapsed(), context.waker().clone());
+        if let Some(bytes) = scheduler.request(now, &mut self.ticket, left_bytes, waker) {
+            return Poll::Ready(bytes);
+        }
+        self.waiting = true;
+        self.uplink.queued.notify_one();
+        Poll::Pending
+    }
+
+    /// Leaves the queue until it next asks for a turn, and keeps its place. Says if it was waiting.
+    pub(super) fn step_aside(&mut self) -> bool {
+        let was_queued = self.waiting && self.uplink.scheduler().cancel(&self.ticket).is_some();
+        self.waiting &= !was_queued;
+        was_queued
+    }
+}
+
+impl Drop for Transfer {
+    fn drop(&mut self) {
+        self.step_aside();
+    }
+}
