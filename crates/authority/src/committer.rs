@@ -12,7 +12,7 @@ use std::{
 
 use lanternway_format::Document;
 use lanternway_protocol::{Action, StoragePlace};
-use lanternway_server::{Archive, Gate};
+use lanternway_server::Archive;
 use tokio_util::sync::CancellationToken;
 use tracing::{debug, warn};
 
@@ -33,7 +33,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 pub struct Committer {
     pub store: Store,
     pub archive: Archive,
-    pub gate: Gate,
+    /// Cancelled once the archive has all that catching up brought.
+    pub caught_up: CancellationToken,
     pub links: Arc<Links>,
     pub uploads: Arc<Uploads>,
     pub state: Arc<State>,
@@ -88,7 +89,7 @@ impl Committer {
             Action::Reply { ticket, result } => self.uploads.answer(ticket, result),
             Action::Publish(document) => self.publish(&document)?,
             Action::Event(caught_up) => {
-                self.gate.open();
+                self.caught_up.cancel();
                 self.state
                     .record()
                     .add_event(caught_up, self.state.clock.now());

@@ -149,8 +149,13 @@ async fn serve(
     );
     prober_runtime.spawn(check_fallbacks(state.clone(), archive.clone()));
 
-    let filling = fill_history(network.clone(), archive.clone());
-    threads.keep(&prober_runtime, async { match filling.await {} });
+    let caught_up = CancellationToken::new();
+    let ready = caught_up.clone().cancelled_owned();
+    let filling = fill_history(network.clone(), archive.clone(), server.gate());
+    threads.keep(&prober_runtime, async {
+        ready.await;
+        match filling.await {}
+    });
 
     threads.keep(
         &files_runtime,
@@ -172,7 +177,7 @@ async fn serve(
     let committer = Committer {
         store,
         archive,
-        gate: server.gate(),
+        caught_up,
         links: links.clone(),
         uploads: uploads.clone(),
         state: state.clone(),

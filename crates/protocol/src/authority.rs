@@ -11,7 +11,7 @@ use lanternway_format::{
 };
 
 use crate::{
-    Action, Event, Input, Message, Node, Now, Start, Waiting,
+    Action, Event, Input, Message, Node, Now, Start, Stored, Waiting,
     catch_up::CatchUp,
     clock::Clocks,
     context::Context,
@@ -67,7 +67,10 @@ struct Peer {
     newest: Option<DocumentId>,
     /// Its latest message of each kind for a round that has not opened here.
     early: Vec<(Purpose, Message)>,
+    /// Whether its link was made anew since we last repeated everything to it.
+    has_reconnected: bool,
     /// When it may next be given each of the costly answers.
+    next_repetition: Duration,
     next_body: Duration,
     next_holdings: Duration,
     next_published: Duration,
@@ -88,7 +91,7 @@ impl Authority {
         let first_key = signer.certificate;
         let mut cx = Context::new(Trust::new(network), signer, now);
         let mut effects = Effects::new(cx.identity, judge, now.monotonic);
-        let stored = records::forget_void_rounds(&cx, &mut effects, stored)?;
+        let stored = forget_void_rounds(&cx, &mut effects, stored)?;
         let mut seating = Seating::restore(&cx, &mut effects, &stored)?;
         cx.trust = seating.trust();
         // Our own disk is trusted no more than a peer is. Without a good document we fetch one.
@@ -151,6 +154,7 @@ impl Authority {
 
     fn tick(&mut self) {
         self.effects.begin_tick(self.cx.after(self.cx.timing.ping));
+        self.greet_reconnected();
         // A message to ourselves may make another step possible, so we go on until none is left.
         loop {
             self.follow_clocks();
@@ -347,6 +351,10 @@ impl Authority {
             self.cx.seat().is_some() && self.is_in_round(),
             Waiting::NotSeated,
         )?;
+        require(
+            !self.seating.awaits_releases(&self.cx, period),
+            Waiting::NotSeated,
+        )?;
         self.is_current()?;
         require(self.cx.signer(period).is_some(), Waiting::Key)
     }
@@ -420,8 +428,22 @@ impl Authority {
         }
     }
 
-    /// Repeats all that a peer may have missed while its link was down, without waiting for timers.
-    fn handle_connected(&mut self, peer: PublicKey) {
+    /// Repeats all that peers may have missed while their links were down. That includes our vote,
+    /// so a peer that keeps hanging up gets it no more often than other messages are repeated.
+    fn greet_reconnected(&mut self) {
+        let mut due = Vec::new();
+        for (identity, peer) in &mut self.peers {
+            if peer.has_reconnected
+                && (self.effects).every(&mut peer.next_repetition, self.cx.timing.resend)
+            {
+                peer.has_reconnected = false;
+                due.push(*identity);
+            }
+        }
+        due.into_iter().for_each(|peer| self.greet(peer));
+    }
+
+    fn greet(&mut self, peer: PublicKey) {
         let (cx, effects) = (&self.cx, &mut self.effects);
         self.clocks.ping(cx, effects, &mut self.nonces, &[peer]);
         self.revocations.spread(cx, effects, &[peer]);
@@ -445,7 +467,7 @@ impl Node for Authority {
             // one.
             Input::Message { from, .. } | Input::Connected(from) if from == cx.identity => {}
             Input::Message { from, bytes } => self.receive(from, Message::decode(&bytes)),
-            Input::Connected(peer) => self.handle_connected(peer),
+            Input::Connected(peer) => self.peers.entry(peer).or_default().has_reconnected = true,
             Input::Upload { ticket, bytes } => self.origin.handle_upload(effects, ticket, bytes),
             Input::Probed {
                 identity,
@@ -491,4 +513,22 @@ impl Node for Authority {
     fn wakeup(&self) -> Duration {
         self.effects.wakeup()
     }
+}
+
+/// What is stored, less all memory of rounds if any was in a void period.
+///
+/// Such a round was entered ahead of time, and would bar every round before it. Forgetting is as
+/// safe as losing the disk and the journal: the clocks then say which rounds to sit out, and
+/// nothing is ever signed for a void period again.
+fn forget_void_rounds(
+    cx: &Context,
+    effects: &mut Effects,
+    mut stored: Stored,
+) -> Result<Stored, StartError> {
+    if records::periods_used(&stored)?.any(|period| cx.network().is_void(period)) {
+        for record in records::take_rounds(&mut stored) {
+            effects.forget(record);
+        }
+    }
+    Ok(stored)
 }

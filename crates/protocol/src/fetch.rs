@@ -2,6 +2,9 @@
 //!
 //! Each tick, every part of the authority says again what it lacks and who should have it. So a
 //! reference that a liar left dangling costs nothing once the message that made it is replaced.
+//!
+//! One answer is enough, so an item's sources are asked in turn. Each gets its time when it is
+//! first named, and from then on has a timer of its own. Nothing that another source does moves it.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -19,50 +22,65 @@ const MAX_ITEMS_AT_ONCE: usize = 8 * MAX_FETCH_ITEMS;
 pub(crate) struct Fetcher {
     wants: BTreeMap<Item, Want>,
     requests: BTreeMap<PublicKey, Vec<Item>>,
+    /// When each peer may next be asked for a document.
+    next_body: BTreeMap<PublicKey, Duration>,
 }
 
-#[derive(Default)]
 struct Want {
     /// Whether it was wanted in this tick.
     live: bool,
-    /// Until when other sources wait, so that one answer is enough when the first is honest.
-    others_wait: Duration,
-    asked: BTreeMap<PublicKey, Asked>,
+    /// When the next source to be named has its turn.
+    next_turn: Duration,
+    sources: BTreeMap<PublicKey, Source>,
 }
 
-#[derive(Default)]
-struct Asked {
-    times: u32,
-    again: Duration,
-    answered: bool,
+struct Source {
+    /// When it is to be asked, or asked again.
+    due: Duration,
+    times_asked: u32,
+    owes_answer: bool,
 }
 
 impl Fetcher {
     /// Says that we lack an item, and that this peer should have it. It is asked when its turn
     /// comes.
-    pub fn want(&mut self, cx: &Context, effects: &mut Effects, item: Item, source: PublicKey) {
-        let want = self.wants.entry(item).or_default();
-        want.live = true;
-        let again = want
-            .asked
-            .get(&source)
-            .map_or(Duration::ZERO, |asked| asked.again);
-        if source == cx.identity || !effects.wait_until(again.max(want.others_wait)) {
+    pub fn want(&mut self, cx: &Context, effects: &mut Effects, item: Item, peer: PublicKey) {
+        if peer == cx.identity {
             return;
         }
-        let request = self.requests.entry(source).or_default();
-        if request.len() < MAX_ITEMS_AT_ONCE {
-            request.push(item);
-            let asked = want.asked.entry(source).or_default();
-            // The wait doubles, since a large answer may still be on its way.
-            *asked = Asked {
-                times: asked.times + 1,
-                again: cx.after(cx.timing.resend * (1 << asked.times.min(3))),
-                answered: false,
-            };
-            want.others_wait = cx.after(cx.timing.grace / 2);
+        let want = self.wants.entry(item).or_insert(Want {
+            live: true,
+            next_turn: cx.now.monotonic,
+            sources: BTreeMap::new(),
+        });
+        want.live = true;
+        let source = want.sources.entry(peer).or_insert_with(|| {
+            let due = want.next_turn;
+            want.next_turn += cx.timing.grace / 2;
+            Source {
+                due,
+                times_asked: 0,
+                owes_answer: false,
+            }
+        });
+        if !effects.wait_until(source.due) {
+            return;
         }
-        effects.wake_at(cx.after(cx.timing.grace / 2));
+        let request = self.requests.entry(peer).or_default();
+        if request.len() >= MAX_ITEMS_AT_ONCE {
+            return effects.wake_at(cx.after(cx.timing.grace / 2));
+        }
+        // A document is costly to read, and a liar can claim any number of new ones.
+        if matches!(item, Item::Body(_))
+            && !effects.every(self.next_body.entry(peer).or_default(), cx.timing.grace)
+        {
+            return;
+        }
+        request.push(item);
+        // The wait doubles, since a large answer may still be on its way.
+        source.due = cx.after(cx.timing.resend * (1 << source.times_asked.min(3)));
+        (source.times_asked, source.owes_answer) = (source.times_asked + 1, true);
+        effects.wake_at(source.due);
     }
 
     /// Sends this tick's requests, and forgets what is no longer wanted.
@@ -84,17 +102,18 @@ impl Fetcher {
 
     /// Whether this is the first answer to a request of ours. Others aren't worth checking.
     pub fn accept_answer(&mut self, item: Item, from: PublicKey) -> bool {
-        let asked = self
-            .wants
-            .get_mut(&item)
-            .and_then(|want| want.asked.get_mut(&from));
-        asked.is_some_and(|asked| !mem::replace(&mut asked.answered, true))
+        let want = self.wants.get_mut(&item);
+        let source = want.and_then(|want| want.sources.get_mut(&from));
+        source.is_some_and(|source| mem::take(&mut source.owes_answer))
     }
 
     /// Requests to this peer may have been lost.
     pub fn retry(&mut self, peer: PublicKey) {
-        for want in self.wants.values_mut() {
-            want.asked.remove(&peer);
+        let wants = self.wants.values_mut();
+        for source in wants.filter_map(|want| want.sources.get_mut(&peer)) {
+            if source.owes_answer {
+                source.due = Duration::ZERO;
+            }
         }
     }
 }

@@ -13,8 +13,6 @@ use crate::{
     Action,
     StoragePlace::{self, Disk, Journal, Keys},
     Stored,
-    context::Context,
-    effects::Effects,
 };
 
 /// The highest period voted in or sat out.
@@ -91,32 +89,21 @@ pub struct StartError {
     pub cause: BinaryError,
 }
 
-/// What is stored, less all memory of rounds if any was in a void period.
-///
-/// Such a round was entered ahead of time, and would bar every round before it. Forgetting is as
-/// safe as losing the disk and the journal: the clocks then say which rounds to sit out, and
-/// nothing is ever signed for a void period again.
-pub(crate) fn forget_void_rounds(
-    cx: &Context,
-    effects: &mut Effects,
-    mut stored: Stored,
-) -> Result<Stored, StartError> {
-    let signed = read::<DocumentId>(&stored, SIGNED)?.map(|id| id.period);
-    let sat_out = read(&stored, FIRST_ROUND)?.map(Period::previous);
-    let mut used = [read(&stored, ENTERED)?, signed, sat_out]
+/// The last periods that the records say were entered, signed and sat out.
+pub(crate) fn periods_used(stored: &Stored) -> Result<impl Iterator<Item = Period>, StartError> {
+    let signed = read::<DocumentId>(stored, SIGNED)?.map(|id| id.period);
+    let sat_out = read(stored, FIRST_ROUND)?.map(Period::previous);
+    Ok([read(stored, ENTERED)?, signed, sat_out]
         .into_iter()
-        .flatten();
-    if used.any(|period| cx.network().is_void(period)) {
-        stored.retain(|name, _| {
-            let record = Record::stored_as(name);
-            let is_of_rounds = record.place == Journal || [ENTERED, SIGNED].contains(&record);
-            if is_of_rounds {
-                effects.forget(record);
-            }
-            !is_of_rounds
-        });
-    }
-    Ok(stored)
+        .flatten())
+}
+
+/// Takes out every record of a round.
+pub(crate) fn take_rounds(stored: &mut Stored) -> impl Iterator<Item = Record> {
+    let is_of_rounds =
+        |record: Record| record.place == Journal || [ENTERED, SIGNED].contains(&record);
+    let taken = stored.extract_if(.., move |name, _| is_of_rounds(Record::stored_as(name)));
+    taken.map(|(name, _)| Record::stored_as(&name))
 }
 
 pub(crate) fn read<T: DeserializeOwned>(

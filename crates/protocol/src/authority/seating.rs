@@ -23,7 +23,7 @@ use std::{collections::BTreeMap, slice, sync::Arc};
 
 use lanternway_format::{
     Committee, Document, EndorsementError, Epoch, Handover, Period, PublicKey, RankedHandover,
-    Revoked, Seat, Trust,
+    Revoked, Seat, Timestamp, Trust,
 };
 use serde::{Deserialize, Serialize};
 
@@ -34,9 +34,6 @@ use crate::{
     offence::{Offence, require},
     records::{self, APPROVED, CONFIRMED, PLEDGE, StartError},
 };
-
-/// How long before a cut a pledge for that round is made, so that it reaches every member in time.
-const NOTICE_SKEWS: u32 = 3;
 
 pub(crate) struct Seating {
     /// What documents alone have shown.
@@ -262,6 +259,9 @@ impl Seating {
     /// Tells of our confirmation, then pledges and releases. `unused` is the first round that this
     /// authority can't have taken part in.
     pub fn tick(&mut self, cx: &Context, effects: &mut Effects, unused: Period) {
+        if self.awaits_releases(cx, unused) {
+            effects.wake_at(cx.after(late_opening(cx, unused).since(cx.now.wall)));
+        }
         let Some(handover) = self.pending().cloned() else {
             return;
         };
@@ -320,21 +320,40 @@ impl Seating {
         Some(from)
     }
 
-    /// The period from which we leave the old committee.
+    /// The period from which we leave the old committee: the first from `earliest` on that every
+    /// connected honest member will pledge too. If only some left, neither committee might have a
+    /// quorum.
     ///
-    /// If members pledge different periods, neither committee may have a quorum in between. So we
-    /// don't pledge a round that opens before the others can hear of it, and we move our pledge
-    /// forward to match any earlier release, as far as `earliest`.
+    /// A liar can show its release to one member at any moment, so no single time limit would do.
+    /// As in Dolev and Strong's broadcast, each release that we hold gives us one step longer. Ours
+    /// then makes one more, which gives our peers the step that they need to hear of it. Four
+    /// releases include one by the six who are connected, and that member told everybody in time.
     fn period_to_pledge(&self, cx: &Context, earliest: Period, pledged: Option<Period>) -> Period {
-        let schedule = cx.network().schedule();
-        let with_notice = schedule
-            .round_at(cx.now.wall + NOTICE_SKEWS * schedule.skew())
-            .next();
-        let own = pledged.unwrap_or(with_notice.clamp(earliest, earliest.next()));
-        let others = self.releases.values().map(|release| release.claim.period);
-        others
-            .filter(|period| *period >= earliest)
-            .fold(own, Period::min)
+        let step = cx.network().schedule().skew() + cx.timing.grace;
+        let surely_one_good = cx.committee.members().len() - cx.committee.quorum() + 1;
+        let is_in_time = |period: &Period| {
+            let steps = surely_one_good.saturating_sub(self.released(*period));
+            steps == 0 || cx.now.wall + step * (steps as u32) < late_opening(cx, *period)
+        };
+        // If neither is in time, our clock is wrong or the second's cut is near.
+        let own = [earliest, earliest.next()].into_iter().find(is_in_time);
+        let own = own.unwrap_or(earliest.next().next());
+        pledged.map_or(own, |pledged| pledged.min(own))
+    }
+
+    /// How many members have released this period.
+    fn released(&self, period: Period) -> usize {
+        let releases = self.releases.values();
+        releases
+            .filter(|release| release.claim.period <= period)
+            .count()
+    }
+
+    /// Whether the old committee holds back its votes, so that releases of this period can spread.
+    pub fn awaits_releases(&self, cx: &Context, period: Period) -> bool {
+        let next = (self.pending()).or(self.named.as_ref());
+        next.is_some_and(|next| next.epoch > cx.committee.epoch() && next.from <= period)
+            && cx.now.wall < late_opening(cx, period)
     }
 
     /// Tells one peer, or all, how far the next hand-over has come.
@@ -371,11 +390,7 @@ impl Seating {
 
     /// The committee for a round, as far as we can tell.
     pub fn committee(&self, cx: &Context, period: Period) -> Arc<Committee> {
-        let released = self
-            .releases
-            .values()
-            .filter(|release| release.claim.period <= period)
-            .count();
+        let released = self.released(period);
         let next = cx.trust.committee_at(self.next_epoch());
         // Six releases include four honest members who have left. The old committee then has at
         // most five signers, liars included, and can't sign a rival document.
@@ -439,6 +454,12 @@ impl Seating {
         }
         trust
     }
+}
+
+/// When the old committee votes in a period for which a hand-over is due and has not started.
+fn late_opening(cx: &Context, period: Period) -> Timestamp {
+    let schedule = cx.network().schedule();
+    schedule.cut(period) + 2 * schedule.skew()
 }
 
 /// Checks a confirmation or a release, whose key must be neither revoked nor expired in the period of

@@ -23,7 +23,11 @@ impl Round {
             .as_ref()
             .is_some_and(|proposal| proposal.signed.claim.view() >= view);
         // A second proposal in one view would be proof that we lie, even if a restart came between.
-        if proposed || self.is_leaving_view() || cx.seat() != Some(self.leader(cx, view)) {
+        if proposed
+            || self.is_leaving_view()
+            || self.lacks_new_view()
+            || cx.seat() != Some(self.leader(cx, view))
+        {
             return;
         }
         let justification = self.progress.new_view.clone();
@@ -277,9 +281,11 @@ impl Round {
         {
             return;
         }
-        if let Some(prepared) = self
-            .claims
-            .quorum(cx, Step::Prepare, |claim| claim.view() == view)
+        // Once we have committed we can't forget the six prepares, so every peer must accept them.
+        if self.knows_final_revocations(cx)
+            && let Some(prepared) = self
+                .claims
+                .quorum(cx, Step::Prepare, |claim| claim.view() == view)
             && let Some(commit) = self.claim(cx, Topic::Commit(view), prepared.claim.subject)
         {
             // We keep the six prepares, and report them in every request for a later view. That is

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use lanternway_format::{PublicKey, Revoked, Seat, Trust};
+use lanternway_format::{Endorsement, PublicKey, Revoked, Seat};
 
 use super::Round;
 use crate::{
@@ -22,27 +22,42 @@ impl Round {
     /// We may have taken it while we were a document behind, and peers that had that document refused
     /// it. If it went into our proposal, or a quorum that we gather, they would refuse that too. A liar
     /// could then spoil the view of every honest leader.
+    ///
+    /// The same goes for a quorum that we were shown, and would pass on in place of our own claim.
+    /// Forgetting a decision is safe, since the round can't come to another.
     pub fn forget_revoked(&mut self, cx: &Context) {
-        self.claims
-            .0
-            .retain(|_, signed| !signed.is_revoked(&cx.trust));
-        self.requests
-            .retain(|_, change| !change.request.signed.is_revoked(&cx.trust));
+        let epoch = self.epoch();
+        let is_revoked = |each: &Endorsement, when| {
+            let committee = cx.trust.committee_at(epoch);
+            let member = committee.and_then(|committee| committee.member(each.seat));
+            member.is_some_and(|member| {
+                cx.trust
+                    .is_revoked(&member.identity, &each.certificate, when)
+            })
+        };
+        let is_void = |quorum: &Quorum| {
+            (quorum.endorsements.iter()).any(|each| is_revoked(each, Revoked::ForGood))
+        };
+        (self.claims.0).retain(|_, signed| !is_revoked(&signed.endorsement, Revoked::ByNow));
+        self.requests.retain(|_, change| {
+            !is_revoked(&change.request.signed.endorsement, Revoked::ByNow)
+                && !change.prepared.as_ref().is_some_and(is_void)
+        });
+        self.progress.decided.take_if(|decided| is_void(decided));
+        self.progress.new_view.take_if(|new_view| {
+            let mut requests = new_view.requests.iter();
+            requests.any(|request| is_revoked(&request.signed.endorsement, Revoked::ForGood))
+                || new_view.prepared.as_ref().is_some_and(is_void)
+        });
     }
-}
 
-impl Signed {
-    fn is_revoked(&self, trust: &Trust) -> bool {
-        let member = trust
-            .committee_at(self.claim.epoch)
-            .and_then(|committee| committee.member(self.seat()));
-        member.is_some_and(|member| {
-            trust.is_revoked(
-                &member.identity,
-                &self.endorsement.certificate,
-                Revoked::ByNow,
-            )
-        })
+    /// Whether we know every revocation that a peer could hold against a quorum that we gather.
+    ///
+    /// Peers hold it only against final documents. Four honest authorities voted on each of those,
+    /// and never vote on an older one again. So if six vote on ours or older, none is newer.
+    pub(super) fn knows_final_revocations(&self, cx: &Context) -> bool {
+        let is_known = |vote: &&Signed| matches!(vote.claim.topic, Topic::Vote { parent } if parent <= cx.newest_period());
+        self.claims.of(Step::Vote).filter(is_known).count() >= cx.committee.quorum()
     }
 }
 

@@ -120,6 +120,7 @@ impl Round {
             }
             round.journaled_bodies.push(record);
         }
+        round.forget_revoked(cx);
         // We count our own claims as we do a peer's, so we must hear them again.
         round.repeat(cx, effects, &[cx.identity], true);
         Ok(round)
@@ -176,7 +177,7 @@ impl Round {
             _ if self.is_published(cx) => {}
             Message::Propose(proposal) => self.handle_proposal(cx, effects, from, proposal)?,
             Message::ViewChange(change) => self.handle_view_change(cx, effects, from, change)?,
-            Message::NewView(new_view) if new_view.view() > self.progress.view => {
+            Message::NewView(new_view) if self.awaits_new_view(new_view.view()) => {
                 let new_view = self.check_new_view(cx, new_view)?;
                 self.enter_view(cx, effects, new_view);
             }
@@ -266,7 +267,7 @@ impl Round {
                 progress
                     .request
                     .clone()
-                    .filter(|_| self.is_leaving_view())
+                    .filter(|change| self.awaits_new_view(change.request.signed.claim.view()))
                     .map(Message::ViewChange),
             ],
         };

@@ -29,6 +29,16 @@ impl Round {
         self.requested_view() > self.progress.view
     }
 
+    /// Whether we have had to forget the requests on which we entered our view.
+    pub(super) fn lacks_new_view(&self) -> bool {
+        self.progress.view > View::FIRST && self.progress.new_view.is_none()
+    }
+
+    /// Whether six requests for this view would be news.
+    pub(super) fn awaits_new_view(&self, view: View) -> bool {
+        view > self.progress.view || view == self.progress.view && self.lacks_new_view()
+    }
+
     fn requested_view(&self) -> View {
         self.progress
             .request
@@ -61,7 +71,14 @@ impl Round {
     }
 
     pub(super) fn request_view(&mut self, cx: &Context, effects: &mut Effects, view: View) {
-        if view <= self.requested_view().max(self.progress.view) || !self.has_voted() {
+        // A request for our own view must report what we had prepared before it.
+        let has_acted =
+            (self.progress.prepared.as_ref()).is_some_and(|prepared| prepared.claim.view() >= view);
+        if view <= self.requested_view()
+            || !self.awaits_new_view(view)
+            || has_acted
+            || !self.has_voted()
+        {
             return;
         }
         let prepared = self.progress.prepared.as_ref().map(summary);
@@ -89,7 +106,7 @@ impl Round {
             .requests
             .get(&signed.seat())
             .map_or(View::FIRST, |known| known.request.signed.claim.view());
-        if signed.claim.view() > known.max(self.progress.view) {
+        if signed.claim.view() > known && self.awaits_new_view(signed.claim.view()) {
             // Without the proof, a liar could report any document as prepared, and the next leader
             // would have to propose it.
             self.check_prepared(cx, prepared, change.prepared.as_ref())?;
@@ -105,7 +122,7 @@ impl Round {
             .requests
             .values()
             .map(view_of)
-            .filter(|view| *view > self.progress.view)
+            .filter(|view| self.awaits_new_view(*view))
             .collect();
         views.sort_unstable_by(|a, b| b.cmp(a));
         // If three ask for a later view, one of them is honest, and we join them: they have stopped
@@ -143,9 +160,11 @@ impl Round {
         new_view: Checked<NewView>,
     ) {
         let new_view = new_view.into_inner();
+        if new_view.view() > self.progress.view {
+            (self.proposal, self.view_since) = (None, None);
+        }
         self.progress.view = new_view.view();
         self.progress.new_view = Some(new_view.clone());
-        (self.proposal, self.view_since) = (None, None);
         // Liars may have sent their requests to us alone, so we pass on all six.
         self.say(cx, effects, Message::NewView(new_view));
     }

@@ -2,7 +2,7 @@
 
 use lanternway_codec::DecodeError;
 use lanternway_format::{Document, Height, Period, VerifyError};
-use lanternway_protocol::{Event, Message, Offence, StoragePlace, message::Item};
+use lanternway_protocol::{Event, Input, Message, Offence, StoragePlace, message::Item};
 
 use crate::{rig::*, votes::has_opened};
 
@@ -159,6 +159,45 @@ fn a_second_source_is_asked_half_a_grace_after_the_first() {
     let (mut rig, document) = asking();
     announce(&mut rig, 2, &document);
     rig.assert_after(GRACE / 2, |rig| !rig.fetched(2).is_empty());
+}
+
+#[test]
+fn peers_that_keep_hanging_up_do_not_put_off_asking_another() {
+    let (mut rig, document) = asking();
+    for seat in 2..=4 {
+        announce(&mut rig, seat, &document);
+    }
+    // Two liars and one that is down come first.
+    for _ in 0..15 {
+        assert_eq!(rig.fetched(4), []);
+        rig.give_all([1, 2, 3].map(|seat| Input::Connected(rig.identity(seat))));
+        rig.wait(GRACE / 10);
+    }
+    assert_eq!(rig.fetched(4), [Item::Body(document.digest())]);
+}
+
+#[test]
+fn a_peer_that_keeps_hanging_up_is_sent_its_vote_once_a_second() {
+    let mut rig = Rig::voting();
+    rig.forget();
+    for _ in 0..50 {
+        rig.give(Input::Connected(rig.identity(1))).unwrap();
+        rig.wait(RESEND / 20);
+    }
+    assert_eq!(count!(rig.sent(1), Message::Vote(_)), 3);
+    rig.assert_after(RESEND / 2, |rig| count!(rig.sent(1), Message::Vote(_)) == 4);
+}
+
+#[test]
+fn a_peer_that_claims_one_new_document_after_another_is_asked_for_one_each_grace() {
+    let mut rig = Rig::new();
+    for number in 0..100 {
+        let (period, digest) = (Period(START + 1), digest(number));
+        let (id, signatures) = (lanternway_format::DocumentId { period, digest }, Vec::new());
+        rig.hear(1, Message::Published { id, signatures }).unwrap();
+        rig.wait(GRACE / 40);
+    }
+    assert_eq!(rig.fetched(1).len(), 3);
 }
 
 #[test]

@@ -279,6 +279,7 @@ fn it_confirms_one_handover_an_epoch_even_after_losing_its_disk() {
     assert_eq!(own(&rig, Confirmation).unwrap().subject, first.digest());
     assert_eq!(released(&rig), None);
     rig.wait_for_cut();
+    rig.wait(2 * SKEW);
     assert_eq!(rig.own_vote().unwrap().signed.claim.epoch, Epoch(0));
 }
 
@@ -357,20 +358,40 @@ fn pledged(early: std::time::Duration) -> (Rig, Handover) {
 }
 
 #[test]
-fn it_pledges_no_round_that_opens_within_three_skews_except_to_follow_a_peer() {
+fn by_itself_it_pledges_no_round_that_opens_within_three_skews() {
     assert_eq!(released(&pledged(3 * SKEW + INSTANT).0), Some(ROUND));
-    let (mut rig, handover) = pledged(3 * SKEW);
-    hear_releases(&mut rig, &handover, 1..=1, ROUND + 2);
-    hear_releases(&mut rig, &handover, 2..=2, ROUND - 1);
-    assert_eq!(released(&rig), Some(ROUND + 1));
-    hear_releases(&mut rig, &handover, 1..=1, ROUND);
-    assert_eq!(released(&rig), Some(ROUND));
+    assert_eq!(released(&pledged(3 * SKEW).0), Some(ROUND + 1));
+}
+
+#[test]
+fn each_release_of_a_round_gives_it_a_skew_and_a_grace_longer_to_follow() {
+    for releases in 1..=4 {
+        let time = u32::from(releases) * (SKEW + GRACE);
+        for (wait, period) in [(time - INSTANT, ROUND), (time, ROUND + 1)] {
+            let (mut rig, handover) = pledged(3 * SKEW);
+            // A release of a later round doesn't count, and one of an earlier round does.
+            hear_releases(&mut rig, &handover, 5..=8, ROUND + 1);
+            rig.wait(wait);
+            hear_releases(&mut rig, &handover, 1..=releases, ROUND - 1);
+            assert_eq!(released(&rig), Some(period), "{releases} after {wait:?}");
+            assert_eq!(rig.has_voted(), releases == 4 && period > ROUND);
+        }
+    }
+}
+
+#[test]
+fn the_old_committee_votes_two_skews_late_in_a_period_whose_handover_has_not_started() {
+    let mut rig = Rig::new();
+    let handover = rig.handover(ROUND + 1, 0).handover;
+    publish_naming(&mut rig, &handover);
+    rig.wait_for_cut();
+    rig.assert_after(2 * SKEW, Rig::has_voted);
 }
 
 #[test]
 fn it_never_pledges_a_round_that_it_has_entered() {
     let (mut rig, handover) = pledged(std::time::Duration::ZERO);
-    hear_releases(&mut rig, &handover, 1..=1, ROUND);
+    hear_releases(&mut rig, &handover, 1..=5, ROUND);
     assert_eq!((rig.has_voted(), released(&rig)), (true, Some(ROUND + 1)));
 }
 
@@ -466,6 +487,7 @@ fn releases_of_one_handover_do_not_start_the_next() {
     let next = rig.handover(ROUND + 1, 1).handover;
     hear_confirmations(&mut rig, &next, 1..=3);
     rig.wait_for_cut();
+    rig.wait(2 * SKEW);
     assert_eq!(rig.own_vote().unwrap().signed.claim.epoch, Epoch(1));
 }
 

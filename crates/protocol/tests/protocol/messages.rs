@@ -64,6 +64,7 @@ pub fn each_kind_of_message_has_a_limit_on_its_size() {
 #[test]
 fn a_message_in_its_own_name_is_dropped() {
     let mut rig = Rig::voting();
+    rig.hear_votes(1..=5);
     // What it tells itself is taken unchecked, so six of these would make it commit.
     for seat in 1..=6 {
         let prepare = Message::Claim(rig.sign(seat, rig.claim(PREPARE, digest(1))));
@@ -155,6 +156,7 @@ fn of_messages_for_a_later_round_a_peers_last_of_each_kind_is_kept() {
         }
     }
     rig.wait_for_cut();
+    rig.hear_votes(1..=5);
     assert_eq!(rig.said(COMMIT), Some(digest(2)));
     assert_eq!(count!(rig.events(), Event::Equivocation(_)), 0);
 }

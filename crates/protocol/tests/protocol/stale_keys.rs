@@ -197,6 +197,77 @@ fn a_leader_proposes_no_vote_by_a_key_that_its_parent_revokes_even_if_it_saw_the
     assert_eq!(voters, [0, 1, 2, 3, 4, 5]);
 }
 
+/// An authority that has voted in round 23, and the two documents before, which it has yet to see.
+/// The first revokes the key of seat 6, and the second makes that final.
+fn two_documents_behind() -> (Rig, Document) {
+    let (mut rig, revoking) = one_document_behind(22);
+    let own = rig.newest.replace(revoking);
+    let unseen = rig.net.sign_by(rig.child(Period(22)), 0..6);
+    rig.newest = own;
+    rig.wait_until(rig.schedule().cut(Period(23)));
+    let unseen = rig.trust.verify(unseen).unwrap();
+    (rig, unseen)
+}
+
+fn catch_up(rig: &mut Rig, document: &Document) {
+    rig.give(Input::Document(UnverifiedDocument::clone(document)))
+        .unwrap();
+    rig.forget();
+}
+
+#[test]
+fn two_documents_behind_it_commits_on_no_prepares_that_its_peers_would_refuse() {
+    let (mut rig, unseen) = two_documents_behind();
+    // The liars vote on its own parent, to make it look current.
+    rig.hear_votes(6..=7);
+    for seat in 1..=5 {
+        rig.hear_vote(&rig.vote_on(Some(&unseen), seat, |_| {}));
+    }
+    rig.hear_claims(1..=6, PREPARE, digest(1));
+    assert_eq!(rig.said(COMMIT), None);
+    catch_up(&mut rig, &unseen);
+    rig.hear_claims(7..=7, PREPARE, digest(1));
+    rig.hear_requests(1..=3, 1);
+    let change = find!(rig.sent(1), Message::ViewChange(change) => change).unwrap();
+    assert!(change.prepared.unwrap().check(&rig.trust).is_ok());
+}
+
+#[test]
+fn a_decision_that_its_peers_would_refuse_does_not_take_it_out_of_the_round() {
+    for restarts in [false, true] {
+        let (mut rig, unseen) = two_documents_behind();
+        rig.hear(6, rig.decided(digest(1))).unwrap();
+        catch_up(&mut rig, &unseen);
+        if restarts {
+            rig.restart();
+        }
+        rig.hear_requests(1..=3, 1);
+        rig.wait(RESEND);
+        assert!(rig.has_asked_for_view(1));
+        assert_eq!(count!(rig.sent(1), Message::Decided(_)), 0);
+    }
+}
+
+#[test]
+fn a_view_entered_on_requests_that_its_peers_would_refuse_is_asked_for_and_led_anew() {
+    let (mut rig, unseen) = two_documents_behind();
+    assert_eq!(rig.leader(4), 0);
+    rig.hear(6, Message::NewView(rig.new_view(4, None)))
+        .unwrap();
+    catch_up(&mut rig, &unseen);
+    rig.hear_votes(1..=5);
+    rig.wait(RESEND);
+    assert_eq!(
+        count!(rig.sent(1), Message::NewView(_) | Message::Propose(_)),
+        0
+    );
+    rig.hear_requests(1..=5, 4);
+    let proposal = find!(rig.sent(1), Message::Propose(proposal) => proposal).unwrap();
+    let requests = proposal.justification.unwrap().requests;
+    let seats = Vec::from_iter(requests.iter().map(|request| request.signed.seat().0));
+    assert_eq!(seats, [0, 1, 2, 3, 4, 5]);
+}
+
 #[test]
 fn a_prepare_or_a_request_stops_counting_when_it_learns_that_the_key_is_revoked() {
     let (mut rig, unseen) = one_document_behind(22);
@@ -204,6 +275,7 @@ fn a_prepare_or_a_request_stops_counting_when_it_learns_that_the_key_is_revoked(
     rig.hear_requests(5..=6, 1);
     rig.give(Input::Document(UnverifiedDocument::clone(&unseen)))
         .unwrap();
+    rig.hear_votes(1..=5);
     rig.hear_claims(1..=1, PREPARE, digest(1));
     rig.hear_requests(4..=4, 1);
     assert_eq!((rig.said(COMMIT), rig.has_asked_for_view(1)), (None, false));

@@ -137,6 +137,7 @@ fn after_asking_for_a_view_a_leader_does_not_propose_in_the_old_one() {
 #[test]
 fn its_request_reports_and_proves_what_it_committed_on() {
     let mut rig = Rig::voting();
+    rig.hear_votes(1..=5);
     rig.hear_claims(1..=6, PREPARE, digest(1));
     rig.hear_requests(6..=8, 1);
     let change = find!(rig.sent(1), Message::ViewChange(change) => change);

@@ -70,11 +70,13 @@ enum Patience {
     None,
 }
 
-/// Fetches the older documents that `archive` lacks, for a host that gets new ones by itself.
-pub async fn fill_history(network: Arc<Network>, archive: Archive) -> Infallible {
-    Follower::new(network, archive, Gate::default(), None)
-        .fill_gaps()
-        .await
+/// Fetches the older documents that `archive` lacks, for a host that gets new ones by itself and
+/// has caught up. Opens `gate` once the archive has the document in use.
+pub async fn fill_history(network: Arc<Network>, archive: Archive, gate: Gate) -> Infallible {
+    let follower = Follower::new(network, archive, gate, None);
+    follower.fetch_document_in_use().await;
+    follower.gate.open();
+    follower.fill_gaps().await
 }
 
 impl Follower {
@@ -206,19 +208,26 @@ impl Follower {
                 _ = confirmed.changed() => {}
             }
         }
-        // Without its parent, a document that was published ahead is of no use yet.
-        while !self.fill(COMMON_LAG).await && self.lacks_document_in_use() {
-            sleep(search_step(self.archive.schedule().length)).await;
-        }
+        self.fill(COMMON_LAG).await;
+        self.fetch_document_in_use().await;
         self.gate.open();
         tracing::info!(documents = self.archive.periods().len(), "caught up");
         self.fill_gaps().await
     }
 
+    /// Without its parent, a document that was published ahead is of no use yet. Sources can send
+    /// the parent only once they have the child too, and we may be the first, so we keep asking.
+    async fn fetch_document_in_use(&self) {
+        self.learn_newest();
+        while self.lacks_document_in_use() && !self.fill(1).await {
+            sleep(search_step(self.archive.schedule().length)).await;
+        }
+    }
+
     async fn fill_gaps(&self) -> Infallible {
         let (mut newest, mut tried) = (self.archive.subscribe(), None);
         loop {
-            self.learn_newest();
+            self.fetch_document_in_use().await;
             let newest_period = self.archive.newest_period().unwrap_or_default();
             let orphan = self.archive.orphan(HISTORY_DOCUMENTS);
             // A gap that nobody could fill is tried again, but only now and then.

@@ -3,6 +3,7 @@
 mod archive;
 mod downloads;
 mod fan_out;
+mod history;
 mod limits;
 mod proxies;
 mod sealed;

@@ -172,9 +172,7 @@ impl Deadline {
         (is_known && is_clique && releasers.count() >= QUORUM).then_some(after)
     }
 
-    /// The hosts that sit in every committee that may be the period's. Nothing is owed while a
-    /// hand-over that has reached its stated period is still spreading, if a liar or a fault could
-    /// show it to members on either side of a cut: neither committee then has a quorum for one period.
+    /// The hosts that sit in every committee that may be the period's.
     fn members(
         &self,
         facts: &Facts,
@@ -193,7 +191,6 @@ impl Deadline {
             (first + 1..=due).contains(&epoch.index()) && (*at >= during.start || *from > period)
         });
         let all: Hosts = facts.committees[first].into_iter().collect();
-        let is_excused = is_spreading && facts.connected(all, during) != all;
         if !is_spreading
             && due == first + 1
             && let Some(members) = self.successors(facts, first, during)
@@ -201,10 +198,9 @@ impl Deadline {
             return members;
         }
         all.filter(|host| {
-            !is_excused
-                && facts.committees[first..=due.max(first)]
-                    .iter()
-                    .all(|seats| seats.contains(&host))
+            facts.committees[first..=due.max(first)]
+                .iter()
+                .all(|seats| seats.contains(&host))
         })
     }
 }
