@@ -1,21 +1,21 @@
 //! An authority's configuration file.
 
 mod params;
+mod patterns;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fmt,
-    net::{IpAddr, SocketAddr},
+    net::SocketAddr,
     path::{Path, PathBuf},
-    str::FromStr,
 };
 
-use ipnet::IpNet;
 use lanternway_files::config::{self, FileError};
-use lanternway_format::{FieldError, Fingerprint, Profile, PublicKey, Word, is_release};
+use lanternway_format::{Word, is_release};
 use lanternway_merge::Settings;
 use lanternway_net::Endpoint;
 use serde::{Deserialize, Serialize};
+
+pub use patterns::{Pattern, Patterns};
 
 /// The content of the configuration file. Paths in it are relative to the file.
 ///
@@ -48,11 +48,11 @@ pub struct Config {
     /// The most capacity, in kB/s, that a cache gets.
     pub max_cache_capacity: Option<u32>,
     /// Relays and caches whose uploads are refused, and which lose `Valid`.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub reject: Vec<Pattern>,
+    #[serde(default, skip_serializing_if = "Patterns::is_empty")]
+    pub reject: Patterns,
     /// Relays that get `BadExit`.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub bad_exits: Vec<Pattern>,
+    #[serde(default, skip_serializing_if = "Patterns::is_empty")]
+    pub bad_exits: Patterns,
     /// The releases of Lanternway to recommend. Without the key, the authority abstains.
     pub recommended_versions: Option<BTreeSet<Word>>,
     /// The same for the software that relays run.
@@ -88,8 +88,8 @@ impl Config {
             bandwidth_file: None,
             max_unmeasured_weight: None,
             max_cache_capacity: None,
-            reject: Vec::new(),
-            bad_exits: Vec::new(),
+            reject: Patterns::default(),
+            bad_exits: Patterns::default(),
             recommended_versions: None,
             recommended_relay_versions: None,
             required_version: None,
@@ -186,76 +186,6 @@ impl Config {
             )
         };
         fixed(self) != fixed(newer)
-    }
-}
-
-/// Picks out relays: by id, by key, or by an address or CIDR range.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub enum Pattern {
-    /// The relay with this id, which is all that the document shows of its key.
-    Id(Fingerprint),
-    /// The relay with this identity key, or the relays of this family key.
-    Key(PublicKey),
-    /// Every relay with an address in this range.
-    Range(IpNet),
-}
-
-impl Pattern {
-    /// Whether it picks out this relay.
-    pub fn matches(&self, profile: &Profile) -> bool {
-        match self {
-            Self::Id(id) => profile.identity.id() == *id,
-            // Two keys with one id are one relay, so the second must not escape the first's sanction.
-            Self::Key(key) => profile.identity.id() == key.id() || profile.family == Some(*key),
-            Self::Range(range) => profile
-                .addresses()
-                .any(|address| range.contains(&address.ip())),
-        }
-    }
-}
-
-impl FromStr for Pattern {
-    type Err = FieldError;
-
-    fn from_str(text: &str) -> Result<Self, FieldError> {
-        let range = text
-            .parse()
-            .or_else(|_| text.parse::<IpAddr>().map(IpNet::from));
-        (range
-            .map(Self::Range)
-            .or_else(|_| text.parse().map(Self::Id))
-            .or_else(|_| text.parse().map(Self::Key)))
-        .map_err(|_| {
-            FieldError::new(
-                "a relay's id, an identity or family key, an address or a range such as 192.0.2.0/24",
-                text,
-            )
-        })
-    }
-}
-
-impl fmt::Display for Pattern {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Id(id) => id.fmt(f),
-            Self::Key(key) => key.fmt(f),
-            Self::Range(range) => range.fmt(f),
-        }
-    }
-}
-
-impl TryFrom<String> for Pattern {
-    type Error = FieldError;
-
-    fn try_from(text: String) -> Result<Self, FieldError> {
-        text.parse()
-    }
-}
-
-impl From<Pattern> for String {
-    fn from(pattern: Pattern) -> Self {
-        pattern.to_string()
     }
 }
 

@@ -32,6 +32,6 @@ mod store;
 mod threads;
 mod uploads;
 
-pub use config::{Config, Pattern};
+pub use config::{Config, Pattern, Patterns};
 pub use error::Error;
 pub use start::{Context, honest, run};

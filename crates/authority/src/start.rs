@@ -27,7 +27,7 @@ use crate::{
     link::Links,
     monitoring::{self, Monitor, evidence::EvidenceFolder},
     overdue,
-    prober::{Downloads, Prober},
+    prober::{Downloads, Prober, Sweep},
     public::Routes,
     state::State,
     store::Store,
@@ -141,9 +141,13 @@ async fn serve(
     // Each authority starts at its own place in the list, so that a relay's probes are spread out.
     threads.keep(
         &prober_runtime,
-        prober.clone().sweep(
-            state.list.subscribe(),
+        Sweep::new(
+            prober.clone(),
             Downloads::new(network.clone(), archive.clone()),
+        )
+        .run(
+            state.list.subscribe(),
+            state.knowledge.unlisted.clone(),
             signer.identity,
         ),
     );

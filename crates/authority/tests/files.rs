@@ -149,8 +149,24 @@ fn a_relay_is_rejected_by_the_id_that_the_document_shows_or_by_its_key() {
     let [named, other] = [0, 1].map(|number| testing::entry(number).profile);
     for name in [named.identity.id().to_string(), named.identity.to_string()] {
         let config = load(&format!("{REQUIRED}reject = ['{name}']"), Config::load).unwrap();
-        let pattern = config.reject[0];
-        assert!(pattern.matches(&named) && !pattern.matches(&other));
-        assert_eq!(pattern.to_string(), name);
+        assert!(config.reject.name(&named) && !config.reject.name(&other));
+        assert_eq!(Vec::from(config.reject)[0].to_string(), name);
+    }
+}
+
+#[test]
+fn a_range_names_the_relays_inside_it_however_it_is_written() {
+    let list = "reject = ['192.0.2.77/25', '198.51.100.9', '2001:db8:1::/48']";
+    let config = load(&format!("{REQUIRED}{list}"), Config::load).unwrap();
+    for (ipv4, ipv6, is_named) in [
+        ("192.0.2.127:1", "", true),
+        ("192.0.2.128:1", "", false),
+        ("198.51.100.9:1", "", true),
+        ("198.51.100.8:1", "[2001:db8:2::1]:1", false),
+        ("198.51.100.8:1", "[2001:db8:1:ffff::1]:1", true),
+    ] {
+        let mut profile = testing::entry(0).profile;
+        (profile.ipv4, profile.ipv6) = (ipv4.parse().ok(), ipv6.parse().ok());
+        assert_eq!(config.reject.name(&profile), is_named, "{ipv4} {ipv6}");
     }
 }

@@ -220,6 +220,14 @@ pub(crate) fn verify_all_by_zip_215(items: &[(PublicKey, Statement, Signature)])
     verifier.verify(UnwrapErr(SysRng)).is_ok()
 }
 
+/// Whether each signature is good by the rule of ZIP 215. If all are, that takes less than half the
+/// time of checking them one by one.
+pub fn verify_each_by_zip_215(items: &[(PublicKey, Statement, Signature)]) -> Vec<bool> {
+    let are_all_good = items.is_empty() || verify_all_by_zip_215(items);
+    let is_good = |item| are_all_good || verify_all_by_zip_215(std::slice::from_ref(item));
+    items.iter().map(is_good).collect()
+}
+
 /// An Ed25519 signature, spelled in unpadded base64.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Signature(pub [u8; 64]);

@@ -48,7 +48,10 @@ pub use document::{Body, DocumentId, Format, Position, PositionWeights};
 pub use entry::{Allowance, Entry, Flags, Profile, Role, Standing};
 pub use extension::{Extension, UnknownLine};
 pub use field::{Contact, ExitPolicy, FieldError, Nickname, Word};
-pub use keys::{Digest, Fingerprint, PublicKey, Purpose, SecretKey, Signature, Statement};
+pub use keys::{
+    Digest, Fingerprint, PublicKey, Purpose, SecretKey, Signature, Statement,
+    verify_each_by_zip_215,
+};
 pub use lean::{LeanBody, LeanEntry, Listed};
 pub use limits::{MAX_DESCRIPTOR_BYTES, MAX_DOCUMENT_BYTES, MAX_ENTRIES};
 pub use merge_order::{MergeOrder, MergePlan, OrderError};

@@ -9,7 +9,10 @@ use lanternway_format::{Body, Network, PublicKey, admission::params::Rules};
 use tokio::sync::watch;
 
 use super::{History, Policy, Thresholds};
-use crate::{Config, prober::Findings};
+use crate::{
+    Config,
+    prober::{Findings, Unlisted},
+};
 
 pub(crate) struct Knowledge {
     pub network: Arc<Network>,
@@ -17,6 +20,7 @@ pub(crate) struct Knowledge {
     /// The body of the newest document.
     pub list: watch::Sender<Option<Arc<Body>>>,
     pub findings: Arc<Findings>,
+    pub unlisted: Arc<Unlisted>,
     /// The thresholds behind the latest vote.
     pub thresholds: watch::Sender<Thresholds>,
     /// Why that vote gave an entry less weight than its age allows.
@@ -35,6 +39,7 @@ impl Knowledge {
             policy: watch::Sender::new(Arc::new(policy)),
             list: watch::Sender::new(None),
             findings: Arc::default(),
+            unlisted: Arc::default(),
             thresholds: watch::Sender::new(Thresholds::ENOUGH),
             held_back: watch::Sender::default(),
             history: Mutex::default(),

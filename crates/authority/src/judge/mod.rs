@@ -28,8 +28,7 @@ pub use rules::{MAX_CACHE_CAPACITY, MAX_UNMEASURED_WEIGHT, Merits, Thresholds, i
 pub(crate) use weights::earned;
 use weights::{Basis, Shares, WeightClaim};
 
-use crate::Pattern;
-use crate::prober::Question;
+use crate::prober::{Question, sweep_time};
 
 /// With less history than this, an authority leaves `Stable` and `Guard` to the others, unless
 /// the network is so young that they know no more.
@@ -75,12 +74,10 @@ impl Judge {
         let Knowledge {
             findings, network, ..
         } = &*self.knowledge;
-        let mut answers: Vec<_> = findings.fresh(network, subjects.len(), |answered| {
-            let of = |profile: &Profile| {
-                answered(profile.identity, question.address(profile)?, question)
-            };
-            subjects.iter().map(|subject| of(subject.profile)).collect()
+        let asked = subjects.iter().map(|Subject { profile, .. }| {
+            Some((profile.identity, question.address(profile)?, question))
         });
+        let mut answers = findings.fresh(sweep_time(network, subjects.len()), asked);
 
         let passed_before = |entry: &Entry| match question {
             Question::First => entry.flags.contains(Flags::RUNNING),
@@ -219,11 +216,13 @@ impl lanternway_protocol::Judge for Judge {
     }
 
     fn rejects(&mut self, profile: &Profile) -> bool {
-        names(&self.knowledge.policy.borrow().config.reject, profile)
+        self.knowledge.policy.borrow().config.reject.name(profile)
     }
 
     fn certified(&mut self, descriptor: &Descriptor) {
         self.knowledge.history().record_descriptor(descriptor);
+        let list = self.knowledge.list.borrow().clone();
+        (self.knowledge.unlisted).add(&descriptor.profile, list.as_deref());
     }
 }
 
@@ -237,11 +236,11 @@ impl Policy {
         let is_marked = listed.is_some_and(|entry| entry.flags.contains(Flags::BAD_EXIT));
         let verdicts = [
             (Flags::RUNNING, case.running),
-            (Flags::VALID, Some(!names(&self.config.reject, profile))),
+            (Flags::VALID, Some(!self.config.reject.name(profile))),
             (Flags::EXIT, Some(is_relay && is_exit(&profile.policy))),
             (
                 Flags::BAD_EXIT,
-                Some((is_relay || is_marked) && names(&self.config.bad_exits, profile)),
+                Some((is_relay || is_marked) && self.config.bad_exits.name(profile)),
             ),
         ];
         let mut opinion = Opinion::default();
@@ -366,8 +365,4 @@ impl Case<'_> {
             ],
         }
     }
-}
-
-fn names(patterns: &[Pattern], profile: &Profile) -> bool {
-    patterns.iter().any(|pattern| pattern.matches(profile))
 }

@@ -178,8 +178,8 @@ fn exit_needs_both_web_ports_and_the_lists_take_valid_and_give_bad_exit() {
     court.entries[1].profile.policy = "accept:443".parse().unwrap();
     let first = court.entries[0].profile.identity;
     court.set(|policy| {
-        policy.config.reject = vec!["127.1.0.2/31".parse().unwrap()];
-        policy.config.bad_exits = vec![first.to_string().parse().unwrap()];
+        policy.config.reject = vec!["127.1.0.2/31".parse().unwrap()].into();
+        policy.config.bad_exits = vec![first.to_string().parse().unwrap()].into();
     });
     let opinions = court.vote(|_| Some(true));
     assert_eq!(on(Flags::EXIT, &opinions), [true, false, false].map(Some));

@@ -5,9 +5,9 @@ use std::net::TcpListener;
 use std::path::Path;
 
 use lanternway_format::{Entry, Period, PublicKey};
-use lanternway_testnet::{Ports, Process};
+use lanternway_testnet::{Plan, Ports, Process};
 
-use crate::net::{Net, await_some, relay_command};
+use crate::net::{Net, PERIOD, await_some, relay_command};
 use crate::support::{command, fail, run, succeed};
 
 const KEYS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../relay/tests/fixtures");
@@ -290,4 +290,19 @@ fn a_postponed_relay_asks_only_once_a_period() {
         (1..=4).contains(&log.lines().filter(is_wait).count()),
         "{log}"
     );
+}
+
+#[test]
+fn a_relay_that_uploads_long_before_genesis_is_usable_in_the_first_list() {
+    let mut ports = Ports::default();
+    let mut plan = Plan::loopback(PERIOD, 0, &mut ports).unwrap();
+    plan.genesis = plan.genesis + PERIOD * 6;
+    let mut net = Net::found(&plan, ports);
+    net.cluster.start(net.testnet.nodes()).unwrap();
+    let agent = Agent::start(&net, "early", "");
+    agent.await_log("is listed from period 1,");
+    let first = await_some("the first list", || {
+        net.document(&net.authorities[0], Period(1))
+    });
+    assert!(first.body().relays().any(Entry::is_usable));
 }

@@ -289,7 +289,7 @@ fn a_sanction_on_a_key_holds_for_another_key_with_its_id() {
     let mut court = Court::new(1);
     let mut twin = court.entries[0].profile.identity;
     twin.0[31] ^= 1;
-    court.set(|policy| policy.config.bad_exits = vec![Pattern::Key(twin)]);
+    court.set(|policy| policy.config.bad_exits = vec![crate::Pattern::Key(twin)].into());
     assert_eq!(court.round()[0].on(Flags::BAD_EXIT), Some(true));
 }
 
@@ -302,7 +302,7 @@ fn a_spell_as_a_cache_does_not_lift_bad_exit() {
             entry.flags |= flags;
         });
     }
-    court.set(|policy| policy.config.bad_exits = vec!["127.1.0.0/16".parse().unwrap()]);
+    court.set(|policy| policy.config.bad_exits = vec!["127.1.0.0/16".parse().unwrap()].into());
     assert_eq!(
         on(Flags::BAD_EXIT, &court.round()),
         [Some(true), Some(false)]

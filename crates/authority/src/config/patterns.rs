@@ -1,0 +1,127 @@
+//! The operator's lists of relays.
+
+use std::{
+    collections::{BTreeSet, HashSet},
+    fmt,
+    net::IpAddr,
+    str::FromStr,
+};
+
+use ipnet::IpNet;
+use lanternway_format::{FieldError, Fingerprint, Profile, PublicKey};
+use serde::{Deserialize, Serialize};
+
+/// A list of patterns. It is indexed, since every vote holds every relay against it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<Pattern>", into = "Vec<Pattern>")]
+pub struct Patterns {
+    given: Vec<Pattern>,
+    ids: HashSet<Fingerprint>,
+    families: HashSet<PublicKey>,
+    ranges: HashSet<IpNet>,
+    prefix_lengths: BTreeSet<u8>,
+}
+
+impl Patterns {
+    /// Whether any of them picks out this relay.
+    pub fn name(&self, profile: &Profile) -> bool {
+        let is_in_range = |ip: IpAddr| {
+            let lengths = self.prefix_lengths.iter();
+            let mut around = lengths.filter_map(|length| IpNet::new(ip, *length).ok());
+            around.any(|range| self.ranges.contains(&range.trunc()))
+        };
+        self.ids.contains(&profile.identity.id())
+            || profile
+                .family
+                .is_some_and(|key| self.families.contains(&key))
+            || profile.addresses().any(|address| is_in_range(address.ip()))
+    }
+
+    /// Whether the list has no pattern.
+    pub fn is_empty(&self) -> bool {
+        self.given.is_empty()
+    }
+}
+
+impl From<Vec<Pattern>> for Patterns {
+    fn from(given: Vec<Pattern>) -> Self {
+        let mut patterns = Self::default();
+        for pattern in &given {
+            match *pattern {
+                Pattern::Id(id) => patterns.ids.extend([id]),
+                // Two keys with one id are one relay, so the second must not escape the first's sanction.
+                Pattern::Key(key) => {
+                    patterns.ids.insert(key.id());
+                    patterns.families.insert(key);
+                }
+                Pattern::Range(range) => {
+                    patterns.ranges.insert(range.trunc());
+                    patterns.prefix_lengths.insert(range.prefix_len());
+                }
+            }
+        }
+        Self { given, ..patterns }
+    }
+}
+
+impl From<Patterns> for Vec<Pattern> {
+    fn from(patterns: Patterns) -> Self {
+        patterns.given
+    }
+}
+
+/// Picks out relays: by id, by key, or by an address or CIDR range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Pattern {
+    /// The relay with this id, which is all that the document shows of its key.
+    Id(Fingerprint),
+    /// The relay with this identity key, or the relays of this family key.
+    Key(PublicKey),
+    /// Every relay with an address in this range.
+    Range(IpNet),
+}
+
+impl FromStr for Pattern {
+    type Err = FieldError;
+
+    fn from_str(text: &str) -> Result<Self, FieldError> {
+        let range = text
+            .parse()
+            .or_else(|_| text.parse::<IpAddr>().map(IpNet::from));
+        (range
+            .map(Self::Range)
+            .or_else(|_| text.parse().map(Self::Id))
+            .or_else(|_| text.parse().map(Self::Key)))
+        .map_err(|_| {
+            FieldError::new(
+                "a relay's id, an identity or family key, an address or a range such as 192.0.2.0/24",
+                text,
+            )
+        })
+    }
+}
+
+impl fmt::Display for Pattern {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Id(id) => id.fmt(f),
+            Self::Key(key) => key.fmt(f),
+            Self::Range(range) => range.fmt(f),
+        }
+    }
+}
+
+impl TryFrom<String> for Pattern {
+    type Error = FieldError;
+
+    fn try_from(text: String) -> Result<Self, FieldError> {
+        text.parse()
+    }
+}
+
+impl From<Pattern> for String {
+    fn from(pattern: Pattern) -> Self {
+        pattern.to_string()
+    }
+}

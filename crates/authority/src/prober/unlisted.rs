@@ -1,0 +1,71 @@
+//! Relays and caches whose uploads are certified, at an address that no list shows yet.
+//!
+//! The next vote judges them, and it may be far off: before genesis, or during an outage. By then
+//! the probe that admitted them is too old, or was lost in a restart, so the sweep takes them too.
+
+use std::{
+    collections::BTreeMap,
+    ops::Bound::{Excluded, Unbounded},
+    sync::{Mutex, MutexGuard},
+};
+
+use lanternway_format::{Body, Entry, Profile, PublicKey};
+use lanternway_merge::continues;
+
+use super::Target;
+
+#[derive(Default)]
+pub struct Unlisted(Mutex<BTreeMap<PublicKey, Waiting>>);
+
+struct Waiting {
+    target: Target,
+    revision: u32,
+    /// How many lists have come without it.
+    lists: u64,
+}
+
+impl Unlisted {
+    pub fn add(&self, profile: &Profile, list: Option<&Body>) {
+        let listed = list.and_then(|list| list.entry(&profile.identity));
+        let is_swept = listed.is_some_and(|entry| continues(&entry.profile, profile));
+        let Some(target) = Target::of(profile).filter(|_| !is_swept) else {
+            return;
+        };
+        let (revision, mut all) = (profile.revision, self.lock());
+        if all
+            .get(&target.identity)
+            .is_none_or(|known| known.revision <= revision)
+        {
+            let waiting = Waiting {
+                target,
+                revision,
+                lists: 0,
+            };
+            all.insert(target.identity, waiting);
+        }
+    }
+
+    /// Call once for each list. An upload that none has shown for long has expired.
+    pub fn settle(&self, list: &Body) {
+        self.lock().retain(|identity, waiting| {
+            waiting.lists += 1;
+            let listed = list.entry(identity).map(|entry| entry.profile.revision);
+            listed < Some(waiting.revision) && waiting.lists <= Entry::IDLE_DOCUMENTS
+        });
+    }
+
+    pub fn count(&self) -> usize {
+        self.lock().len()
+    }
+
+    /// The next `count` after `cursor`, going round.
+    pub fn after(&self, cursor: PublicKey, count: usize) -> Vec<Target> {
+        let all = self.lock();
+        let round = all.range((Excluded(cursor), Unbounded)).chain(&*all);
+        round.take(count).map(|(_, it)| it.target).collect()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, BTreeMap<PublicKey, Waiting>> {
+        self.0.lock().expect("no holder panics")
+    }
+}
