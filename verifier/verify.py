@@ -10,6 +10,7 @@ from hashlib import sha256
 from pathlib import Path
 from typing import Any
 
+from Crypto.Signature import eddsa
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
@@ -35,11 +36,15 @@ def check(purpose: str, key: str, network: bytes, period: int, subject: str, sig
     label, digest = f"lanternway {purpose} v1\n".encode(), sha256(subject.encode()).digest()
     public = b64decode(key + "=")
     require(b64encode(public).decode() == key + "=", f"misspelt {purpose} key")
-    require(not has_small_order(public) and not has_small_order(raw[:32]), f"bad {purpose} signature")
-    signer = Ed25519PublicKey.from_public_bytes(public)
+    message = label + network + period.to_bytes(8) + digest
     try:
-        signer.verify(raw, label + network + period.to_bytes(8) + digest)
-    except InvalidSignature:
+        if purpose == "handover":
+            # This library multiplies by the cofactor, as the rule for recorded approvals does.
+            eddsa.new(eddsa.import_public_key(public), "rfc8032").verify(message, raw)
+        else:
+            require(not has_small_order(public) and not has_small_order(raw[:32]), "small order")
+            Ed25519PublicKey.from_public_bytes(public).verify(raw, message)
+    except (InvalidSignature, ValueError):
         raise ValueError(f"bad {purpose} signature") from None
 
 

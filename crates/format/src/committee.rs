@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Digest, Epoch, FieldError, Period, PublicKey, Purpose, SecretKey, Signature, Statement, Word,
-    text::Fields,
+    keys::verify_all_by_zip_215, text::Fields,
 };
 
 /// The authorities of one epoch. The founders are epoch 0, and each hand-over starts the next.
@@ -66,18 +66,41 @@ impl Committee {
         Ok(next)
     }
 
+    /// The same for a hand-over that a document records. Release 0.1 checked approvals by ZIP 215,
+    /// and every later document carries them, so that looser rule must do here.
+    pub(crate) fn after_recorded(
+        &self,
+        handover: &Handover,
+        network: Digest,
+    ) -> Result<Self, HandoverError> {
+        let next = self.preview(handover)?;
+        let statement = handover.statement(network);
+        self.check_approvals_by(&handover.approvals, |key, signature| {
+            verify_all_by_zip_215(&[(*key, statement, *signature)])
+        })?;
+        Ok(next)
+    }
+
     /// Checks that a quorum of the members' identity keys signed a statement.
     pub(crate) fn check_approvals(
         &self,
         statement: &Statement,
         approvals: &[(Seat, Signature)],
     ) -> Result<(), ApprovalError> {
+        self.check_approvals_by(approvals, |key, signature| key.verify(statement, signature))
+    }
+
+    fn check_approvals_by(
+        &self,
+        approvals: &[(Seat, Signature)],
+        is_good: impl Fn(&PublicKey, &Signature) -> bool,
+    ) -> Result<(), ApprovalError> {
         if !approvals.is_sorted_by(|a, b| a.0 < b.0) {
             return Err(ApprovalError::Order);
         }
         for (seat, signature) in approvals {
             let member = self.member(*seat).ok_or(ApprovalError::NoSuchSeat(*seat))?;
-            if !member.identity.verify(statement, signature) {
+            if !is_good(&member.identity, signature) {
                 return Err(ApprovalError::BadApproval(member.name.clone()));
             }
         }

@@ -89,7 +89,7 @@ impl Trust {
             }
             .into());
         }
-        let extended = self.extended(&body.handovers)?;
+        let extended = self.extended_as_recorded(&body.handovers)?;
         let committee = &extended.committees[epoch.index()];
         if period < committee.from() {
             return Err(VerifyError::EarlyEpoch { epoch, period });
@@ -143,7 +143,7 @@ impl Trust {
         if body.period <= self.newest {
             return;
         }
-        let Ok(extended) = self.extended(&body.handovers) else {
+        let Ok(extended) = self.extended_as_recorded(&body.handovers) else {
             return;
         };
         let committee = &extended.committees[body.handovers.len()];
@@ -157,6 +157,20 @@ impl Trust {
     /// This trust, and the hand-overs of `chain` that it lacks. The chain may start at any known
     /// epoch, or the next.
     pub fn extended(&self, chain: &[Handover]) -> Result<Self, HandoverError> {
+        self.extended_by(chain, Committee::after)
+    }
+
+    /// The same for hand-overs that documents record, some of which release 0.1 may have taken
+    /// under its looser rule for signatures. A new hand-over must never be judged by this.
+    pub fn extended_as_recorded(&self, chain: &[Handover]) -> Result<Self, HandoverError> {
+        self.extended_by(chain, Committee::after_recorded)
+    }
+
+    fn extended_by(
+        &self,
+        chain: &[Handover],
+        after: impl Fn(&Committee, &Handover, Digest) -> Result<Committee, HandoverError>,
+    ) -> Result<Self, HandoverError> {
         let mut trust = self.clone();
         for (handover, epoch) in chain
             .iter()
@@ -170,7 +184,7 @@ impl Trust {
                 Some(known) => return Err(HandoverError::Contradicts(known.epoch)),
                 None if epoch > Handover::MAX_EPOCH => return Err(HandoverError::TooMany),
                 None => {
-                    let next = trust.committee().after(handover, self.network.id())?;
+                    let next = after(trust.committee(), handover, self.network.id())?;
                     trust.committees.push(Arc::new(next));
                     trust.handovers.push(handover.clone());
                 }

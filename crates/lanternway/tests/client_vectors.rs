@@ -20,7 +20,7 @@ use lanternway_format::{
 };
 use serde::Deserialize;
 
-use odd::{Oddity, sign_oddly};
+use odd::{Oddity, approve_oddly, sign_oddly};
 
 #[derive(Deserialize)]
 struct Cases {
@@ -92,6 +92,14 @@ fn verify_gives_each_vector_its_verdict() {
 fn a_stored_document_keeps_the_signature_rule_of_its_format() {
     let stored = UnverifiedDocument::parse(&fs::read(vector("format-1-odd.txt")).unwrap(), &[]);
     assert!(founders().trust().verify(stored.unwrap()).is_ok());
+}
+
+#[test]
+fn an_odd_approval_counts_in_a_document_but_not_on_a_new_hand_over() {
+    let test = founders();
+    let chain = with_odd_approval(&test, &replace_five(&test).1);
+    assert!(test.trust().extended_as_recorded(&chain).is_ok());
+    assert!(test.trust().extended(&chain).is_err());
 }
 
 #[test]
@@ -177,6 +185,10 @@ fn documents(test: &TestNetwork) -> Vec<(&'static str, UnverifiedDocument)> {
             successors.sign_by(after(chain.clone(), 7), 0..6),
         ),
         (
+            "handover-odd-approval.txt",
+            successors.sign_by(after(with_odd_approval(test, &chain), 7), 0..6),
+        ),
+        (
             "handover-too-early.txt",
             successors.sign_by(after(chain.clone(), 6), 0..6),
         ),
@@ -189,6 +201,13 @@ fn documents(test: &TestNetwork) -> Vec<(&'static str, UnverifiedDocument)> {
             test.sign_by(after(chain, 7), 0..6),
         ),
     ]
+}
+
+fn with_odd_approval(test: &TestNetwork, chain: &[Handover]) -> Vec<Handover> {
+    let (mut chain, statement) = (chain.to_vec(), chain[0].statement(test.network.id()));
+    let (seat, signature) = &mut chain[0].approvals[0];
+    *signature = approve_oddly(&test.identities[seat.index()], &statement);
+    chain
 }
 
 /// A body with every kind of line but a hand-over.

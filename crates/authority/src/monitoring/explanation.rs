@@ -28,7 +28,7 @@ impl Merged {
         parent: Option<&Document>,
     ) -> Result<Trust, lanternway_format::HandoverError> {
         parent.into_iter().for_each(|parent| founders.learn(parent));
-        founders.extended(&document.body().handovers)
+        founders.extended_as_recorded(&document.body().handovers)
     }
 
     /// Who held this seat in the round.

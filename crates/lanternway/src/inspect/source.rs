@@ -95,7 +95,7 @@ impl Servers {
                 join_all(unasked.iter().map(|server| status(server, trust.network()))).await;
             for (server, status) in unasked.into_iter().zip(asked) {
                 let checked = status.and_then(|status| {
-                    *trust = trust.extended(&status.handovers)?;
+                    *trust = trust.extended_as_recorded(&status.handovers)?;
                     Ok(status)
                 });
                 answers.push((server, checked));

@@ -1,10 +1,12 @@
 //! Signatures that only a dishonest signer makes, and on which Ed25519 libraries disagree.
 
 use curve25519_dalek::constants::EIGHT_TORSION;
+use curve25519_dalek::scalar::clamp_integer;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use lanternway_format::testing::TestNetwork;
 use lanternway_format::{
-    Endorsement, KeyCertificate, PublicKey, Purpose, Seat, Signature, Timestamp, UnverifiedDocument,
+    Endorsement, KeyCertificate, PublicKey, Purpose, Seat, SecretKey, Signature, Statement,
+    Timestamp, UnverifiedDocument,
 };
 use sha2::{Digest as _, Sha512};
 
@@ -31,9 +33,33 @@ pub fn sign_oddly(
 ) -> UnverifiedDocument {
     let statement =
         (test.network).statement(Purpose::Document, document.period(), document.digest());
+    let (key, signature) = sign(Scalar::from(0x1a27_e42a_u64), &statement, oddity);
+    let always = Timestamp(0)..Timestamp::from_secs(u32::MAX.into());
+    let odd = Endorsement {
+        seat: Seat(0),
+        certificate: KeyCertificate::issue(&test.identities[0], key, 1, 0, always),
+        signature,
+    };
+    document.with_signatures([&[odd], document.signatures()].concat())
+}
+
+/// An approval that only ZIP 215 accepts.
+pub fn approve_oddly(identity: &SecretKey, statement: &Statement) -> Signature {
+    let half = *Sha512::digest(identity.expose_seed())
+        .first_chunk()
+        .unwrap();
+    sign(
+        Scalar::from_bytes_mod_order(clamp_integer(half)),
+        statement,
+        Oddity::MixedPoint,
+    )
+    .1
+}
+
+fn sign(secret: Scalar, statement: &Statement, oddity: Oddity) -> (PublicKey, Signature) {
     let torsion = |when| EIGHT_TORSION[usize::from(oddity == when)];
     let scalar = |value: u64, zero_when| Scalar::from(if oddity == zero_when { 0 } else { value });
-    let secret = scalar(0x1a27_e42a, Oddity::SmallKey);
+    let secret = secret * scalar(1, Oddity::SmallKey);
     let key = EdwardsPoint::mul_base(&secret) + torsion(Oddity::MixedKey);
     let attempt = |nonce| {
         let nonce = scalar(nonce, Oddity::SmallPoint);
@@ -53,17 +79,8 @@ pub fn sign_oddly(
             (*byte, carry) = (carry as u8, carry >> 8);
         }
     }
-    let always = Timestamp(0)..Timestamp::from_secs(u32::MAX.into());
-    let odd = Endorsement {
-        seat: Seat(0),
-        certificate: KeyCertificate::issue(
-            &test.identities[0],
-            PublicKey(key.compress().0),
-            1,
-            0,
-            always,
-        ),
-        signature: Signature([point, response].concat().try_into().unwrap()),
-    };
-    document.with_signatures([&[odd], document.signatures()].concat())
+    (
+        PublicKey(key.compress().0),
+        Signature([point, response].concat().try_into().unwrap()),
+    )
 }
