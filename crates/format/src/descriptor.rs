@@ -193,6 +193,10 @@ pub enum DescriptorError {
     TooShort(usize),
     #[error("the descriptor has format version {0}, and this release reads 1 and {VERSION}")]
     Version(u8),
+    #[error(
+        "the descriptor has format version 1, which is no longer taken; upgrade the agent from release 0.1"
+    )]
+    Outdated,
     #[error("the descriptor can't be read: {0}")]
     Malformed(#[from] BinaryError),
     #[error("the descriptor is not in its one allowed encoding")]

@@ -78,6 +78,9 @@ pub(crate) fn merge<'a>(
     let crowding = Crowding::new(&Rules::after(network, Some(body)));
     addresses::limit(&rules, crowding, &mut entries, &claims);
     entries.retain_mut(|entry| {
+        if entry.is_usable() {
+            entry.listed_since = rules.aging_since(entry);
+        }
         let since = entry.idle_since.unwrap_or(body.height);
         entry.idle_since = (!entry.is_usable()).then_some(since);
         entry.is_usable() || body.height.since(since) < Entry::IDLE_DOCUMENTS
@@ -169,7 +172,7 @@ fn apply(
     Entry {
         flags,
         weight: before.weight,
-        listed_since: before.listed_since,
+        listed_since: rules.aging_since(before),
         allowance,
         second_confirmed: fresh.second_confirmed || keeps_second && before.second_confirmed,
         ..fresh

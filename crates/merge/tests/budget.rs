@@ -223,7 +223,8 @@ fn a_new_network_takes_everyone_at_once_but_stops_at_half_of_what_readers_take()
         format!("accept:{}", ports.join(",")).parse().unwrap();
     let mut desk = Desk::new([]);
     desk.body.entries.clear();
-    desk.budgets = Budgets::new(desk.network());
+    world::lift_range_sizes(&mut desk.body);
+    desk.budgets = Budgets::after(desk.network(), Some(&desk.body));
     let heavy = |number: u32| Profile {
         policy: policy.clone(),
         ..relay(number, (number / 500) as u8, 0)
@@ -296,4 +297,60 @@ fn a_relay_moves_within_its_wide_prefix_though_other_movers_have_filled_the_narr
     let (_, refusal) = desk.fill(&mut 0, |number| relay(number, 5, 5));
     assert!(matches!(refusal, OverBudget::Snapshot { .. }));
     assert!(desk.upload(relay(9000, 5, 5)).is_ok());
+}
+
+/// A policy of about 1 kB, which a snapshot spells once however many entries have it.
+fn long_policy() -> lanternway_format::ExitPolicy {
+    let ports: Vec<_> = (5000..5165).map(|half| (half * 2).to_string()).collect();
+    format!("accept:{}", ports.join(",")).parse().unwrap()
+}
+
+/// A desk whose ranges may change as fast as they like, so that only their sizes stop them.
+fn unhurried_desk() -> Desk {
+    let mut desk = Desk::new([]);
+    for burst in ["narrow-burst-bytes", "wide-burst-bytes"] {
+        desk.body.params.insert(burst.parse().unwrap(), u32::MAX);
+    }
+    desk.publish();
+    desk
+}
+
+#[test]
+fn a_hundred_wide_ranges_that_share_a_long_policy_leave_room_for_a_newcomer() {
+    let (mut desk, mut next, policy) = (unhurried_desk(), 0, long_policy());
+    let template = relay(0, 0, 0);
+    for (wide, narrow) in (0..100).flat_map(|wide| (0..4).map(move |narrow| (wide, narrow))) {
+        let (_, refusal) = desk.fill(&mut next, |number| Profile {
+            identity: PublicKey(lanternway_format::Digest::of_value(&number).0),
+            ipv4: Some(SocketAddrV4::new(Ipv4Addr::new(127, wide, narrow, 1), 9001)),
+            policy: policy.clone(),
+            ..template.clone()
+        });
+        assert!(matches!(refusal, OverBudget::Share { .. }), "{refusal}");
+    }
+    desk.publish();
+    let (newcomers, _) = desk.fill(&mut next, |number| relay(number, 200, 0));
+    assert!(newcomers > 50, "{newcomers}");
+}
+
+#[test]
+fn a_range_with_its_whole_share_gets_new_keys_and_moves_but_no_longer_policies() {
+    let (mut desk, mut next) = (unhurried_desk(), 1);
+    desk.upload(relay(0, 5, 6)).unwrap();
+    for number in 1000..1040 {
+        desk.upload(relay(number, 5, 5)).unwrap();
+    }
+    let exit = |number| Profile {
+        policy: long_policy(),
+        ..relay(number, 5, 5)
+    };
+    assert!(desk.fill(&mut next, exit).0 > 300);
+    desk.fill(&mut next, |number| relay(number, 5, 5));
+    desk.publish();
+    assert!(desk.upload(rekeyed(exit(1))).is_ok());
+    assert!(desk.upload(relay(0, 5, 5)).is_ok());
+    // Each of these is cheap enough for its allowance, since the list has the policy already.
+    let lengthened = (1000..1040).map(|number| desk.upload(rekeyed(exit(number))));
+    let refusal = lengthened.last().unwrap().unwrap_err();
+    assert!(matches!(refusal, OverBudget::Share { .. }), "{refusal}");
 }

@@ -225,6 +225,37 @@ fn an_entry_keeps_its_age_and_pays_for_two_new_keys_in_168_documents() {
 }
 
 #[test]
+fn an_entry_ages_only_while_it_runs_and_a_founder_stays_one() {
+    let mut world = World::new([testing::entry(0)]);
+    world.edit(|body| body.height = Height(100));
+    let age = |world: &World, relay| {
+        let body = world.parent.unverified_body();
+        let rules =
+            lanternway_format::admission::params::Rules::after(&world.test.network, Some(body));
+        rules.age(body.entry(&testing::entry(relay).profile.identity))
+    };
+    let mut ages = Vec::new();
+    // It runs for two documents, is idle for four with an upload among them, and runs again.
+    let steps = [
+        (UP, 1),
+        (UP, 0),
+        (world::DOWN, 0),
+        (world::DOWN, 0),
+        (world::DOWN, 2),
+        (world::DOWN, 0),
+        (UP, 0),
+        (UP, 0),
+    ];
+    for (opinion, revision) in steps {
+        let upload = world.upload(1, |profile| profile.revision = revision);
+        world.step(opinion, &[&upload][..revision.min(1) as usize]);
+        ages.push(age(&world, 1));
+        assert_eq!(age(&world, 0), u32::MAX);
+    }
+    assert_eq!(ages, [1, 2, 2, 2, 2, 2, 3, 4]);
+}
+
+#[test]
 fn a_new_key_draws_on_the_allowance_whatever_else_changes_with_it() {
     let spent_after = |edit: fn(&mut Profile)| {
         let mut world = World::new([testing::entry(0)]);

@@ -167,7 +167,10 @@ fn admission_stops_at_half_the_entries_and_half_the_annex_that_readers_take() {
         (&plain, MAX_ENTRIES / 2),
         (&wordy, MAX_ANNEX_BYTES / 2 / entry_bytes(&wordy).1),
     ] {
-        let mut budgets = budgets(|body| body.entries = crowd(most - 1, profile));
+        let mut budgets = budgets(|body| {
+            world::lift_range_sizes(body);
+            body.entries = crowd(most - 1, profile);
+        });
         let newcomer = Profile {
             ipv4: "127.2.0.1:1".parse().ok(),
             ..profile.clone()

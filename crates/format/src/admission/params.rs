@@ -143,9 +143,19 @@ impl Rules {
     /// The age in that document of an entry, or of a newcomer. Founders are as old as can be,
     /// since a new network needs guards and weights too.
     pub fn age(&self, entry: Option<&Entry>) -> u32 {
-        match entry.map_or(self.height, |entry| entry.listed_since) {
+        match entry.map_or(self.height, |entry| self.aging_since(entry)) {
             since if since < self.founded_by => u32::MAX,
             since => u32::try_from(self.height.since(since)).unwrap_or(u32::MAX),
         }
+    }
+
+    /// The height from which an entry's age counts in that document. Documents in which it was idle
+    /// don't count, or a party could ripen keys that never served anyone.
+    pub fn aging_since(&self, entry: &Entry) -> Height {
+        // The founders' heights must stay, as they say when the founding ended.
+        let idle_since = entry
+            .idle_since
+            .filter(|_| entry.listed_since >= self.founded_by);
+        (entry.listed_since).after(idle_since.map_or(0, |since| self.height.since(since)))
     }
 }

@@ -28,6 +28,8 @@ pub struct Limits {
     pub burst: Param,
     pub rate: Param,
     pub snapshot: Param,
+    /// A prefix may hold one part in this many of the room that the list has left.
+    pub list_parts: usize,
 }
 
 impl Limits {
@@ -38,11 +40,13 @@ impl Limits {
                 burst: params::NARROW_BURST,
                 rate: params::NARROW_RATE,
                 snapshot: params::NARROW_SNAPSHOT,
+                list_parts: 64,
             },
             Width::Wide => Self {
                 burst: params::WIDE_BURST,
                 rate: params::WIDE_RATE,
                 snapshot: params::WIDE_SNAPSHOT,
+                list_parts: 32,
             },
         }
     }
@@ -78,9 +82,39 @@ impl Change<'_> {
         self.listed.map(|entry| &entry.profile)
     }
 
-    fn growth(&self, rules: &Rules) -> Size {
+    /// The listed profile, if that is sure to be there when this one replaces it.
+    fn lasting(&self, rules: &Rules) -> Option<&Profile> {
         let lasting = self.listed.filter(|entry| lasts(rules, entry));
-        Size::growth(lasting.map(|entry| &entry.profile), self.profile)
+        lasting.map(|entry| &entry.profile)
+    }
+
+    fn growth(&self, rules: &Rules) -> Size {
+        Size::growth(self.lasting(rules), self.profile)
+    }
+
+    fn growth_of(&self, prefix: Prefix, rules: &Rules) -> Size {
+        let was_there = |old: &&Profile| old.prefixes().any(|had| had == prefix);
+        Size::growth(self.lasting(rules).filter(was_there), self.profile)
+    }
+
+    /// Whether the entry's own allowance pays for it.
+    fn is_own(&self) -> bool {
+        self.charge.allowance_bytes > 0
+    }
+
+    /// Whether its own allowance pays for it, and it stays in its wide prefix. No neighbour may
+    /// prevent a new key or such a move.
+    fn is_own_and_stays(&self) -> bool {
+        let mut had = self.old().into_iter().flat_map(Profile::prefixes);
+        self.is_own() && had.any(|had| self.prefixes().any(|has| has == had))
+    }
+
+    /// How much of a limit on a prefix's size it may fill.
+    fn most(&self, limit: usize, part: Part) -> usize {
+        // A thirtieth more is kept for listed relays from other wide prefixes, so that newcomers can't
+        // keep them out. It has an end, or relays admitted elsewhere could fill any prefix.
+        let reserve = if self.is_own() { limit / 30 } else { 0 };
+        limit.saturating_add(reserve) - if part == Part::Origin { limit / 100 } else { 0 }
     }
 }
 
@@ -93,9 +127,8 @@ fn lasts(rules: &Rules, entry: &Entry) -> bool {
 /// An authority's part in an upload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Part {
-    /// It took the upload from the relay. It stops a little short of each budget, so that what
-    /// several origins pass on at the same moment still fits at all their peers. Otherwise each
-    /// would fill its budget with uploads that too few others accept.
+    /// It took the upload from the relay. It stops a little short of each budget, because other
+    /// origins may be passing on uploads of the same prefix, and all must fit at every peer.
     Origin,
     /// It was asked by the origin.
     Peer,
@@ -106,9 +139,10 @@ pub enum Part {
 pub struct Budgets {
     rules: Rules,
     vocabulary: Vocabulary,
-    /// These two count what is listed and what waits to be.
+    /// These three count what is listed and what waits to be.
     footprint: Footprint,
     size: Size,
+    sizes: HashMap<Prefix, Size>,
     accounts: HashMap<Prefix, Account>,
 }
 
@@ -133,6 +167,7 @@ impl Budgets {
             vocabulary: Vocabulary::default(),
             footprint: Footprint::default(),
             size: Size::default(),
+            sizes: HashMap::new(),
             accounts: HashMap::new(),
         }
     }
@@ -162,7 +197,13 @@ impl Budgets {
         self.vocabulary = Vocabulary::of(body.entries.iter().filter(|entry| lasts(&rules, entry)));
         self.rules = rules;
         self.footprint = Footprint::of(&body.entries);
-        self.size = Size::of(&body.entries);
+        self.size = Size::default();
+        self.sizes.clear();
+        for Entry { profile, .. } in &body.entries {
+            let size = Size::growth(None, profile);
+            self.size = self.size.plus(size);
+            (profile.prefixes()).for_each(|prefix| self.grow(prefix, size));
+        }
         waiting.into_iter().for_each(|change| self.hold(change));
     }
 
@@ -183,7 +224,8 @@ impl Budgets {
         let is_own = lasting.is_some_and(|entry| {
             cost::draw_allowance(&self.rules, entry, profile, drawn + bytes).is_some()
         });
-        // Leaving is free once. Otherwise a crowd could fill every origin's quota with its farewells.
+        // Only the first descriptor that says "leaving" is free. If all were, a relay could send
+        // them without end, and use up the authorities' quotas of uploads.
         let has_left = (earlier.iter()).any(|(earlier, _)| earlier.standing == Standing::Leaving);
         let only_leaves = old.filter(|_| !has_left).is_some_and(|old| {
             (old.standing, profile.standing) == (Standing::Active, Standing::Leaving)
@@ -212,6 +254,7 @@ impl Budgets {
         }
         change.prefixes().try_for_each(|prefix| {
             self.check_snapshot(prefix, change, part)?;
+            self.check_share(prefix, change, part)?;
             self.check_delta(prefix, change.charge.prefix_bytes, part)
         })
     }
@@ -225,15 +268,8 @@ impl Budgets {
         let param = Limits::of(prefix).snapshot;
         let (limit, taken) = (self.rules.get(param), self.footprint.bytes(prefix));
         let bytes = self.footprint.growth(prefix, change.old(), change.profile);
-        let is_own = change.charge.allowance_bytes > 0;
-        // A move inside a wide prefix adds nothing to it, so no neighbour may prevent one.
-        let mut had = change.old().into_iter().flat_map(Profile::prefixes);
-        let stays = had.any(|had| change.prefixes().any(|has| has == had));
-        // A thirtieth more is kept for listed relays from other wide prefixes, so that newcomers can't
-        // keep them out. It has an end, or relays admitted elsewhere could fill any prefix.
-        let most = limit.saturating_add(if is_own { limit / 30 } else { 0 });
-        let most = most - if part == Part::Origin { limit / 100 } else { 0 };
-        if bytes == 0 || is_own && stays || taken + bytes <= most {
+        let fits = (taken + bytes) as usize <= change.most(limit as usize, part);
+        if bytes == 0 || change.is_own_and_stays() || fits {
             return Ok(());
         }
         Err(OverBudget::Snapshot {
@@ -241,6 +277,40 @@ impl Budgets {
             param: param.name,
             limit,
         })
+    }
+
+    /// Divides the whole list's limit, in that limit's own measures. A snapshot's bytes won't do, as
+    /// it spells a shared policy once and the text spells it for each entry.
+    ///
+    /// The share shrinks as the list fills. So a party's ranges each get less than the one before,
+    /// and there is room for a small range long after there is none for a large one.
+    fn check_share(
+        &self,
+        prefix: Prefix,
+        change: Change<'_>,
+        part: Part,
+    ) -> Result<(), OverBudget> {
+        let Limits {
+            snapshot,
+            list_parts: parts,
+            ..
+        } = Limits::of(prefix);
+        let growth = if change.is_own_and_stays() {
+            change.growth(&self.rules)
+        } else {
+            change.growth_of(prefix, &self.rules)
+        };
+        let share = (self.size).room(Size::ADMITTED, |room| change.most(room / parts, part));
+        let taken = self.sizes.get(&prefix).copied().unwrap_or_default();
+        if self.rules.get(snapshot) == UNLIMITED || taken.has_room(growth, share) {
+            return Ok(());
+        }
+        Err(OverBudget::Share { prefix, parts })
+    }
+
+    fn grow(&mut self, prefix: Prefix, growth: Size) {
+        let size = self.sizes.entry(prefix).or_default();
+        *size = size.plus(growth);
     }
 
     fn check_delta(&self, prefix: Prefix, bytes: u32, part: Part) -> Result<(), OverBudget> {
@@ -297,6 +367,7 @@ impl Budgets {
         self.size = self.size.plus(change.growth(&self.rules));
         self.footprint.add(change.old(), change.profile);
         for prefix in change.prefixes() {
+            self.grow(prefix, change.growth_of(prefix, &self.rules));
             self.accounts.entry(prefix).or_default().waiting_bytes += change.charge.prefix_bytes;
         }
     }
@@ -327,6 +398,10 @@ pub enum OverBudget {
         param: &'static str,
         limit: u32,
     },
+    #[error(
+        "{prefix} has its whole share of the list, which is 1/{parts} of the room that is left; shorter policies and contacts take less"
+    )]
+    Share { prefix: Prefix, parts: usize },
     #[error("the list is as large as its readers can safely take, until other entries leave it")]
     List,
 }

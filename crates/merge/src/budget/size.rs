@@ -55,6 +55,16 @@ impl Size {
         }
     }
 
+    /// The room that is left below a limit, with each of its measures put through `share`.
+    pub fn room(self, limit: Self, share: impl Fn(usize) -> usize) -> Self {
+        let left = |now: usize, limit: usize| share(limit.saturating_sub(now));
+        Self {
+            entries: left(self.entries, limit.entries),
+            document_bytes: left(self.document_bytes, limit.document_bytes),
+            annex_bytes: left(self.annex_bytes, limit.annex_bytes),
+        }
+    }
+
     /// Whether it can grow by this much. What doesn't grow always fits.
     pub fn has_room(self, growth: Self, limit: Self) -> bool {
         let fits = |now: usize, more: usize, limit: usize| more == 0 || now + more <= limit;

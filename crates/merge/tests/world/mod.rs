@@ -116,3 +116,10 @@ pub fn newcomer(upload: &SignedDescriptor) -> Newcomer {
         opinion: UP,
     }
 }
+
+/// Leaves only the limit on the whole list's size, by lifting those on ranges.
+pub fn lift_range_sizes(body: &mut Body) {
+    for size in ["narrow-snapshot-bytes", "wide-snapshot-bytes"] {
+        body.params.insert(size.parse().unwrap(), u32::MAX);
+    }
+}

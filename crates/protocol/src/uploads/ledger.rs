@@ -6,8 +6,8 @@ use std::{
 };
 
 use lanternway_format::{
-    Digest, Entry, Fingerprint, Flags, Height, MAX_BATCH_LEAD, Profile, Seat, SignedDescriptor,
-    Standing,
+    DescriptorError, Digest, Entry, Fingerprint, Flags, Height, MAX_BATCH_LEAD, Profile, Seat,
+    SignedDescriptor, Standing,
     admission::{self, AdmissionError, Crowding, Prefix, params::UNLIMITED},
 };
 use lanternway_merge::{
@@ -138,6 +138,10 @@ impl Ledger {
     ) -> Result<Admitted, UploadError> {
         let (profile, part) = (descriptor.profile(), source.part());
         let id = profile.identity.id();
+        // Version 1 is read only because stored certificates may hold it.
+        if descriptor.is_version_1() {
+            return Err(DescriptorError::Outdated.into());
+        }
         admission::check(descriptor.descriptor(), cx.network(), cx.now.wall)?;
         match (self.is_retired(cx, id), profile.standing) {
             (false, Standing::Retired) => return self.retire(cx, descriptor),
@@ -179,9 +183,7 @@ impl Ledger {
             }
             verdict => verdict.map_err(|budget| over_budget(cx, id, budget))?,
         }
-        // A key that is new at an address must answer there first. Nothing is spent before that, or
-        // anyone could use up the budget of an address that isn't theirs.
-        if !probed && !known().any(|other| continues(other, profile)) {
+        if !probed && needs_probe(listed, &earlier, profile) {
             return self.probe(effects, profile);
         }
         if !self.origin_has_room(cx, change, source)
@@ -427,6 +429,20 @@ impl Ledger {
     }
 }
 
+/// Only a key that answers at an address may spend that address's budget. Otherwise a stranger or
+/// a former tenant could use it up. `Running` is the authorities' word that it still answers.
+fn needs_probe(listed: Option<&Entry>, earlier: &[(&Profile, Charge)], profile: &Profile) -> bool {
+    let is_running =
+        |entry: &Entry| entry.flags.contains(Flags::RUNNING) && continues(&entry.profile, profile);
+    let known =
+        || (earlier.iter().map(|(known, _)| *known)).chain(listed.map(|entry| &entry.profile));
+    // A relay that has already stopped may say so, once.
+    let says_farewell = profile.standing == Standing::Leaving
+        && known().any(|known| continues(known, profile))
+        && known().all(|known| known.standing == Standing::Active);
+    !(listed.is_some_and(is_running) || says_farewell)
+}
+
 fn quota(cx: &Context) -> usize {
     LEAST_QUOTA.max(QUOTA_PER_ENTRY * cx.newest_body().map_or(0, |body| body.entries.len()))
 }
@@ -455,7 +471,9 @@ fn over_budget(cx: &Context, id: Fingerprint, budget: OverBudget) -> UploadError
     let spread = schedule.length / 512 * u32::from(id.0[0]);
     let longer = match budget {
         OverBudget::Delta { .. } => Duration::ZERO,
-        OverBudget::Snapshot { .. } | OverBudget::List => schedule.length * PERIODS_FOR_ROOM,
+        OverBudget::Snapshot { .. } | OverBudget::Share { .. } | OverBudget::List => {
+            schedule.length * PERIODS_FOR_ROOM
+        }
     };
     UploadError::Budget {
         budget,

@@ -75,16 +75,19 @@ fn a_descriptor_is_dated_within_two_hours_of_the_authoritys_time() {
 }
 
 #[test]
-fn a_key_is_probed_at_each_address_that_is_new_for_it() {
+fn a_key_is_probed_at_each_address_where_it_is_not_listed_as_running() {
     let mut rig = Rig::with(|body| list(body, [1]));
     assert_eq!(upload!(rig.relay(2)), None);
     rig.reachable = Some(false);
-    assert_eq!(
-        [upload!(rig.revision(1, 2)), upload!(rig.revision(2, 2))],
-        [None, None]
-    );
+    assert_eq!(upload!(rig.revision(1, 2)), None);
     assert_eq!(rig.probes(), 1);
-    for new in [beside(&rig, 1, 3, 9), beside(&rig, 2, 3, 9), rig.relay(3)] {
+    // One that answered once, and waits to be listed, may since have gone.
+    for new in [
+        beside(&rig, 1, 3, 9),
+        rig.revision(2, 2),
+        beside(&rig, 2, 3, 9),
+        rig.relay(3),
+    ] {
         let address = new.profile().address().unwrap();
         assert_eq!(
             refusal(&mut rig, new),
@@ -96,6 +99,40 @@ fn a_key_is_probed_at_each_address_that_is_new_for_it() {
         upload!(rig.relay(3)),
         None,
         "a failed probe is not remembered"
+    );
+}
+
+#[test]
+fn a_former_tenant_spends_nothing_of_its_range_but_may_say_once_that_it_has_left() {
+    let mut rig = Rig::with(|body| {
+        list(body, [1]);
+        (body.entries[0].flags, body.entries[0].idle_since) = (Flags::VALID, Some(body.height));
+    });
+    rig.reachable = Some(false);
+    let unreachable = Some(UploadError::Unreachable(
+        rig.relay(1).profile().address().unwrap(),
+    ));
+    assert_eq!(upload!(rig.revision(1, 2)), unreachable);
+    assert!(!rig.accepts(&rig.revision(1, 2)));
+    let leaving = |revision| {
+        move |it: &mut lanternway_format::Profile| {
+            (it.revision, it.standing) = (revision, Standing::Leaving)
+        }
+    };
+    assert_eq!(upload!(rig.profile(1, leaving(3))), None);
+    assert_eq!(upload!(rig.profile(1, leaving(4))), unreachable);
+    assert_eq!(upload!(rig.revision(1, 5)), unreachable);
+    rig.reachable = Some(true);
+    assert_eq!(upload!(rig.revision(1, 5)), None);
+}
+
+#[test]
+fn a_descriptor_of_version_1_is_taken_neither_from_a_relay_nor_from_a_peer() {
+    let (mut rig, old) = (Rig::new(), version_1());
+    assert!(!rig.accepts(&old));
+    assert_eq!(
+        refusal(&mut rig, old),
+        Some(DescriptorError::Outdated.into())
     );
 }
 

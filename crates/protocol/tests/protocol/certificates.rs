@@ -2,7 +2,7 @@
 
 use lanternway_format::{
     DescriptorError, EndorsementError, Height, KeyCertificate, Period, PublicKey, Signature,
-    SignedDescriptor, Standing, Timestamp,
+    Standing, Timestamp,
 };
 use lanternway_protocol::{
     Action, CertificateError, Certified, Input, Message, StoragePlace,
@@ -288,10 +288,7 @@ fn of_any_number_of_descriptors_with_one_revision_it_keeps_the_one_that_the_merg
 #[test]
 fn an_acceptance_that_is_good_only_by_zip_215_counts_only_for_descriptors_of_version_1() {
     let mut rig = Rig::new();
-    let old = include_str!("../../../format/tests/vectors/descriptor-v1.hex");
-    let old: String = old.split_whitespace().collect();
-    let byte = |at| u8::from_str_radix(&old[at..at + 2], 16).unwrap();
-    let old = SignedDescriptor::parse((0..old.len()).step_by(2).map(byte).collect()).unwrap();
+    let old = version_1();
 
     // With the neutral point as both key and R, a zero scalar signs anything.
     let mut neutral = [0; 64];

@@ -169,3 +169,11 @@ pub fn id_of(Certificate { batch, acceptances }: &Certificate) -> Digest {
     let mask = (0..64).map(|bit| 1 << bit).filter(has_six).sum();
     BatchHeader::selection(batch.header.digest(), mask)
 }
+
+/// A descriptor as release 0.1 made them.
+pub fn version_1() -> SignedDescriptor {
+    let old = include_str!("../../../../format/tests/vectors/descriptor-v1.hex");
+    let old: String = old.split_whitespace().collect();
+    let byte = |at| u8::from_str_radix(&old[at..at + 2], 16).unwrap();
+    SignedDescriptor::parse((0..old.len()).step_by(2).map(byte).collect()).unwrap()
+}
