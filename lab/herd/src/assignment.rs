@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use lanternway_download::Policy;
-use lanternway_format::Period;
-use lanternway_net::Endpoint;
+use lanternway_format::{Period, Timestamp};
+use lanternway_net::{Clock, Endpoint};
 
 use crate::library::Held;
 use crate::path::Path;
@@ -24,9 +24,15 @@ pub(crate) struct Assignment {
     /// its others itself.
     pub first: Option<Endpoint>,
     pub path: Path,
+    pub clock: Clock,
 }
 
 impl Assignment {
+    /// What this client's clock reads.
+    pub fn now(&self) -> Timestamp {
+        self.visit.own_time(self.clock.now())
+    }
+
     pub fn policy(&self) -> Policy {
         Policy {
             datagrams: self.datagrams,

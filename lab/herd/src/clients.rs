@@ -1,5 +1,6 @@
 //! A scenario's `[clients]` section: who asks in one period, when, and over what path.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -31,6 +32,8 @@ pub struct Clients {
     pub window: Duration,
     /// How they are spread over the window.
     pub arrival: Arrival,
+    /// Some come later, in a window of the same length.
+    pub second_herd: Option<SecondHerd>,
     /// Clients one period behind are running, and ask before the top, when the real client would.
     pub fetch_ahead: bool,
     /// The shortest and longest round trip in milliseconds; each client draws one between.
@@ -41,6 +44,8 @@ pub struct Clients {
     pub packet_loss: f64,
     /// The share whose paths lose every datagram. They don't know it when they start.
     pub datagrams_blocked: f64,
+    /// Some share a few addresses. Each of the others has its own.
+    pub shared_addresses: Option<SharedAddresses>,
     /// No client sends a datagram.
     pub streams_only: bool,
     /// Each client's clock is off by up to this much, either way.
@@ -54,6 +59,11 @@ pub struct Clients {
     pub at_authorities: f64,
     /// The share that is the real client, verifying from scratch. At least 1 in 500.
     pub real: f64,
+    /// Real clients are stopped this often, and start again with only their state folders.
+    #[serde(with = "humantime_serde")]
+    pub stopped_every: Option<Duration>,
+    /// Cold clients fetch the snapshot with one plain request, as curl would, for comparison.
+    pub one_request: bool,
     /// For how many periods a client keeps trying before it counts as never finishing.
     pub patience_periods: f64,
 }
@@ -69,11 +79,35 @@ pub struct Behind {
 }
 
 /// A share of clients whose downlink is capped.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Speed {
     /// The cap, in kB/s.
     pub downlink: u32,
+    /// The share of all clients.
+    pub share: f64,
+    /// With this the link has no queue, but a policer that lets a burst of this many kB pass.
+    #[serde(default)]
+    pub policed_burst: Option<u32>,
+}
+
+/// A share of the clients that come as a second herd.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SecondHerd {
+    /// How long after the start of the first herd's window theirs starts.
+    #[serde(with = "humantime_serde")]
+    pub after: Duration,
+    /// The share of all clients.
+    pub share: f64,
+}
+
+/// A share of the clients that are behind a few addresses, and share those addresses' paths.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SharedAddresses {
+    /// How many addresses.
+    pub count: NonZeroU64,
     /// The share of all clients.
     pub share: f64,
 }
@@ -81,8 +115,7 @@ pub struct Speed {
 /// What the link does to one client's packets.
 pub(crate) struct PathShape {
     pub round_trip: Duration,
-    /// In kB/s, if it is capped.
-    pub downlink: Option<u32>,
+    pub speed: Option<Speed>,
     pub blocks_datagrams: bool,
 }
 
@@ -108,6 +141,10 @@ impl Default for Clients {
             start: Duration::ZERO,
             window: Duration::from_secs(5),
             arrival: Arrival::Uniform,
+            second_herd: None,
+            shared_addresses: None,
+            stopped_every: None,
+            one_request: false,
             fetch_ahead: false,
             round_trip_ms: None,
             speeds: Vec::new(),
@@ -135,6 +172,14 @@ impl Clients {
             ("aborts + slow_readers", self.aborts + self.slow_readers),
             ("at_authorities", self.at_authorities),
             ("real", self.real),
+            (
+                "second_herd",
+                self.second_herd.map_or(0.0, |second| second.share),
+            ),
+            (
+                "shared_addresses",
+                self.shared_addresses.map_or(0.0, |shared| shared.share),
+            ),
             ("packet_loss", self.packet_loss),
             ("datagrams_blocked", self.datagrams_blocked),
             ("speeds", slow_links.clone().sum()),
@@ -172,6 +217,16 @@ impl Clients {
             "clients.speeds: a downlink must be above 0"
         );
         ensure!(
+            self.speeds
+                .iter()
+                .all(|speed| speed.policed_burst.is_none_or(|burst| burst >= 2)),
+            "clients.speeds: a policed_burst under 2 kB passes no full packet"
+        );
+        ensure!(
+            self.stopped_every.is_none_or(|time| !time.is_zero()),
+            "clients.stopped_every: must be above 0"
+        );
+        ensure!(
             self.patience_periods > 0.0 && self.patience_periods <= 1000.0,
             "clients.patience_periods: must be above 0 and at most 1000"
         );
@@ -184,6 +239,16 @@ impl Clients {
             || !self.speeds.is_empty()
             || self.packet_loss > 0.0
             || self.datagrams_blocked > 0.0
+            || self.shared_addresses.is_some()
+    }
+
+    /// When the last asks, after the top of the period.
+    pub fn end(&self) -> Duration {
+        self.start
+            + self.window
+            + self
+                .second_herd
+                .map_or(Duration::ZERO, |second| second.after)
     }
 
     /// How many processes should share these clients on one machine.
@@ -207,7 +272,7 @@ impl Clients {
         });
         PathShape {
             round_trip,
-            downlink: speed.map(|speed| speed.downlink),
+            speed: speed.copied(),
             blocks_datagrams: rng.random_bool(self.datagrams_blocked),
         }
     }

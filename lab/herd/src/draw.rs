@@ -11,6 +11,8 @@ pub enum Draw {
     Path,
     Visit,
     Content,
+    Loss,
+    Flood,
 }
 
 impl Draw {

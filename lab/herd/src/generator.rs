@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
-use lanternway_format::Period;
+use lanternway_format::{Period, UnverifiedLean};
 
 use crate::library::Library;
 use crate::preload::Preloader;
-use crate::visit::instant;
+use crate::prepare::Prepared;
+use crate::visit::Kind;
 use crate::wave::Wave;
 use crate::{Caches, Clients, Setup, WaveRecord, floor, visit};
 
@@ -44,6 +45,11 @@ impl Generator {
         }
     }
 
+    /// Gives it a document that it would otherwise fetch from a cache.
+    pub fn add(&self, document: UnverifiedLean) -> anyhow::Result<()> {
+        self.library.add(document).map(drop)
+    }
+
     /// Runs this shard's clients of `period`, and returns when the last has finished or given up.
     ///
     /// Call it about a period before the top: it first fetches the documents that the clients
@@ -63,26 +69,41 @@ impl Generator {
         ensure!(!setup.caches.is_empty(), "clients need a cache to ask");
         lanternway_server::raise_open_files_limit();
         let popularity = caches.popularity(setup.caches.len(), setup.seed);
-        let visits = visit::draw(clients, &popularity, setup.shard, setup.seed, period.0)?;
+        let mut visits = visit::draw(clients, &popularity, setup.shard, setup.seed, period.0)?;
+        let is_simulated = setup.medium.is_simulated();
+        // The real client's randomness takes no seed, and only stopping needs its state folder.
+        if is_simulated && clients.stopped_every.is_none() {
+            let real = visits.iter_mut().filter(|visit| visit.kind == Kind::Real);
+            real.for_each(|visit| visit.kind = Kind::Light);
+        }
 
         let schedule = setup.network.schedule();
-        tokio::time::sleep_until(instant(schedule.deadline(period.previous()))).await;
+        tokio::time::sleep_until(setup.instant(schedule.deadline(period.previous()))).await;
         let oldest = Period(period.0.saturating_sub(clients.most_behind()).max(1));
         self.library.forget(oldest.previous(), period.previous());
         let preloader = self.preloader.clone();
         preloader.fill(oldest, period).await?;
 
-        let lags: BTreeSet<_> = visits.iter().map(|visit| visit.behind).collect();
+        let lags = visits.iter().map(|visit| visit.behind);
+        let lags: BTreeSet<_> = lags.chain([None, Some(1)]).collect();
+        let prepared = Arc::new(Prepared::new());
+        let needs = Prepared::needs(setup, &self.library, period, &visits);
         let wave = Wave {
+            prepared: prepared.clone(),
             setup: setup.clone(),
             library: self.library.clone(),
             clients: clients.clone(),
             period,
             tally: Default::default(),
         };
-        let cut = instant(schedule.cut(period));
+        let cut = setup.instant(schedule.cut(period));
         let rehearsal = tokio::spawn(async move {
+            // Work takes no virtual time, so there is nothing to spare the wave.
+            if is_simulated {
+                return Ok(());
+            }
             tokio::time::sleep_until(cut).await;
+            tokio::task::spawn_blocking(move || prepared.make(&needs)).await?;
             preloader.rehearse(oldest, period).await
         });
         let record = wave.run(visits).await;

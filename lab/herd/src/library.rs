@@ -4,14 +4,17 @@
 //! client then compares every byte that it receives with such a reply.
 
 use std::collections::{BTreeMap, HashMap};
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use bytes::Bytes;
 use lanternway_codec::DecodeError;
 use lanternway_download::Caches;
-use lanternway_format::{Digest, LeanDocument, Network, Period, Trust, UnverifiedLean};
+use lanternway_format::{Digest, LeanDocument, Network, Period, PublicKey, Trust, UnverifiedLean};
 
 use crate::Via;
+use crate::prepare::processor_time;
 
 pub(crate) struct Library {
     pub network: Arc<Network>,
@@ -32,6 +35,8 @@ struct Contents {
 pub(crate) struct Held {
     pub document: LeanDocument,
     pub caches: Caches,
+    /// The caches that it lists as usable, with their sealing keys.
+    pub keys: HashMap<SocketAddr, PublicKey>,
 }
 
 /// A reply that rebuilds a verified document.
@@ -41,6 +46,8 @@ pub(crate) struct Update {
     pub target: Arc<Held>,
     /// The digest of the whole rebuilt file.
     pub file: Digest,
+    /// The processor time that rebuilding and verifying it took.
+    pub work: Duration,
 }
 
 impl Library {
@@ -61,7 +68,15 @@ impl Library {
             .entry(document.period())
             .or_insert_with(|| {
                 let caches = Caches::new(&self.network, Some(document.body()));
-                Arc::new(Held { document, caches })
+                let usable = document.body().caches().filter(|cache| cache.is_usable());
+                let keys = usable
+                    .filter_map(|cache| Some((cache.addresses().next()?, cache.onion_key)))
+                    .collect();
+                Arc::new(Held {
+                    document,
+                    caches,
+                    keys,
+                })
             });
         Ok(held.clone())
     }
@@ -126,12 +141,15 @@ impl Library {
 
     fn rebuild(&self, base: Option<&Held>, bytes: Bytes) -> anyhow::Result<Arc<Update>> {
         let from = lanternway_codec::peek(&bytes)?.base;
+        let began = processor_time();
         let document = Held::apply(base, &bytes)?;
+        let (file, target) = (Digest::of(document.text()), self.add(document)?);
         Ok(Arc::new(Update {
             bytes,
             base: from,
-            file: Digest::of(document.text()),
-            target: self.add(document)?,
+            file,
+            target,
+            work: processor_time() - began,
         }))
     }
 

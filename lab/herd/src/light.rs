@@ -1,11 +1,13 @@
 //! The light client: the real client's guards, sealing, hedging and retrying, without its decoding.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use lanternway_download::pace::{Miss, Retries};
 use lanternway_download::{self as download, Guards, Job, Receiver, Rejection};
 use lanternway_format::Period;
+use lanternway_net::{http, wire};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::Instant;
@@ -14,6 +16,9 @@ use crate::Via;
 use crate::assignment::Assignment;
 use crate::library::{Held, Library, Update};
 use crate::tally::{Effort, Ending};
+
+/// As curl's `--retry` waits at first.
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// Downloads, and waits between misses, until the assignment's period or a later one is held.
 pub(crate) async fn run(assignment: &Assignment, library: &Library, effort: &mut Effort) -> Ending {
@@ -34,7 +39,7 @@ pub(crate) async fn run(assignment: &Assignment, library: &Library, effort: &mut
         let attempt = retries.next_try(
             schedule,
             newest.as_deref().map(Held::period),
-            assignment.visit.clock(),
+            assignment.now(),
         );
         let job = Job {
             caches: newest
@@ -63,6 +68,7 @@ pub(crate) async fn run(assignment: &Assignment, library: &Library, effort: &mut
                 period: update.target.period(),
                 file: update.file,
                 via: update.via(),
+                skipped_work: update.work,
                 parts: report
                     .arrivals
                     .iter()
@@ -74,7 +80,7 @@ pub(crate) async fn run(assignment: &Assignment, library: &Library, effort: &mut
             comparer.base = comparer.newest.clone();
         }
 
-        let now = assignment.visit.clock();
+        let now = assignment.now();
         let usable = report
             .held
             .is_some_and(|newest| schedule.check_usable(newest, now).is_ok());
@@ -88,6 +94,48 @@ pub(crate) async fn run(assignment: &Assignment, library: &Library, effort: &mut
         );
         tokio::time::sleep(retry.since(now)).await;
     }
+}
+
+/// Fetches the snapshot as curl would: one plain request to one fallback, for as long as it takes.
+pub(crate) async fn one_request(
+    assignment: &Assignment,
+    library: &Library,
+    effort: &mut Effort,
+) -> Ending {
+    let fallbacks = library.network.fallbacks();
+    for url in fallbacks
+        .iter()
+        .cycle()
+        .skip(assignment.visit.number as usize % fallbacks.len())
+    {
+        let fetch = async {
+            let request = http::get(&wire::update_path(0));
+            let reply = http::send(&assignment.path, &url.parse()?, request).await?;
+            let bytes = reply.into_body().collect(wire::MAX_UPDATE_BYTES).await?;
+            library.verify(None, bytes).map_err(anyhow::Error::msg)
+        };
+        let update = fetch
+            .await
+            .ok()
+            .filter(|update| update.target.period() >= assignment.period);
+        effort.add_request(
+            update
+                .as_ref()
+                .map_or(0, |update| update.bytes.len() as u64),
+        );
+        if let Some(update) = update {
+            return Ending {
+                source: None,
+                period: update.target.period(),
+                file: update.file,
+                via: Via::Snapshot,
+                skipped_work: update.work,
+                parts: vec![(Instant::now(), update.bytes.len() as u64)],
+            };
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+    std::future::pending().await
 }
 
 /// Compares an update with those that were verified. Only a new one is decoded.

@@ -1,5 +1,8 @@
 //! The real client, which shares nothing with its shard but the document that it starts from.
 
+use std::path::Path;
+use std::time::Duration;
+
 use lanternway_client::{Client, Refresh, RefreshError};
 use lanternway_format::Digest;
 use tokio::time::Instant;
@@ -10,19 +13,47 @@ use crate::library::Library;
 use crate::tally::{Effort, Ending};
 
 /// Follows the directory until a list of the assignment's period or a later one is in use.
-pub(crate) async fn run(assignment: &Assignment, library: &Library, effort: &mut Effort) -> Ending {
-    let visit = assignment.visit;
+/// A client that is stopped starts again at once, and knows only what its state folder holds.
+pub(crate) async fn run(
+    assignment: &Assignment,
+    library: &Library,
+    stopped_every: Option<Duration>,
+    effort: &mut Effort,
+) -> Ending {
+    let Some(time) = stopped_every else {
+        return follow(assignment, library, None, effort).await;
+    };
+    let folder = tempfile::tempdir().expect("the lab has room for a state folder");
+    loop {
+        let life = follow(assignment, library, Some(folder.path()), effort);
+        if let Ok(ending) = tokio::time::timeout(time, life).await {
+            return ending;
+        }
+        effort.count("stopped", 1);
+    }
+}
+
+async fn follow(
+    assignment: &Assignment,
+    library: &Library,
+    folder: Option<&Path>,
+    effort: &mut Effort,
+) -> Ending {
+    let (visit, clock) = (assignment.visit, assignment.clock.clone());
     let mut builder = Client::builder(library.network.clone())
-        .transport(assignment.path)
+        .transport(assignment.path.clone())
         .policy(assignment.policy())
-        .clock(move || visit.clock());
+        .clock(move || visit.own_time(clock.now()));
+    if let Some(folder) = folder {
+        builder = builder.state_dir(folder);
+    }
     if let Some(held) = &assignment.held {
         builder = builder.holding(held.document.clone());
     }
     if let Some(first) = &assignment.first {
         builder = builder.first_choice(first.clone());
     }
-    let client = builder.build().expect("there is no state folder to fail");
+    let client = builder.build().expect("the state folder is its own");
 
     let (mut via, mut source, mut useful_bytes) = (Via::Snapshot, None, 0);
     let observe = |result: Result<Refresh, RefreshError>| match result {
@@ -48,6 +79,7 @@ pub(crate) async fn run(assignment: &Assignment, library: &Library, effort: &mut
         period: document.period(),
         file: Digest::of(document.text()),
         via,
+        skipped_work: Duration::ZERO,
         parts: vec![(Instant::now(), useful_bytes)],
     }
 }

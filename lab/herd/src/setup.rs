@@ -3,9 +3,11 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use lanternway_format::Network;
+use lanternway_format::{Network, Timestamp};
+use lanternway_net::Clock;
+use tokio::time::Instant;
 
-use crate::Shard;
+use crate::{Medium, Shard};
 
 /// What a shard needs to know of a run.
 #[derive(Clone, Debug)]
@@ -22,6 +24,16 @@ pub struct Setup {
     pub seed: u64,
     /// Which of the clients are this process's.
     pub shard: Shard,
-    /// Whether clients go through a [`Link`](crate::link::Link) on this machine.
-    pub shaped: bool,
+    /// What carries the clients' packets.
+    pub medium: Medium,
+    /// The true time.
+    pub clock: Clock,
+}
+
+impl Setup {
+    /// The instant at which the true time is `time`.
+    pub(crate) fn instant(&self, time: Timestamp) -> Instant {
+        let now = self.clock.now();
+        Instant::now() + time.since(now) - now.since(time)
+    }
 }

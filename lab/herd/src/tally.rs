@@ -19,6 +19,8 @@ pub(crate) struct Ending {
     pub period: Period,
     pub file: Digest,
     pub via: Via,
+    /// The processor time that a real client would have spent on the reply, and this one did not.
+    pub skipped_work: Duration,
     /// When each part of the reply had come, and its length.
     pub parts: Vec<(Instant, u64)>,
 }
@@ -40,6 +42,11 @@ impl Effort {
         self.transport = report.way.map(Way::name).or(self.transport);
         self.count("hedged", report.hedges.into());
         self.add_faults(&report.faults);
+    }
+
+    pub fn add_request(&mut self, wire_bytes: u64) {
+        self.requests += 1;
+        self.wire_bytes += wire_bytes;
     }
 
     /// Adds a download of which only the failed requests are known.

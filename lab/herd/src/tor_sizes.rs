@@ -11,8 +11,7 @@ use lanternway_format::Period;
 use lanternway_net::http;
 use rand::RngCore;
 
-use crate::visit::instant;
-use crate::visit::{self, Visit};
+use crate::visit;
 use crate::{Clients, Setup, WaveRecord, draw::Draw};
 
 /// Tor's diff with its new microdescriptors, one period behind and several, and its cold start.
@@ -30,7 +29,7 @@ pub fn write_files(root: &Path) -> anyhow::Result<()> {
 /// Runs one shard's clients. One whose connection fails tries again at once.
 pub async fn wave(setup: &Setup, period: Period, clients: &Clients) -> anyhow::Result<WaveRecord> {
     let (servers, schedule) = (&setup.caches, setup.network.schedule());
-    let top = instant(schedule.valid_after(period));
+    let top = setup.instant(schedule.valid_after(period));
     let patience = schedule.length.mul_f64(clients.patience_periods);
     let visits = visit::draw(clients, &[1.0], setup.shard, setup.seed, period.0)?;
     let visits = visits
@@ -38,18 +37,16 @@ pub async fn wave(setup: &Setup, period: Period, clients: &Clients) -> anyhow::R
         .map(|visit| (top + visit.after_top, visit));
     let content: Arc<[u8]> = content().into();
     let record = Arc::new(Mutex::new(WaveRecord::default()));
-    let shaped = setup.shaped;
+    let medium = setup.medium.clone();
     let lateness = visit::open_loop(visits.collect(), |due, visit| {
         let server = servers[visit.number as usize % servers.len()];
         let (content, record) = (content.clone(), record.clone());
+        let path = medium.client(visit.address);
         async move {
             let size = size_for(visit.behind);
             let mut requests = 1;
             let finished = tokio::time::timeout_at(due + patience, async {
-                while fetch(&visit, shaped, server, &content[..size])
-                    .await
-                    .is_err()
-                {
+                while fetch(&path, server, &content[..size]).await.is_err() {
                     requests += 1;
                     tokio::time::sleep(Duration::from_millis(10)).await;
                 }
@@ -89,16 +86,12 @@ fn size_for(behind: Option<u64>) -> usize {
 }
 
 async fn fetch(
-    visit: &Visit,
-    shaped: bool,
+    path: &dyn lanternway_net::Transport,
     server: SocketAddr,
     mut expected: &[u8],
 ) -> anyhow::Result<()> {
     let request = http::get(&format!("/{}", expected.len()));
-    let path = crate::path::Path::new(visit.number, shaped);
-    let mut body = http::send(&path, &server.into(), request)
-        .await?
-        .into_body();
+    let mut body = http::send(path, &server.into(), request).await?.into_body();
     while let Some(chunk) = body.chunk().await? {
         ensure!(expected.starts_with(&chunk), "wrong bytes");
         expected = &expected[chunk.len()..];

@@ -1,9 +1,8 @@
 //! One shard's clients, drawn from the scenario and started on time whatever the servers do.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::Duration;
 
 use lanternway_format::Timestamp;
-use lanternway_net::system_time;
 use rand::Rng;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
@@ -26,6 +25,8 @@ pub struct Shard {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Visit {
     pub number: u64,
+    /// The number of its address, which it may share.
+    pub address: u64,
     pub kind: Kind,
     /// When it asks, after the top of the period by its own clock, unless it fetches ahead.
     pub after_top: Duration,
@@ -41,9 +42,9 @@ pub(crate) struct Visit {
 }
 
 impl Visit {
-    /// What this client's clock reads.
-    pub fn clock(&self) -> Timestamp {
-        Timestamp(system_time().0.saturating_add_signed(self.clock_ahead_ms))
+    /// What this client's clock reads when the true one reads `time`.
+    pub fn own_time(&self, time: Timestamp) -> Timestamp {
+        Timestamp(time.0.saturating_add_signed(self.clock_ahead_ms))
     }
 
     /// When this client's clock reads `time`.
@@ -83,8 +84,9 @@ pub(crate) fn draw(
     let visit = |number: u64| {
         let rng = &mut Draw::Visit.rng(seed, (period << 32) + number);
         let [least, most] = clients.behind[bars.sample(rng)].periods;
-        Visit {
+        let mut visit = Visit {
             number,
+            address: number,
             kind: draw_kind(clients, rng),
             after_top: clients.start + clients.window.mul_f64(draw_arrival(clients.arrival, rng)),
             clock_ahead_ms: rng.random_range(-most_offset_ms..=most_offset_ms),
@@ -95,7 +97,18 @@ pub(crate) fn draw(
             },
             seed: rng.random(),
             ahead_fraction: rng.random(),
+        };
+        if let Some(second) = clients.second_herd
+            && rng.random_bool(second.share)
+        {
+            visit.after_top += second.after;
         }
+        if let Some(shared) = clients.shared_addresses
+            && rng.random_bool(shared.share)
+        {
+            visit.address = rng.random_range(0..shared.count.get());
+        }
+        visit
     };
     let numbers = (shard.index as u64..clients.count).step_by(shard.count);
     let mut visits: Vec<Visit> = numbers.map(visit).collect();
@@ -162,18 +175,6 @@ where
         lateness.record(Some(late?));
     }
     Ok(lateness)
-}
-
-/// The instant at which the system's clock reads `time`.
-#[expect(
-    clippy::disallowed_methods,
-    reason = "whole milliseconds are too coarse"
-)]
-pub(crate) fn instant(time: Timestamp) -> Instant {
-    match (UNIX_EPOCH + Duration::from_millis(time.0)).duration_since(SystemTime::now()) {
-        Ok(ahead) => Instant::now() + ahead,
-        Err(behind) => Instant::now() - behind.duration(),
-    }
 }
 
 #[cfg(test)]

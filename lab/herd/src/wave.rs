@@ -10,9 +10,9 @@ use tokio::time::Instant;
 
 use crate::assignment::Assignment;
 use crate::library::Library;
-use crate::path::Path;
+use crate::prepare::Prepared;
 use crate::tally::{Effort, Finish, Tally};
-use crate::visit::{self, FirstChoice, Kind, Visit, instant};
+use crate::visit::{self, FirstChoice, Kind, Visit};
 use crate::{Clients, Setup, WaveRecord, light, real};
 
 /// Past this many caches only real clients name their source, or records would grow too large.
@@ -25,6 +25,7 @@ pub(crate) struct Wave {
     pub library: Arc<Library>,
     pub clients: Clients,
     pub period: Period,
+    pub prepared: Arc<Prepared>,
     pub tally: Mutex<Tally>,
 }
 
@@ -35,20 +36,26 @@ impl Wave {
         let timed = visits
             .into_iter()
             .map(|visit| (wave.start_of(&visit), visit));
-        let (real, others) = timed.partition(|(_, visit)| visit.kind == Kind::Real);
+        let is_apart =
+            |visit: &Visit| visit.kind == Kind::Real && !wave.setup.medium.is_simulated();
+        let (real, others): (Vec<_>, _) = timed.partition(|(_, visit)| is_apart(visit));
         let run = |wave: Arc<Self>, visits| {
             visit::open_loop(visits, move |due, visit| wave.clone().visit(due, visit))
         };
         // Decoding takes milliseconds, which the other clients' timers must not wait for.
-        let real = run(wave.clone(), real);
-        let real = tokio::task::spawn_blocking(|| {
-            let runtime = tokio::runtime::Builder::new_current_thread()
-                .enable_all()
-                .build();
-            runtime?.block_on(real)
+        let real = (!real.is_empty()).then(|| run(wave.clone(), real));
+        let real = real.map(|real| {
+            tokio::task::spawn_blocking(|| {
+                let runtime = tokio::runtime::Builder::new_current_thread()
+                    .enable_all()
+                    .build();
+                runtime?.block_on(real)
+            })
         });
         let mut lateness = run(wave.clone(), others).await?;
-        lateness.merge(&real.await??);
+        if let Some(real) = real {
+            lateness.merge(&real.await??);
+        }
         let tally = std::mem::take(&mut *wave.tally.lock().expect("no holder panics"));
         Ok(WaveRecord {
             lateness,
@@ -63,7 +70,10 @@ impl Wave {
     fn start_of(&self, visit: &Visit) -> Instant {
         let schedule = self.library.network.schedule();
         if !self.fetches_ahead(visit) {
-            return instant(visit.true_time(schedule.valid_after(self.period))) + visit.after_top;
+            return self
+                .setup
+                .instant(visit.true_time(schedule.valid_after(self.period)))
+                + visit.after_top;
         }
         // The real client draws its own instant, so it only has to be running by then.
         let ahead_fraction = if visit.kind == Kind::Real {
@@ -71,7 +81,11 @@ impl Wave {
         } else {
             visit.ahead_fraction
         };
-        instant(visit.true_time(pace::fetch_ahead_at(schedule, self.period, ahead_fraction)))
+        self.setup.instant(visit.true_time(pace::fetch_ahead_at(
+            schedule,
+            self.period,
+            ahead_fraction,
+        )))
     }
 
     async fn visit(self: Arc<Self>, due: Instant, visit: Visit) {
@@ -81,10 +95,23 @@ impl Wave {
         let assignment = self.assignment(visit, &mut effort);
         let work = async {
             match visit.kind {
-                Kind::Light => Some(light::run(&assignment, &self.library, &mut effort).await),
-                Kind::Real => {
-                    Some(Box::pin(real::run(&assignment, &self.library, &mut effort)).await)
+                Kind::Light | Kind::Real
+                    if self.clients.one_request && assignment.held.is_none() =>
+                {
+                    Some(
+                        Box::pin(light::one_request(&assignment, &self.library, &mut effort)).await,
+                    )
                 }
+                Kind::Light => Some(light::run(&assignment, &self.library, &mut effort).await),
+                Kind::Real => Some(
+                    Box::pin(real::run(
+                        &assignment,
+                        &self.library,
+                        self.clients.stopped_every,
+                        &mut effort,
+                    ))
+                    .await,
+                ),
                 Kind::Aborts | Kind::ReadsSlowly => {
                     // A refusal or a lost connection ends a nuisance, and isn't counted.
                     let _ = Box::pin(self.be_a_nuisance(&assignment)).await;
@@ -99,14 +126,20 @@ impl Wave {
             let named = visit.kind == Kind::Real || self.setup.caches.len() <= MAX_NAMED_SOURCES;
             ending.source = ending.source.filter(|_| named);
             let since = if assignment.ahead {
-                instant(visit.true_time(top))
+                self.setup.instant(visit.true_time(top))
             } else {
                 due
             };
+            let skipped = match self.setup.medium.is_simulated() {
+                true => Duration::ZERO,
+                false => {
+                    ending.skipped_work + self.prepared.work * assignment.path.agreements_taken()
+                }
+            };
             Finish {
                 ending,
-                wait: since.elapsed(),
-                top: instant(top),
+                wait: (Instant::now() + skipped).saturating_duration_since(since),
+                top: self.setup.instant(top),
             }
         });
         let mut tally = self.tally.lock().expect("no holder panics");
@@ -131,9 +164,14 @@ impl Wave {
             FirstChoice::Authority if !authorities.is_empty() => {
                 Some(authorities[visit.seed as usize % authorities.len()])
             }
-            FirstChoice::Cache(index) if held.is_some() => Some(self.setup.caches[index]),
+            // A real client passes over a guard that its list doesn't show as usable.
+            FirstChoice::Cache(index) => Some(self.setup.caches[index]).filter(|cache| {
+                held.as_ref()
+                    .is_some_and(|held| held.keys.contains_key(cache))
+            }),
             _ => None,
         };
+        let path = self.setup.medium.client(visit.address);
         Assignment {
             visit,
             period: self.period,
@@ -141,7 +179,11 @@ impl Wave {
             ahead: self.fetches_ahead(&visit),
             datagrams: !self.clients.streams_only,
             first: first.map(Endpoint::from),
-            path: Path::new(visit.number, self.setup.shaped),
+            path: match visit.kind {
+                Kind::Light => path.with_prepared(self.prepared.agreements.clone()),
+                _ => path,
+            },
+            clock: self.setup.clock.clone(),
         }
     }
 

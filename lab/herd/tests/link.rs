@@ -33,7 +33,7 @@ async fn a_shaped_link_delays_limits_loses_blocks_and_silences() {
         uplinks: vec![100],
         ..Caches::default()
     };
-    link.configure(&clients, &caches, &[cache]);
+    link.paths().configure(&clients, &caches, &[cache]);
     let connect = || Tcp::connect_from(Some(link::client_address(7).into()), cache);
 
     let start = Instant::now();
@@ -56,7 +56,8 @@ async fn a_shaped_link_delays_limits_loses_blocks_and_silences() {
             datagrams_blocked,
             ..clients.clone()
         };
-        link.configure(&clients, &Caches::default(), &[cache]);
+        link.paths()
+            .configure(&clients, &Caches::default(), &[cache]);
     };
     shape(0.0, 0.0);
     assert_eq!(echoes(cache).await, 200);
@@ -76,7 +77,7 @@ async fn a_shaped_link_delays_limits_loses_blocks_and_silences() {
         .unwrap();
     assert!(received == sent);
 
-    link.silence(cache, true);
+    link.paths().silence(cache, true);
     assert!(
         tokio::time::timeout(ROUND_TRIP * 5, connect())
             .await

@@ -9,8 +9,8 @@ use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{Digest, Document, Period, Role};
 use lanternway_herd::bad_cache::Misconduct;
 use lanternway_herd::{
-    BadCache, Behind, Caches, Clients, Generator, Popularity, Setup, Shard, Via, WaveRecord,
-    bad_cache,
+    BadCache, Behind, Caches, Clients, Generator, Medium, Popularity, Setup, Shard, Via,
+    WaveRecord, bad_cache,
 };
 use lanternway_net::http::{Request, StatusCode};
 use lanternway_net::seal::{Hint, SealingKey};
@@ -89,7 +89,8 @@ impl Rig {
             authorities: Vec::new(),
             seed: 1,
             shard: Shard { index: 0, count: 1 },
-            shaped: false,
+            medium: Medium::Direct,
+            clock: Clock::system(),
         };
         Self {
             setup,

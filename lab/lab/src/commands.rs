@@ -18,7 +18,7 @@ use crate::record::Recorder;
 use crate::report::Report;
 use crate::scenario::{Scenario, Servers};
 use crate::stage::{Launch, Stage};
-use crate::{files, mixes, plan, roles};
+use crate::{files, mixes, plan, roles, simulation};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -34,6 +34,14 @@ pub enum Command {
         out: Option<PathBuf>,
         #[command(flatten)]
         checker: Checker,
+    },
+    /// Run a scenario's clients and caches in virtual time, on one core, and report the waits
+    #[command(
+        after_help = "Example:\n  lanternway-lab simulate scenarios/herd/default.toml --seed 7"
+    )]
+    Simulate {
+        #[command(flatten)]
+        what: What,
     },
     /// Make the folder that every host of a run on separate hosts needs a copy of
     #[command(
@@ -155,6 +163,10 @@ impl Command {
     pub fn run(self, output: &Output) -> anyhow::Result<()> {
         match self {
             Self::Run { what, out, checker } => run(&what, out, &checker.path(), output),
+            Self::Simulate { what } => {
+                let report = simulation::run(&what.scenario, what.seed, what.shrink)?;
+                output.report(&report, &report)
+            }
             Self::Prepare {
                 what,
                 hosts,

@@ -344,8 +344,10 @@ async fn keep_time(
     for round in stage.open_round_at(system_time())..=stage.scenario.run.periods + 1 {
         sleep_until(stage.schedule().cut(stage.period(round))).await;
         let settings = stage.scenario.settings(round);
-        link.iter()
-            .for_each(|link| link.configure(&settings.clients, &settings.caches, &caches));
+        link.iter().for_each(|link| {
+            link.paths()
+                .configure(&settings.clients, &settings.caches, &caches)
+        });
         if round == 1 && stage.scenario.run.quick {
             sleep_until(stage.begin(2)).await;
         }

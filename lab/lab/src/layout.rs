@@ -6,18 +6,20 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use lanternway_files::config::{self, FileError};
-use lanternway_format::SecretKey;
+use lanternway_format::{Digest, SecretKey};
 use lanternway_testnet::swarm::Addressing;
 use lanternway_testnet::{AuthorityPlan, CachePlan, Listener, Node, Plan, Ports, Testnet};
 use serde::{Deserialize, Serialize};
 
-use crate::scenario::Scenario;
+use crate::scenario::{Run, Scenario};
 
 const FORMAT: u32 = 1;
 pub const SCENARIO_FILE: &str = "scenario.toml";
 const LAYOUT_FILE: &str = "layout.json";
 /// Relays on one host share its address, so more ports make up some of the list's lost variety.
 const RELAY_PORTS_ON_A_HOST: u16 = 512;
+/// Simulated nodes bind nothing. Their ports are only names, of the usual length.
+const SIMULATED_FIRST_PORT: u16 = 20_000;
 /// The most roles of one kind that one word of a list of hosts may ask for.
 const MAX_REPEAT: usize = 4000;
 
@@ -78,6 +80,8 @@ pub struct Order<'a> {
 pub enum Deployment<'a> {
     /// On free ports, which stay claimed.
     Loopback(&'a mut Ports),
+    /// On a network in virtual time, with keys that follow from the seed.
+    Simulated,
     Hosts {
         list: &'a Path,
         first_port: u16,
@@ -117,6 +121,10 @@ impl Layout {
                     free.collect::<anyhow::Result<_>>()?,
                 )
             }
+            Deployment::Simulated => (
+                vec![one_host(&scenario)],
+                (SIMULATED_FIRST_PORT..).take(Addressing::PORTS).collect(),
+            ),
             Deployment::Hosts { list, first_port } => {
                 let text = config::read_text(list, config::MAX_TOML_BYTES)?;
                 let hosts =
@@ -147,6 +155,11 @@ impl Layout {
             let mut taken = RELAY_PORTS_ON_A_HOST;
             let mut listener = || match &mut deployment {
                 Deployment::Loopback(ports) => ports.free().map(Listener::from),
+                Deployment::Simulated => {
+                    taken += 1;
+                    let port = SIMULATED_FIRST_PORT + Addressing::PORTS as u16 + taken;
+                    Ok(SocketAddr::from((Ipv4Addr::LOCALHOST, port)).into())
+                }
                 Deployment::Hosts { first_port, .. } => {
                     let port = *first_port + taken;
                     taken += 1;
@@ -176,6 +189,9 @@ impl Layout {
                 }
             }
         }
+        if matches!(deployment, Deployment::Simulated) {
+            seed_keys(dir, run, seed)?;
+        }
         for cache in Testnet::found(dir, &plan)?.caches() {
             cache_key(cache)?;
             cache.sealing_key()?;
@@ -196,7 +212,7 @@ impl Layout {
             scenario: name,
             seed,
             shrink: order.shrink,
-            local: matches!(deployment, Deployment::Loopback(_)),
+            local: !matches!(deployment, Deployment::Hosts { .. }),
             hosts,
             relay_ports,
         };
@@ -242,6 +258,19 @@ impl Layout {
 /// The key that a cache is listed under. It is made beforehand, because the history lists it.
 pub fn cache_key(cache: &Node) -> Result<SecretKey, FileError> {
     config::read_or_create_key(&cache.keys_dir().join("identity.key"))
+}
+
+/// Writes the keys that appear in documents, so that the lengths of replies follow from the seed.
+fn seed_keys(dir: &Path, run: &Run, seed: u64) -> Result<(), FileError> {
+    for index in 0..run.caches {
+        let keys = dir.join(Role::Cache(index).name()).join("keys");
+        lanternway_files::keyring::create_private_dir(&keys)?;
+        for name in ["identity.key", "sealing.key"] {
+            let key = SecretKey::from_seed(Digest::of_value(&(seed, index, name)).0);
+            config::create_key(&keys.join(name), &key)?;
+        }
+    }
+    Ok(())
 }
 
 pub fn consensus_file(dir: &Path, round: u32) -> PathBuf {

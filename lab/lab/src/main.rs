@@ -8,6 +8,7 @@
 //! | [`host`], [`supervisor`] | Start one host's processes, cause their faults, keep their records |
 //! | [`crowd`] | One party's many relays or caches, and what they get |
 //! | [`roles`] | What runs in those processes |
+//! | [`simulation`] | Runs the clients and caches in virtual time instead |
 //! | [`report`] | Merges the records, and has them judged |
 
 mod bodies;
@@ -32,6 +33,7 @@ mod record;
 mod report;
 mod roles;
 mod scenario;
+mod simulation;
 mod stage;
 mod supervisor;
 

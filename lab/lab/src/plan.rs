@@ -1,15 +1,19 @@
 //! A scenario's faults, resolved to nodes and times. Every host works out the same plan.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
 use lanternway_format::{Period, Timestamp};
+use lanternway_herd::BadCache;
+use lanternway_herd::bad_cache::Misconduct;
+use lanternway_net::seal::Hint;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
-use crate::layout::Role;
+use crate::layout::{self, Role};
 use crate::scenario::{Fault, Kind, Moment, Pick, Step};
 use crate::stage::Stage;
 
@@ -125,6 +129,51 @@ pub fn ever(episodes: &[Episode], test: impl Fn(&Kind) -> bool) -> BTreeSet<Role
         .filter(|episode| test(&episode.kind))
         .map(|episode| episode.role)
         .collect()
+}
+
+/// What each of a cache's `episodes` as a bad cache has it do.
+pub fn misconduct(
+    stage: &Stage,
+    episodes: &[Episode],
+) -> anyhow::Result<HashMap<usize, Arc<Misconduct>>> {
+    let mut by_id = HashMap::new();
+    for episode in episodes {
+        let Kind::BadCache { how } = episode.kind else {
+            continue;
+        };
+        let mut accomplices = Vec::new();
+        for other in self::episodes(stage)? {
+            if let Role::Cache(index) = other.role
+                && (other.round, &other.kind) == (episode.round, &episode.kind)
+            {
+                let cache = &stage.prepared.caches()[index];
+                let (address, key) = (
+                    layout::resolve(&cache.url)?.into(),
+                    cache.sealing_key()?.public(),
+                );
+                accomplices.push(Hint {
+                    address,
+                    second: None,
+                    key: Some(key),
+                });
+            }
+        }
+        // Accomplices serve a list as old as the history allows, up to the oldest that is usable.
+        let age = match how {
+            BadCache::Accomplices => (stage.scenario.run.history + episode.round - 1).clamp(1, 3),
+            _ => 1,
+        };
+        let old_period = stage.period(episode.round).0 - u64::from(age);
+        by_id.insert(
+            episode.id,
+            Arc::new(Misconduct {
+                how,
+                old_period,
+                accomplices,
+            }),
+        );
+    }
+    Ok(by_id)
 }
 
 /// `lot` is every index, in the order in which they are drawn.

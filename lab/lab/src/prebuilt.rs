@@ -9,7 +9,7 @@ use lanternway_merge::{position_weights, round_weight};
 use lanternway_net::{Clock, system_time};
 use lanternway_server::Archive;
 use lanternway_testnet::Node;
-use lanternway_testnet::swarm::{Relay, Scanner};
+use lanternway_testnet::swarm::{Population, Relay, Scanner};
 
 use crate::bodies::Bodies;
 use crate::record::Recorder;
@@ -42,6 +42,33 @@ pub fn build(
     archive: &Path,
     record: Option<(&Bodies, &Recorder)>,
 ) -> anyhow::Result<()> {
+    let archive = Archive::open(archive, &stage.network, Clock::system())?;
+    let mut documents = Vec::new();
+    sign(stage, 0, |document| {
+        let period = document.period();
+        if let Some((bodies, recorder)) = record {
+            bodies.annex(period, &document.annex_text())?;
+            recorder.record_at(
+                stage.schedule().cut(period).min(system_time()),
+                bodies.served(period, document.text())?,
+            );
+        }
+        archive.insert(document.clone())?;
+        if stage.scenario.run.servers == Servers::Nginx {
+            documents.push(document);
+        }
+        Ok(())
+    })?;
+    nginx::write_files(stage, &documents)
+}
+
+/// Signs the history's documents, and then any that are left up to `last_round`'s. Those are as
+/// the authorities would make them, if they saw every change at once.
+pub fn sign(
+    stage: &Stage,
+    last_round: u32,
+    mut each: impl FnMut(Document) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
     let signers = stage
         .prepared
         .authorities()
@@ -54,10 +81,9 @@ pub fn build(
     };
     let (mut others, scanners) = (cache_entries(stage)?, scanners(stage, 1));
     others.extend(crowd::founders(&stage.scenario.crowds));
-    let archive = Archive::open(archive, &stage.network, Clock::system())?;
     let mut period = Period(stage.period(1).0 - u64::from(stage.scenario.run.history));
-    let (mut parent, mut documents): (Option<Document>, _) = (None, Vec::new());
-    RelayModel::new(stage, |population| {
+    let mut parent: Option<Document> = None;
+    let mut sign_next = |population: &Population| {
         let relays = population.listed().map(|relay| Entry {
             weight: voted_weight(relay, &scanners),
             ..relay.entry()
@@ -71,21 +97,16 @@ pub fn build(
         body.params.clone_from(&stage.scenario.run.params);
         body.position_weights = position_weights(&body.entries);
         let document = signing.sign(body);
-        if let Some((bodies, recorder)) = record {
-            bodies.annex(period, &document.annex_text())?;
-            recorder.record_at(
-                stage.schedule().cut(period).min(system_time()),
-                bodies.served(period, document.text())?,
-            );
-        }
-        archive.insert(document.clone())?;
-        if stage.scenario.run.servers == Servers::Nginx {
-            documents.push(document.clone());
-        }
+        each(document.clone())?;
         (parent, period) = (Some(document), period.next());
         Ok(())
-    })?;
-    nginx::write_files(stage, &documents)
+    };
+    let mut model = RelayModel::new(stage, &mut sign_next)?;
+    for round in stage.scenario.run.last_prebuilt() + 1..=last_round {
+        model.advance(round)?;
+        model.population().map(&mut sign_next).transpose()?;
+    }
+    Ok(())
 }
 
 /// The median of the scanners, as the merge takes it, or with none what the relay's word is worth.

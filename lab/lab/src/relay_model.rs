@@ -77,6 +77,14 @@ impl<'a> RelayModel<'a> {
         })
     }
 
+    /// `None` in a replay.
+    pub fn population(&self) -> Option<&Population> {
+        match &self.source {
+            Source::Model(population) => Some(population),
+            Source::Replay { .. } => None,
+        }
+    }
+
     /// The relays that a list should show now.
     pub fn listed(&self) -> Vec<&Relay> {
         match &self.source {

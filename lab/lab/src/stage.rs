@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{Network, NetworkFile, Period, Schedule, Timestamp};
+use lanternway_herd::BadCache;
 use lanternway_net::system_time;
 use lanternway_testnet::{Node, Testnet};
 use serde::{Deserialize, Serialize};
@@ -120,9 +121,8 @@ impl Stage {
         let gives_up = |round| {
             let clients = &self.scenario.settings(round).clients;
             let patience = self.scenario.run.period.mul_f64(clients.patience_periods);
-            (clients.count > 0).then(|| {
-                self.begin(round + 1) + clients.start + clients.window + patience + GENERATOR_GRACE
-            })
+            (clients.count > 0)
+                .then(|| self.begin(round + 1) + clients.end() + patience + GENERATOR_GRACE)
         };
         self.scenario
             .rounds()
@@ -174,6 +174,13 @@ impl Stage {
             .round_at(time)
             .0
             .saturating_sub(self.periods_before) as u32
+    }
+
+    /// The capacity that a cache is configured with at this time, if it is bad in the way `how`.
+    pub fn capacity(&self, index: usize, time: Timestamp, how: Option<BadCache>) -> u32 {
+        let caches = &self.scenario.settings(self.open_round_at(time)).caches;
+        let honest = caches.advertised(index, self.scenario.run.caches, self.layout.seed);
+        how.map_or(honest, |how| how.advertised(honest))
     }
 
     pub fn millis(&self, length: Length) -> i64 {

@@ -23,6 +23,7 @@ use tokio::sync::{oneshot, watch};
 use disk::Disk;
 pub(crate) use hints::Hints;
 pub(crate) use replies::{Finished, Form, Item};
+pub use shared::Worker;
 use shared::{DOCUMENTS_IN_MEMORY, Index, Job, Shared};
 
 /// How many documents are kept: a week, at hourly periods.
@@ -55,6 +56,20 @@ pub enum ArchiveError {
 impl Archive {
     /// Opens or creates the archive in `folder`. A damaged document is logged and left out.
     pub fn open(folder: &Path, network: &Network, clock: Clock) -> Result<Self, ArchiveError> {
+        let (archive, worker) = Self::open_stepped(folder, network, clock)?;
+        std::thread::Builder::new()
+            .name("archive".into())
+            .spawn(move || worker.work_until_dropped())
+            .map_err(|error| FileError::new(folder, error))?;
+        Ok(archive)
+    }
+
+    /// The same without a thread, for a simulation. Replies are built only when the worker is called.
+    pub fn open_stepped(
+        folder: &Path,
+        network: &Network,
+        clock: Clock,
+    ) -> Result<(Self, Worker), ArchiveError> {
         let (disk, parents) = Disk::open(folder, network.id())?;
         let shared = Arc::new(Shared {
             disk,
@@ -85,11 +100,7 @@ impl Archive {
         shared
             .newest
             .send_replace(archive.newest().map(|newest| newest.period()));
-        std::thread::Builder::new()
-            .name("archive".into())
-            .spawn(move || shared.work_until_dropped(&queue))
-            .map_err(|error| FileError::new(folder, error))?;
-        Ok(archive)
+        Ok((archive, Worker { shared, queue }))
     }
 
     /// The time that the archive, and whatever serves or fills it, goes by.

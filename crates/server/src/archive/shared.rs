@@ -38,27 +38,44 @@ pub(super) struct Index {
     pub(super) builds_ahead: bool,
 }
 
+/// Does an archive's blocking work.
+pub struct Worker {
+    pub(super) shared: Arc<Shared>,
+    pub(super) queue: Receiver<Option<Job>>,
+}
+
+impl Worker {
+    /// Does all that has been asked for so far.
+    pub fn catch_up(&self) {
+        self.shared.work_until_idle(None, &self.queue);
+    }
+
+    pub(super) fn work_until_dropped(&self) {
+        while let Ok(job) = self.queue.recv() {
+            self.shared.work_until_idle(job, &self.queue);
+        }
+    }
+}
+
 impl Shared {
     pub(super) fn index(&self) -> MutexGuard<'_, Index> {
         self.index.lock().expect("no panic under the lock")
     }
 
     /// Takes jobs and builds in turn, so that neither can starve the other.
-    pub(super) fn work_until_dropped(&self, queue: &Receiver<Option<Job>>) {
-        while let Ok(mut job) = queue.recv() {
-            loop {
-                if let Some(job) = job {
-                    job();
-                }
-                let item = self.index().replies.next_to_build();
-                if let Some(item) = item {
-                    self.drop_unwanted_replies();
-                    self.build(item);
-                }
-                job = queue.try_iter().flatten().next();
-                if job.is_none() && !self.index().replies.has_work() {
-                    break;
-                }
+    fn work_until_idle(&self, mut job: Option<Job>, queue: &Receiver<Option<Job>>) {
+        loop {
+            if let Some(job) = job {
+                job();
+            }
+            let item = self.index().replies.next_to_build();
+            if let Some(item) = item {
+                self.drop_unwanted_replies();
+                self.build(item);
+            }
+            job = queue.try_iter().flatten().next();
+            if job.is_none() && !self.index().replies.has_work() {
+                break;
             }
         }
     }

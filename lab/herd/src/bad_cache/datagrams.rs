@@ -2,15 +2,17 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use lanternway_net::Transport as _;
 use lanternway_net::datagram::{self, DATAGRAM_BYTES, Id, Incoming, MAX_PARTS};
 use lanternway_net::seal::{Answer, AnswerKind, QUESTION_BYTES};
-use tokio::net::UdpSocket;
-use tokio::sync::{OnceCell, watch};
+use lanternway_server::Carrier;
+use tokio::sync::OnceCell;
 
 use super::kind::{BadCache, Misconduct};
 use super::sealed;
@@ -26,29 +28,28 @@ struct Exchange {
 }
 
 pub(super) async fn serve(
-    public: UdpSocket,
+    public: Arc<dyn Carrier>,
     upstream: Arc<Upstream>,
-    conduct: watch::Receiver<Option<Arc<Misconduct>>>,
+    conduct: super::Conduct,
 ) -> io::Result<Infallible> {
-    let (public, inner) = (
-        Arc::new(public),
-        UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await?,
-    );
+    let inner = upstream.path.datagrams(&upstream.cache.into()).await?;
     let (mut recent, mut older) = (HashMap::<Id, Arc<Exchange>>::new(), HashMap::new());
     let (mut request, mut reply) = ([0; DATAGRAM_BYTES], [0; DATAGRAM_BYTES]);
     // A datagram that can't be sent is one more that was lost.
     loop {
         let (length, client) = tokio::select! {
-            received = public.recv_from(&mut request) => received?,
+            biased;
             received = inner.recv(&mut reply) => {
-                let reply = &reply[..received?];
+                // An error says that the real cache is down for now.
+                let reply = &reply[..received.unwrap_or(0)];
                 if let Some(id) = datagram::reply_id(reply)
                     && let Some(exchange) = recent.get(&id).or(older.get(&id))
                 {
-                    let _ = public.send_to(reply, exchange.client).await;
+                    public.send(exchange.client, reply);
                 }
                 continue;
             }
+            received = poll_fn(|context| public.poll_receive(context, &mut request)) => received,
         };
         let Some(incoming) = Incoming::parse(&request[..length]) else {
             continue;
@@ -70,14 +71,12 @@ pub(super) async fn serve(
         let conduct = conduct.borrow().clone();
         let lies = |conduct: &Arc<Misconduct>| !conduct.how.serves_deltas();
         match (conduct.filter(lies), incoming) {
-            (None, _) => drop(inner.send_to(&request[..length], upstream.cache).await),
+            (None, _) => drop(inner.send(&request[..length]).await),
             (Some(conduct), _) if conduct.how == BadCache::Silent => {}
             // An empty queue draws clients.
-            (Some(_), Incoming::Probe(id)) => drop(
-                public
-                    .send_to(&datagram::wait(id, Duration::ZERO), client)
-                    .await,
-            ),
+            (Some(_), Incoming::Probe(id)) => {
+                public.send(client, &datagram::wait(id, Duration::ZERO))
+            }
             (Some(conduct), Incoming::Question { question, part }) => {
                 let (public, upstream, question) = (public.clone(), upstream.clone(), *question);
                 tokio::spawn(async move {
@@ -86,7 +85,7 @@ pub(super) async fn serve(
                     for fragment in
                         datagram::reply_part(&question, reply, part).chunks(DATAGRAM_BYTES)
                     {
-                        public.send_to(fragment, client).await?;
+                        public.send(client, fragment);
                     }
                     anyhow::Ok(())
                 });

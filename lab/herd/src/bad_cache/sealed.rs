@@ -7,7 +7,6 @@ use hyper::body::Incoming;
 use lanternway_net::http::header::CONTENT_LENGTH;
 use lanternway_net::http::{Request, Response};
 use lanternway_net::seal::{Answer, AnswerKind, Ask, Outline, QUESTION_BYTES, RECORD_BYTES};
-use lanternway_net::system_time;
 
 use super::body::{self, Body};
 use super::kind::{BadCache, Misconduct};
@@ -60,7 +59,7 @@ pub(super) async fn answer(
             )
         }
     };
-    let now_s = system_time().as_secs();
+    let now_s = upstream.clock.now().as_secs();
     Ok((Answer { now_s, kind }, bytes))
 }
 

@@ -1,7 +1,6 @@
 //! The real cache behind a bad one, and what the bad one makes from its documents.
 
 use std::collections::HashMap;
-use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,14 +9,15 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use lanternway_format::{MAX_DOCUMENT_BYTES, UnverifiedLean};
 use lanternway_net::http::{self, Request, Response};
-use lanternway_net::seal::{Answer, Ask, Hint, Outline, Question, SealingKey};
-use lanternway_net::{Tcp, wire};
-use tokio::net::TcpListener;
+use lanternway_net::seal::{Answer, Ask, Hint, Outline, SealingKey};
+use lanternway_net::{Clock, Transport as _, wire};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use super::body::FILLER;
 use super::kind::{BadCache, Misconduct};
+use crate::Medium;
+use crate::path::Path;
 
 const TIMEOUT: Duration = Duration::from_secs(30);
 /// A true answer is used again for this long, so that lying costs one key agreement and not three.
@@ -28,8 +28,10 @@ const FALSE_RANGE_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct Upstream {
     pub cache: SocketAddr,
     pub key: SealingKey,
+    pub path: Path,
+    pub clock: Clock,
     /// Ports of this host that take connections and never answer.
-    decoys: Vec<TcpListener>,
+    decoys: Vec<SocketAddr>,
     /// By the period held.
     answers: Mutex<HashMap<u64, (Instant, Answer, Bytes)>>,
     forged: Mutex<Option<Arc<Forged>>>,
@@ -44,24 +46,28 @@ pub(super) struct Forged {
 }
 
 impl Upstream {
-    pub async fn new(cache: SocketAddr, key: SealingKey, own: IpAddr) -> io::Result<Self> {
-        let mut decoys = Vec::new();
-        for _ in 0..wire::MAX_HINTS {
-            decoys.push(TcpListener::bind((own, 0)).await?);
-        }
-        Ok(Self {
+    pub fn new(
+        cache: SocketAddr,
+        key: SealingKey,
+        decoys: Vec<SocketAddr>,
+        medium: &Medium,
+        clock: Clock,
+    ) -> Self {
+        Self {
             cache,
             key,
+            path: medium.from(None),
+            clock,
             decoys,
             answers: Mutex::default(),
             forged: Mutex::default(),
             last_false_range: Mutex::default(),
-        })
+        }
     }
 
     pub async fn ask(&self, request: Request<Bytes>) -> anyhow::Result<Response<Bytes>> {
         let cache = self.cache.into();
-        Ok(http::exchange(&Tcp, &cache, request, MAX_DOCUMENT_BYTES, TIMEOUT).await?)
+        Ok(http::exchange(&self.path, &cache, request, MAX_DOCUMENT_BYTES, TIMEOUT).await?)
     }
 
     /// What the real cache says to a sealed question.
@@ -71,7 +77,7 @@ impl Upstream {
         {
             return Ok((answer.clone(), body.clone()));
         }
-        let question = Question::new(&self.key.public(), ask)?;
+        let question = self.path.agree(&self.key.public())?.seal(ask);
         let request = http::post(wire::SEALED_PATH, question.bytes().to_vec().into());
         let (reply, mut reader) = (self.ask(request).await?, question.reader());
         ensure!(reply.status().is_success(), "status {}", reply.status());
@@ -89,18 +95,18 @@ impl Upstream {
     pub fn hints(&self, conduct: &Misconduct) -> Vec<Hint> {
         let key = Some(self.key.public());
         let own = conduct.accomplices.iter().find(|cache| cache.key == key);
-        let decoy = |decoy: &TcpListener| {
+        let decoy = |decoy: &SocketAddr| {
             // A host that listens on all its addresses doesn't know which its clients reach.
-            let mut address = decoy.local_addr().ok()?;
+            let mut address = *decoy;
             address.set_ip(own.map_or(address.ip(), |own| own.address.ip()));
-            Some(Hint {
+            Hint {
                 address,
                 second: None,
                 key,
-            })
+            }
         };
         match conduct.how {
-            BadCache::FalseHints => self.decoys.iter().filter_map(decoy).collect(),
+            BadCache::FalseHints => self.decoys.iter().map(decoy).collect(),
             BadCache::Accomplices | BadCache::Dawdling => conduct
                 .accomplices
                 .iter()

@@ -16,14 +16,14 @@
 mod line;
 mod namespace;
 mod packet;
+mod paths;
 mod queue;
-mod shared;
+mod schedule;
 
 use std::ffi::OsStr;
-use std::net::SocketAddr;
 use std::process::Command;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, RwLock};
 use std::thread::JoinHandle;
 use std::time::Instant;
 
@@ -31,10 +31,10 @@ use anyhow::Context;
 use serde::Serialize;
 
 pub use self::namespace::enter_namespace;
-use self::queue::Queue;
-pub use self::shared::client_address;
-use self::shared::{DOWNLINKS, Shape, Shared};
-use crate::{Caches, Clients, Histogram};
+pub(crate) use self::paths::Downlink;
+pub use self::paths::{Paths, UplinkReport, client_address};
+pub(crate) use self::schedule::{Schedule, TICK};
+use crate::Histogram;
 
 /// The most threads that move packets. A herd of 200,000 keeps 7 to 12 cores busy.
 const MAX_THREADS: usize = 14;
@@ -54,25 +54,19 @@ pub struct LinkReport {
     pub lateness: Histogram,
 }
 
-/// What one cache's uplink carried.
-#[derive(Clone, Debug, Serialize)]
-pub struct UplinkReport {
-    /// The cache.
-    pub cache: SocketAddr,
-    /// Bytes sent, with every header down to Ethernet's.
-    pub sent_bytes: u64,
-    /// Bytes dropped because the queue was full.
-    pub dropped_bytes: u64,
+/// What the threads that move packets have in common.
+struct Shared {
+    epoch: Instant,
+    paths: Paths,
+    stopping: AtomicBool,
 }
 
 impl Link {
     /// Starts moving packets, at first without delay. Needs [`enter_namespace`].
     pub fn start(seed: u64) -> anyhow::Result<Self> {
         let shared = Arc::new(Shared {
-            seed,
             epoch: Instant::now(),
-            shape: RwLock::default(),
-            downlinks: (0..DOWNLINKS).map(|_| Queue::default()).collect(),
+            paths: Paths::new(seed),
             stopping: AtomicBool::new(false),
         });
         let count = (std::thread::available_parallelism()?.get() / 2).clamp(1, MAX_THREADS);
@@ -85,24 +79,9 @@ impl Link {
         Ok(Self { shared, threads })
     }
 
-    /// Shapes the paths of `clients`, and the uplinks of the caches at `addresses`, from now on.
-    pub fn configure(&self, clients: &Clients, caches: &Caches, addresses: &[SocketAddr]) {
-        self.change(|shape| {
-            shape.clients = clients.clone();
-            for (index, address) in addresses.iter().enumerate() {
-                shape.uplinks.entry(*address).or_default().kb_per_second =
-                    caches.uplink(index, addresses.len(), self.shared.seed);
-            }
-        });
-    }
-
-    /// While `silent`, every packet between clients and this configured cache is lost.
-    pub fn silence(&self, cache: SocketAddr, silent: bool) {
-        self.change(|shape| {
-            if let Some(uplink) = shape.uplinks.get_mut(&cache) {
-                uplink.silent = silent;
-            }
-        });
+    /// Its paths, to configure.
+    pub fn paths(&self) -> &Paths {
+        &self.shared.paths
     }
 
     /// Stops the link.
@@ -112,19 +91,8 @@ impl Link {
         for thread in self.threads.drain(..) {
             lateness.merge(&thread.join().ok().context("the link panicked")??);
         }
-        let shape = self.shared.shape.read().expect("no holder panics");
-        let uplinks = shape.uplinks.iter().map(|(cache, uplink)| UplinkReport {
-            cache: *cache,
-            sent_bytes: uplink.queue.sent_bytes(),
-            dropped_bytes: uplink.queue.dropped_bytes(),
-        });
-        let mut uplinks: Vec<_> = uplinks.collect();
-        uplinks.sort_by_key(|uplink| uplink.cache);
+        let uplinks = self.paths().uplinks();
         Ok(LinkReport { uplinks, lateness })
-    }
-
-    fn change(&self, change: impl FnOnce(&mut Shape)) {
-        change(&mut self.shared.shape.write().expect("no holder panics"));
     }
 }
 

@@ -6,7 +6,7 @@ use std::process::Command;
 use anyhow::{Context, ensure};
 use tun_rs::{DeviceBuilder, SyncDevice};
 
-use super::shared::FIRST_CLIENT;
+use super::paths::FIRST_CLIENT;
 
 pub(super) const MTU_BYTES: usize = 1500;
 /// As with a network card's offloads, a burst of up to this many segments is handled as one packet.

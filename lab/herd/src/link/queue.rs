@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 /// A queue holds this much of its link's time: about one round trip, as routers are sized.
-const DEPTH: Duration = Duration::from_millis(100);
+const DEPTH_MS: u64 = 100;
 /// However slow its link, a queue holds this much.
 const MIN_DEPTH_BYTES: u64 = 64 * 1024;
 
@@ -19,9 +19,32 @@ pub(super) struct Queue {
 impl Queue {
     /// When a packet that comes at `now` has left the link, or `None` if it is dropped.
     pub fn admit(&self, bytes: u64, kb_per_second: u32, now: Duration) -> Option<Duration> {
+        let depth_bytes = MIN_DEPTH_BYTES.max(DEPTH_MS * u64::from(kb_per_second));
+        self.add(bytes, kb_per_second, depth_bytes, now)
+    }
+
+    /// The same for a policer, which delays nothing, and drops what is beyond its rate and burst.
+    pub fn police(
+        &self,
+        bytes: u64,
+        kb_per_second: u32,
+        burst_kb: u32,
+        now: Duration,
+    ) -> Option<Duration> {
+        self.add(bytes, kb_per_second, u64::from(burst_kb) * 1000, now)
+            .and(Some(now))
+    }
+
+    fn add(
+        &self,
+        bytes: u64,
+        kb_per_second: u32,
+        depth_bytes: u64,
+        now: Duration,
+    ) -> Option<Duration> {
         let ns_for = |bytes: u64| bytes * 1_000_000 / u64::from(kb_per_second);
         let now_ns = now.as_nanos() as u64;
-        let full_ns = now_ns + ns_for(MIN_DEPTH_BYTES).max(DEPTH.as_nanos() as u64);
+        let full_ns = now_ns + ns_for(depth_bytes);
         let leaves_ns = |empty_at_ns: u64| empty_at_ns.max(now_ns) + ns_for(bytes);
         let admitted = self
             .empty_at_ns
@@ -60,6 +83,17 @@ mod tests {
         assert_eq!(
             (queue.sent_bytes(), queue.dropped_bytes()),
             (100_000, 50_000)
+        );
+    }
+
+    #[test]
+    fn a_policer_passes_its_burst_at_once_and_then_only_its_rate() {
+        let queue = Queue::default();
+        let passes = |ms| queue.police(1000, 10, 3, Duration::from_millis(ms));
+        let times = [0, 0, 0, 0, 99, 100, 100].map(|ms| passes(ms).map(|time| time.as_millis()));
+        assert_eq!(
+            times,
+            [Some(0), Some(0), Some(0), None, None, Some(100), None]
         );
     }
 

@@ -8,14 +8,21 @@ use lanternway_herd::{Class, Histogram, WaveRecord};
 use serde::Serialize;
 
 use super::figures::Spread;
-use super::history::History;
 use crate::layout::Role;
 use crate::plan::{self, Start};
 use crate::scenario::Kind;
 use crate::stage::Stage;
 
+/// Enough to draw the waits.
+const QUANTILES: [f64; 19] = [
+    0.01, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.85, 0.9, 0.93, 0.95, 0.97, 0.98, 0.99,
+    0.995, 0.999,
+];
 /// Goodput is averaged until this share of the bytes has come, since stragglers fill no link.
 const BULK: f64 = 0.95;
+
+/// A wave whose generator was later than this at p99 measures the generator.
+pub const MAX_LATENESS_S: f64 = 0.1;
 
 /// One class of clients. A wait that never ended is infinite, which JSON shows as null.
 #[derive(Serialize)]
@@ -23,6 +30,8 @@ pub struct Waits {
     #[serde(flatten)]
     pub seconds: Spread,
     pub unfinished: u64,
+    /// Pairs of a share of the class, and the seconds within which that share had finished.
+    pub quantiles: Vec<(f64, f64)>,
     /// The p99 that the bytes alone would cause.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub floor: Option<f64>,
@@ -53,6 +62,8 @@ pub struct Goodput {
 #[derive(Serialize)]
 pub struct Outcome {
     pub waits: BTreeMap<&'static str, Waits>,
+    /// Whether the generator or the link was so late that the waits count for nothing.
+    pub void: bool,
     pub goodput: Option<Goodput>,
     /// Requests that came to nothing, by cause.
     pub failed_requests: BTreeMap<String, u64>,
@@ -63,12 +74,12 @@ pub struct Outcome {
 impl Outcome {
     /// `published` is when the period's document was first served, if it was.
     pub fn new(
-        history: &History,
+        stage: &Stage,
         round: u32,
         wave: &WaveRecord,
         published: Option<Timestamp>,
     ) -> anyhow::Result<Self> {
-        let (stage, period) = (&history.stage, history.stage.period(round));
+        let period = stage.period(round);
         let (settings, top) = (
             stage.scenario.settings(round),
             stage.schedule().valid_after(period),
@@ -96,6 +107,7 @@ impl Outcome {
         let late = published.filter(|published| *published > top && running.count() > 0);
         Ok(Self {
             waits: Waits::by_class(wave, floor.as_ref()),
+            void: wave.lateness.quantile(0.99) > MAX_LATENESS_S,
             goodput,
             failed_requests: wave.faults.clone(),
             late_list_s: late.map(|late| running.quantile(0.99) - late.since(top).as_secs_f64()),
@@ -141,6 +153,7 @@ impl Waits {
                 max: waits.quantile(1.0),
             },
             unfinished: waits.unfinished(),
+            quantiles: QUANTILES.map(|share| (share, waits.quantile(share))).into(),
             floor: None,
             cost: None,
         }

@@ -6,6 +6,7 @@ mod figures;
 mod history;
 mod replay;
 mod rounds;
+mod simulated;
 mod text;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +22,7 @@ use self::clients::Waits;
 use self::figures::{Spread, Uploads, Usage};
 use self::history::History;
 use self::rounds::Round;
+pub use self::simulated::Simulated;
 use crate::record::Event;
 
 #[derive(Serialize)]
@@ -97,7 +99,7 @@ impl Report {
         checker: &Path,
     ) -> anyhow::Result<Self> {
         let history = History::merge(prepared, records, out)?;
-        let (periods, replay) = (rounds::rounds(&history)?, replay::compare(&history)?);
+        let (mut periods, replay) = (rounds::rounds(&history)?, replay::compare(&history)?);
         let mut wave = WaveRecord::default();
         periods.iter().for_each(|round| wave.merge(&round.wave));
 
@@ -125,6 +127,14 @@ impl Report {
                 Event::Note { what } => notes.push(format!("{}: {what}", line.node)),
                 _ => {}
             }
+        }
+        if link
+            .as_ref()
+            .is_some_and(|link| link.lateness.seconds.p99 > clients::MAX_LATENESS_S)
+        {
+            periods
+                .iter_mut()
+                .for_each(|round| round.clients.void = true);
         }
         let inexact = replay.iter().filter(|comparison| !comparison.is_exact());
         problems.extend(inexact.map(|comparison| {

@@ -3,6 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 
 use super::Report;
+use super::clients::{MAX_LATENESS_S, Outcome};
 use super::rounds::Round;
 use crate::record::Traffic;
 
@@ -14,11 +15,7 @@ const MIB: f64 = (1 << 20) as f64;
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        write!(f, "{}, seed {}", self.scenario, self.seed)?;
-        if self.shrink > 1 {
-            write!(f, ", shrunk {} times", self.shrink)?;
-        }
-        writeln!(f, "\n")?;
+        write_title(f, &self.scenario, self.seed, self.shrink)?;
         self.write_periods(f)?;
         let uploads = &self.uploads;
         for (what, spread) in [
@@ -49,7 +46,12 @@ impl Display for Report {
                     link.dropped_bytes / 1_000_000
                 )?;
             }
-            self.write_floors(f)?;
+            write_floors(
+                f,
+                self.periods
+                    .iter()
+                    .map(|round| (round.round, &round.clients)),
+            )?;
         }
         (self.crowds.iter()).try_for_each(|crowd| writeln!(f, "{crowd}"))?;
         self.write_usage(f)?;
@@ -179,44 +181,6 @@ impl Report {
         writeln!(f)
     }
 
-    fn write_floors(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        writeln!(
-            f,
-            "\n     warm wait, s    cold wait, s    requests      goodput, % of   late list"
-        )?;
-        writeln!(
-            f,
-            "   #    p99   floor     p99   floor   warm   cold    peak uplinks   to 99%, s"
-        )?;
-        let waves = self
-            .periods
-            .iter()
-            .filter(|round| !round.clients.waits.is_empty());
-        for Round { round, clients, .. } in waves.take(MAX_ROWS) {
-            let classes = ["warm", "cold"].map(|class| clients.waits.get(class));
-            write!(f, "{round:>4}")?;
-            for waits in classes {
-                let (p99, floor) = (
-                    waits.map(|waits| waits.seconds.p99),
-                    waits.and_then(|waits| waits.floor),
-                );
-                write!(f, "{:>7.3} {:>7.3} ", Cell(p99), Cell(floor))?;
-            }
-            for cost in classes.map(|waits| waits?.cost.as_ref()) {
-                write!(f, "{:>6.2} ", Cell(cost.map(|cost| cost.requests_a_client)))?;
-            }
-            let goodput = clients.goodput.as_ref();
-            writeln!(
-                f,
-                "{:>7.0} {:>7.0} {:>11.1}",
-                Cell(goodput.map(|goodput| goodput.of_peak * 100.0)),
-                Cell(goodput.map(|goodput| goodput.of_uplinks * 100.0)),
-                Cell(clients.late_list_s)
-            )?;
-        }
-        writeln!(f)
-    }
-
     fn write_usage(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(
             f,
@@ -251,8 +215,65 @@ impl Report {
     }
 }
 
+pub(super) fn write_title(
+    f: &mut Formatter<'_>,
+    scenario: &str,
+    seed: u64,
+    shrink: u32,
+) -> fmt::Result {
+    write!(f, "{scenario}, seed {seed}")?;
+    if shrink > 1 {
+        write!(f, ", shrunk {shrink} times")?;
+    }
+    writeln!(f, "\n")
+}
+
+pub(super) fn write_floors<'a>(
+    f: &mut Formatter<'_>,
+    rounds: impl Iterator<Item = (u32, &'a Outcome)>,
+) -> fmt::Result {
+    writeln!(
+        f,
+        "\n     warm wait, s    cold wait, s    requests      goodput, % of   late list"
+    )?;
+    writeln!(
+        f,
+        "   #    p99   floor     p99   floor   warm   cold    peak uplinks   to 99%, s"
+    )?;
+    let waves = rounds.filter(|(_, clients)| !clients.waits.is_empty());
+    for (round, clients) in waves.take(MAX_ROWS) {
+        let classes = ["warm", "cold"].map(|class| clients.waits.get(class));
+        write!(f, "{round:>4}")?;
+        for waits in classes {
+            let (p99, floor) = (
+                waits.map(|waits| waits.seconds.p99),
+                waits.and_then(|waits| waits.floor),
+            );
+            write!(f, "{:>7.3} {:>7.3} ", Cell(p99), Cell(floor))?;
+        }
+        for cost in classes.map(|waits| waits?.cost.as_ref()) {
+            write!(f, "{:>6.2} ", Cell(cost.map(|cost| cost.requests_a_client)))?;
+        }
+        let goodput = clients.goodput.as_ref();
+        writeln!(
+            f,
+            "{:>7.0} {:>7.0} {:>11.1}",
+            Cell(goodput.map(|goodput| goodput.of_peak * 100.0)),
+            Cell(goodput.map(|goodput| goodput.of_uplinks * 100.0)),
+            Cell(clients.late_list_s)
+        )?;
+        if clients.void {
+            writeln!(
+                f,
+                "     These waits count for nothing: the generator or the link was over {MAX_LATENESS_S} s late."
+            )?;
+        }
+    }
+    writeln!(f)
+}
+
 /// A value, or a dash of the same width.
-struct Cell<T>(Option<T>);
+pub(super) struct Cell<T>(pub Option<T>);
 
 impl<T: Display> Display for Cell<T> {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {

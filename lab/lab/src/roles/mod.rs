@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use lanternway_format::Period;
-use lanternway_herd::{Generator, Setup, Shard, tor_sizes};
+use lanternway_herd::{Generator, Medium, Setup, Shard, tor_sizes};
 use lanternway_net::system_time;
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
@@ -98,7 +98,12 @@ async fn clients(stage: Arc<Stage>, shard: usize) -> anyhow::Result<()> {
             index: shard,
             count: stage.layout.generators(),
         },
-        shaped: stage.is_shaped(),
+        medium: if stage.is_shaped() {
+            Medium::Shaped
+        } else {
+            Medium::Direct
+        },
+        clock: lanternway_net::Clock::system(),
     };
     let generator = Generator::new(setup.clone());
     let mut waves = JoinSet::<anyhow::Result<()>>::new();

@@ -1,7 +1,7 @@
 //! A scenario's `[[fault]]` tables.
 
 use anyhow::{bail, ensure};
-use lanternway_herd::BadCache;
+use lanternway_herd::{BadCache, flood};
 use lanternway_liars::Lie;
 use serde::{Deserialize, Serialize};
 
@@ -68,12 +68,7 @@ pub enum Kind {
     BadCache {
         how: BadCache,
     },
-    Flood {
-        #[serde(default)]
-        connections: usize,
-        #[serde(default)]
-        datagrams_a_second: u32,
-    },
+    Flood(flood::Load),
     RenewKey {
         #[serde(default)]
         revoke: bool,

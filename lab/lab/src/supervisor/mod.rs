@@ -4,7 +4,6 @@
 //! so a run needs no coordinator, on one machine or on a thousand.
 
 mod child;
-mod flood;
 mod links;
 mod observer;
 mod surroundings;

@@ -11,16 +11,16 @@ use anyhow::Context;
 use lanternway_files::{config, merge_order};
 use lanternway_format::{KeyCertificate, MergeOrder, Period, SecretKey, Signer, Timestamp};
 use lanternway_herd::bad_cache::Misconduct;
+use lanternway_herd::flood::{Flood, Target};
 use lanternway_herd::link::Link as ClientLink;
-use lanternway_herd::{BadCache, bad_cache};
-use lanternway_net::seal::Hint;
+use lanternway_herd::{Medium, bad_cache};
+use lanternway_net::Clock;
 use lanternway_testnet::{Node, Ports};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use toml::{Table, toml};
 
-use super::flood::Flood;
 use super::links::{Conditions, Link, Links, Way};
 use super::observer::Observer;
 use crate::bodies::Bodies;
@@ -49,8 +49,18 @@ pub struct Surroundings {
     /// Its own public port, behind any proxy.
     public: SocketAddr,
     front: Front,
-    flood: Option<Flood>,
+    flood: Option<NotedFlood>,
     pub tasks: JoinSet<anyhow::Result<()>>,
+}
+
+/// Dropping it ends the flood, and records what came of it.
+struct NotedFlood(Flood, Recorder);
+
+impl Drop for NotedFlood {
+    fn drop(&mut self) {
+        let what = self.0.to_string();
+        self.1.record(Event::Note { what });
+    }
 }
 
 enum Front {
@@ -134,7 +144,7 @@ impl Surroundings {
                 Front::Cache {
                     index,
                     how,
-                    misconduct: misconduct(&stage, episodes)?,
+                    misconduct: plan::misconduct(&stage, episodes)?,
                     capacity: None,
                     link: shared.client_link.clone(),
                 }
@@ -168,24 +178,20 @@ impl Surroundings {
     /// Brings the surroundings into line with the faults in force. Says whether the node must
     /// restart to read its configuration.
     pub fn apply(&mut self, active: &[Episode], now: Timestamp) -> anyhow::Result<bool> {
-        let flood = active.iter().find_map(|episode| match episode.kind {
-            Kind::Flood {
-                connections,
-                datagrams_a_second,
-            } => Some((connections, datagrams_a_second)),
+        let load = active.iter().find_map(|episode| match episode.kind {
+            Kind::Flood(load) => Some(load),
             _ => None,
         });
-        if flood.is_some() != self.flood.is_some() {
-            self.flood = flood.map(|(connections, datagrams_a_second)| {
-                let network = self.stage.network.clone();
-                Flood::start(
-                    network,
-                    self.public,
-                    connections,
-                    datagrams_a_second,
-                    self.recorder.clone(),
-                )
-            });
+        if load.is_some() != self.flood.is_some() {
+            let target = Target {
+                network: self.stage.network.clone(),
+                address: self.public,
+                key: self.node.sealing_key()?.public(),
+                medium: Medium::Direct,
+                clock: Clock::system(),
+            };
+            self.flood =
+                load.map(|load| NotedFlood(Flood::start(load, target), self.recorder.clone()));
         }
         let stage = &self.stage;
         match &mut self.front {
@@ -208,17 +214,14 @@ impl Surroundings {
                     .find_map(|episode| misconduct.get(&episode.id));
                 how.send_replace(bad.cloned());
                 if let Some(link) = link {
-                    link.silence(
+                    link.paths().silence(
                         self.node.listens[0],
                         active
                             .iter()
                             .any(|episode| episode.kind == Kind::Silence {}),
                     );
                 }
-                let caches = &stage.scenario.settings(stage.open_round_at(now)).caches;
-                let honest =
-                    caches.advertised(*index, stage.scenario.run.caches, stage.layout.seed);
-                let wanted = bad.map_or(honest, |bad| bad.how.advertised(honest));
+                let wanted = stage.capacity(*index, now, bad.map(|bad| bad.how));
                 let changed = capacity.replace(wanted) != Some(wanted);
                 if changed {
                     self.node.configure(toml! { capacity = wanted })?;
@@ -342,51 +345,6 @@ impl Surroundings {
         })?;
         Ok(())
     }
-}
-
-/// What each of a cache's `episodes` as a bad cache has it do.
-fn misconduct(
-    stage: &Stage,
-    episodes: &[Episode],
-) -> anyhow::Result<HashMap<usize, Arc<Misconduct>>> {
-    let mut by_id = HashMap::new();
-    for episode in episodes {
-        let Kind::BadCache { how } = episode.kind else {
-            continue;
-        };
-        let mut accomplices = Vec::new();
-        for other in plan::episodes(stage)? {
-            if let Role::Cache(index) = other.role
-                && (other.round, &other.kind) == (episode.round, &episode.kind)
-            {
-                let cache = &stage.prepared.caches()[index];
-                let (address, key) = (
-                    layout::resolve(&cache.url)?.into(),
-                    cache.sealing_key()?.public(),
-                );
-                accomplices.push(Hint {
-                    address,
-                    second: None,
-                    key: Some(key),
-                });
-            }
-        }
-        // Accomplices serve a list as old as the history allows, up to the oldest that is usable.
-        let age = match how {
-            BadCache::Accomplices => (stage.scenario.run.history + episode.round - 1).clamp(1, 3),
-            _ => 1,
-        };
-        let old_period = stage.period(episode.round).0 - u64::from(age);
-        by_id.insert(
-            episode.id,
-            Arc::new(Misconduct {
-                how,
-                old_period,
-                accomplices,
-            }),
-        );
-    }
-    Ok(by_id)
 }
 
 fn link_conditions(stage: &Stage, seat: usize, active: &[Episode], now: Timestamp) -> Conditions {

@@ -1,0 +1,181 @@
+//! Runs a scenario's clients and caches in virtual time, in one thread. `docs/herd.md` has the method.
+//!
+//! The authorities' round isn't run: every document is signed beforehand, and reaches all servers
+//! a second after its cut.
+
+mod node;
+
+use std::num::NonZeroU32;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanternway_format::{Document, Timestamp, UnverifiedLean};
+use lanternway_herd::{Generator, Medium, Setup, Shard, WaveRecord, sim};
+use lanternway_net::Clock;
+use lanternway_server::Archive;
+use tokio::task::JoinSet;
+
+use crate::layout::{Deployment, Layout, Order, Role};
+use crate::report::Simulated;
+use crate::scenario::Servers;
+use crate::stage::{self, Launch, Stage};
+use crate::{plan, prebuilt};
+
+/// Any fixed time would do. The documents' bytes depend on it.
+const START: Timestamp = Timestamp(1_800_000_000_000);
+/// From a cut until the servers have its document.
+const ROUND: Duration = Duration::from_secs(1);
+
+/// What the parts of one simulation share.
+#[derive(Clone)]
+struct World {
+    stage: Arc<Stage>,
+    network: Arc<sim::Network>,
+    clock: Clock,
+    /// One for all servers, so that each reply is built once.
+    archive: Archive,
+}
+
+/// Simulates the scenario in `scenario_file`. The same seed gives the same figures.
+pub fn run(
+    scenario_file: &Path,
+    seed: Option<u64>,
+    shrink: NonZeroU32,
+) -> anyhow::Result<Simulated> {
+    let scratch = tempfile::Builder::new()
+        .prefix("lanternway-lab-")
+        .tempdir()?;
+    let order = Order {
+        scenario_file,
+        seed,
+        shrink,
+        consensuses: &[],
+    };
+    let prepared = scratch.path().join("prepared");
+    Layout::prepare(&prepared, &order, Deployment::Simulated)?;
+    let stage = Arc::new(Stage::new(Launch {
+        prepared,
+        start: START,
+        data: scratch.path().join("data"),
+        records: PathBuf::new(),
+    })?);
+    let run = &stage.scenario.run;
+    anyhow::ensure!(
+        run.history > 0 && run.servers == Servers::Caches,
+        "only caches are simulated, and only from a history"
+    );
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    let runtime = runtime.enable_time().start_paused(true).build()?;
+    runtime.block_on(simulate(stage))
+}
+
+async fn simulate(stage: Arc<Stage>) -> anyhow::Result<Simulated> {
+    let clock = Clock::system();
+    clock.run_from(START);
+    let (archive, worker) =
+        Archive::open_stepped(&stage.launch.data, &stage.network, clock.clone())?;
+    let world = World {
+        network: sim::Network::new(stage.layout.seed),
+        stage,
+        clock,
+        archive,
+    };
+    let mut documents = Vec::new();
+    prebuilt::sign(&world.stage, world.stage.scenario.run.periods, |document| {
+        documents.push(document);
+        Ok(())
+    })?;
+    let generator = Generator::new(world.setup()?);
+    for document in &documents {
+        generator.add(UnverifiedLean::clone(document))?;
+    }
+
+    let mut parts = JoinSet::<anyhow::Result<()>>::new();
+    parts.spawn(world.clone().publish(documents));
+    parts.spawn(world.clone().shape_paths());
+    let (run, episodes) = (&world.stage.scenario.run, plan::episodes(&world.stage)?);
+    let roles = (0..run.authorities).map(Role::Authority);
+    for role in roles.chain((0..run.caches).map(Role::Cache)) {
+        let own = episodes.iter().filter(|episode| episode.role == role);
+        parts.spawn(node::run(world.clone(), role, own.cloned().collect()));
+    }
+    let waves = (world.stage.scenario.rounds()).map(|round| world.wave(&generator, round));
+    let waves = tokio::select! {
+        biased;
+        never = world.network.clone().run(|| worker.catch_up()) => match never {},
+        error = first_error(parts) => return Err(error),
+        waves = futures_util::future::try_join_all(waves) => waves?,
+    };
+    let published = |round| world.stage.schedule().cut(world.stage.period(round)) + ROUND;
+    Simulated::new(
+        &world.stage,
+        waves,
+        published,
+        &world.network.paths().uplinks(),
+    )
+}
+
+async fn first_error(mut parts: JoinSet<anyhow::Result<()>>) -> anyhow::Error {
+    while let Some(ended) = parts.join_next().await {
+        if let Err(error) = ended.unwrap_or_else(|panic| Err(panic.into())) {
+            return error;
+        }
+    }
+    std::future::pending().await
+}
+
+impl World {
+    fn setup(&self) -> anyhow::Result<Setup> {
+        Ok(Setup {
+            network: self.stage.network.clone(),
+            caches: stage::addresses(self.stage.prepared.caches())?,
+            honest_caches: Vec::new(),
+            authorities: stage::addresses(self.stage.prepared.authorities())?,
+            seed: self.stage.layout.seed,
+            shard: Shard { index: 0, count: 1 },
+            medium: self.medium(),
+            clock: self.clock.clone(),
+        })
+    }
+
+    fn medium(&self) -> Medium {
+        Medium::Simulated(self.network.clone())
+    }
+
+    async fn wave(&self, generator: &Generator, round: u32) -> anyhow::Result<WaveRecord> {
+        self.sleep_until(self.stage.begin(round)).await;
+        let (generator, stage) = (generator.clone(), self.stage.clone());
+        // A task of its own, so that the network's ticks don't poll it.
+        let wave = tokio::spawn(async move {
+            let settings = stage.scenario.settings(round);
+            (generator.wave(stage.period(round), &settings.clients, &settings.caches)).await
+        });
+        wave.await?
+    }
+
+    async fn publish(self, documents: Vec<Document>) -> anyhow::Result<()> {
+        for document in documents {
+            (self.sleep_until(self.stage.schedule().cut(document.period()) + ROUND)).await;
+            self.archive.insert(document)?;
+        }
+        Ok(())
+    }
+
+    async fn shape_paths(self) -> anyhow::Result<()> {
+        let caches = stage::addresses(self.stage.prepared.caches())?;
+        for round in self.stage.scenario.rounds() {
+            let settings = self.stage.scenario.settings(round);
+            (self.network.paths()).configure(&settings.clients, &settings.caches, &caches);
+            let next_cut = self.stage.schedule().cut(self.stage.period(round + 1));
+            self.sleep_until(next_cut).await;
+        }
+        Ok(())
+    }
+
+    async fn sleep_until(&self, time: Timestamp) {
+        if time > self.clock.now() {
+            tokio::time::sleep(time.since(self.clock.now())).await;
+        }
+    }
+}
