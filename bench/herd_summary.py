@@ -1,4 +1,4 @@
-"""Prints the herd's figures from reports of `lanternway-lab run --json`, in two lines a period."""
+"""Prints the herd's figures from reports of `lanternway-lab run --json` or `simulate --json`, in a line a period."""
 
 import json
 import sys
@@ -7,38 +7,38 @@ from typing import Any
 
 
 def seconds(value: float | None) -> str:
-    return "never" if value is None else f"{value:.3f}"
+    return "never" if value is None else f"{value:.3g}"
 
 
 def describe(name: str, waits: dict[str, Any]) -> str:
     floor = f" (floor {seconds(waits['floor'])})" if "floor" in waits else ""
-    return (
-        f"{name} p99 {seconds(waits['p99'])}{floor} p50 {seconds(waits['p50'])},"
-        f" {waits['requests_a_client']:.2f} requests, {waits['unfinished']} never"
-    )
+    never = f", {waits['unfinished']} never" if waits["unfinished"] else ""
+    cost = f"{waits['requests_a_client']:.2f} requests, {waits['bytes_a_client'] / 1000:.1f} kB"
+    return f"{name} {seconds(waits['p99'])} s{floor}, {cost}{never}"
 
 
 def summarise(report: dict[str, Any]) -> None:
-    link_late = seconds(report["link"]["lateness"]["p99"]) if report["link"] else "0"
-    shrunk = f", shrunk {report['shrink']} times" if report["shrink"] > 1 else ""
-    print(
-        f"== {report['scenario']}, seed {report['seed']}{shrunk}: {'passed' if report['passed'] else 'FAILED'}"
-    )
-    for problem in report["problems"]:
-        print(problem)
+    title = f"{report['scenario']}, seed {report['seed']}"
+    if report["shrink"] > 1:
+        title += f", shrunk {report['shrink']} times"
+    if not report.get("passed", True):
+        print(f"{title}: FAILED", *report["problems"], sep="; ")
     for period in report["periods"]:
         waits = period["waits"]
         if not waits:
             continue
-        print("; ".join(describe(name, waits[name]) for name in ("warm", "cold", "ahead") if name in waits))
-        figures = [f"delta {period['delta_bytes']} B", f"snapshot {period['snapshot_bytes']} B"]
+        figures = [describe(name, waits[name]) for name in ("warm", "cold", "ahead") if name in waits]
+        figures.append(f"delta {period['delta_bytes']} B, snapshot {period['snapshot_bytes']} B")
         if goodput := period["goodput"]:
             figures.append(f"goodput {goodput['of_peak']:.0%} of peak, {goodput['of_uplinks']:.0%} of links")
         if period["late_list_s"] is not None:
             figures.append(f"late list to 99% {period['late_list_s']:.1f} s")
-        figures.append(f"generator late {seconds(waits['generator_lateness']['p99'])}, link late {link_late}")
-        figures += [f"{cause} {count}" for cause, count in period["failed_requests"].items()]
-        print("  " + ", ".join(figures))
+        if not report.get("simulated"):
+            link = seconds(report["link"]["lateness"]["p99"]) if report["link"] else "0"
+            figures.append(f"generator late {seconds(waits['generator_lateness']['p99'])}, link late {link}")
+        if period.get("void"):
+            figures.append("TOO LATE TO COUNT")
+        print(f"{title}:", "; ".join(figures))
 
 
 def main() -> None:
@@ -47,7 +47,7 @@ def main() -> None:
         if "periods" in report:
             summarise(report)
         else:
-            print(f"== {path}: {report['error']}")
+            print(f"{path}: {report['error']}")
 
 
 if __name__ == "__main__":
