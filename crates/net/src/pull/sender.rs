@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::{LEASE, PIECE_BYTES, Pull, Run};
+use crate::datagram::DATAGRAM_BYTES;
 
 /// Pieces go in bursts of this much of the client's rate, which saves the server most of its
 /// system calls and is too short to fill a router's queue.
@@ -77,8 +78,13 @@ impl Sender {
         self.runs.iter().map(|run| run.length as usize).sum()
     }
 
-    /// The length of the next burst.
-    pub fn burst_bytes(&self) -> usize {
+    /// The length of the next burst's datagrams.
+    pub fn burst_datagram_bytes(&self) -> usize {
+        let (bytes, piece_bytes) = (self.burst_bytes(), self.piece_bytes as usize);
+        bytes + bytes.div_ceil(piece_bytes) * (DATAGRAM_BYTES - piece_bytes)
+    }
+
+    fn burst_bytes(&self) -> usize {
         let pieces = BURST.as_secs_f64() * f64::from(self.bytes_per_s / self.piece_bytes);
         let bytes = (pieces as u32).clamp(1, MAX_BURST_PIECES) * self.piece_bytes;
         self.runs.front().map_or(0, |run| run.length.min(bytes)) as usize

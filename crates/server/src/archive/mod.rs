@@ -6,6 +6,7 @@
 
 mod disk;
 mod hints;
+mod padded;
 mod replies;
 mod shared;
 

@@ -2,13 +2,15 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
 use http::HeaderValue;
 use lanternway_format::{Digest, Period};
 use lanternway_net::seal::Outline;
 use tokio::sync::watch;
+
+use super::padded::LastPadded;
 
 /// Names a reply's body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -36,6 +38,7 @@ pub(crate) struct Finished {
     pub(crate) period: HeaderValue,
     file: OnceLock<File>,
     outline: OnceLock<Outline>,
+    pub(super) padded: Mutex<LastPadded>,
 }
 
 #[derive(Default)]
@@ -64,6 +67,7 @@ impl Finished {
             period: period.0.into(),
             file: OnceLock::new(),
             outline: OnceLock::new(),
+            padded: Mutex::default(),
         })
     }
 

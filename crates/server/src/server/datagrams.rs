@@ -1,4 +1,4 @@
-//! Answers questions and probes that come as datagrams.
+//! Answers questions, pulls and probes that come as datagrams.
 //!
 //! A key agreement is most of what a reply costs, so a question is turned away before it: when the
 //! link is full, and when the core is. The core is full if the socket never runs dry. Streams get
@@ -6,18 +6,22 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt as _;
+use futures_util::future::Either;
 use futures_util::stream::{FuturesUnordered, StreamExt as _};
 use lanternway_net::datagram::{self, Incoming};
+use lanternway_net::pull::{Pull, Verdict};
 use lanternway_net::seal::{Opened, QUESTION_BYTES, SealingKey};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 use super::downloads::Downloads;
 use super::port::{Batch, DatagramPort, Peer};
+use super::pulls::Pulls;
 use super::scheduler::{Class, Party, Refusal, Unqueued, datagram_cost};
 use super::sealed;
 
@@ -31,9 +35,12 @@ const MAX_REMEMBERED: usize = 2048;
 const MEMORY: Duration = Duration::from_secs(2);
 
 type Question = [u8; QUESTION_BYTES];
+/// A reply holds its address's token, so the same question from another address is another exchange.
+type Asked = (Question, SocketAddr);
 
 pub(super) struct Datagrams<'a> {
-    port: DatagramPort,
+    port: &'a DatagramPort,
+    pulls: Pulls<'a>,
     downloads: &'a Downloads,
     key: &'a SealingKey,
 }
@@ -41,14 +48,14 @@ pub(super) struct Datagrams<'a> {
 /// A question that has been opened.
 struct Exchange {
     question: Question,
-    opened: Opened,
+    opened: Arc<Opened>,
     reply: OnceCell<Vec<u8>>,
 }
 
 #[derive(Default)]
 struct Memory {
-    exchanges: HashMap<Question, Arc<Exchange>>,
-    by_age: VecDeque<(Instant, Question)>,
+    exchanges: HashMap<Asked, Arc<Exchange>>,
+    by_age: VecDeque<(Instant, Asked)>,
 }
 
 /// The key agreements since the socket last ran dry.
@@ -59,9 +66,14 @@ struct Run {
 }
 
 impl<'a> Datagrams<'a> {
-    pub(super) fn new(port: DatagramPort, downloads: &'a Downloads, key: &'a SealingKey) -> Self {
+    pub(super) fn new(
+        port: &'a DatagramPort,
+        downloads: &'a Downloads,
+        key: &'a SealingKey,
+    ) -> Self {
         Self {
             port,
+            pulls: Pulls::new(port, downloads),
             downloads,
             key,
         }
@@ -69,34 +81,47 @@ impl<'a> Datagrams<'a> {
 
     pub(super) async fn run(&self) -> Infallible {
         let (mut batch, mut memory, mut run) = (Batch::new(), Memory::default(), Run::default());
-        let mut waiting = FuturesUnordered::new();
+        let (mut waiting, mut transfers) = (FuturesUnordered::new(), FuturesUnordered::new());
         loop {
             tokio::select! {
                 biased;
                 Some(()) = waiting.next() => continue,
                 () = self.port.receive(&mut batch) => {}
+                Some(()) = transfers.next() => continue,
             }
             memory.forget_old();
             for (peer, bytes) in batch.datagrams() {
-                let (question, part) = match Incoming::parse(bytes) {
-                    Some(Incoming::Question { question, part }) => (question, part),
-                    Some(Incoming::Probe(id)) => {
-                        self.advise(peer, Unqueued::Wait, &datagram::wait(id, self.large_wait()));
-                        continue;
+                let has_room = waiting.len() < MAX_WAITING;
+                match Incoming::parse(bytes) {
+                    Some(Incoming::Question { question, part }) => {
+                        let asked = (*question, peer.address);
+                        let admitted = match has_room {
+                            true => self.admit(&asked, part, &mut memory, &mut run),
+                            false => Err(Refusal::Busy),
+                        };
+                        match admitted {
+                            Ok(exchange) => {
+                                waiting.push(Either::Left(self.send_part(peer, exchange, part)))
+                            }
+                            Err(refusal) => self.refuse(peer, question, refusal),
+                        }
                     }
-                    None => continue,
-                };
-                let admitted = match waiting.len() < MAX_WAITING {
-                    true => self.admit(question, part, &mut memory, &mut run),
-                    false => Err(datagram::busy(question)),
-                };
-                match admitted {
-                    Ok(exchange) => waiting.push(self.send_part(peer, exchange, part)),
-                    Err(refusal) => self.advise(peer, Unqueued::Refusal, &refusal),
+                    Some(Incoming::Probe(id)) => self.answer_probe(peer, id),
+                    None => match Pull::parse(bytes) {
+                        Some(pull) if self.pulls.is_proved(peer, &pull) => {
+                            transfers.extend(self.pull(peer, pull, &mut memory, &mut run));
+                        }
+                        Some(pull) => {
+                            let flight = self.first_flight(peer, pull, bytes.len(), has_room);
+                            waiting.extend(flight.map(Either::Right));
+                        }
+                        None => {}
+                    },
                 }
                 // It goes, or joins the backlog, before the next question is judged by that.
                 while let Some(Some(())) = waiting.next().now_or_never() {}
             }
+            while let Some(Some(())) = transfers.next().now_or_never() {}
             if batch.was_last() {
                 run = Run::default();
             }
@@ -104,21 +129,21 @@ impl<'a> Datagrams<'a> {
         }
     }
 
-    /// The exchange that a question belongs to, or the datagram that turns it away.
+    /// The exchange that a question belongs to.
     fn admit(
         &self,
-        question: &Question,
+        asked: &Asked,
         part: u8,
         memory: &mut Memory,
         run: &mut Run,
-    ) -> Result<Arc<Exchange>, Vec<u8>> {
+    ) -> Result<Arc<Exchange>, Refusal> {
         let Downloads {
             uplink, metrics, ..
         } = self.downloads;
-        let known = memory.exchanges.get(question);
         // A reply is of no use unless it is whole. So later parts have more room once the first
         // has been let in, and less if it may have been turned away.
-        let room = match (known, part) {
+        let room = match (memory.exchanges.get(asked), part) {
+            (Some(known), _) if known.ends_before(part) => return Ok(known.clone()),
             (Some(_), 1..) => 2.0,
             (None, 1..) => 0.5,
             (_, 0) => 1.0,
@@ -126,34 +151,93 @@ impl<'a> Datagrams<'a> {
         if let Err(refusal) = uplink.wait_within(Party::Unproved, Class::Unproved, room) {
             metrics.shed.inc();
             metrics.datagrams_unread.inc();
-            return Err(match refusal {
-                Refusal::Busy => datagram::busy(question),
-                Refusal::UseStream => datagram::unreadable(question),
-            });
+            return Err(refusal);
         }
-        if let Some(exchange) = known {
+        self.open(asked, MAX_OPENED_IN_A_ROW, memory, run)
+    }
+
+    fn open(
+        &self,
+        asked: &Asked,
+        most_in_a_row: usize,
+        memory: &mut Memory,
+        run: &mut Run,
+    ) -> Result<Arc<Exchange>, Refusal> {
+        let metrics = &self.downloads.metrics;
+        if let Some(exchange) = memory.exchanges.get(asked) {
             return Ok(exchange.clone());
         }
-        if run.tried >= MAX_OPENED_IN_A_ROW {
+        if run.tried >= most_in_a_row {
             metrics.datagrams_unread.inc();
             // Junk can't forge a handshake. But if the load is real, streams would only add to it.
             return Err(match run.failed > run.tried / 4 {
-                true => datagram::unreadable(question),
-                false => datagram::busy(question),
+                true => Refusal::UseStream,
+                false => Refusal::Busy,
             });
         }
         run.tried += 1;
-        let Ok(opened) = self.key.open(question) else {
+        let Ok(opened) = self.key.open(&asked.0) else {
             run.failed += 1;
             metrics.datagrams_unreadable.inc();
-            return Err(datagram::unreadable(question));
+            return Err(Refusal::UseStream);
         };
         metrics.datagrams_opened.inc();
-        Ok(memory.remember(*question, opened))
+        Ok(memory.remember(*asked, opened))
+    }
+
+    /// The transfer for a proved pull, unless it has one already.
+    fn pull(
+        &self,
+        peer: Peer,
+        pull: Pull,
+        memory: &mut Memory,
+        run: &mut Run,
+    ) -> Option<impl Future<Output = ()> + use<'_, 'a>> {
+        let question = Question::try_from(&pull.question[..]).ok();
+        let pulls = self.pulls.pass_on(peer, pull)?;
+        // Forged questions can use up only half of these.
+        let open = |question| {
+            self.open(
+                &(question, peer.address),
+                2 * MAX_OPENED_IN_A_ROW,
+                memory,
+                run,
+            )
+        };
+        let opened = question.map(open).and_then(Result::ok);
+        Some(
+            self.pulls
+                .serve(peer, pulls, opened.map(|exchange| exchange.opened.clone())),
+        )
+    }
+
+    /// What is to be sent for an unproved pull. Without room for that, it gets only its token.
+    fn first_flight(
+        &self,
+        peer: Peer,
+        pull: Pull,
+        datagram_bytes: usize,
+        has_room: bool,
+    ) -> Option<impl Future<Output = ()> + use<'_, 'a>> {
+        let wait = self
+            .downloads
+            .uplink
+            .expected_wait(Party::Unproved, Class::Unproved);
+        let verdict = match pull.unproved_run(datagram_bytes) {
+            Some(run) if has_room && wait.is_ok() => {
+                return Some(self.pulls.send_first_flight(peer, pull, run));
+            }
+            Some(_) => self.pulls.large_wait(peer),
+            // Its token has only run out.
+            None => Verdict::Wait(0),
+        };
+        self.pulls.advise(peer, &pull, verdict);
+        None
     }
 
     async fn send_part(&self, peer: Peer, exchange: Arc<Exchange>, part: u8) {
-        let seal = || sealed::reply_for_datagrams(self.downloads, &exchange.opened);
+        let (party, token) = (peer.party(), || self.pulls.token(peer));
+        let seal = || sealed::reply_for_datagrams(self.downloads, &exchange.opened, party, token);
         let reply = exchange.reply.get_or_init(seal).await;
         let datagrams = datagram::reply_part(&exchange.question, reply, part);
         if !datagrams.is_empty() {
@@ -172,35 +256,49 @@ impl<'a> Datagrams<'a> {
         }
     }
 
-    fn large_wait(&self) -> Duration {
-        let wait = self
-            .downloads
-            .uplink
-            .expected_wait(Party::Unproved, Class::Large);
-        wait.ok()
-            .filter(|_| self.downloads.gate.is_open())
-            .unwrap_or(datagram::NEVER)
+    fn refuse(&self, peer: Peer, question: &Question, refusal: Refusal) {
+        let datagram = match refusal {
+            Refusal::Busy => datagram::busy(question),
+            Refusal::UseStream => datagram::unreadable(question),
+        };
+        self.advise(peer, Unqueued::Refusal, &datagram);
+    }
+
+    fn answer_probe(&self, peer: Peer, id: datagram::Id) {
+        let wait = match self.pulls.large_wait(peer) {
+            Verdict::Wait(wait_ms) => Duration::from_millis(wait_ms.into()),
+            Verdict::Busy | Verdict::Lacks => datagram::NEVER,
+        };
+        self.advise(peer, Unqueued::Wait, &datagram::wait(id, wait));
+    }
+}
+
+impl Exchange {
+    /// Clients send spare parts. One past the reply's end costs nothing, and must not draw a refusal.
+    fn ends_before(&self, part: u8) -> bool {
+        let reply = self.reply.get();
+        reply.is_some_and(|reply| reply.len() <= usize::from(part) * datagram::PART_BYTES)
     }
 }
 
 impl Memory {
-    fn remember(&mut self, question: Question, opened: Opened) -> Arc<Exchange> {
+    fn remember(&mut self, asked: Asked, opened: Opened) -> Arc<Exchange> {
         let exchange = Arc::new(Exchange {
-            question,
-            opened,
+            question: asked.0,
+            opened: Arc::new(opened),
             reply: OnceCell::new(),
         });
-        self.exchanges.insert(question, exchange.clone());
-        self.by_age.push_back((Instant::now(), question));
+        self.exchanges.insert(asked, exchange.clone());
+        self.by_age.push_back((Instant::now(), asked));
         exchange
     }
 
     fn forget_old(&mut self) {
         let now = Instant::now();
-        while let Some((since, question)) = self.by_age.front()
+        while let Some((since, asked)) = self.by_age.front()
             && (self.by_age.len() > MAX_REMEMBERED || *since + MEMORY < now)
         {
-            self.exchanges.remove(question);
+            self.exchanges.remove(asked);
             self.by_age.pop_front();
         }
     }

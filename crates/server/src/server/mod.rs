@@ -8,6 +8,7 @@ mod downloads;
 mod old_texts;
 mod port;
 mod progress;
+mod pulls;
 mod roll;
 mod scheduler;
 mod sealed;
@@ -212,7 +213,7 @@ impl Server {
             http,
         });
         let (listener, port) = self.bound.start();
-        let datagrams = Datagrams::new(port, &service.downloads, &service.key);
+        let datagrams = Datagrams::new(&port, &service.downloads, &service.key);
         tokio::select! {
             biased;
             never = service.downloads.uplink.run() => never,

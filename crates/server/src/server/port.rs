@@ -14,6 +14,7 @@ use tokio::io::Interest;
 use tokio::net::UdpSocket;
 
 use super::Carrier;
+use super::scheduler::Party;
 
 /// The usual `net.core.rmem_max`, which only root can raise. It holds about 180 questions.
 const KERNEL_BUFFER_BYTES: usize = 212_992;
@@ -80,9 +81,16 @@ pub(super) struct DatagramPort {
 /// Where a datagram came from, and which of the host's addresses it was sent to.
 #[derive(Clone, Copy)]
 pub(super) struct Peer {
-    address: SocketAddr,
+    pub(super) address: SocketAddr,
     asked: Option<IpAddr>,
     socket: usize,
+}
+
+impl Peer {
+    /// Who it is, if its address is true.
+    pub(super) fn party(self) -> Party {
+        Party::Client(self.address.ip())
+    }
 }
 
 /// The datagrams of one read.

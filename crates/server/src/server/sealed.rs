@@ -5,23 +5,34 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::{Method, Response, StatusCode};
 use lanternway_format::Period;
-use lanternway_net::datagram::{self, MAX_PARTS};
-use lanternway_net::seal::{Answer, AnswerKind, Hint, Opened, SealingKey};
+use lanternway_net::datagram::{self, MAX_PARTS, PART_BYTES};
+use lanternway_net::pull::Token;
+use lanternway_net::seal::{
+    Answer, AnswerKind, Ask, Blocks, Extent, Hint, Opened, Outline, ReplyWriter, SealingKey,
+};
 
 use super::body::Paced;
 use super::downloads::Downloads;
 use super::scheduler::{Class, Party};
-use crate::Archive;
-use crate::archive::Form;
+use crate::archive::{Form, Item};
+
+/// If the rest of a delta must wait longer, its start isn't sent with the answer. The client will
+/// try other servers, and each would send those bytes again.
+const MAX_WAIT_WITH_START: Duration = Duration::from_millis(250);
 
 /// What a server has for a question.
 enum Offer {
-    Delta {
-        period: Period,
-        bytes: Bytes,
-    },
+    Delta(Delta),
     /// Any other answer, which has no body.
     Word(AnswerKind),
+}
+
+/// The bytes of a delta that were asked for.
+struct Delta {
+    item: Item,
+    bytes: Bytes,
+    /// If they are padded: the outline of all, and where these start.
+    of_blocks: Option<(Outline, u32)>,
 }
 
 /// The reply to a `POST` of `question`.
@@ -44,88 +55,165 @@ pub(super) async fn reply(
         Err(error) => return downloads.refuse(StatusCode::BAD_REQUEST, &error.to_string()),
     };
     let sent_bytes = downloads.metrics.sent_bytes.clone();
-    let reply = match offer(downloads, &opened).await {
-        Offer::Delta { period, bytes } if Class::of_delta(bytes.len()) == Class::Small => {
+    let is_short = |length| Class::of_delta(length) == Class::Small;
+    let (kind, body) = match offer(downloads, &opened.ask, is_short).await {
+        Offer::Delta(delta) if delta.class() == Class::Small => {
             downloads.metrics.deltas.inc();
-            opened.reply(
-                &delta(&downloads.archive, period, &bytes, Duration::ZERO),
-                &bytes,
+            (
+                delta.announce(Duration::ZERO, Token::default()),
+                delta.bytes,
             )
         }
-        Offer::Delta { period, bytes } => match downloads.uplink.admit(party, Class::Medium) {
+        Offer::Delta(delta) => match downloads.uplink.admit(party, delta.class()) {
             Ok(transfer) => {
                 downloads.metrics.deltas.inc();
-                let start = opened.begin_reply(&delta(
-                    &downloads.archive,
-                    period,
-                    &bytes,
-                    transfer.ticket.expected_wait,
-                ));
-                return Response::new(Paced::new(bytes, Some(transfer), sent_bytes).sealed(start));
+                let kind = delta.announce(transfer.ticket.expected_wait, Token::default());
+                let start = opened.begin_reply(&answer(downloads, kind));
+                let body = Paced::new(delta.bytes, Some(transfer), sent_bytes);
+                return Response::new(body.sealed(start));
             }
-            Err(_) => opened.reply(
-                &answer(&downloads.archive, busy(downloads, Vec::new())),
-                &[],
-            ),
+            Err(_) => (busy(downloads, Vec::new()), Bytes::new()),
         },
-        Offer::Word(kind) => opened.reply(&answer(&downloads.archive, kind), &[]),
+        Offer::Word(kind) => (kind, Bytes::new()),
     };
+    let reply = opened.reply(&answer(downloads, kind), &body);
     let mut transfer = downloads.uplink.join(party, Class::Small);
     transfer.turn(reply.len()).await;
     Response::new(Paced::new(reply.into(), None, sent_bytes))
 }
 
 /// The sealed reply to a question that came in a datagram. It always fits in datagrams.
-pub(super) async fn reply_for_datagrams(downloads: &Downloads, opened: &Opened) -> Vec<u8> {
-    let kind = match offer(downloads, opened).await {
-        Offer::Delta { period, bytes } if datagram::parts_for(bytes.len()) <= MAX_PARTS => {
-            downloads.metrics.deltas.inc();
-            return opened.reply(
-                &delta(&downloads.archive, period, &bytes, Duration::ZERO),
-                &bytes,
-            );
-        }
-        Offer::Delta { period, bytes } => {
-            let wait = downloads
-                .uplink
-                .expected_wait(Party::Unproved, Class::of_delta(bytes.len()));
-            AnswerKind::TooLarge {
-                period: period.0,
-                length: bytes.len() as u32,
-                wait_ms: wait.unwrap_or(datagram::NEVER).as_millis() as u32,
-            }
-        }
-        Offer::Word(kind) => kind,
+///
+/// `party` is who the sender claims to be, and the reply may go only to the address that `token` is for.
+pub(super) async fn reply_for_datagrams(
+    downloads: &Downloads,
+    opened: &Opened,
+    party: Party,
+    token: impl FnOnce() -> Token,
+) -> Vec<u8> {
+    let parts = opened.ask.extent.as_ref().map(|extent| extent.parts);
+    let parts = parts.unwrap_or(MAX_PARTS).clamp(1, MAX_PARTS);
+    let fits = |length| datagram::parts_for(length) <= parts;
+    let reply = |kind, body: &[u8]| opened.reply(&answer(downloads, kind), body);
+    let mut delta = match offer(downloads, &opened.ask, fits).await {
+        Offer::Delta(delta) => delta,
+        Offer::Word(kind) => return reply(kind, &[]),
     };
-    opened.reply(&answer(&downloads.archive, kind), &[])
+    if delta.of_blocks.is_none() && fits(delta.bytes.len()) {
+        downloads.metrics.deltas.inc();
+        return reply(
+            delta.announce(Duration::ZERO, Token::default()),
+            &delta.bytes,
+        );
+    }
+    let wait = downloads.uplink.expected_wait(party, delta.class());
+    let Some((outline, _)) = &delta.of_blocks else {
+        let kind = AnswerKind::TooLarge {
+            period: delta.item.target.0,
+            length: delta.bytes.len() as u32,
+            wait_ms: wait.unwrap_or(datagram::NEVER).as_millis() as u32,
+        };
+        return reply(kind, &[]);
+    };
+    let token = token();
+    let longest = answer(downloads, delta.announce(wait.unwrap_or_default(), token));
+    let room_bytes = ReplyWriter::room_after(&longest, usize::from(parts) * PART_BYTES);
+    let wait = match wait {
+        _ if outline.length as usize <= room_bytes => Duration::ZERO,
+        Ok(wait) => wait,
+        Err(_) => return reply(busy(downloads, Vec::new()), &[]),
+    };
+    downloads.metrics.deltas.inc();
+    delta.bytes.truncate(if wait > MAX_WAIT_WITH_START {
+        0
+    } else {
+        room_bytes
+    });
+    reply(delta.announce(wait, token), &delta.bytes)
 }
 
-async fn offer(downloads: &Downloads, opened: &Opened) -> Offer {
+/// The body that `ask` is after, if there is one.
+pub(super) fn item(downloads: &Downloads, ask: &Ask) -> Option<Item> {
+    match ask.annex {
+        0 => downloads.update(Period(ask.held), downloads.archive.now()),
+        target => downloads.archive.annex(Period(target), Period(ask.held)),
+    }
+}
+
+/// The queue for a body of this length.
+pub(super) fn class(item: Item, length: usize) -> Class {
+    match item.form {
+        Form::Snapshot => Class::Large,
+        _ => Class::of_delta(length),
+    }
+}
+
+/// A delta goes bare to a client that can't read blocks, and if it `is_short` and needs no padding.
+async fn offer(downloads: &Downloads, ask: &Ask, is_short: impl Fn(usize) -> bool) -> Offer {
     let Downloads {
         archive, metrics, ..
     } = downloads;
     if !downloads.gate.is_open() {
         return Offer::Word(busy(downloads, downloads.hints()));
     }
-    let held = Period(opened.ask.held);
-    let item = match opened.ask.annex {
-        0 => downloads.update(held, archive.now()),
-        target => archive.annex(Period(target), held),
-    };
-    let Some(item) = item else {
+    let Some(item) = item(downloads, ask) else {
         metrics.unchanged.inc();
         let newest = archive.newest_period().unwrap_or_default().0;
         return Offer::Word(AnswerKind::Unchanged { newest });
     };
-    match archive.finished(item).await {
-        Some(finished) if item.form == Form::Snapshot => Offer::Word(AnswerKind::Outline(
-            downloads.outline(item.target, &finished),
-        )),
-        Some(finished) => Offer::Delta {
-            period: item.target,
+    let Some(finished) = archive.finished(item).await else {
+        return Offer::Word(busy(downloads, Vec::new()));
+    };
+    if item.form == Form::Snapshot {
+        let outline = downloads.outline(item.target, &finished);
+        return Offer::Word(AnswerKind::Outline(outline));
+    }
+    let goes_bare = |extent: &&Extent| {
+        extent.lag <= 1 && extent.range == Extent::ALL && is_short(finished.bytes.len())
+    };
+    let Some(extent) = ask.extent.as_ref().filter(|extent| !goes_bare(extent)) else {
+        return Offer::Delta(Delta {
+            item,
             bytes: finished.bytes.clone(),
-        },
-        None => Offer::Word(busy(downloads, Vec::new())),
+            of_blocks: None,
+        });
+    };
+    let padded = archive.padded(item, &finished, ask.bases()).await;
+    let end = extent.range.end.min(padded.outline.length);
+    let start = extent.range.start.min(end);
+    Offer::Delta(Delta {
+        item,
+        bytes: padded.bytes.slice(start as usize..end as usize),
+        of_blocks: Some((Outline::clone(&padded.outline), start)),
+    })
+}
+
+impl Delta {
+    /// The answer that its bytes follow.
+    fn announce(&self, wait: Duration, token: Token) -> AnswerKind {
+        let (length, wait_ms) = (self.bytes.len() as u32, wait.as_millis() as u32);
+        match self.of_blocks.clone() {
+            Some((outline, start)) => AnswerKind::Blocks(Blocks {
+                outline,
+                wait_ms,
+                token,
+                range: start..start + length,
+            }),
+            None => AnswerKind::Body {
+                period: self.item.target.0,
+                length,
+                wait_ms,
+            },
+        }
+    }
+
+    /// That of the whole delta, so that asking for it in ranges jumps no queue.
+    fn class(&self) -> Class {
+        let whole = self
+            .of_blocks
+            .as_ref()
+            .map(|(outline, _)| outline.length as usize);
+        class(self.item, whole.unwrap_or(self.bytes.len()))
     }
 }
 
@@ -134,18 +222,7 @@ fn busy(downloads: &Downloads, hints: Vec<Hint>) -> AnswerKind {
     AnswerKind::Busy { hints }
 }
 
-fn delta(archive: &Archive, period: Period, bytes: &[u8], wait: Duration) -> Answer {
-    answer(
-        archive,
-        AnswerKind::Body {
-            period: period.0,
-            length: bytes.len() as u32,
-            wait_ms: wait.as_millis() as u32,
-        },
-    )
-}
-
-fn answer(archive: &Archive, kind: AnswerKind) -> Answer {
-    let now_s = archive.now().as_secs();
+fn answer(downloads: &Downloads, kind: AnswerKind) -> Answer {
+    let now_s = downloads.archive.now().as_secs();
     Answer { now_s, kind }
 }

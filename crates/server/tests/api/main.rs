@@ -6,6 +6,7 @@ mod fan_out;
 mod history;
 mod limits;
 mod proxies;
+mod pulls;
 mod sealed;
 mod standards;
 mod support;

@@ -49,7 +49,7 @@ pub async fn over_a_stream(address: SocketAddr, held: u64) -> (AnswerKind, Bytes
     (reader.answer().unwrap().kind.clone(), reader.take_body())
 }
 
-async fn connect(address: SocketAddr) -> UdpSocket {
+pub async fn connect(address: SocketAddr) -> UdpSocket {
     let own = if address.is_ipv4() {
         "127.0.0.1:0"
     } else {
@@ -60,7 +60,7 @@ async fn connect(address: SocketAddr) -> UdpSocket {
     socket
 }
 
-async fn receive(socket: &UdpSocket) -> Vec<u8> {
+pub async fn receive(socket: &UdpSocket) -> Vec<u8> {
     let mut buffer = [0; 2 * DATAGRAM_BYTES];
     let length = timeout(PATIENCE, socket.recv(&mut buffer)).await.unwrap();
     buffer[..length.unwrap()].to_vec()

@@ -1,0 +1,263 @@
+//! Serves [pulls](lanternway_net::pull): a first flight to anyone, and the rest to proved addresses.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use bytes::Bytes;
+use lanternway_format::Period;
+use lanternway_net::accept::heaviest_first;
+use lanternway_net::pull::{LEASE, Pull, Run, Sender, Status, Token, Tokens, Verdict};
+use lanternway_net::seal::{Opened, PieceKey};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::downloads::Downloads;
+use super::port::{DatagramPort, Peer};
+use super::scheduler::{Class, Party, Unqueued, datagram_cost};
+use super::sealed;
+
+/// Bounds the memory of proved clients' pulls, at about 2 kB each. Past it, the heaviest ranges lose some.
+const MAX_OPEN: usize = 8192;
+const EVICTED: usize = MAX_OPEN / 16;
+
+pub(super) struct Pulls<'a> {
+    port: &'a DatagramPort,
+    downloads: &'a Downloads,
+    tokens: Tokens,
+    started: Instant,
+    /// The newest pull of each proved client. Removing one ends its transfer.
+    open: Mutex<BTreeMap<SocketAddr, watch::Sender<Pull>>>,
+}
+
+/// What a pull is of.
+struct Body {
+    bytes: Bytes,
+    key: Option<PieceKey>,
+    class: Class,
+}
+
+impl<'a> Pulls<'a> {
+    pub(super) fn new(port: &'a DatagramPort, downloads: &'a Downloads) -> Self {
+        Self {
+            port,
+            downloads,
+            tokens: Tokens::generate(),
+            started: Instant::now(),
+            open: Mutex::default(),
+        }
+    }
+
+    pub(super) fn token(&self, peer: Peer) -> Token {
+        self.tokens.issue(peer.address, self.started.elapsed())
+    }
+
+    pub(super) fn is_proved(&self, peer: Peer, pull: &Pull) -> bool {
+        (self.tokens).proves(pull.token, peer.address, self.started.elapsed())
+    }
+
+    /// Gives an unproved address its token and the wait, after the pieces that it has paid for.
+    /// Those don't queue with the rest: the client needs them at once, to measure its line.
+    pub(super) async fn send_first_flight(&self, peer: Peer, pull: Pull, run: Run) {
+        let body = match self.body(&pull, None).await {
+            Ok(body) => body,
+            Err(verdict) => return self.advise(peer, &pull, verdict),
+        };
+        let verdict = self.large_wait(peer);
+        if verdict == Verdict::Busy {
+            return self.advise(peer, &pull, verdict);
+        }
+        let pieces = run.datagrams(pull.id, &body.bytes, None);
+        let status = self.status(peer, &pull, run.next_number(), verdict);
+        let mut place = self.downloads.uplink.join(Party::Unproved, Class::Unproved);
+        (place.turn(datagram_cost(pieces.len()) + datagram_cost(status.len()))).await;
+        self.send(peer, &pieces);
+        self.port.send(peer, &status);
+    }
+
+    /// Gives an unproved address only its token and a verdict, if such advice has room.
+    pub(super) fn advise(&self, peer: Peer, pull: &Pull, verdict: Verdict) {
+        let status = self.status(peer, pull, 0, verdict);
+        if (self.downloads.uplink).charge(Unqueued::Refusal, datagram_cost(status.len())) {
+            self.port.send(peer, &status);
+        }
+    }
+
+    /// What a snapshot's range would wait, were the address true.
+    pub(super) fn large_wait(&self, peer: Peer) -> Verdict {
+        let wait = self
+            .downloads
+            .uplink
+            .expected_wait(peer.party(), Class::Large);
+        Verdict::after(wait.ok().filter(|_| self.downloads.gate.is_open()))
+    }
+
+    /// Passes a proved pull to its transfer. If there is none yet, gives what one needs to be [served](Self::serve).
+    pub(super) fn pass_on(&self, peer: Peer, pull: Pull) -> Option<watch::Receiver<Pull>> {
+        let mut open = self.open();
+        if let Some(known) = open.get(&peer.address).filter(|known| {
+            let newest = known.borrow();
+            !known.is_closed() && (newest.id, newest.period) == (pull.id, pull.period)
+        }) {
+            if pull.serial > known.borrow().serial {
+                known.send_replace(pull);
+            }
+            return None;
+        }
+        if pull.runs.is_empty() {
+            return None;
+        }
+        if open.len() >= MAX_OPEN {
+            let holders = open.keys().map(|client| (0, client.ip(), *client));
+            for client in heaviest_first(holders.collect()).take(EVICTED) {
+                self.downloads.metrics.evicted.inc();
+                open.remove(&client);
+            }
+        }
+        let (sender, pulls) = watch::channel(pull);
+        open.insert(peer.address, sender);
+        Some(pulls)
+    }
+
+    /// Serves one proved client until it has gone. A delta's question must have been `opened`.
+    pub(super) async fn serve(
+        &self,
+        peer: Peer,
+        mut pulls: watch::Receiver<Pull>,
+        opened: Option<Arc<Opened>>,
+    ) {
+        if let Err(verdict) = self.transfer(peer, &mut pulls, opened).await {
+            let status = self.status(peer, &pulls.borrow(), 0, verdict);
+            self.send_status(peer, status).await;
+        }
+        drop(pulls);
+        let mut open = self.open();
+        if open
+            .get(&peer.address)
+            .is_some_and(watch::Sender::is_closed)
+        {
+            open.remove(&peer.address);
+        }
+    }
+
+    async fn transfer(
+        &self,
+        peer: Peer,
+        pulls: &mut watch::Receiver<Pull>,
+        opened: Option<Arc<Opened>>,
+    ) -> Result<(), Verdict> {
+        let Downloads {
+            uplink, metrics, ..
+        } = self.downloads;
+        let mut pull = pulls.borrow_and_update().clone();
+        let body = Box::pin(self.body(&pull, opened.as_deref())).await?;
+        let mut place = uplink.admit(peer.party(), body.class).map_err(|_| {
+            metrics.shed.inc();
+            Verdict::Busy
+        })?;
+        if body.key.is_none() {
+            metrics.snapshots.inc();
+        }
+        let mut starts = Instant::now() + place.ticket.expected_wait;
+        let mut sender = Sender::new(self.started.elapsed(), &pull);
+        let mut owes_status = pull.status_now || !place.ticket.expected_wait.is_zero();
+        loop {
+            if std::mem::take(&mut owes_status) {
+                let wait = Verdict::after(Some(starts.duration_since(Instant::now())));
+                let status = self.status(peer, &pull, sender.sent_below(), wait);
+                self.send_status(peer, status).await;
+            }
+            let turn = async {
+                let due = self.started + sender.due()?;
+                if due > Instant::now() {
+                    sleep_until(due).await;
+                }
+                place.ticket.turn_bytes = datagram_cost(sender.burst_datagram_bytes());
+                let left_bytes = sender.left_bytes().max(place.ticket.turn_bytes);
+                Some(place.turn(left_bytes).await)
+            };
+            tokio::select! {
+                biased;
+                changed = pulls.changed() => {
+                    if changed.is_err() {
+                        return Ok(());
+                    }
+                    pull = pulls.borrow_and_update().clone();
+                    if !pull.fits(body.bytes.len()) {
+                        return Err(Verdict::Lacks);
+                    }
+                    sender.handle(self.started.elapsed(), &pull);
+                    // It keeps its place, and comes back with what is now left.
+                    place.step_aside();
+                    owes_status = pull.status_now || pull.token != self.token(peer);
+                }
+                Some(_) = turn => {
+                    if let Some(run) = sender.take(self.started.elapsed()) {
+                        self.send(peer, &run.datagrams(pull.id, &body.bytes, body.key.as_ref()));
+                        (starts, owes_status) = (self.started, sender.owes_status());
+                    }
+                }
+                () = sleep_until(self.started + sender.expiry()) => return Ok(()),
+            }
+        }
+    }
+
+    async fn body(&self, pull: &Pull, opened: Option<&Opened>) -> Result<Body, Verdict> {
+        let (downloads, archive) = (self.downloads, &self.downloads.archive);
+        if !downloads.gate.is_open() || opened.is_none() != pull.question.is_empty() {
+            return Err(Verdict::Busy);
+        }
+        let item = match opened {
+            Some(opened) => sealed::item(downloads, &opened.ask),
+            None => downloads.update(Period(0), archive.now()),
+        };
+        let item = item.filter(|item| item.target.0 == pull.period);
+        let item = item.ok_or(Verdict::Lacks)?;
+        let finished = archive.finished(item).await.ok_or(Verdict::Busy)?;
+        let body = match opened {
+            Some(opened) => {
+                let padded = archive.padded(item, &finished, opened.ask.bases()).await;
+                Body {
+                    key: Some(opened.piece_key(&padded.outline)),
+                    class: sealed::class(item, padded.bytes.len()),
+                    bytes: padded.bytes,
+                }
+            }
+            None => Body {
+                bytes: finished.bytes.clone(),
+                key: None,
+                class: Class::Large,
+            },
+        };
+        let fits = pull.fits(body.bytes.len());
+        fits.then_some(body).ok_or(Verdict::Lacks)
+    }
+
+    fn status(&self, peer: Peer, pull: &Pull, sent_below: u32, verdict: Verdict) -> Vec<u8> {
+        let status = Status {
+            id: pull.id,
+            token: self.token(peer),
+            sent_below,
+            verdict,
+        };
+        status.to_bytes()
+    }
+
+    /// A proved client's status is charged to its range, so that no forged flood can crowd it out.
+    async fn send_status(&self, peer: Peer, status: Vec<u8>) {
+        let mut place = self.downloads.uplink.join(peer.party(), Class::Notice);
+        // By then the client has asked again, so a flood can't make these pile up.
+        if (timeout(LEASE / 3, place.turn(datagram_cost(status.len()))).await).is_ok() {
+            self.port.send(peer, &status);
+        }
+    }
+
+    fn send(&self, peer: Peer, pieces: &[u8]) {
+        self.port.send(peer, pieces);
+        (self.downloads.metrics.sent_bytes).inc_by(pieces.len() as u64);
+    }
+
+    fn open(&self) -> MutexGuard<'_, BTreeMap<SocketAddr, watch::Sender<Pull>>> {
+        self.open.lock().expect("no panic under the lock")
+    }
+}
