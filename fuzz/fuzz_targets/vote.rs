@@ -4,11 +4,9 @@
 
 use std::sync::LazyLock;
 
-use lanternway_format::{
-    Digest, Flags, Height, Period, Seat, SignedDescriptor, UnverifiedDocument,
-};
+use lanternway_format::{Digest, Flags, Period, Seat, SignedDescriptor, UnverifiedDocument};
 use lanternway_fuzz::{DOCUMENTS, OPEN, SEATS, check_document, descriptor, handover};
-use lanternway_merge::{Ballot, Newcomer, Opinion, Settings, Upload, Vote, merge};
+use lanternway_merge::{Ballot, Newcomer, Opinion, Settings, Vote, merge};
 
 static UPLOAD: LazyLock<SignedDescriptor> = LazyLock::new(|| descriptor(&OPEN, 3));
 
@@ -30,11 +28,7 @@ fn run(input: &[u8]) {
             vote: &vote,
         };
         let ballots: Vec<_> = (0..SEATS).map(ballot).collect();
-        let upload = Upload {
-            height: Height::FIRST,
-            descriptor: &UPLOAD,
-        };
-        let body = merge(&OPEN.network, Period(3), Some(parent), &ballots, [upload]);
+        let body = merge(&OPEN.network, Period(3), Some(parent), &ballots, [&*UPLOAD]);
         check_document(&UnverifiedDocument::new(body, Vec::new()));
     }
 }

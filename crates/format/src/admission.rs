@@ -97,9 +97,13 @@ impl Body {
     /// Whether it already shows this profile's rank or a higher one, so that an upload of the
     /// profile changes nothing.
     pub fn supersedes(&self, profile: &Profile) -> bool {
-        let listed = self.entry(&profile.identity);
-        listed.is_some_and(|entry| entry.profile.rank() >= profile.rank())
-            || self.retired.contains_key(&profile.identity.id())
+        self.shows_rank(profile.identity.id(), profile.rank())
+    }
+
+    /// [`supersedes`](Self::supersedes), for a profile of this key and [rank](Profile::rank).
+    pub fn shows_rank(&self, id: crate::Fingerprint, rank: u64) -> bool {
+        (self.find(id)).is_some_and(|entry| entry.profile.rank() >= rank)
+            || self.retired.contains_key(&id)
     }
 }
 

@@ -11,10 +11,9 @@ use crate::{
 /// The most descriptors in a batch, so that a `u64` can select among them.
 pub const MAX_BATCH_DESCRIPTORS: usize = 64;
 
-/// How many periods early an acceptance or a stamp may be dated. A signing key is judged by the
-/// period that it signs for, so without a limit a key that expired years ago would still count.
-/// An honest authority takes a batch whose height and period are each within [`MAX_BATCH_LEAD`] of
-/// its own, and so stays inside this.
+/// How many periods before its batch a stamp may be dated. A signing key is judged by the period that
+/// it signs for, so without a limit a key that expired years ago would still count. An honest
+/// authority takes a batch only within [`MAX_BATCH_LEAD`] periods of its own, and so stays inside this.
 const MAX_BACKDATING: u64 = 2 * MAX_BATCH_LEAD;
 
 /// Names the uploads that one authority passes to the others together.
@@ -36,12 +35,6 @@ impl BatchHeader {
     /// Identifies the batch.
     pub fn digest(&self) -> Digest {
         Digest::of_value(self)
-    }
-
-    /// Whether its period is too early for its height. There is at most one document a period, so
-    /// a true period is never below the height.
-    pub fn is_backdated(&self) -> bool {
-        self.period.0.saturating_add(MAX_BACKDATING) < self.height.0
     }
 
     /// Identifies the descriptors of a batch that `mask` selects, bit 0 being the first.

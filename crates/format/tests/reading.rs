@@ -365,10 +365,7 @@ fn a_batch_and_a_stamp_are_dated_at_most_six_periods_early() {
             from: Period(period),
             endorsement,
         };
-        assert_eq!(
-            [batch(period).is_backdated(), stamp.is_backdated(&batch(20))],
-            [is_backdated; 2]
-        );
+        assert_eq!(stamp.is_backdated(&batch(20)), is_backdated);
     }
 }
 

@@ -9,13 +9,13 @@ use lanternway_format::{
 };
 
 use crate::{
-    Ballot, Opinion, Upload,
+    Ballot, Opinion,
     addresses::{self, AddressClaim},
     budget::{
         cost::{self, Vocabulary},
         size::Size,
     },
-    continues, is_expired, tally,
+    continues, tally,
 };
 
 /// Fills in the entries and the retired keys of a body that has its header.
@@ -24,7 +24,7 @@ pub(crate) fn merge<'a>(
     old: &Body,
     body: &mut Body,
     ballots: &[Ballot<'_>],
-    uploads: impl IntoIterator<Item = Upload<'a>>,
+    uploads: impl IntoIterator<Item = &'a SignedDescriptor>,
 ) {
     let rules = Rules::after(network, Some(old));
     let mut uploads = winners(old, uploads);
@@ -91,12 +91,12 @@ pub(crate) fn merge<'a>(
 /// Each relay's upload of the highest rank, if above the parent's; on a tie the smaller digest.
 fn winners<'a>(
     old: &Body,
-    uploads: impl IntoIterator<Item = Upload<'a>>,
+    uploads: impl IntoIterator<Item = &'a SignedDescriptor>,
 ) -> BTreeMap<Fingerprint, &'a SignedDescriptor> {
     let mut winners = BTreeMap::new();
-    for Upload { height, descriptor } in uploads {
+    for descriptor in uploads {
         let profile = descriptor.profile();
-        if !old.supersedes(profile) && !is_expired(height, old.height) {
+        if !old.supersedes(profile) {
             let winner = winners.entry(profile.identity.id()).or_insert(descriptor);
             if descriptor.precedence() > winner.precedence() {
                 *winner = descriptor;

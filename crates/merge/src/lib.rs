@@ -59,15 +59,6 @@ pub struct Ballot<'a> {
     pub vote: &'a Vote,
 }
 
-/// A certified descriptor that a vote names.
-#[derive(Clone, Copy, Debug)]
-pub struct Upload<'a> {
-    /// Its batch's height.
-    pub height: Height,
-    /// Accepted by a quorum.
-    pub descriptor: &'a SignedDescriptor,
-}
-
 /// Merges votes and the uploads that they name into their common parent. Neither the order of
 /// the ballots nor that of the uploads matters. These are the rules of [`MERGE_VERSION`]; an authority
 /// goes through [`Merges`], which chooses the version.
@@ -76,7 +67,7 @@ pub fn merge<'a>(
     period: Period,
     parent: Option<&UnverifiedDocument>,
     ballots: &[Ballot<'_>],
-    uploads: impl IntoIterator<Item = Upload<'a>>,
+    uploads: impl IntoIterator<Item = &'a SignedDescriptor>,
 ) -> Body {
     let mut ballots = ballots.to_vec();
     ballots.sort_by_key(|ballot| ballot.seat);

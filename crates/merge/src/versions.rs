@@ -7,10 +7,12 @@ use std::{
     collections::BTreeMap,
 };
 
-use lanternway_format::{Body, MergeOrder, MergePlan, Network, Period, UnverifiedDocument};
+use lanternway_format::{
+    Body, MergeOrder, MergePlan, Network, Period, SignedDescriptor, UnverifiedDocument,
+};
 use serde::{Deserialize, Serialize};
 
-use crate::{Ballot, Upload};
+use crate::Ballot;
 
 /// The version of this crate's [`merge`](crate::merge). A network starts with it. So does one whose
 /// last document is of an earlier version, since those merged votes of another form.
@@ -18,7 +20,7 @@ pub const MERGE_VERSION: u32 = 3;
 
 /// One version of the rules: the body that these votes and uploads make of the parent.
 pub type MergeFunction =
-    fn(&Network, Period, Option<&UnverifiedDocument>, &[Ballot<'_>], &[Upload<'_>]) -> Body;
+    fn(&Network, Period, Option<&UnverifiedDocument>, &[Ballot<'_>], &[&SignedDescriptor]) -> Body;
 
 /// The versions of the merge that an authority can run. The default is those of this release.
 #[derive(Clone, Debug)]
@@ -61,7 +63,7 @@ impl Merges {
         period: Period,
         parent: Option<&UnverifiedDocument>,
         ballots: &[Ballot<'_>],
-        uploads: &[Upload<'_>],
+        uploads: &[&SignedDescriptor],
     ) -> Result<Body, UnknownVersion> {
         let old = parent.map(|parent| &**parent.unverified_body());
         let mut plan = plan_after(old);

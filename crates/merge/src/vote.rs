@@ -30,7 +30,7 @@ pub struct Vote {
     pub next_handover: Option<Handover>,
     /// Certificates that revoke keys which the parent doesn't, in order of seat.
     pub revocations: Vec<(Seat, KeyCertificate)>,
-    /// The upload certificates that hold something the parent doesn't show, ascending.
+    /// The digests of certified descriptors that the parent doesn't show, ascending.
     pub uploads: Vec<Digest>,
     /// On each of the parent's entries, in order.
     pub listed: Vec<Opinion>,
@@ -168,8 +168,14 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for Names<T> {
 }
 
 impl Vote {
-    /// The largest encoded vote: room for the most entries, all new and each in its own batch.
+    /// The largest encoded vote: room for the most entries, all new.
     pub const MAX_BYTES: usize = 24 << 20;
+
+    /// The most bytes that [`encode`](Self::encode) writes for this many entries, uploads and newcomers.
+    pub const fn most_bytes(entries: usize, uploads: usize, newcomers: usize) -> usize {
+        // Keys, hand-overs, settings and an order; the columns; a digest; a key and an address.
+        (16 << 10) + 6 * (entries + newcomers) + 32 * uploads + 53 * newcomers
+    }
 
     /// A vote that names no upload and abstains on everything, on a parent with no entries.
     pub fn new(certificate: KeyCertificate) -> Self {

@@ -45,7 +45,7 @@ fn revised(entry: Entry, edit: impl FnOnce(&mut Profile)) -> Body {
         profile.revision = 2;
         edit(profile);
     });
-    world.merge(&six(&world, UP, |_| {}), &[(100, &upload)])
+    world.merge(&six(&world, UP, |_| {}), &[&upload])
 }
 
 #[test]
@@ -60,7 +60,7 @@ fn of_a_relays_uploads_the_highest_revision_wins_and_then_the_smaller_digest() {
     twins.sort_by_key(|twin| twin.digest());
     let body = world.merge(
         &six(&world, UP, |_| {}),
-        &[(100, &twins[1]), (100, &twins[0]), (100, &upload(1, 3))],
+        &[&twins[1], &twins[0], &upload(1, 3)],
     );
     assert_eq!(
         (&body.entries[0].profile, body.entries[0].bandwidth),
@@ -118,7 +118,7 @@ fn a_listed_relay_that_moves_to_a_full_address_is_the_newcomer_there() {
         });
         let body = world.merge(
             &six(&world, UP, |vote| vote.newcomers = vec![newcomer(&upload)]),
-            &[(100, &upload)],
+            &[&upload],
         );
         let is_valid = |relay| {
             body.find(testing::entry(relay).id())

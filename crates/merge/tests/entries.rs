@@ -25,8 +25,7 @@ impl World {
             ..self.vote(vec![*opinion; self.entries().len()])
         };
         let votes: Vec<_> = opinions.iter().map(vote).collect();
-        let uploads: Vec<_> = (uploads.iter().map(|each| (self.body().height.0, *each))).collect();
-        self.parent = UnverifiedDocument::new(self.merge(&votes, &uploads), Vec::new());
+        self.parent = UnverifiedDocument::new(self.merge(&votes, uploads), Vec::new());
     }
 
     fn body(&self) -> &Body {

@@ -39,7 +39,7 @@ proptest! {
             profile.revision = *revision;
             profile.onion_key.0[0] = *twin;
         })).collect();
-        let (ballots, uploads) = (ballots(&votes), uploads.iter().map(|upload| (1, upload)).collect::<Vec<_>>());
+        let (ballots, uploads) = (ballots(&votes), uploads.iter().collect::<Vec<_>>());
         let shuffled_ballots: Vec<_> = order.iter().filter_map(|index| ballots.get(*index).copied()).collect();
         let shuffled_uploads: Vec<_> = order.iter().filter_map(|index| uploads.get(*index).copied()).collect();
         prop_assert_eq!(world.merge_ballots(&ballots, &uploads), world.merge_ballots(&shuffled_ballots, &shuffled_uploads));
@@ -115,16 +115,6 @@ fn a_stopped_relay_is_listed_for_24_documents_and_no_more() {
 }
 
 #[test]
-fn a_certificate_is_merged_for_12_documents_and_no_more() {
-    let mut world = World::new([]);
-    let (upload, votes) = (world.upload(1, |_| {}), vec![world.vote(Vec::new()); 6]);
-    (0..12).for_each(|_| world.advance(&votes));
-    assert_eq!(world.merge(&votes, &[(1, &upload)]).entries.len(), 1);
-    world.advance(&votes);
-    assert_eq!(world.merge(&votes, &[(1, &upload)]).entries.len(), 0);
-}
-
-#[test]
 fn running_does_not_follow_a_key_to_another_address() {
     let world = World::new([testing::entry(0)]);
     let moved = world.upload(0, |profile| {
@@ -132,7 +122,7 @@ fn running_does_not_follow_a_key_to_another_address() {
         profile.ipv4 = Some("127.9.9.9:1".parse().unwrap());
     });
     let mut votes = vec![world.vote(vec![UP]); 6];
-    let entry = &world.merge(&votes, &[(1, &moved)]).entries[0];
+    let entry = &world.merge(&votes, &[&moved]).entries[0];
     assert_eq!(
         (&entry.profile, entry.flags, entry.weight),
         (moved.profile(), Flags::VALID, 1000)
@@ -140,7 +130,7 @@ fn running_does_not_follow_a_key_to_another_address() {
     votes[..4]
         .iter_mut()
         .for_each(|vote| vote.newcomers.push(newcomer(&moved)));
-    assert!(world.merge(&votes, &[(1, &moved)]).entries[0].is_usable());
+    assert!(world.merge(&votes, &[&moved]).entries[0].is_usable());
 }
 
 #[test]
@@ -158,7 +148,7 @@ fn the_seventeenth_relay_on_an_address_loses_valid_and_the_incumbents_keep_it() 
             newcomers: vec![newcomer(&upload)],
             ..world.vote(vec![UP; incumbents as usize])
         };
-        let body = world.merge(&vec![vote; 6], &[(1, &upload)]);
+        let body = world.merge(&vec![vote; 6], &[&upload]);
         assert_eq!(
             body.entry(&upload.profile().identity).unwrap().is_usable(),
             admitted
@@ -231,7 +221,7 @@ fn a_relay_does_not_shed_a_sanction_by_becoming_a_cache() {
         profile.role = lanternway_format::Role::Cache;
     });
     let votes = six_votes(&world, 4, |vote| vote.newcomers.push(newcomer(&cache)));
-    let merged = world.merge(&votes, &[(1, &cache)]);
+    let merged = world.merge(&votes, &[&cache]);
     assert_eq!(merged.entries[0].flags, Flags::RUNNING | Flags::BAD_EXIT);
 }
 

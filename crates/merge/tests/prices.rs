@@ -193,10 +193,7 @@ fn the_merge_stops_at_seven_eighths_of_an_annex_and_still_takes_what_fits() {
     relays.sort_by_key(|relay| testing::entry(*relay).id());
     let edits: [fn(&mut Profile); 3] = [with_contact, with_contact, |_| {}];
     let uploads = [0, 1, 2].map(|index| world.upload(relays[index], edits[index]));
-    let body = world.merge(
-        &[world.vote(Vec::new())],
-        &uploads.each_ref().map(|upload| (1, upload)),
-    );
+    let body = world.merge(&[world.vote(Vec::new())], &uploads.each_ref());
     let is_listed = uploads.map(|upload| body.entry(&upload.profile().identity).is_some());
     assert_eq!(is_listed, [true, false, true]);
 }

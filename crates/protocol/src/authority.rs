@@ -2,6 +2,7 @@
 
 mod messages;
 mod seating;
+mod uploads;
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -23,7 +24,7 @@ use crate::{
     records::{self, ENTERED, FIRST_ROUND, SIGNED, StartError, VOTE},
     revocations::Revocations,
     round::{Carried, Round},
-    uploads::{Acceptor, Holdings, Ledger, Origin},
+    uploads::{Acceptor, Holdings, Ledger, Origin, Spreader, Stamper},
 };
 
 use seating::Seating;
@@ -56,6 +57,8 @@ pub struct Authority {
     acceptor: Acceptor,
     ledger: Ledger,
     held: Holdings,
+    stamper: Stamper,
+    spreader: Spreader,
     fetcher: Fetcher,
     proofs: Proofs,
     peers: BTreeMap<PublicKey, Peer>,
@@ -136,6 +139,8 @@ impl Authority {
             acceptor: Acceptor::default(),
             ledger,
             held,
+            stamper: Stamper::default(),
+            spreader: Spreader::default(),
             fetcher: Fetcher::default(),
             proofs: Proofs::restore(&mut effects, &stored)?,
             peers: BTreeMap::new(),
@@ -287,6 +292,7 @@ impl Authority {
                 .is_some()
         {
             effects.emit(Event::CaughtUp);
+            self.spreader.tell_anew(effects, &self.held, &cx.peers());
         }
         if self.round.needs_vote(&self.cx) {
             match self.may_vote() {
@@ -319,9 +325,12 @@ impl Authority {
             self.tell_published(&peers);
         }
         let next = self.next_vote();
-        self.origin
-            .tick(&self.cx, &mut self.effects, &mut self.ledger, next);
-        self.acceptor.tick(&self.cx, &mut self.effects);
+        let (cx, effects, held) = (&self.cx, &mut self.effects, &mut self.held);
+        self.stamper
+            .tick(cx, effects, held, &mut self.spreader, next);
+        self.spreader.tick(cx, effects, held, &mut self.fetcher);
+        self.origin.tick(cx, effects, &mut self.ledger, next);
+        self.acceptor.tick(cx, effects);
     }
 
     /// Whether it may act in the open round at all, if only to sign.
@@ -412,6 +421,7 @@ impl Authority {
         // The document may have expired certificates or revoked their keys. Our next vote must name
         // none that a peer with this document would refuse.
         self.held.prune(cx, effects);
+        self.spreader.tell_anew(effects, &self.held, &cx.peers());
         self.ledger.handle_document(cx, effects, &self.held);
         self.origin.handle_document();
         // The vote, the committee and what is worth fetching may all have changed.
@@ -449,6 +459,7 @@ impl Authority {
         self.revocations.spread(cx, effects, &[peer]);
         self.seating.spread(cx, effects, Some(peer));
         self.round.repeat(cx, effects, &[peer], true);
+        self.spreader.tell_anew(effects, &self.held, &[peer]);
         self.fetcher.retry(peer);
         if let Some(catch_up) = self.catch_up.as_ref().filter(|_| cx.seat().is_some()) {
             catch_up.ask(effects, peer);

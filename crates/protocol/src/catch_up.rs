@@ -12,14 +12,14 @@ use std::{
     time::Duration,
 };
 
-use lanternway_format::{Digest, DocumentId, MAX_ENTRIES, Period, PublicKey};
+use lanternway_format::{DocumentId, MAX_ENTRIES, Period, PublicKey};
 
 use crate::{
     Message,
     context::Context,
     effects::Effects,
     fetch::Fetcher,
-    message::Item,
+    message::{Dated, Item},
     offence::{Offence, require},
     uploads::Holdings,
 };
@@ -36,7 +36,7 @@ pub(crate) struct CatchUp {
 
 struct Answer {
     newest: Period,
-    missing: BTreeSet<Digest>,
+    missing: BTreeSet<Dated>,
     /// When to ask anew, since the peer may have dropped what it named.
     stale: Duration,
 }
@@ -63,17 +63,17 @@ impl CatchUp {
         from: PublicKey,
         nonce: u64,
         newest: Option<DocumentId>,
-        certificates: Vec<Digest>,
+        uploads: Vec<Dated>,
     ) -> Result<(), Offence> {
         require(
-            certificates.len() <= 2 * MAX_ENTRIES,
-            Offence::TooManyCertificates(certificates.len()),
+            uploads.len() <= 2 * MAX_ENTRIES,
+            Offence::TooManyCertificates(uploads.len()),
         )?;
         // An answer to an earlier run would lack whatever was stamped since.
         if nonce == self.nonce {
-            let missing = certificates
+            let missing = uploads
                 .into_iter()
-                .filter(|id| held.get(id).is_none())
+                .filter(|upload| !held.has_stamped(*upload))
                 .collect();
             let newest = newest.map_or(Period(0), |id| id.period);
             self.answers.insert(
@@ -88,10 +88,12 @@ impl CatchUp {
         Ok(())
     }
 
-    pub fn handle_certificate(&mut self, id: &Digest) {
-        for answer in self.answers.values_mut() {
-            answer.missing.remove(id);
-        }
+    /// Takes a descriptor in a certificate of this date. Returns whether a peer had named it.
+    pub fn handle_upload(&mut self, got: Dated) -> bool {
+        let is_met = |named: &Dated| got.date.outlasts(named.date);
+        let answers = self.answers.values_mut();
+        let met = answers.map(|answer| answer.missing.extract_if(got.and_older(), is_met).count());
+        met.sum::<usize>() > 0
     }
 
     /// Returns whether it has caught up.
@@ -124,11 +126,11 @@ impl CatchUp {
                         .missing
                         .iter()
                         .filter(|_| answer.newest <= cx.newest_period());
-                    for id in missing
+                    for upload in missing
                         .take(4 * crate::fetch::MAX_FETCH_ITEMS)
                         .collect::<Vec<_>>()
                     {
-                        fetcher.want(cx, effects, Item::Certificate(*id), peer);
+                        fetcher.want(cx, effects, Item::Descriptor(*upload), peer);
                     }
                     if asking && answer.stale <= cx.now.monotonic {
                         self.ask(effects, peer);

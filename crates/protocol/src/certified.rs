@@ -1,11 +1,15 @@
-//! An upload certificate that has been checked.
+//! Upload certificates: checking one, how long it counts, and the form in which it is kept.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use lanternway_format::{
-    BatchHeader, DescriptorError, Digest, EndorsementError, Epoch, Format, Height, KeyCertificate,
-    MAX_BATCH_DESCRIPTORS, MAX_DESCRIPTOR_BYTES, Revoked, Seat, SignedDescriptor, Trust, binary,
+    BatchHeader, Body, DescriptorError, Digest, EndorsementError, Epoch, Format, Height,
+    MAX_BATCH_DESCRIPTORS, MAX_BATCH_LEAD, MAX_DESCRIPTOR_BYTES, Period, Revoked, SignedDescriptor,
+    Trust, binary,
 };
-use lanternway_merge::Upload;
+use lanternway_merge::CERTIFICATE_DOCUMENTS;
+use serde::{Deserialize, Serialize};
 
 use crate::message::{Acceptance, Batch, Certificate};
 
@@ -17,50 +21,97 @@ use crate::message::{Acceptance, Batch, Certificate};
 /// upload.
 const EPOCHS_OF_LIFE: u32 = 2;
 
+/// Stands in for a relay's signature, which ends its descriptor. Acceptances don't cover that, so a
+/// certificate doesn't carry it. Four honest authorities checked it when they accepted.
+const NO_SIGNATURE: [u8; 64] = [0; 64];
+
+/// When a batch was made. Its certificate's life is counted from each of the three.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "as in a batch's header")]
+pub struct Date {
+    pub epoch: Epoch,
+    pub height: Height,
+    pub period: Period,
+}
+
+impl Date {
+    /// The date of this batch.
+    pub fn of(header: &BatchHeader) -> Self {
+        Self {
+            epoch: header.epoch,
+            height: header.height,
+            period: header.period,
+        }
+    }
+
+    /// The oldest date that proves an upload in a vote on this parent, cast in this epoch.
+    ///
+    /// The height keeps an old upload from bringing back a relay that was dropped. The period keeps
+    /// keys that expired long ago from certifying anything today, since a key is judged by the
+    /// period that it signs for. Both are the parent's, so nothing expires during an outage.
+    pub fn oldest_on(parent: Option<&Body>, epoch: Epoch) -> Self {
+        let (height, period) = parent.map_or_else(Default::default, |it| (it.height, it.period));
+        Self {
+            epoch: Epoch(epoch.0.saturating_sub(EPOCHS_OF_LIFE)),
+            height: height.before(CERTIFICATE_DOCUMENTS),
+            period: Period(period.0.saturating_sub(CERTIFICATE_DOCUMENTS)),
+        }
+    }
+
+    /// Whether it is in no way older than the other.
+    pub fn outlasts(self, other: Self) -> bool {
+        self.epoch >= other.epoch && self.height >= other.height && self.period >= other.period
+    }
+}
+
+/// A descriptor, to be proved by a certificate that [outlasts](Date::outlasts) a date.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Dated {
+    /// The descriptor's digest.
+    pub descriptor: Digest,
+    /// The oldest that will do.
+    pub date: Date,
+}
+
+impl Dated {
+    /// In order, from the first to the last that this could satisfy. Not all between need be.
+    pub(crate) fn and_older(self) -> std::ops::RangeInclusive<Self> {
+        let date = Date::default();
+        Self { date, ..self }..=self
+    }
+}
+
 /// Descriptors that a quorum accepted, with the proof.
 #[derive(Debug)]
 pub struct Certified {
-    /// The [`BatchHeader::selection`] by which votes and stamps name it.
+    /// The [`BatchHeader::selection`] that a stamp signs.
     pub id: Digest,
     /// The batch's digest.
     pub batch: Digest,
-    /// Which of the batch's descriptors are certified.
+    /// Which of the batch's descriptors a quorum accepted.
     pub mask: u64,
-    /// The batch's epoch.
-    pub epoch: Epoch,
-    /// The batch's height.
-    pub height: Height,
-    /// The certified descriptors.
+    /// The batch's date.
+    pub date: Date,
+    /// Those of them that the certificate carries, with blank signatures.
     pub descriptors: Vec<SignedDescriptor>,
-    /// The sealed [`Certificate`].
-    pub sealed: Bytes,
-    /// The keys that accepted it.
-    keys: Vec<(Seat, KeyCertificate)>,
+    /// With nothing left in it that the acceptances don't cover.
+    certificate: Certificate,
 }
 
 impl Certified {
-    /// Checks a certificate's acceptances.
+    /// Checks a certificate's acceptances, against every revocation that `trust` knows of.
     pub fn check(certificate: &Certificate, trust: &Trust) -> Result<Self, CertificateError> {
-        Self::unchecked(certificate, trust.committee().quorum())?.checked(certificate, trust)
+        let certified = Self::unchecked(certificate, trust.committee().quorum())?;
+        certified.verify(trust, Revoked::BeforeBatch(certified.date.height))?;
+        Ok(certified)
     }
 
-    /// Checks the acceptances of the certificate that this was made from.
-    pub(crate) fn checked(
-        self,
-        certificate: &Certificate,
-        trust: &Trust,
-    ) -> Result<Self, CertificateError> {
-        // Its life goes by its height and its keys by its period. If the two could be far apart,
-        // keys that expired long ago could certify an upload today.
-        if certificate.batch.header.is_backdated() {
-            return Err(CertificateError::Backdated);
-        }
-        let period = certificate.batch.header.period;
-        let signed = certificate.acceptances.iter().map(|acceptance| {
-            (
-                Acceptance::statement(trust.network(), period, self.batch, acceptance.mask),
-                &acceptance.endorsement,
-            )
+    /// Checks its acceptances.
+    pub(crate) fn verify(&self, trust: &Trust, revoked: Revoked) -> Result<(), CertificateError> {
+        let (network, period) = (trust.network(), self.date.period);
+        let signed = self.certificate.acceptances.iter().map(|acceptance| {
+            let statement = Acceptance::statement(network, period, self.batch, acceptance.mask);
+            (statement, &acceptance.endorsement)
         });
         // Release 0.1 checked acceptances by a looser rule. If four authorities had stamped one with
         // a liar's odd signature and the others now refused it, no six votes could be merged again.
@@ -71,89 +122,115 @@ impl Certified {
         };
         // Six acceptances include four honest authorities that each checked the relay themselves.
         // So liars can't list a relay that doesn't exist, or that admission would refuse.
-        trust.check_quorum_as(format, self.epoch, self.revocations(), signed)?;
-        Ok(self)
+        trust.check_quorum_as(format, self.date.epoch, revoked, signed)?;
+        Ok(())
     }
 
-    /// For a certificate whose signatures were checked before.
+    /// Reads a certificate without checking its signatures, and drops all that they don't cover.
     pub(crate) fn unchecked(
         certificate: &Certificate,
         quorum: usize,
     ) -> Result<Self, CertificateError> {
+        let Certificate { batch, acceptances } = certificate;
+        check_shape(batch)?;
+        let mask = accepted_by(quorum, acceptances.iter());
+        let mut slots = vec![Bytes::new(); batch.descriptors.len()];
+        let mut descriptors = Vec::new();
+        for bit in bits(mask) {
+            let slot = batch.descriptors.get(bit).ok_or(CertificateError::Shape)?;
+            if !slot.is_empty() {
+                slots[bit] = covered_part(slot, batch.header.descriptors[bit])?;
+                let blank = [&slots[bit][..], &NO_SIGNATURE].concat();
+                descriptors.push(SignedDescriptor::parse(blank.into())?);
+            }
+        }
+        if descriptors.is_empty() {
+            return Err(CertificateError::Empty);
+        }
+        let (header, digest) = (batch.header.clone(), batch.header.digest());
+        Ok(Self {
+            id: BatchHeader::selection(digest, mask),
+            batch: digest,
+            mask,
+            date: Date::of(&header),
+            descriptors,
+            certificate: Certificate {
+                batch: Batch {
+                    header,
+                    descriptors: slots,
+                },
+                acceptances: acceptances.clone(),
+            },
+        })
+    }
+
+    /// The certificate, with nothing in it that its acceptances don't cover.
+    pub fn certificate(&self) -> &Certificate {
+        &self.certificate
+    }
+
+    /// Whether it carries every descriptor that a quorum accepted.
+    pub(crate) fn is_whole(&self) -> bool {
+        self.descriptors.len() == self.mask.count_ones() as usize
+    }
+}
+
+impl Certificate {
+    /// What it takes on a link, besides its descriptors.
+    pub(crate) fn overhead_bytes(&self) -> usize {
         let Batch {
             header,
             descriptors,
-        } = &certificate.batch;
-        check_shape(&certificate.batch)?;
-        let (batch, mask) = (
-            header.digest(),
-            accepted_by(quorum, certificate.acceptances.iter()),
-        );
-        let parse = |index: usize| {
-            let descriptor = SignedDescriptor::parse(
-                descriptors
-                    .get(index)
-                    .ok_or(CertificateError::Shape)?
-                    .clone(),
-            )?;
-            // Acceptances sign only the header, so each descriptor must be the one that it names.
-            Some(descriptor)
-                .filter(|parsed| parsed.digest() == header.descriptors[index])
-                .ok_or(CertificateError::Shape)
-        };
-        if mask == 0 {
-            return Err(CertificateError::Empty);
+        } = &self.batch;
+        binary::encode(&(header, &self.acceptances)).len() + 2 * descriptors.len()
+    }
+
+    /// The same certificate, carrying only these descriptors, and each of them once.
+    pub(crate) fn carrying(mut self, mut wanted: BTreeSet<Digest>) -> Self {
+        let slots = self.batch.descriptors.iter_mut();
+        for (slot, digest) in slots.zip(&self.batch.header.descriptors) {
+            if slot.is_empty() || !wanted.remove(digest) {
+                *slot = Bytes::new();
+            }
         }
-        Ok(Self {
-            id: BatchHeader::selection(batch, mask),
-            batch,
-            mask,
-            epoch: header.epoch,
-            height: header.height,
-            descriptors: bits(mask).map(parse).collect::<Result<_, _>>()?,
-            sealed: binary::seal(certificate).into(),
-            keys: (certificate.acceptances.iter())
-                .map(|each| (each.endorsement.seat, each.endorsement.certificate))
-                .collect(),
-        })
+        self
     }
 
-    /// The certificate that it was made from.
-    pub fn certificate(&self) -> Certificate {
-        binary::open(&self.sealed).expect("sealed here")
+    /// Whether one of its keys was revoked too early for it, as far as a parent of this height tells.
+    pub(crate) fn has_revoked_key(&self, trust: &Trust, parent: Height) -> bool {
+        let header = &self.batch.header;
+        let committee = trust.committee_at(header.epoch);
+        self.acceptances
+            .iter()
+            .any(|Acceptance { endorsement, .. }| {
+                let member = committee.and_then(|committee| committee.member(endorsement.seat));
+                let when = revocations_on(parent, header.height);
+                member.is_some_and(|it| {
+                    trust.is_revoked(&it.identity, &endorsement.certificate, when)
+                })
+            })
     }
+}
 
-    /// Whether [`Self::check`] would now refuse it for a revoked key.
-    pub(crate) fn has_revoked_key(&self, trust: &Trust) -> bool {
-        self.keys.iter().any(|(seat, key)| {
-            let member =
-                (trust.committee_at(self.epoch)).and_then(|committee| committee.member(*seat));
-            member.is_some_and(|member| trust.is_revoked(&member.identity, key, self.revocations()))
-        })
-    }
+/// Which revocations a batch's acceptances are held against: those that the parent shows, and that
+/// came well before the batch's height.
+///
+/// Whoever stamped it must name it in every vote until it is listed. If a later revocation made
+/// the others refuse those votes, no six could be merged again, and publication would stop for good.
+pub(crate) fn revocations_on(parent: Height, batch: Height) -> Revoked {
+    Revoked::BeforeBatch(batch.min(parent.after(MAX_BATCH_LEAD).next()))
+}
 
-    /// Which revocations its acceptances are held against: only those well before the batch's
-    /// height.
-    ///
-    /// Whoever stamped it must name it in every vote until it is listed. If a later revocation made
-    /// the others refuse those votes, no six could be merged again, and publication would stop for
-    /// good.
-    fn revocations(&self) -> Revoked {
-        Revoked::BeforeBatch(self.height)
-    }
+/// A descriptor's bytes without the relay's signature.
+pub(crate) fn without_signature(descriptor: &Bytes) -> Bytes {
+    descriptor.slice(..descriptor.len().saturating_sub(NO_SIGNATURE.len()))
+}
 
-    /// Whether the committee of this epoch honours it.
-    pub fn is_honoured_in(&self, epoch: Epoch) -> bool {
-        epoch.0 <= self.epoch.0.saturating_add(EPOCHS_OF_LIFE)
-    }
-
-    /// Its descriptors, as the merge takes them.
-    pub fn uploads(&self) -> impl Iterator<Item = Upload<'_>> {
-        self.descriptors.iter().map(|descriptor| Upload {
-            height: self.height,
-            descriptor,
-        })
-    }
+/// The part of a slot that has this digest. Stored certificates of earlier releases also have the
+/// relay's signature there.
+fn covered_part(slot: &Bytes, digest: Digest) -> Result<Bytes, CertificateError> {
+    let mut parts = [slot.clone(), without_signature(slot)].into_iter();
+    (parts.find(|part| Digest::of(part) == digest)).ok_or(CertificateError::Shape)
 }
 
 pub(crate) fn check_shape(
@@ -201,9 +278,7 @@ pub(crate) fn bits(mask: u64) -> impl Iterator<Item = usize> {
 pub enum CertificateError {
     #[error("the batch is too large, or its descriptors are not those that its header names")]
     Shape,
-    #[error("the batch's period is too early for its height")]
-    Backdated,
-    #[error("no descriptor of the batch has a quorum of acceptances")]
+    #[error("it carries no descriptor that has a quorum of acceptances")]
     Empty,
     #[error(transparent)]
     Descriptor(#[from] DescriptorError),

@@ -119,6 +119,13 @@ impl Context {
         self.newest_body().map_or(Height::ZERO, |body| body.height)
     }
 
+    /// Whether a round is working towards its deadline.
+    pub fn is_round_running(&self) -> bool {
+        let schedule = self.network().schedule();
+        let round = schedule.round_at(self.now.wall);
+        self.newest_period() < round && self.now.wall < schedule.deadline(round)
+    }
+
     pub fn documents(&self) -> impl Iterator<Item = &Document> {
         self.documents.iter()
     }

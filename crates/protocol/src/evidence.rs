@@ -1,18 +1,19 @@
 //! Checking and merging a set of votes: what an authority does before it prepares, and what an
 //! auditor repeats.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use lanternway_format::{
     Committee, Digest, EndorsementError, Epoch, Handover, HandoverError, Height, Period, Revoked,
-    Seat, Trust, UnverifiedDocument,
+    Seat, SignedDescriptor, Trust, UnverifiedDocument,
 };
 use lanternway_merge::{Ballot, Merges, UnknownVersion, Vote, VoteError};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     CertificateError, Certified, Topic,
-    message::{Certificate, SignedVote},
+    certified::revocations_on,
+    message::{Certificate, Date, SignedVote},
 };
 
 /// The votes and uploads behind one document.
@@ -22,7 +23,7 @@ pub struct Evidence {
     pub period: Period,
     /// In order of seat.
     pub votes: Vec<SignedVote>,
-    /// Every certificate that a vote names.
+    /// A certificate for every upload that a vote names.
     pub certificates: Vec<Certificate>,
 }
 
@@ -33,18 +34,18 @@ pub struct Recomputed {
     pub document: UnverifiedDocument,
     /// Each voter's vote.
     pub votes: Vec<(Seat, Vote)>,
-    /// The uploads, by the digests that votes name.
-    pub certificates: BTreeMap<Digest, Arc<Certified>>,
+    /// The uploads that the votes name, by digest.
+    pub uploads: BTreeMap<Digest, SignedDescriptor>,
 }
 
 impl Evidence {
-    /// Checks every signature, and returns the uploads by the digests that votes name. It works for any
-    /// merge version, since it doesn't read the votes. `trust` must know the document's epoch.
+    /// Checks every signature, and returns the certificates. It works for any merge version, since
+    /// it doesn't read the votes. `trust` must know the document's epoch.
     pub fn check_signatures(
         &self,
         trust: &Trust,
         parent: Option<&UnverifiedDocument>,
-    ) -> Result<BTreeMap<Digest, Arc<Certified>>, EvidenceError> {
+    ) -> Result<Vec<Certified>, EvidenceError> {
         let epoch = self
             .votes
             .first()
@@ -57,22 +58,17 @@ impl Evidence {
         });
         // A vote counts if its key was good in the parent. A revocation that came later, even in
         // the document that these votes made, doesn't undo it.
-        trust.check_quorum(
-            epoch,
-            Revoked::ByHeight(
-                parent.map_or(Height::ZERO, |parent| parent.unverified_body().height),
-            ),
-            signed,
-        )?;
+        let height = parent.map_or(Height::ZERO, |parent| parent.unverified_body().height);
+        trust.check_quorum(epoch, Revoked::ByHeight(height), signed)?;
         for vote in &self.votes {
             check_envelope(vote, epoch, self.period)?;
         }
-        let mut certificates = BTreeMap::new();
-        for certificate in &self.certificates {
-            let certified = Certified::check(certificate, trust)?;
-            certificates.insert(certified.id, Arc::new(certified));
-        }
-        Ok(certificates)
+        let check = |certificate| {
+            let certified = Certified::unchecked(certificate, trust.committee().quorum())?;
+            certified.verify(trust, revocations_on(height, certified.date.height))?;
+            Ok(certified)
+        };
+        self.certificates.iter().map(check).collect()
     }
 
     /// What the `votes` line of a document merged from these votes has.
@@ -98,13 +94,26 @@ impl Evidence {
             .zip(&votes)
             .map(|(signed, (_, vote))| (signed, vote))
             .collect();
-        let document = merge_votes(&Merges::default(), trust, parent, &opened, |id| {
-            certificates.get(id)
-        })?;
+        let body = parent.map(|parent| &**parent.unverified_body());
+        let oldest = Date::oldest_on(body, self.votes[0].signed.claim.epoch);
+        let young = (certificates.iter()).filter(|certified| certified.date.outlasts(oldest));
+        let proven: BTreeMap<_, _> = young
+            .flat_map(|certified| &certified.descriptors)
+            .map(|descriptor| (descriptor.digest(), descriptor))
+            .collect();
+        let mut uploads = BTreeMap::new();
+        for digest in votes.iter().flat_map(|(_, vote)| &vote.uploads) {
+            let descriptor = proven.get(digest).ok_or(EvidenceError::Missing(*digest))?;
+            uploads
+                .entry(*digest)
+                .or_insert_with(|| (*descriptor).clone());
+        }
+        let named: Vec<_> = uploads.values().collect();
+        let document = merge_votes(&Merges::default(), trust, parent, &opened, &named)?;
         Ok(Recomputed {
             document,
             votes,
-            certificates,
+            uploads,
         })
     }
 }
@@ -202,13 +211,14 @@ fn check_carried(vote: &Vote, signed: &SignedVote, trust: &Trust) -> Result<(), 
     Ok(())
 }
 
-/// Merges opened votes of one round on their parent.
-pub(crate) fn merge_votes<'a>(
+/// Merges opened votes of one round on their parent, with every upload that any of them names. That
+/// is what lets a single honest holder among the six keep promise 3.
+pub(crate) fn merge_votes(
     merges: &Merges,
     trust: &Trust,
     parent: Option<&UnverifiedDocument>,
     votes: &[(&SignedVote, &Vote)],
-    certificate: impl Fn(&Digest) -> Option<&'a Arc<Certified>>,
+    uploads: &[&SignedDescriptor],
 ) -> Result<UnverifiedDocument, EvidenceError> {
     let claim = votes
         .first()
@@ -216,17 +226,6 @@ pub(crate) fn merge_votes<'a>(
         .0
         .signed
         .claim;
-    // Whatever any one vote names is merged. That is what lets a single honest holder among the six
-    // keep promise 3.
-    let mut certificates = BTreeMap::new();
-    for id in votes.iter().flat_map(|(_, vote)| &vote.uploads) {
-        certificates.insert(id, certificate(id).ok_or(EvidenceError::Missing(*id))?);
-    }
-    // A certificate from too many hand-overs ago is left out, and doesn't spoil the vote: its
-    // holder may have named it in good faith just as the committee changed.
-    let honoured = certificates
-        .into_values()
-        .filter(|certified| certified.is_honoured_in(claim.epoch));
     let ballots: Vec<_> = votes
         .iter()
         .map(|(vote, opened)| Ballot {
@@ -235,8 +234,7 @@ pub(crate) fn merge_votes<'a>(
             vote: opened,
         })
         .collect();
-    let uploads: Vec<_> = honoured.flat_map(|certified| certified.uploads()).collect();
-    let body = merges.merge(trust.network(), claim.period, parent, &ballots, &uploads)?;
+    let body = merges.merge(trust.network(), claim.period, parent, &ballots, uploads)?;
     let document = UnverifiedDocument::new(body, Vec::new());
     // This release's merge can't fail here, but another version's might. A signed list that nobody
     // can read is the parent of every later one, whereas without it operators can order a way back.
@@ -252,7 +250,7 @@ pub enum EvidenceError {
     Envelope(Seat),
     #[error("the vote of seat {0} is on another parent")]
     Parent(Seat),
-    #[error("a vote names upload certificate {0}, which is missing")]
+    #[error("a vote names upload {0}, and no certificate proves it on that parent")]
     Missing(Digest),
     #[error("the votes' signatures are not good: {0}")]
     Signature(#[from] EndorsementError),

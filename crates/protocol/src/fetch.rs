@@ -10,7 +10,12 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use lanternway_format::PublicKey;
 
-use crate::{Message, context::Context, effects::Effects, message::Item};
+use crate::{
+    Message,
+    context::Context,
+    effects::Effects,
+    message::{Dated, Item},
+};
 
 /// The most items in one request.
 pub(crate) const MAX_FETCH_ITEMS: usize = 512;
@@ -105,6 +110,19 @@ impl Fetcher {
         let want = self.wants.get_mut(&item);
         let source = want.and_then(|want| want.sources.get_mut(&from));
         source.is_some_and(|source| mem::take(&mut source.owes_answer))
+    }
+
+    /// The same for a descriptor in a certificate of this date, which answers older requests too.
+    pub fn accept_descriptor(&mut self, got: Dated, from: PublicKey) -> bool {
+        let (first, last) = got.and_older().into_inner();
+        let wants = self
+            .wants
+            .range(Item::Descriptor(first)..=Item::Descriptor(last));
+        let is_met =
+            |item: &Item| matches!(item, Item::Descriptor(it) if got.date.outlasts(it.date));
+        let met: Vec<_> = wants.map(|(item, _)| *item).filter(is_met).collect();
+        met.into_iter()
+            .fold(false, |any, item| self.accept_answer(item, from) | any)
     }
 
     /// Requests to this peer may have been lost.

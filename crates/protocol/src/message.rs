@@ -11,6 +11,7 @@ use lanternway_format::{
 use lanternway_merge::Vote;
 use serde::{Deserialize, Serialize};
 
+pub use crate::certified::{Date, Dated};
 use crate::{Equivocation, Lane, Quorum, Signed, View};
 
 /// The largest message: a snapshot of the largest list.
@@ -30,11 +31,11 @@ pub enum Message {
     Vote(SignedVote),
     /// A fetched document or unsigned body, as a delta or snapshot.
     Body { digest: Digest, encoded: Bytes },
-    /// Answers `CatchUp`: the newest document, and the recent or unlisted certificates held.
+    /// Answers `CatchUp`: the newest document, and the recent or unlisted uploads stamped.
     Holdings {
         nonce: u64,
         newest: Option<DocumentId>,
-        certificates: Vec<Digest>,
+        uploads: Vec<Dated>,
     },
 
     /// Asks for the time.
@@ -100,6 +101,8 @@ pub enum Message {
         identity: PublicKey,
         certificate: KeyCertificate,
     },
+    /// Uploads that the sender has come to hold.
+    Told(Told),
 }
 
 impl Message {
@@ -125,9 +128,11 @@ impl Message {
     /// The lane that it takes.
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Admit(_) | Self::Accept { .. } | Self::Hold(_) | Self::Stamp { .. } => {
-                Lane::Uploads
-            }
+            Self::Admit(_)
+            | Self::Accept { .. }
+            | Self::Hold(_)
+            | Self::Stamp { .. }
+            | Self::Told(_) => Lane::Uploads,
             Self::Body { .. } | Self::Holdings { .. } | Self::Certificate(_) => Lane::Bulk,
             _ => Lane::Round,
         }
@@ -180,8 +185,8 @@ pub enum MessageError {
 pub enum Item {
     /// By its claim's subject.
     Vote(Digest),
-    /// By its [`BatchHeader::selection`].
-    Certificate(Digest),
+    /// Any certificate for it that is young enough.
+    Descriptor(Dated),
     /// By the body's digest.
     Body(Digest),
 }
@@ -218,10 +223,21 @@ impl Acceptance {
 /// A batch with acceptances. The descriptors that a quorum accepts are *certified*.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Certificate {
-    /// The whole batch.
+    /// Its descriptors lack their relays' signatures, and one that the receiver doesn't need is empty.
     pub batch: Batch,
     /// In order of seat.
     pub acceptances: Vec<Acceptance>,
+}
+
+/// The digests of descriptors that an authority holds certificates for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Told {
+    /// Whether all that it told before is to be forgotten, as it may have dropped that.
+    pub is_anew: bool,
+    /// Those that its votes will name.
+    pub stamped: Vec<Digest>,
+    /// Those that a peer told it of as stamped.
+    pub fetched: Vec<Digest>,
 }
 
 /// A vote as it travels.

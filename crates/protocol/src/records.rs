@@ -19,8 +19,10 @@ use crate::{
 pub(crate) const ENTERED: Record = Record::new(Disk, "entered");
 /// The newest document signed.
 pub(crate) const SIGNED: Record = Record::new(Disk, "signed");
-/// Upload certificates, by their digest.
-pub(crate) const CERTIFICATE: Record = Record::new(Disk, "certificate-");
+/// The certificates of the uploads that it has stamped or recovered, by their digest.
+pub(crate) const STAMPED: Record = Record::new(Disk, "certificate-");
+/// Those that it has fetched, which its own votes don't name.
+pub(crate) const FETCHED: Record = Record::new(Disk, "fetched-");
 /// Accepted uploads that a prefix paid for, by their digest.
 pub(crate) const CHARGE: Record = Record::new(Disk, "charge-");
 /// Proofs of equivocation, by their digest.
@@ -43,7 +45,7 @@ pub(crate) const CONFIRMED: Record = Record::new(Keys, "confirmed-");
 pub(crate) const PLEDGE: Record = Record::new(Keys, "pledge-");
 
 /// A record's place and key, or the start of the keys of a kind of record.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Record {
     place: StoragePlace,
     key: Cow<'static, str>,

@@ -9,7 +9,7 @@ use lanternway_format::{
 };
 use lanternway_protocol::{
     Action, Certified, Message, Now, Signed, Timing, View,
-    message::{Certificate, Item, SignedVote, ViewChange},
+    message::{Certificate, Date, Dated, Item, SignedVote, ViewChange},
 };
 use rand::SeedableRng as _;
 use rand_chacha::ChaCha8Rng;
@@ -181,7 +181,11 @@ impl Cabal {
         if !self.certificates.values().any(|held| held == certificate)
             && let Ok(certified) = Certified::check(certificate, &self.trust)
         {
-            self.certificates.insert(certified.id, certificate.clone());
+            // A fetched one may carry only some of its batch's descriptors.
+            (self.certificates).insert(
+                Digest::of_value(certified.certificate()),
+                certificate.clone(),
+            );
         }
     }
 
@@ -207,7 +211,11 @@ impl Cabal {
 
     /// The forgeries among the things that a peer asks for.
     pub fn forgeries(&self, items: &[Item]) -> Vec<Message> {
-        let forged = |item| {
+        let forged = |item: &Item| {
+            let item = &match item {
+                Item::Descriptor(wanted) => any_certificate(wanted.descriptor),
+                other => *other,
+            };
             self.rounds
                 .values()
                 .find_map(|round| round.forgeries.get(item))
@@ -312,4 +320,10 @@ impl Cabal {
     pub fn timing(&self) -> Timing {
         Timing::new(self.schedule())
     }
+}
+
+/// Asks for a descriptor in a certificate of any age. Forged answers are kept under this.
+pub(crate) fn any_certificate(descriptor: Digest) -> Item {
+    let date = Date::default();
+    Item::Descriptor(Dated { descriptor, date })
 }

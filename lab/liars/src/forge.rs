@@ -8,7 +8,7 @@ use lanternway_format::{
 };
 use lanternway_merge::Vote;
 use lanternway_protocol::{
-    Claim, Evidence, Message, Quorum, Signed, Topic, View,
+    Certified, Claim, Evidence, Message, Quorum, Signed, Topic, View,
     message::{Batch, Item, NewView, Proposal, Request, SignedVote, ViewChange},
 };
 use rand::{Rng, seq::IndexedRandom as _};
@@ -197,7 +197,7 @@ impl Cabal {
         Some(votes.into_values().cloned().collect())
     }
 
-    /// The upload certificates that a vote names.
+    /// The descriptors that a vote names.
     pub fn uploads_of(&self, vote: &SignedVote) -> Option<Vec<Digest>> {
         let parent = self.parent(vote.parent)?;
         let entries = parent
@@ -214,9 +214,15 @@ impl Cabal {
             .filter_map(|vote| self.uploads_of(vote))
             .flatten()
             .collect();
-        let certificates = named
-            .iter()
-            .filter_map(|id| self.certificates.get(id))
+        let certificates = (self.certificates.values())
+            .filter(|each| {
+                each.batch
+                    .header
+                    .descriptors
+                    .iter()
+                    .any(|it| named.contains(it))
+            })
+            .filter(|each| Certified::check(each, &self.trust).is_ok())
             .cloned()
             .collect();
         let evidence = Evidence {

@@ -1,7 +1,9 @@
 //! A next version of the merge, which exists only to rehearse upgrades.
 
-use lanternway_format::{Body, Flags, Network, Period, UnknownLine, UnverifiedDocument};
-use lanternway_merge::{Ballot, MERGE_VERSION, Merges, Upload, merge};
+use lanternway_format::{
+    Body, Flags, Network, Period, SignedDescriptor, UnknownLine, UnverifiedDocument,
+};
+use lanternway_merge::{Ballot, MERGE_VERSION, Merges, merge};
 
 /// One above the product's.
 pub const NEXT_MERGE_VERSION: u32 = MERGE_VERSION + 1;
@@ -17,7 +19,7 @@ fn next_merge(
     period: Period,
     parent: Option<&UnverifiedDocument>,
     ballots: &[Ballot<'_>],
-    uploads: &[Upload<'_>],
+    uploads: &[&SignedDescriptor],
 ) -> Body {
     let mut body = merge(network, period, parent, ballots, uploads.iter().copied());
     body.unknown_lines = vec![UnknownLine {

@@ -203,7 +203,10 @@ impl Class {
             Message::Stamp { .. } => Self::Stamp,
             Message::Decided(_) => Self::Decided,
             Message::Published { .. } => Self::Published,
-            Message::Fetch { .. } | Message::Body { .. } | Message::Certificate(_) => Self::Fetch,
+            Message::Fetch { .. }
+            | Message::Body { .. }
+            | Message::Certificate(_)
+            | Message::Told(_) => Self::Fetch,
             message => match message.round_claim().map(|claim| claim.purpose()) {
                 Some(Purpose::Vote) => Self::Vote,
                 Some(Purpose::Proposal) => Self::Propose,

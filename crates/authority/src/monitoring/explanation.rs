@@ -167,10 +167,7 @@ impl<'a> Trace<'a> {
 
     fn ballots(&self, opinions: &[Opinion]) -> Vec<Ballot> {
         let recomputed = &self.merged.recomputed;
-        let carries = |certificate| {
-            let mut uploads = recomputed.certificates[certificate].descriptors.iter();
-            uploads.any(|upload| upload.profile().identity.id() == self.id.id())
-        };
+        let carries = |upload| recomputed.uploads[upload].profile().identity.id() == self.id.id();
         let ballots = recomputed.votes.iter().zip(opinions);
         ballots
             .map(|((seat, vote), opinion)| Ballot {
@@ -195,7 +192,7 @@ impl<'a> Trace<'a> {
             return match self.before {
                 _ if is_retired => "its key has been retired for good".into(),
                 Some(_) => format!("it was dropped with this document, after {limit} without Running or an upload"),
-                None if uploads > 0 => "votes name an upload of its, but the certificate has expired or the list is full".into(),
+                None if uploads > 0 => "votes name an upload of its, but the list is full".into(),
                 None => "the previous document doesn't list it, and no vote names a certified upload of its".into(),
             };
         };

@@ -97,7 +97,7 @@ mod tests {
             recomputed: Recomputed {
                 document: (*document).clone(),
                 votes: vec![(Seat(0), Vote::new(net.signers[0].certificate))],
-                certificates: Default::default(),
+                uploads: Default::default(),
             },
             document,
             parent: Some(parent),

@@ -88,19 +88,19 @@ async fn merge(
     let audited = Audited::find(&source, newest, period).await?;
     let (period, digest) = (audited.document.period(), audited.document.digest());
     let voters = audited.voters();
-    let (certificates, bytes) = if audited.is_from_earlier_release() {
-        (audited.check_signatures(&source).await?, None)
+    let (uploads, bytes) = if audited.is_from_earlier_release() {
+        let certificates = audited.check_signatures(&source).await?;
+        (
+            certificates.iter().map(|each| each.descriptors.len()).sum(),
+            None,
+        )
     } else {
         let recomputed = merged::repeat(&source, audited).await?.recomputed;
         (
-            recomputed.certificates,
+            recomputed.uploads.len(),
             Some(recomputed.document.text().len()),
         )
     };
-    let uploads: usize = certificates
-        .values()
-        .map(|each| each.descriptors.len())
-        .sum();
     let verdict = match bytes {
         Some(bytes) => format!("merge to the same {bytes} bytes that were signed"),
         None => "are properly signed. Only the release that made it can repeat their merge".into(),

@@ -1,10 +1,8 @@
 //! A document, with the votes that have been shown to make it.
 
-use std::{collections::BTreeMap, sync::Arc};
-
 use anyhow::{Context, bail, ensure};
 use lanternway_authority::monitoring::Merged;
-use lanternway_format::{Digest, Document, Period, Trust, UnverifiedDocument, Word, binary};
+use lanternway_format::{Document, Period, Trust, UnverifiedDocument, Word, binary};
 use lanternway_merge::{MERGE_VERSION, Merges};
 use lanternway_protocol::{Certified, Evidence, EvidenceError};
 
@@ -67,10 +65,7 @@ impl Audited {
     }
 
     /// Checks that its votes and uploads are signed, and returns the uploads.
-    pub async fn check_signatures(
-        &self,
-        source: &Source<'_>,
-    ) -> anyhow::Result<BTreeMap<Digest, Arc<Certified>>> {
+    pub async fn check_signatures(&self, source: &Source<'_>) -> anyhow::Result<Vec<Certified>> {
         self.check_evidence(source, Evidence::check_signatures)
             .await
     }

@@ -5,11 +5,10 @@
 use std::time::Duration;
 
 use lanternway_format::{
-    Body, Digest, Entry, Flags, Height, Period, Seat, SignedDescriptor, Timestamp,
-    UnverifiedDocument,
+    Body, Digest, Entry, Flags, Period, Seat, SignedDescriptor, Timestamp, UnverifiedDocument,
     testing::{self, TestNetwork},
 };
-use lanternway_merge::{Ballot, Newcomer, Opinion, Settings, Upload, Vote, merge};
+use lanternway_merge::{Ballot, Newcomer, Opinion, Settings, Vote, merge};
 
 pub const UP: Opinion = Opinion {
     known: Flags::all(),
@@ -67,25 +66,17 @@ impl World {
         descriptor.sign(&self.test.network, &testing::key("relay", relay.into()))
     }
 
-    pub fn merge(&self, votes: &[Vote], uploads: &[(u64, &SignedDescriptor)]) -> Body {
+    pub fn merge(&self, votes: &[Vote], uploads: &[&SignedDescriptor]) -> Body {
         self.merge_ballots(&ballots(votes), uploads)
     }
 
-    pub fn merge_ballots(
-        &self,
-        ballots: &[Ballot<'_>],
-        uploads: &[(u64, &SignedDescriptor)],
-    ) -> Body {
-        let uploads = uploads.iter().map(|(height, descriptor)| Upload {
-            height: Height(*height),
-            descriptor,
-        });
+    pub fn merge_ballots(&self, ballots: &[Ballot<'_>], uploads: &[&SignedDescriptor]) -> Body {
         merge(
             &self.test.network,
             self.parent.period().next(),
             Some(&self.parent),
             ballots,
-            uploads,
+            uploads.iter().copied(),
         )
     }
 

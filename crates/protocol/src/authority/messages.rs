@@ -1,25 +1,18 @@
 //! Routes peers' messages, and answers those that only ask for something.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{mem, time::Duration};
 
 use bytes::Bytes;
-use lanternway_format::{
-    Digest, DocumentId, Endorsement, MAX_BATCH_LEAD, PublicKey, Purpose, Stamp,
-};
-use lanternway_merge::CERTIFICATE_DOCUMENTS;
+use lanternway_format::{Digest, DocumentId, Endorsement, PublicKey, Purpose};
 
 use super::Authority;
 use crate::{
-    Certified, Message, bodies,
+    Message, bodies,
     context::Context,
     fetch::MAX_FETCH_ITEMS,
-    message::{Certificate, Item, MessageError},
+    message::{Item, MessageError},
     offence::{Offence, require},
 };
-
-/// A stamp promises that the upload will be listed. So a certificate is stamped only in the first
-/// half of its life, which leaves time for that even if some documents are passed over.
-const MAX_AGE_FOR_STAMP: u64 = CERTIFICATE_DOCUMENTS / 2;
 
 impl Authority {
     pub(super) fn receive(&mut self, from: PublicKey, message: Result<Message, MessageError>) {
@@ -63,7 +56,7 @@ impl Authority {
                 if is_member
                     && may_answer(cx, &mut self.peers.entry(from).or_default().next_holdings)
                 {
-                    let (newest, certificates) = (
+                    let (newest, uploads) = (
                         cx.newest().map(|document| document.id()),
                         self.held.for_catch_up(cx),
                     );
@@ -72,7 +65,7 @@ impl Authority {
                         Message::Holdings {
                             nonce,
                             newest,
-                            certificates,
+                            uploads,
                         },
                     );
                 }
@@ -80,11 +73,11 @@ impl Authority {
             Message::Holdings {
                 nonce,
                 newest,
-                certificates,
+                uploads,
             } => {
                 if let Some(catch_up) = &mut self.catch_up {
                     self.peers.entry(from).or_default().newest = newest;
-                    catch_up.handle_holdings(cx, &self.held, from, nonce, newest, certificates)?;
+                    catch_up.handle_holdings(cx, &self.held, from, nonce, newest, uploads)?;
                 }
             }
             Message::Approved(ranked) => self.seating.handle_approved(cx, effects, ranked)?,
@@ -130,13 +123,8 @@ impl Authority {
                 .origin
                 .receipts
                 .handle_stamp(cx, from, selection, stamp, next)?,
-            Message::Certificate(certificate) => {
-                // Signatures are costly to check, so we check only what we asked this peer for.
-                let id = Certified::unchecked(&certificate, cx.committee.quorum())?.id;
-                if self.fetcher.accept_answer(Item::Certificate(id), from) {
-                    self.keep(from, &certificate)?;
-                }
-            }
+            Message::Certificate(certificate) => self.handle_certificate(from, &certificate)?,
+            Message::Told(told) => self.spreader.handle_told(cx, &mut self.held, from, told),
             Message::Fetch { items, base } => self.handle_fetch(from, &items, base)?,
             Message::Body { digest, encoded } => self.handle_body(from, digest, &encoded)?,
             Message::Published { id, signatures } => self.handle_published(from, id, signatures)?,
@@ -180,67 +168,6 @@ impl Authority {
         Ok(())
     }
 
-    /// Stores a certificate, and then stamps it. A stamp promises that our votes from its period on
-    /// name these uploads (promise 3). Both happen in this one call, so no vote can come between.
-    fn handle_hold(&mut self, from: PublicKey, certificate: &Certificate) -> Result<(), Offence> {
-        // A receipt's stamps must all come from the batch's committee. After a hand-over the origin
-        // starts again with a new batch.
-        if certificate.batch.header.epoch != self.cx.committee.epoch() {
-            return Ok(());
-        }
-        let certified = self.keep(from, certificate)?;
-        let is_young = self.cx.height() <= certified.height.after(MAX_AGE_FOR_STAMP);
-        if is_too_far_ahead(&self.cx, &certified) {
-            return Ok(());
-        }
-        if let Some(next) = self.next_vote().filter(|_| is_young)
-            && let Some((signer, seat)) = self.cx.signer(next)
-        {
-            let endorsement = signer.endorse(
-                seat,
-                &Stamp::statement(self.cx.network(), certified.id, next),
-            );
-            self.effects.send(
-                from,
-                Message::Stamp {
-                    selection: certified.id,
-                    stamp: Stamp {
-                        from: next,
-                        endorsement,
-                    },
-                },
-            );
-        }
-        Ok(())
-    }
-
-    /// Checks a certificate, and gives it to every part that may be waiting for it.
-    fn keep(
-        &mut self,
-        from: PublicKey,
-        certificate: &Certificate,
-    ) -> Result<Arc<Certified>, Offence> {
-        let (cx, effects) = (&self.cx, &mut self.effects);
-        let unchecked = Certified::unchecked(certificate, cx.committee.quorum())?;
-        let certified = match self.held.get(&unchecked.id) {
-            Some(held) => held.clone(),
-            None if from == cx.identity => Arc::new(unchecked),
-            None => Arc::new(unchecked.checked(certificate, &cx.trust)?),
-        };
-        // Another's vote may name a certificate that we won't hold ourselves. The round takes it
-        // all the same, so that our own height doesn't decide which votes we can merge.
-        self.round.handle_certificate(&certified);
-        if is_too_far_ahead(cx, &certified) {
-            return Ok(certified);
-        }
-        self.held.hold(cx, effects, &certified);
-        self.ledger.handle_certificate(&certified);
-        if let Some(catch_up) = &mut self.catch_up {
-            catch_up.handle_certificate(&certified.id);
-        }
-        Ok(certified)
-    }
-
     fn handle_fetch(
         &mut self,
         from: PublicKey,
@@ -262,12 +189,13 @@ impl Authority {
         )?;
         let (cx, effects) = (&self.cx, &mut self.effects);
         let peer = self.peers.entry(from).or_default();
+        let mut descriptors = Vec::new();
         for item in items {
             let answer = match item {
                 Item::Vote(digest) => self.round.vote(digest).cloned().map(Message::Vote),
-                Item::Certificate(id) => {
-                    let certified = self.held.get(id).or_else(|| self.round.certificate(id));
-                    certified.map(|certified| Message::Certificate(certified.certificate()))
+                Item::Descriptor(wanted) => {
+                    descriptors.push(*wanted);
+                    None
                 }
                 Item::Body(digest) => {
                     let body = cx
@@ -285,6 +213,7 @@ impl Authority {
                 effects.send(from, answer);
             }
         }
+        self.serve_descriptors(from, descriptors.into_iter());
         Ok(())
     }
 
@@ -345,17 +274,6 @@ impl Authority {
             self.effects.send_to(peers, message);
         }
     }
-}
-
-/// Whether a certificate is dated so far ahead that a revocation which we have yet to see could
-/// void it.
-///
-/// A revoked key still counts for batches up to [`MAX_BATCH_LEAD`] documents past its revocation.
-/// So what we stamp within that lead stays good, and every peer will accept our vote. Beyond it we
-/// don't even hold the certificate: it would push out older ones that we have stamped, and might
-/// then be lost itself.
-fn is_too_far_ahead(cx: &Context, certified: &Certified) -> bool {
-    certified.height > cx.height().after(MAX_BATCH_LEAD)
 }
 
 /// Allows a peer one costly answer of a kind for each grace.

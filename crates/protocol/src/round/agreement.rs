@@ -87,11 +87,9 @@ impl Round {
                 .signed(&signed.claim.subject)
                 .is_some_and(|vote| vote.parent == parent)
         };
-        self.claims
-            .of(Step::Vote)
-            .filter(|signed| self.votes.is_complete(signed) && on_parent(signed))
-            .copied()
-            .collect()
+        let votes = self.claims.of(Step::Vote);
+        let complete = votes.filter(|signed| self.votes.is_complete(signed) && on_parent(signed));
+        self.votes.without_heavy(cx, complete.copied().collect())
     }
 
     pub(super) fn handle_proposal(

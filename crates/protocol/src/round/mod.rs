@@ -15,6 +15,7 @@
 mod agreement;
 mod claims;
 mod signing;
+mod tally;
 mod views;
 mod votes;
 
@@ -27,18 +28,18 @@ use lanternway_format::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Certified, Checked, Claim, Message, Quorum, Signed, Step, Stored, Topic, View, bodies,
+    Checked, Claim, Message, Quorum, Signed, Step, Stored, Topic, View, bodies,
     context::Context,
     effects::Effects,
     fetch::Fetcher,
-    message::{NewView, Proposal, SignedVote, ViewChange},
+    message::{Dated, NewView, Proposal, SignedVote, ViewChange},
     offence::{Offence, require},
     records::{self, BODY, ROUND, Record, StartError, VOTE},
-    uploads::Holdings,
+    uploads::{Holdings, Proof},
 };
 use claims::Claims;
+use tally::Votes;
 pub(crate) use votes::Carried;
-use votes::Votes;
 
 pub(crate) struct Round {
     progress: Progress,
@@ -51,7 +52,7 @@ pub(crate) struct Round {
     /// Each seat's request for the latest view that it wants.
     requests: BTreeMap<Seat, Checked<ViewChange>>,
     /// Bodies that we merged or fetched, with the votes behind those we merged.
-    bodies: BTreeMap<Digest, (UnverifiedDocument, Option<votes::Set>)>,
+    bodies: BTreeMap<Digest, (UnverifiedDocument, Option<tally::Set>)>,
     journaled_bodies: Vec<Record>,
     votes_held_since: Option<Duration>,
     view_since: Option<Duration>,
@@ -277,10 +278,6 @@ impl Round {
             .for_each(|message| effects.send_to(receivers, message));
     }
 
-    pub fn handle_certificate(&mut self, certified: &Arc<Certified>) {
-        self.votes.handle_certificate(certified);
-    }
-
     /// Whether a certificate or the proposal's votes name this body. Keeping only those bounds
     /// what a liar can make us hold.
     pub fn awaits_body(&self, digest: Digest) -> bool {
@@ -329,8 +326,8 @@ impl Round {
         self.votes.signed(digest)
     }
 
-    pub fn certificate(&self, id: &Digest) -> Option<&Arc<Certified>> {
-        self.votes.certificate(id)
+    pub fn proof(&self, upload: Dated) -> Option<&Arc<Proof>> {
+        self.votes.proof(upload)
     }
 
     pub fn body(&self, digest: &Digest) -> Option<&UnverifiedDocument> {

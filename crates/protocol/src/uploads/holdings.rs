@@ -1,61 +1,131 @@
-//! The certified uploads that an authority keeps on disk, so that its votes can honour its stamps
-//! (promise 3).
+//! The certified uploads that an authority keeps on disk.
 //!
-//! An upload is kept until its certificate expires, even once it is listed. The document that lists
-//! it may be passed over, and our next vote must then name it again.
+//! Those that it has *stamped*, or recovered as it caught up, are what its votes name (promise 3).
+//! The rest were *fetched*, because a peer named them. They are kept so that they needn't be fetched
+//! again, and so that whoever prepares a document can prove all that its votes name.
 //!
-//! It goes sooner only when another certificate *covers* it, by holding the same descriptor, or one that
-//! the merge prefers, for at least as long. Even then it stays until the next document, because the vote
-//! that we have already sent may name it, and peers may fetch it from us.
+//! Nothing is dropped between two documents, since a vote that has been sent may name it.
 
-use std::{collections::BTreeMap, mem, sync::Arc};
-
-use lanternway_format::{
-    Body, Digest, Fingerprint, SignedDescriptor, Standing, binary::BinaryError,
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
 };
-use lanternway_merge::is_expired;
+
+use bytes::Bytes;
+use lanternway_format::{
+    Body, Digest, Fingerprint, Height, Period, SignedDescriptor, Trust,
+    binary::{self, BinaryError},
+};
 
 use crate::{
     Certified, Stored,
+    certified::{Date, Dated, without_signature},
     context::Context,
     effects::Effects,
     message::Certificate,
-    records::{self, CERTIFICATE, StartError},
+    records::{self, FETCHED, Record, STAMPED, StartError},
 };
 
 /// A peer that catches up is also given listed uploads this recent.
 const RECENT_DOCUMENTS: u64 = 3;
 
+/// What stands for the first period of a stamp that was given before a restart, or by a predecessor.
+pub(crate) const RECOVERED: Period = Period(0);
+
 #[derive(Default)]
 pub(crate) struct Holdings {
-    /// Each with the number of its uploads that no other covers.
-    certificates: BTreeMap<Digest, (Arc<Certified>, usize)>,
-    /// Those that others have come to cover since the newest document.
-    covered: BTreeMap<Digest, Arc<Certified>>,
-    /// For each relay, the uploads that no other covers. Nearly always one.
-    relays: BTreeMap<Fingerprint, Vec<HeldUpload>>,
+    /// By the descriptor's digest.
+    uploads: BTreeMap<Digest, Upload>,
+    /// Those that our newest document doesn't show or supersede.
+    unlisted: BTreeSet<Digest>,
+    proofs: BTreeMap<Record, Arc<Proof>>,
 }
 
-/// One descriptor of a certificate.
-struct HeldUpload {
-    certified: Arc<Certified>,
-    index: usize,
+/// One certified descriptor. Only what is needed to choose among them is kept in decoded form.
+pub(crate) struct Upload {
+    pub relay: Fingerprint,
+    pub rank: u64,
+    pub bytes: usize,
+    /// Whether we have told our peers that we hold it.
+    pub is_told: bool,
+    /// A bit for each seat that has told us so.
+    pub holders: u32,
+    /// Nearly always one. Another is added only if it lasts longer, or is the first to be stamped.
+    proofs: Vec<Arc<Proof>>,
 }
 
-impl HeldUpload {
-    fn descriptor(&self) -> &SignedDescriptor {
-        &self.certified.descriptors[self.index]
+/// A certificate as it is stored, which carries only the descriptors that we needed it for.
+pub(crate) struct Proof {
+    record: Record,
+    date: Date,
+    /// The period from which our votes name its descriptors, unless it was only fetched.
+    stamped_from: Option<Period>,
+    /// Whether we know of a revocation that voids it. It may still do for a vote on an older parent.
+    is_suspect: bool,
+    /// What it takes on a link, besides its descriptors.
+    pub overhead_bytes: usize,
+    sealed: Bytes,
+}
+
+impl Proof {
+    pub fn certificate(&self) -> Certificate {
+        binary::open(&self.sealed).expect("sealed here")
     }
 
-    /// Whether holding this makes it needless to hold the other. It must expire no sooner, or a
-    /// liar could push out a stamped upload with a later revision whose certificate is about to
-    /// lapse. Equal ranks are settled too, or a relay could have us hold one revision under any
-    /// number of dates.
-    fn covers(&self, other: &Self) -> bool {
-        (self.descriptor().precedence() >= other.descriptor().precedence()
-            || self.descriptor().profile().standing == Standing::Retired)
-            && self.certified.height >= other.certified.height
-            && self.certified.epoch >= other.certified.epoch
+    pub fn record(&self) -> &Record {
+        &self.record
+    }
+
+    /// Whether a vote that names this proof's descriptors keeps every promise made with the other.
+    fn replaces(&self, other: &Self, next_round: Period) -> bool {
+        let both = self.stamped_from.zip(other.stamped_from);
+        both.is_some_and(|(own, other)| own <= other.max(next_round))
+            && self.date.outlasts(other.date)
+    }
+}
+
+impl Upload {
+    /// One of its certificates.
+    pub fn proof(&self) -> &Arc<Proof> {
+        &self.proofs[0]
+    }
+
+    fn stamped(&self) -> impl Iterator<Item = &Arc<Proof>> {
+        (self.proofs.iter()).filter(|proof| proof.stamped_from.is_some())
+    }
+}
+
+/// Descriptors, by the stored certificates that prove them.
+#[derive(Default)]
+pub(crate) struct Bundle(BTreeMap<Record, (Arc<Proof>, BTreeSet<Digest>)>);
+
+impl<'a> FromIterator<(Digest, &'a Arc<Proof>)> for Bundle {
+    fn from_iter<I: IntoIterator<Item = (Digest, &'a Arc<Proof>)>>(all: I) -> Self {
+        let mut bundle = Self::default();
+        for (digest, proof) in all {
+            let entry = bundle.0.entry(proof.record.clone());
+            let (_, digests) = entry.or_insert_with(|| (proof.clone(), BTreeSet::new()));
+            digests.insert(digest);
+        }
+        bundle
+    }
+}
+
+impl Bundle {
+    /// Certificates that carry these descriptors and no others.
+    pub fn certificates(&self) -> impl Iterator<Item = Certificate> {
+        (self.0.values()).map(|(proof, digests)| proof.certificate().carrying(digests.clone()))
+    }
+
+    /// The descriptors, each with the date of its certificate.
+    pub fn descriptors(&self, cx: &Context) -> impl Iterator<Item = (Date, SignedDescriptor)> {
+        self.certificates().flat_map(|certificate| {
+            let Certified {
+                date, descriptors, ..
+            } = Certified::unchecked(&certificate, cx.committee.quorum()).expect("read before");
+            descriptors.into_iter().map(move |each| (date, each))
+        })
     }
 }
 
@@ -66,142 +136,250 @@ impl Holdings {
         stored: &Stored,
     ) -> Result<Self, StartError> {
         let mut holdings = Self::default();
-        for (record, certificate) in records::read_all::<Certificate>(stored, CERTIFICATE)? {
-            let Ok(certified) = Certified::unchecked(&certificate, cx.committee.quorum()) else {
-                return Err(record.unreadable(BinaryError::Content));
-            };
-            let certified = Arc::new(certified);
-            if !holdings.index(cx, effects, &certified) {
-                holdings.covered.insert(certified.id, certified);
+        for (kind, stamped_from) in [(STAMPED, Some(RECOVERED)), (FETCHED, None)] {
+            for (record, certificate) in records::read_all::<Certificate>(stored, kind)? {
+                let Ok(certified) = Certified::unchecked(&certificate, cx.committee.quorum())
+                else {
+                    return Err(record.unreadable(BinaryError::Content));
+                };
+                let all: Vec<_> = certified.descriptors.iter().collect();
+                holdings.index(cx, effects, &certified, &all, stamped_from, |_| record);
             }
         }
         Ok(holdings)
     }
 
-    /// Makes sure that the disk has these uploads, or ones that cover them.
-    pub fn hold(&mut self, cx: &Context, effects: &mut Effects, certified: &Arc<Certified>) {
-        if self.get(&certified.id).is_none() && self.index(cx, effects, certified) {
-            effects.store_sealed(CERTIFICATE.of(certified.id), certified.sealed.clone());
+    /// Makes sure that the disk has these uploads. With a period, our votes name them from then on.
+    /// Returns the digests of those that it didn't have in that way.
+    pub fn hold<'a>(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        certified: &Certified,
+        descriptors: impl IntoIterator<Item = &'a SignedDescriptor>,
+        stamped_from: Option<Period>,
+    ) -> Vec<Digest> {
+        let is_new = |descriptor: &&SignedDescriptor| {
+            let (descriptor, date) = (descriptor.digest(), certified.date);
+            match stamped_from {
+                Some(_) => !self.has_stamped(Dated { descriptor, date }),
+                None => !(self.proofs_of(Dated { descriptor, date })).any(|it| !it.is_suspect),
+            }
+        };
+        let new: Vec<_> = descriptors.into_iter().filter(is_new).collect();
+        if !new.is_empty() {
+            let kind = stamped_from.map_or(FETCHED, |_| STAMPED);
+            let record = |sealed: &[u8]| kind.of(Digest::of(sealed));
+            let proof = self.index(cx, effects, certified, &new, stamped_from, record);
+            effects.store_sealed(proof.record.clone(), proof.sealed.clone());
         }
+        new.into_iter().map(SignedDescriptor::digest).collect()
     }
 
-    /// Returns whether the certificate adds anything.
-    fn index(&mut self, cx: &Context, effects: &mut Effects, certified: &Arc<Certified>) -> bool {
-        if !is_alive(cx, certified) {
-            return false;
-        }
-        let (mut added, mut released) = (0, Vec::new());
-        for (index, descriptor) in certified.descriptors.iter().enumerate() {
-            let upload = HeldUpload {
-                certified: certified.clone(),
-                index,
-            };
-            let uploads = self
-                .relays
-                .entry(descriptor.profile().identity.id())
-                .or_insert_with(|| Vec::with_capacity(1));
-            if !uploads.iter().any(|held| held.covers(&upload)) {
-                released.extend(
-                    uploads
-                        .extract_if(.., |held| upload.covers(held))
-                        .map(|held| held.certified.id),
-                );
-                uploads.push(upload);
-                added += 1;
+    fn index(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        certified: &Certified,
+        descriptors: &[&SignedDescriptor],
+        stamped_from: Option<Period>,
+        record: impl FnOnce(&[u8]) -> Record,
+    ) -> Arc<Proof> {
+        let digests = descriptors.iter().map(|each| each.digest()).collect();
+        let certificate = certified.certificate().clone().carrying(digests);
+        let sealed = Bytes::from(binary::seal(&certificate).into_boxed_slice());
+        let proof = Arc::new(Proof {
+            record: record(&sealed),
+            date: certified.date,
+            stamped_from,
+            is_suspect: certificate.has_revoked_key(&cx.trust, cx.height()),
+            overhead_bytes: certificate.overhead_bytes(),
+            sealed,
+        });
+        for descriptor in descriptors {
+            let (digest, profile) = (descriptor.digest(), descriptor.profile());
+            let upload = self.uploads.entry(digest).or_insert_with(|| {
                 effects.judge.certified(descriptor.descriptor());
+                Upload {
+                    relay: profile.identity.id(),
+                    rank: profile.rank(),
+                    bytes: without_signature(descriptor.bytes()).len(),
+                    is_told: false,
+                    holders: 0,
+                    proofs: Vec::with_capacity(1),
+                }
+            });
+            upload.proofs.push(proof.clone());
+            upload.is_told |= stamped_from.is_some();
+            if !is_shown(cx.newest_body(), upload) {
+                self.unlisted.insert(digest);
             }
         }
-        if added > 0 {
-            self.certificates
-                .insert(certified.id, (certified.clone(), added));
-        }
-        for id in released {
-            let (_, uploads) = self
-                .certificates
-                .get_mut(&id)
-                .expect("an upload pointed to it");
-            *uploads -= 1;
-            if *uploads == 0 {
-                self.covered.extend(
-                    self.certificates
-                        .remove(&id)
-                        .map(|(certified, _)| (id, certified)),
-                );
-            }
-        }
-        added > 0
+        self.proofs.insert(proof.record.clone(), proof.clone());
+        proof
     }
 
-    /// Drops what is covered, and what a new document has made expire.
+    /// Drops what a new document has made needless, and what it has voided or made expire.
     pub fn prune(&mut self, cx: &Context, effects: &mut Effects) {
-        mem::take(&mut self.covered)
-            .keys()
-            .for_each(|id| effects.forget(CERTIFICATE.of(id)));
-        let dead: Vec<_> = self
-            .certificates
-            .extract_if(.., |_, (certified, _)| !is_alive(cx, certified))
-            .collect();
-        for (id, (certified, _)) in dead {
-            for identity in certified
-                .descriptors
-                .iter()
-                .map(|descriptor| descriptor.profile().identity.id())
-            {
-                if let Some(uploads) = self.relays.get_mut(&identity) {
-                    uploads.retain(|upload| upload.certified.id != id);
-                    if uploads.is_empty() {
-                        self.relays.remove(&identity);
+        let (newest, oldest) = (cx.newest_body(), oldest(cx));
+        let alive = self.proofs.values().filter(|proof| {
+            proof.date.outlasts(oldest)
+                && !proof.certificate().has_revoked_key(&cx.trust, cx.height())
+        });
+        let alive: BTreeSet<_> = alive.map(|proof| &proof.record).collect();
+        for upload in self.uploads.values_mut() {
+            // A stamp outlasts the document that lists it, until that can't be passed over.
+            let is_listed = is_shown(newest, upload);
+            let is_final = is_listed && is_shown(final_body(cx), upload);
+            upload.proofs.retain(|proof| {
+                let is_needed = !(proof.stamped_from).map_or(is_listed, |_| is_final);
+                is_needed && alive.contains(&proof.record)
+            });
+        }
+        self.drop_replaced(cx.newest_period().next());
+        self.uploads.retain(|_, upload| !upload.proofs.is_empty());
+
+        let mut used = BTreeSet::new();
+        self.unlisted.clear();
+        for (digest, upload) in &mut self.uploads {
+            // Our peers have dropped things too, so only what we tell them again counts as told.
+            let is_stamped = upload.stamped().next().is_some();
+            upload.is_told = is_stamped;
+            used.extend(upload.proofs.iter().map(Arc::as_ptr));
+            if !is_shown(newest, upload) {
+                self.unlisted.insert(*digest);
+            }
+        }
+        let is_unused = |_: &Record, proof: &mut Arc<Proof>| !used.contains(&Arc::as_ptr(proof));
+        for (record, _) in self.proofs.extract_if(.., is_unused) {
+            effects.forget(record);
+        }
+    }
+
+    /// Drops each stamped proof whose promise another keeps, by naming the same descriptor or one
+    /// that the merge prefers. The other must last as long, or a liar could push out a stamped
+    /// upload with a later revision whose certificate is about to lapse.
+    fn drop_replaced(&mut self, next_round: Period) {
+        let mut best_first: Vec<_> = self.uploads.iter_mut().collect();
+        best_first.sort_by_key(|(_, upload)| (upload.relay, Reverse(upload.rank)));
+        for of_relay in best_first.chunk_by_mut(|(_, a), (_, b)| a.relay == b.relay) {
+            let mut kept: Vec<Arc<Proof>> = Vec::new();
+            for (_, upload) in of_relay {
+                upload.proofs.sort_by_key(|proof| Reverse(proof.date));
+                upload.proofs.retain(|proof| {
+                    let is_needed = !kept.iter().any(|other| other.replaces(proof, next_round));
+                    if is_needed && proof.stamped_from.is_some() {
+                        kept.push(proof.clone());
                     }
+                    is_needed
+                });
+            }
+        }
+    }
+
+    pub fn get(&self, descriptor: &Digest) -> Option<&Upload> {
+        self.uploads.get(descriptor)
+    }
+
+    pub fn get_mut(&mut self, descriptor: &Digest) -> Option<&mut Upload> {
+        self.uploads.get_mut(descriptor)
+    }
+
+    fn proofs_of(&self, wanted: Dated) -> impl Iterator<Item = &Arc<Proof>> {
+        let all = self.get(&wanted.descriptor).into_iter();
+        (all.flat_map(|upload| &upload.proofs)).filter(move |it| it.date.outlasts(wanted.date))
+    }
+
+    /// A certificate that proves an upload in a vote on a parent of this height.
+    pub fn prove(&self, wanted: Dated, trust: &Trust, parent: Height) -> Option<&Arc<Proof>> {
+        (self.proofs_of(wanted))
+            .find(|proof| !proof.is_suspect || !proof.certificate().has_revoked_key(trust, parent))
+    }
+
+    /// Whether our votes will name this upload for as long as a certificate of this date lasts.
+    pub fn has_stamped(&self, upload: Dated) -> bool {
+        (self.proofs_of(upload)).any(|proof| proof.stamped_from.is_some() && !proof.is_suspect)
+    }
+
+    /// What our vote in this period names: of each relay's stamped uploads that our newest document
+    /// doesn't show, the one that the merge prefers. They are in order of relay.
+    pub fn for_vote(&self, cx: &Context, period: Period) -> Vec<SignedDescriptor> {
+        // A later revocation spares what we hold, but a document that passes over ours may bring
+        // an earlier one. Our vote must name nothing that a peer on its parent would refuse.
+        let is_named = |proof: &Proof| {
+            proof.stamped_from.is_some_and(|from| from <= period) && !proof.is_suspect
+        };
+        let best = self.best_unlisted(cx, is_named).into_iter();
+        best.map(|(_, descriptor)| descriptor).collect()
+    }
+
+    /// Each relay's best unlisted upload, stamped or not, with its certificate's date.
+    pub fn unlisted(&self, cx: &Context) -> Vec<(Date, SignedDescriptor)> {
+        self.best_unlisted(cx, |_| true)
+    }
+
+    fn best_unlisted(
+        &self,
+        cx: &Context,
+        counts: impl Fn(&Proof) -> bool,
+    ) -> Vec<(Date, SignedDescriptor)> {
+        let (date, mut best) = (oldest(cx), BTreeMap::new());
+        for &descriptor in &self.unlisted {
+            let upload = &self.uploads[&descriptor];
+            let mut proofs = self.proofs_of(Dated { descriptor, date });
+            if let Some(proof) = proofs.find(|proof| counts(proof)) {
+                // Digests ascend, so of equal ranks the smaller digest stays, as in the merge.
+                let candidate = (upload.rank, descriptor, proof);
+                let known = best.entry(upload.relay).or_insert(candidate);
+                if candidate.0 > known.0 {
+                    *known = candidate;
                 }
             }
-            effects.forget(CERTIFICATE.of(id));
         }
-    }
-
-    pub fn get(&self, id: &Digest) -> Option<&Arc<Certified>> {
-        let needed = self.certificates.get(id).map(|(certified, _)| certified);
-        needed.or_else(|| self.covered.get(id))
-    }
-
-    /// Each relay's newest upload that the document doesn't show or supersede, in order of identity.
-    pub fn unlisted<'a>(
-        &'a self,
-        parent: Option<&'a Body>,
-    ) -> impl Iterator<Item = (&'a Arc<Certified>, &'a SignedDescriptor)> {
-        self.relays.values().filter_map(move |uploads| {
-            let best = uploads
-                .iter()
-                .max_by_key(|upload| upload.descriptor().precedence())?;
-            parent
-                .is_none_or(|parent| !parent.supersedes(best.descriptor().profile()))
-                .then(|| (&best.certified, best.descriptor()))
-        })
-    }
-
-    /// What a peer must hold to have caught up with us: all that is unlisted, and what was listed
-    /// so lately that its document may yet be passed over.
-    pub fn for_catch_up(&self, cx: &Context) -> Vec<Digest> {
-        let all = self.certificates.values().map(|(certified, _)| certified);
-        let recent =
-            all.filter(|certified| certified.height.after(RECENT_DOCUMENTS) >= cx.height());
-        let unlisted = self
-            .unlisted(cx.newest_body())
-            .map(|(certified, _)| certified);
-        let mut ids: Vec<_> = recent
-            .chain(unlisted)
-            .map(|certified| certified.id)
+        let bundle: Bundle = (best.into_values())
+            .map(|(_, digest, proof)| (digest, proof))
             .collect();
-        ids.sort_unstable();
-        ids.dedup();
-        ids
+        let mut all: Vec<_> = bundle.descriptors(cx).collect();
+        all.sort_by_cached_key(|(_, descriptor)| descriptor.profile().identity.id());
+        all
+    }
+
+    /// The stamped uploads that are unlisted, with those of one certificate together.
+    pub fn stamped_and_unlisted(&self) -> Vec<Digest> {
+        let stamped = |digest: &Digest| Some((*digest, self.uploads[digest].stamped().next()?));
+        let Bundle(bundle) = self.unlisted.iter().filter_map(stamped).collect();
+        (bundle.into_values().flat_map(|(_, digests)| digests)).collect()
+    }
+
+    /// What a peer must hold to have caught up with us: all that we stamped and is unlisted, or was
+    /// listed so lately that its document may yet be passed over.
+    pub fn for_catch_up(&self, cx: &Context) -> Vec<Dated> {
+        let mut all = Vec::new();
+        for (&descriptor, upload) in &self.uploads {
+            let is_owed = |date: &Date| {
+                date.height.after(RECENT_DOCUMENTS) >= cx.height()
+                    || self.unlisted.contains(&descriptor)
+            };
+            let good = upload.stamped().filter(|proof| !proof.is_suspect);
+            let dates = good.map(|proof| proof.date).filter(is_owed);
+            all.extend(dates.map(|date| Dated { descriptor, date }));
+        }
+        all
     }
 }
 
-/// Whether our votes may still name it. They must name nothing that another authority on the same
-/// parent would refuse. A later revocation spares what we hold, but a document that passes over
-/// ours may bring an earlier one.
-fn is_alive(cx: &Context, certified: &Certified) -> bool {
-    !is_expired(certified.height, cx.height())
-        && certified.is_honoured_in(cx.committee.epoch())
-        && !certified.has_revoked_key(&cx.trust)
+/// The oldest date that our own votes may rely on.
+fn oldest(cx: &Context) -> Date {
+    Date::oldest_on(cx.newest_body(), cx.committee.epoch())
+}
+
+/// Whether a document shows this upload, or supersedes it.
+pub(crate) fn is_shown(body: Option<&Body>, upload: &Upload) -> bool {
+    body.is_some_and(|body| body.shows_rank(upload.relay, upload.rank))
+}
+
+/// Our newest document's parent, if we have it and every later document descends from it.
+fn final_body(cx: &Context) -> Option<&Body> {
+    let newest = cx.newest_body().filter(|body| body.follows_at_once())?;
+    Some(&**cx.document(newest.parent?.digest)?.body())
 }

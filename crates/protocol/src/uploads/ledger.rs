@@ -396,11 +396,11 @@ impl Ledger {
         self.restatements.clear();
         self.waiting.handle_document(effects, body);
         // What others certified takes room too.
-        for (certified, descriptor) in held.unlisted(Some(body)) {
+        for (date, descriptor) in &held.unlisted(cx) {
             let profile = descriptor.profile();
             match self.waiting.get(profile) {
                 Some(_) => self.waiting.handle_certified(descriptor.digest(), profile),
-                None => self.waiting.add(unpaid(descriptor, certified.height)),
+                None => self.waiting.add(unpaid(descriptor, date.height)),
             }
         }
         let changes = self.waiting.all().map(|waiting| Change {
@@ -466,7 +466,7 @@ fn listed<'a>(cx: &'a Context, profile: &Profile) -> Option<&'a Entry> {
 fn over_budget(cx: &Context, id: Fingerprint, budget: OverBudget) -> UploadError {
     let (schedule, now) = (cx.network().schedule(), cx.now.wall);
     let round = schedule.round_at(now);
-    let is_open = cx.newest_period() < round && now < schedule.deadline(round);
+    let is_open = cx.is_round_running();
     let refilled = schedule.deadline(if is_open { round } else { round.next() });
     let spread = schedule.length / 512 * u32::from(id.0[0]);
     let longer = match budget {

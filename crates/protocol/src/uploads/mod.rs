@@ -2,14 +2,18 @@
 //!
 //! The origin batches uploads ([`origin`]). Every authority checks each descriptor and signs which
 //! it accepts ([`acceptor`], by the rules in [`ledger`]). A quorum's acceptances certify it; every
-//! authority then stores the certificate ([`holdings`]) and stamps it; a quorum's stamps are the
-//! receipt ([`receipts`]).
+//! authority then stores the certificate ([`holdings`]) and stamps it ([`stamper`]); a quorum's stamps
+//! are the receipt ([`receipts`]). Before the cut, whoever lacks a stamped upload fetches it
+//! ([`spreader`]), and [`share`] keeps that from taking long.
 
 mod acceptor;
 mod holdings;
 mod ledger;
 mod origin;
 mod receipts;
+mod share;
+mod spreader;
+mod stamper;
 mod tickets;
 mod waiting;
 
@@ -18,9 +22,12 @@ use std::net::SocketAddr;
 use lanternway_format::PublicKey;
 
 pub(crate) use acceptor::Acceptor;
-pub(crate) use holdings::Holdings;
+pub(crate) use holdings::{Bundle, Holdings, Proof, RECOVERED, is_shown};
 pub(crate) use ledger::Ledger;
 pub(crate) use origin::Origin;
+pub(crate) use share::most_unspread_bytes;
+pub(crate) use spreader::Spreader;
+pub(crate) use stamper::{Stamper, is_too_far_ahead};
 
 /// A key at an address, as it is probed.
 pub(crate) type Target = (PublicKey, SocketAddr);

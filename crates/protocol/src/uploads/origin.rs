@@ -172,7 +172,7 @@ impl Origin {
         }
         let count = queue.ready.len().min(MAX_BATCH_DESCRIPTORS);
         let open = self.receipts.open_batches(probed);
-        let most = if is_round_running(cx) {
+        let most = if cx.is_round_running() {
             MAX_OPEN_BATCHES_IN_A_ROUND
         } else {
             MAX_OPEN_BATCHES
@@ -282,12 +282,6 @@ impl Origin {
             probed,
         );
     }
-}
-
-fn is_round_running(cx: &Context) -> bool {
-    let schedule = cx.network().schedule();
-    let round = schedule.round_at(cx.now.wall);
-    cx.newest_period() < round && cx.now.wall < schedule.deadline(round)
 }
 
 fn chunks(uploads: Vec<Upload>) -> impl Iterator<Item = Vec<Upload>> {

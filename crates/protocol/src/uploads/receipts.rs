@@ -10,7 +10,7 @@ use lanternway_format::{
 use super::tickets::Tickets;
 use crate::{
     Message, UploadError,
-    certified::{accepted_by, bits},
+    certified::{accepted_by, bits, without_signature},
     context::Context,
     effects::Effects,
     message::{Acceptance, Batch, Certificate},
@@ -298,8 +298,17 @@ impl Open {
 
 impl Stamping {
     fn hold(&self, batch: &Batch) -> Message {
+        let mut batch = batch.clone();
+        for (bit, slot) in batch.descriptors.iter_mut().enumerate() {
+            let is_certified = self.mask >> bit & 1 == 1;
+            *slot = if is_certified {
+                without_signature(slot)
+            } else {
+                Bytes::new()
+            };
+        }
         Message::Hold(Certificate {
-            batch: batch.clone(),
+            batch,
             acceptances: self.acceptances.clone(),
         })
     }

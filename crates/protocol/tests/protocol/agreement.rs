@@ -198,7 +198,7 @@ fn it_prepares_only_once_it_holds_every_vote_and_certificate() {
     let mut rig = Rig::voting();
     let certificate = rig.certificate(rig.relay(1));
     let mut votes = rig.hear_votes(1..=5);
-    votes.push(rig.vote(6, |vote| vote.uploads = vec![id_of(&certificate)]));
+    votes.push(rig.vote(6, |vote| vote.uploads = vec![upload_of(&certificate)]));
     let mut evidence = rig.evidence(&votes);
     evidence.certificates.push(certificate.clone());
     let merged = evidence
@@ -208,7 +208,7 @@ fn it_prepares_only_once_it_holds_every_vote_and_certificate() {
     rig.hear(3, Message::Vote(votes[5].clone())).unwrap();
     let lacked = [
         Item::Vote(votes[5].signed.claim.subject),
-        Item::Certificate(id_of(&certificate)),
+        rig.item(upload_of(&certificate)),
     ];
     assert_eq!(rig.fetched(3), lacked);
     assert_eq!(rig.said(PREPARE), None);

@@ -1,7 +1,10 @@
 //! After every start: learning what peers hold before it votes or stamps.
 
-use lanternway_format::{Digest, DocumentId, Height, Period, testing};
-use lanternway_protocol::{Event, Input, Message, Offence, UploadError, Waiting, message::Item};
+use lanternway_format::{DocumentId, Height, Period, testing};
+use lanternway_protocol::{
+    Event, Input, Message, Offence, UploadError, Waiting,
+    message::{Date, Dated, Item},
+};
 
 use crate::rig::*;
 
@@ -12,13 +15,18 @@ fn answered_by(last: u8) -> Rig {
     rig.started()
 }
 
-fn holdings(rig: &Rig, newest: Option<DocumentId>, certificates: Vec<Digest>) -> Message {
+fn holdings(rig: &Rig, newest: Option<DocumentId>, uploads: Vec<Dated>) -> Message {
     let nonce = find!(rig.sent(8), Message::CatchUp { nonce } => nonce).unwrap();
     Message::Holdings {
         nonce,
         newest,
-        certificates,
+        uploads,
     }
+}
+
+pub fn invented(number: usize) -> Dated {
+    let (descriptor, date) = (digest(number), Date::default());
+    Dated { descriptor, date }
 }
 
 fn has_caught_up(rig: &Rig) -> bool {
@@ -65,17 +73,19 @@ fn an_answer_to_an_earlier_runs_question_does_not_count() {
 
 #[test]
 fn a_peer_counts_once_its_document_and_then_its_certificates_are_held() {
-    let mut rig = answered_by(4);
+    let mut rig = Rig::new();
+    let [held, lacked] = [1, 2].map(|relay| rig.certificate(rig.relay(relay)));
+    rig.hold(&held).unwrap();
+    rig.script(5..=8, |peer| peer.helps_catch_up = false);
+    rig.restart();
     rig.script(1..=8, |peer| peer.tells_time = false);
     let document = rig.net.sign(rig.child(Period(START + 1)));
-    let [held, lacked] = [1, 2].map(|relay| rig.certificate(rig.relay(relay)));
-    rig.hear(1, Message::Hold(held.clone())).unwrap();
     rig.hear(
         5,
         holdings(
             &rig,
             Some(document.id()),
-            vec![id_of(&held), id_of(&lacked)],
+            vec![dated(&held), dated(&lacked)],
         ),
     )
     .unwrap();
@@ -84,7 +94,7 @@ fn a_peer_counts_once_its_document_and_then_its_certificates_are_held() {
         rig.fetched(5),
         [
             Item::Body(document.digest()),
-            Item::Certificate(id_of(&lacked))
+            Item::Descriptor(dated(&lacked))
         ]
     );
     rig.wait(GRACE);
@@ -93,10 +103,25 @@ fn a_peer_counts_once_its_document_and_then_its_certificates_are_held() {
 }
 
 #[test]
+fn it_recovers_an_upload_for_as_long_as_the_peer_has_it_and_then_votes_for_it() {
+    let mut rig = answered_by(4);
+    let [old, young] = [12, 0].map(|age| rig.certificate_at(Height(START - age), rig.relay(1)));
+    for (seat, certificate) in [(5, &old), (6, &young)] {
+        rig.hear(seat, holdings(&rig, None, vec![dated(certificate)]))
+            .unwrap();
+    }
+    rig.hear(5, Message::Certificate(old)).unwrap();
+    rig.hear(6, Message::Certificate(young.clone())).unwrap();
+    rig.pass(1);
+    rig.wait_for_cut();
+    assert_eq!(rig.opened_vote().uploads, [upload_of(&young)]);
+}
+
+#[test]
 fn a_peer_that_names_what_it_does_not_give_delays_it_by_one_view() {
     let period = Period(START + 1);
     for (newest, certificates) in [
-        (None, vec![digest(1)]),
+        (None, vec![invented(1)]),
         (
             Some(DocumentId {
                 period,
@@ -114,7 +139,8 @@ fn a_peer_that_names_what_it_does_not_give_delays_it_by_one_view() {
 #[test]
 fn it_asks_the_silent_each_second_and_on_a_new_link_and_the_incomplete_after_two_views() {
     let mut rig = answered_by(1);
-    rig.hear(2, holdings(&rig, None, vec![digest(1)])).unwrap();
+    rig.hear(2, holdings(&rig, None, vec![invented(1)]))
+        .unwrap();
     let asked = |rig: &Rig| [1, 2, 3].map(|seat| count!(rig.sent(seat), Message::CatchUp { .. }));
     rig.assert_after(RESEND, |rig| asked(rig) == [1, 1, 2]);
     rig.assert_after(2 * VIEW - RESEND, |rig| asked(rig)[1] == 2);
@@ -130,14 +156,14 @@ pub fn a_peer_names_at_most_two_certificates_for_each_entry_that_a_list_can_have
         (500_001, Err(Offence::TooManyCertificates(500_001))),
         (500_000, Ok(())),
     ] {
-        let (nonce, newest, certificates) = (0, None, vec![digest(1); count]);
+        let (nonce, newest, certificates) = (0, None, vec![invented(1); count]);
         assert_eq!(
             rig.hear(
                 5,
                 Message::Holdings {
                     nonce,
                     newest,
-                    certificates
+                    uploads: certificates
                 }
             ),
             outcome
@@ -148,7 +174,7 @@ pub fn a_peer_names_at_most_two_certificates_for_each_entry_that_a_list_can_have
 #[test]
 fn it_fetches_2048_of_a_peers_certificates_at_a_time() {
     let mut rig = answered_by(4);
-    rig.hear(5, holdings(&rig, None, (0..2049).map(digest).collect()))
+    rig.hear(5, holdings(&rig, None, (0..2049).map(invented).collect()))
         .unwrap();
     assert_eq!(rig.fetched(5).len(), 2048);
 }
@@ -156,13 +182,13 @@ fn it_fetches_2048_of_a_peers_certificates_at_a_time() {
 #[test]
 fn it_names_to_a_peer_the_unlisted_certificates_and_those_of_the_last_three_documents() {
     let mut rig = Rig::with(|body| list(body, 1..=2));
-    let held = [(1, 3), (2, 4), (3, 12), (4, 0)]
+    let held = [(1, 3), (2, 4), (3, 6), (4, 0)]
         .map(|(relay, age)| rig.certificate_at(Height(START - age), rig.relay(relay)));
     for certificate in &held {
         rig.hold(certificate).unwrap();
     }
     rig.hear(1, Message::CatchUp { nonce: 7 }).unwrap();
-    let mut certificates = [0, 2, 3].map(|index| id_of(&held[index])).to_vec();
+    let mut certificates = [0, 2, 3].map(|index| dated(&held[index])).to_vec();
     certificates.sort();
     let newest = Some(rig.newest().id());
     assert_eq!(
@@ -170,7 +196,7 @@ fn it_names_to_a_peer_the_unlisted_certificates_and_those_of_the_last_three_docu
         Some(Message::Holdings {
             nonce: 7,
             newest,
-            certificates
+            uploads: certificates
         })
     );
 }

@@ -1,12 +1,12 @@
 //! Holding and stamping certified uploads, and how long each is kept.
 
+use bytes::Bytes;
 use lanternway_format::{
-    DescriptorError, EndorsementError, Height, KeyCertificate, Period, PublicKey, Signature,
-    Standing, Timestamp,
+    EndorsementError, Height, KeyCertificate, Period, PublicKey, Seat, Signature, SignedDescriptor,
+    Standing, Timestamp, binary,
 };
 use lanternway_protocol::{
-    Action, CertificateError, Certified, Input, Message, StoragePlace,
-    message::{Certificate, Item},
+    Action, CertificateError, Certified, Input, Message, StoragePlace, message::Certificate,
 };
 
 use crate::rig::*;
@@ -19,7 +19,7 @@ fn stored(rig: &Rig) -> usize {
 fn named<const N: usize>(rig: &mut Rig, certificates: [&Certificate; N]) -> [bool; N] {
     rig.wait_for_cut();
     let uploads = rig.opened_vote().uploads;
-    certificates.map(|certificate| uploads.contains(&id_of(certificate)))
+    certificates.map(|certificate| uploads.contains(&upload_of(certificate)))
 }
 
 #[test]
@@ -55,15 +55,8 @@ fn a_stamp_is_for_the_period_after_its_last_vote() {
 }
 
 #[test]
-fn a_certificate_is_stamped_for_six_documents_and_held_for_twelve_and_neither_if_four_ahead() {
-    for (age, is_stamped, held) in [
-        (-4, false, 0),
-        (-3, true, 1),
-        (6, true, 1),
-        (7, false, 1),
-        (12, false, 1),
-        (13, false, 0),
-    ] {
+fn a_certificate_is_stored_and_stamped_for_six_documents_and_not_if_four_ahead() {
+    for (age, is_stamped, held) in [(-4, false, 0), (-3, true, 1), (6, true, 1), (7, false, 0)] {
         let mut rig = Rig::new();
         let certificate = rig.certificate_at(Height(START.strict_sub_signed(age)), rig.relay(1));
         assert_eq!(
@@ -78,9 +71,10 @@ fn a_certificate_is_stamped_for_six_documents_and_held_for_twelve_and_neither_if
 #[test]
 fn an_unlisted_upload_is_in_every_vote_until_its_certificate_expires() {
     let mut rig = Rig::new();
-    let old = rig.certificate_at(Height(START - 11), rig.revision(1, 2));
-    let young = rig.certificate(rig.relay(1));
+    let old = rig.certificate_at(Height(START - 6), rig.revision(1, 2));
     rig.hold(&old).unwrap();
+    rig.pass(5);
+    let young = rig.certificate(rig.relay(1));
     rig.hold(&young).unwrap();
     for expected in [[true, false], [true, false], [false, true]] {
         assert_eq!(named(&mut rig, [&old, &young]), expected);
@@ -123,23 +117,74 @@ fn a_certificate_goes_only_for_one_as_young_with_the_same_descriptor_or_a_higher
 }
 
 #[test]
-fn a_certificate_that_adds_nothing_is_stamped_and_not_stored() {
+fn a_listed_upload_goes_once_its_document_is_final() {
     let mut rig = Rig::new();
-    let retired = |rig: &Rig, revision| {
-        rig.profile(1, |profile| {
-            (profile.revision, profile.standing) = (revision, Standing::Retired)
-        })
-    };
-    for descriptor in [
-        retired(&rig, 1),
-        retired(&rig, 2),
-        rig.revision(1, u32::MAX),
-    ] {
-        assert!(rig.hold(&rig.certificate(descriptor)).unwrap().is_some());
-        assert_eq!(stored(&rig), 1);
+    rig.hold(&rig.certificate(rig.relay(1))).unwrap();
+    rig.publish(|body| list(body, [1]));
+    assert_eq!(stored(&rig), 1);
+    rig.pass(1);
+    assert_eq!(stored(&rig), 0);
+}
+
+/// As when a relay uploads to all nine, or a liar passes its upload on again.
+#[test]
+fn an_upload_is_stored_and_named_once_however_many_certificates_are_stamped_for_it() {
+    let mut rig = Rig::new();
+    for origin in 1..=8 {
+        let mut batch = rig.batch(&[rig.relay(1)]);
+        batch.header.origin = Seat(origin);
+        assert!(rig.hold(&rig.certify(batch)).unwrap().is_some());
     }
-    let needless = id_of(&rig.certificate(retired(&rig, 2)));
-    assert_eq!(rig.fetch([Item::Certificate(needless)]), Ok(vec![]));
+    rig.wait_for_cut();
+    assert_eq!((stored(&rig), rig.opened_vote().uploads.len()), (1, 1));
+}
+
+#[test]
+fn nothing_is_stored_or_served_that_no_acceptance_covers() {
+    let mut rig = Rig::new();
+    let batch = rig.batch(&rig.relays(0..64));
+    let acceptances = (1..=6)
+        .map(|seat| rig.acceptance(seat, &batch, 1))
+        .collect();
+    let mut padded = Certificate { batch, acceptances };
+    let mut bare = padded.clone();
+    bare.batch.descriptors[1..].fill(Bytes::new());
+    let content = bare.batch.descriptors[0].len() - 64;
+    bare.batch.descriptors[0].truncate(content);
+    padded.batch.descriptors[1..].fill(vec![0x55; 2048].into());
+    padded.batch.descriptors[0] = [&bare.batch.descriptors[0][..], &[0x55; 64]]
+        .concat()
+        .into();
+
+    assert!(rig.hold(&padded).unwrap().is_some());
+    assert!(
+        rig.stored
+            .values()
+            .any(|record| *record == binary::seal(&bare))
+    );
+    assert_eq!(stored(&rig), 1);
+    let answers = rig.fetch([rig.item(upload_of(&padded))]);
+    assert_eq!(answers, Ok(vec![Message::Certificate(bare)]));
+}
+
+#[test]
+fn a_certificate_that_release_0_2_stored_is_named_and_served() {
+    let mut rig = Rig::stopped(START, |_| {});
+    let batch = rig.batch(&[rig.relay(1)]);
+    let certificate = rig.certify(batch.clone());
+    let old = Certificate {
+        batch,
+        ..certificate.clone()
+    };
+    let key = (StoragePlace::Disk, format!("certificate-{}", id_of(&old)));
+    rig.stored.insert(key, binary::seal(&old).into());
+    rig.restart();
+    assert_eq!(named(&mut rig, [&certificate]), [true]);
+    let answers = rig.fetch([rig.item(upload_of(&old))]);
+    assert_eq!(answers, Ok(vec![Message::Certificate(certificate)]));
+    rig.publish(|body| list(body, [1]));
+    rig.pass(1);
+    assert_eq!(stored(&rig), 0);
 }
 
 #[test]
@@ -163,7 +208,7 @@ fn a_certificate_that_its_vote_names_outlasts_a_newer_one_and_a_crash() {
         rig.wait_for_cut();
         rig.hold(&rig.certificate(rig.revision(relay, 2))).unwrap();
         rig.restart();
-        let answers = rig.fetch([Item::Certificate(id_of(&first))]).unwrap();
+        let answers = rig.fetch([rig.item(upload_of(&first))]).unwrap();
         assert_eq!(answers, [Message::Certificate(first)]);
         rig.pass(1);
         assert_eq!(stored(&rig), 1);
@@ -248,11 +293,17 @@ pub fn a_certificate_is_six_good_acceptances_of_descriptors_that_its_header_name
         fault(|_, it| it.acceptances.iter_mut().for_each(|each| each.mask = 0b100)),
         Some(CertificateError::Shape)
     );
-    assert_eq!(
-        fault(|_, it| it.batch.descriptors[0].clear()),
-        Some(DescriptorError::TooShort(0).into())
-    );
     assert_eq!(fault(|_, _| {}), None);
+
+    let mut rig = Rig::new();
+    let mut part = rig.certify(rig.batch(&rig.relays(1..=2)));
+    part.batch.descriptors[0].clear();
+    assert!(Certified::check(&part, &rig.trust).is_ok());
+    assert_eq!(
+        rig.hold(&part),
+        Err(CertificateError::Shape.into()),
+        "a stamp is for all"
+    );
 }
 
 #[test]
@@ -264,9 +315,10 @@ fn each_descriptor_needs_its_own_six_acceptances() {
         .map(|(seat, mask)| rig.acceptance(seat, &batch, mask))
         .collect();
     let certified = Certified::check(&Certificate { batch, acceptances }, &rig.trust).unwrap();
+    let digests = |all: Vec<SignedDescriptor>| Vec::from_iter(all.iter().map(|it| it.digest()));
     assert_eq!(
-        (certified.mask, certified.descriptors),
-        (0b101, rig.relays([0, 2]))
+        (certified.mask, digests(certified.descriptors)),
+        (0b101, digests(rig.relays([0, 2])))
     );
 }
 

@@ -1,6 +1,6 @@
 //! What an auditor checks.
 
-use lanternway_format::{EndorsementError, Seat};
+use lanternway_format::{EndorsementError, Height, Seat};
 use lanternway_protocol::{CertificateError, Event, Evidence, EvidenceError};
 
 use crate::rig::*;
@@ -8,7 +8,7 @@ use crate::rig::*;
 /// Six votes, of which the first names an upload.
 fn evidence(rig: &Rig) -> Evidence {
     let certificate = rig.certificate(rig.relay(1));
-    let mut votes = vec![rig.vote(1, |vote| vote.uploads = vec![id_of(&certificate)])];
+    let mut votes = vec![rig.vote(1, |vote| vote.uploads = vec![upload_of(&certificate)])];
     votes.extend((2..=6).map(|seat| rig.vote(seat, |_| {})));
     Evidence {
         certificates: vec![certificate],
@@ -57,7 +57,7 @@ fn evidence_needs_six_different_seats_votes_for_its_period() {
 
 #[test]
 fn evidence_needs_each_certificate_that_a_vote_names() {
-    let id = id_of(&evidence(&Rig::voting()).certificates[0]);
+    let id = upload_of(&evidence(&Rig::voting()).certificates[0]);
     assert_eq!(
         fault(|evidence| evidence.certificates.clear()),
         Some(EvidenceError::Missing(id))
@@ -93,20 +93,32 @@ fn a_vote_is_held_against_the_revocations_of_its_parent_and_no_later_ones() {
 }
 
 #[test]
-fn the_merge_honours_a_certificate_for_two_handovers() {
+fn a_certificate_proves_an_upload_for_twelve_documents() {
+    let rig = Rig::voting();
+    for (age, is_proven) in [(12, true), (13, false)] {
+        let mut evidence = evidence(&rig);
+        evidence.certificates = vec![rig.certificate_at(Height(START - age), rig.relay(1))];
+        let refusal = evidence.recompute(&rig.trust, rig.newest.as_deref()).err();
+        let missing = EvidenceError::Missing(rig.relay(1).digest());
+        assert_eq!(refusal, (!is_proven).then_some(missing));
+    }
+}
+
+#[test]
+fn a_certificate_proves_an_upload_for_two_handovers() {
     let mut rig = Rig::new();
     let certificate = rig.certificate(rig.relay(1));
-    for listed in [1, 1, 0] {
+    for is_honoured in [true, true, false] {
         rig.publish_handover();
         rig.wait_for_cut();
-        let naming = |seat| rig.vote(seat, |vote| vote.uploads = vec![id_of(&certificate)]);
+        let naming = |seat| rig.vote(seat, |vote| vote.uploads = vec![upload_of(&certificate)]);
         let evidence = Evidence {
             certificates: vec![certificate.clone()],
             ..rig.evidence(&Vec::from_iter((1..=6).map(naming)))
         };
-        let merged = evidence
-            .recompute(&rig.trust, rig.newest.as_deref())
-            .unwrap();
-        assert_eq!(merged.document.unverified_body().entries.len(), listed);
+        let merged = evidence.recompute(&rig.trust, rig.newest.as_deref());
+        let entries = merged.map(|merged| merged.document.unverified_body().entries.len());
+        let missing = EvidenceError::Missing(upload_of(&certificate));
+        assert_eq!(entries, is_honoured.then_some(1).ok_or(missing));
     }
 }

@@ -28,7 +28,7 @@ pub fn a_peer_asks_for_at_most_512_things_and_18_votes() {
     let vote = Item::Vote(rig.own_vote().unwrap().signed.claim.subject);
     for (items, votes, is_answered) in [(512, 18, true), (513, 1, false), (19, 19, false)] {
         let mut wanted = vec![vote; votes];
-        wanted.resize(items, Item::Certificate(digest(1)));
+        wanted.resize(items, rig.item(digest(1)));
         let expected = is_answered
             .then_some(votes)
             .ok_or(Offence::FetchTooLarge { items, votes });
@@ -236,8 +236,8 @@ fn one_peer_is_asked_for_4096_things_at_once() {
 fn a_certificate_too_far_ahead_to_hold_still_completes_a_vote_and_is_served() {
     let mut rig = Rig::voting();
     let certificate = rig.certificate_at(Height(START + 4), rig.relay(1));
-    let item = Item::Certificate(id_of(&certificate));
-    rig.hear_vote(&rig.vote(1, |vote| vote.uploads = vec![id_of(&certificate)]));
+    let item = rig.item(upload_of(&certificate));
+    rig.hear_vote(&rig.vote(1, |vote| vote.uploads = vec![upload_of(&certificate)]));
     rig.hear(1, Message::Certificate(certificate.clone()))
         .unwrap();
     rig.hear_votes(2..=5);

@@ -519,13 +519,13 @@ fn a_newcomer_catches_up_once_it_is_seated_and_waits_for_slow_clocks() {
         rig.wait_for_cut();
         if is_one_partial {
             let nonce = find!(rig.sent(7), Message::CatchUp { nonce } => nonce).unwrap();
-            let (newest, certificates) = (None, vec![digest(1)]);
+            let (newest, uploads) = (None, vec![crate::catch_up::invented(1)]);
             rig.hear(
                 7,
                 Message::Holdings {
                     nonce,
                     newest,
-                    certificates,
+                    uploads,
                 },
             )
             .unwrap();

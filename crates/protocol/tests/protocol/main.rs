@@ -21,6 +21,7 @@ mod restarts;
 mod revocations;
 mod rig;
 mod signing;
+mod spreading;
 mod stale_keys;
 mod views;
 mod votes;

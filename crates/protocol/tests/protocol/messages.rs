@@ -38,7 +38,7 @@ pub fn each_kind_of_message_has_a_limit_on_its_size() {
     let holdings = Message::Holdings {
         nonce: 0,
         newest: None,
-        certificates: Vec::new(),
+        uploads: Vec::new(),
     };
     for (message, limit) in [
         (Message::Ping { nonce: 0 }, small),

@@ -92,8 +92,7 @@ fn a_journal_that_outlives_the_disk_keeps_its_stamps_past_its_vote() {
     rig.restart_without(&[Disk]);
     rig.wait(VIEW);
     assert!(
-        rig.fetched(1)
-            .contains(&Item::Certificate(id_of(&certificate))),
+        rig.fetched(1).contains(&rig.item(upload_of(&certificate))),
         "its vote names it"
     );
     assert_eq!(rig.hold(&certificate), Ok(Some(ROUND.next())));

@@ -186,7 +186,7 @@ fn no_later_revocation_makes_peers_refuse_what_it_has_stamped() {
     assert!(rig.hold(&certificate).unwrap().is_some());
     rig.publish_revocation(6);
     rig.wait_for_cut();
-    assert_eq!(rig.opened_vote().uploads, [id_of(&certificate)]);
+    assert_eq!(rig.opened_vote().uploads, [upload_of(&certificate)]);
 
     let mut peer = Rig::new();
     peer.publish_revocation(6);

@@ -1,12 +1,10 @@
 //! A key that has expired, or that a document has revoked, gives its holder no say.
 
 use lanternway_format::{
-    Document, EndorsementError, Handover, KeyCertificate, Period, Receipt, ReceiptError, Seat,
-    Signer, Stamp, Timestamp, UnverifiedDocument,
+    Document, EndorsementError, Handover, Height, KeyCertificate, Period, Receipt, ReceiptError,
+    Seat, Signer, Stamp, Timestamp, UnverifiedDocument,
 };
-use lanternway_protocol::{
-    CertificateError, Claim, Input, Message, Offence, Signed, Topic, View, message::Item,
-};
+use lanternway_protocol::{Claim, Input, Message, Offence, Signed, Topic, View, message::Item};
 
 use crate::rig::*;
 
@@ -156,17 +154,39 @@ fn a_stamp_dated_more_than_six_periods_before_its_batch_is_in_no_receipt() {
     }
 }
 
+/// Here the network has missed a thousand periods, so its heights are far below its periods.
 #[test]
-fn a_batch_dated_more_than_six_periods_below_its_height_is_not_certified() {
-    for (period, refusal) in [
-        (START - 6, None),
-        (START - 7, Some(CertificateError::Backdated.into())),
+fn a_batch_is_stamped_for_six_periods_and_proves_an_upload_until_the_parent_is_twelve_later() {
+    let parent = START + 1000;
+    for (period, is_stamped, is_merged) in [
+        (parent - 5, true, true),
+        (parent - 6, false, true),
+        (parent - 12, false, true),
+        (parent - 13, false, false),
     ] {
-        let mut rig = Rig::new();
+        let mut rig = Rig::stopped(parent, |body| body.height = Height(START)).started();
         let mut batch = rig.batch(&[rig.relay(1)]);
         batch.header.period = Period(period);
-        assert_eq!(rig.hold(&rig.certify(batch)).err(), refusal);
+        let certificate = rig.certify(batch);
+        assert_eq!(rig.hold(&certificate).unwrap().is_some(), is_stamped);
+        rig.wait_for_cut();
+        let naming = |seat| rig.vote(seat, |vote| vote.uploads = vec![upload_of(&certificate)]);
+        let mut evidence = rig.evidence(&Vec::from_iter((1..=6).map(naming)));
+        evidence.certificates.push(certificate);
+        let merged = evidence.recompute(&rig.trust, rig.newest.as_deref());
+        assert_eq!(merged.is_ok(), is_merged);
     }
+}
+
+#[test]
+fn a_stamped_upload_outlasts_an_outage_of_any_length() {
+    let mut rig = Rig::new();
+    let certificate = rig.certificate(rig.relay(1));
+    rig.hold(&certificate).unwrap();
+    rig.stop_for(1000 * PERIOD);
+    rig.restart();
+    rig.wait_for_cut();
+    assert_eq!(rig.opened_vote().uploads, [upload_of(&certificate)]);
 }
 
 /// An authority that has voted in the round after next, and the document between, which it has yet

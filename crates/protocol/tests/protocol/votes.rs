@@ -96,7 +96,9 @@ fn its_vote_judges_each_relay_by_its_newest_upload() {
     rig.hold(&certificate).unwrap();
     rig.wait_for_cut();
     let vote = rig.opened_vote();
-    assert_eq!(vote.uploads, [id_of(&certificate)]);
+    let mut digests = certificate.batch.header.descriptors;
+    digests.sort();
+    assert_eq!(vote.uploads, digests);
     let weights = uploads.each_ref().map(|upload| {
         let index = rig.newest().body().index_of(&upload.profile().identity);
         let listed = index.and_then(|index| vote.listed[index].weight);

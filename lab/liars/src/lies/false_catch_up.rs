@@ -2,7 +2,10 @@
 //! fetched.
 
 use lanternway_format::{DocumentId, Period};
-use lanternway_protocol::Message;
+use lanternway_protocol::{
+    Message,
+    message::{Date, Dated},
+};
 use rand::Rng as _;
 
 use crate::{
@@ -23,13 +26,14 @@ impl Behaviour for FalseCatchUp {
         });
         match &mut letter.message {
             Message::Holdings {
-                newest,
-                certificates,
-                ..
+                newest, uploads, ..
             } => {
                 *newest = invented;
-                *certificates = (0..if invents { 100 } else { 0 })
-                    .map(|_| cabal.random_digest())
+                *uploads = (0..if invents { 100 } else { 0 })
+                    .map(|_| Dated {
+                        descriptor: cabal.random_digest(),
+                        date: Date::default(),
+                    })
                     .collect();
             }
             Message::Pong { newest, .. } => *newest = invented,

@@ -6,7 +6,7 @@ use rand::Rng as _;
 
 use crate::{
     behaviour::Behaviour,
-    cabal::{Cabal, Letter},
+    cabal::{Cabal, Letter, any_certificate},
 };
 
 pub(super) struct Flood;
@@ -16,10 +16,9 @@ impl Behaviour for Flood {
         let (subject, nonce) = (cabal.random_digest(), cabal.rng.random::<u64>());
         let mut items: Vec<Item> = cabal
             .certificates
-            .keys()
+            .values()
             .take(8)
-            .copied()
-            .map(Item::Certificate)
+            .map(|certificate| any_certificate(certificate.batch.header.descriptors[0]))
             .collect();
         items.extend(cabal.newest().map(|newest| Item::Body(newest.digest())));
         items.push(Item::Vote(subject));

@@ -6,18 +6,18 @@ use std::{
     net::{Ipv4Addr, SocketAddrV4},
 };
 
-use lanternway_format::{BatchHeader, Digest, Flags, PublicKey, Seat, testing};
-use lanternway_merge::{Newcomer, Opinion};
+use lanternway_format::{Digest, Flags, PublicKey, Seat, testing};
+use lanternway_merge::{Newcomer, Opinion, Vote};
 use lanternway_protocol::{
     Message,
-    message::{Acceptance, Certificate, Item},
+    message::{Acceptance, Batch, Certificate},
 };
 use rand::Rng as _;
 
 use crate::{
     Lie,
     behaviour::Behaviour,
-    cabal::{Cabal, Letter},
+    cabal::{Cabal, Letter, any_certificate},
 };
 
 #[derive(Default)]
@@ -62,27 +62,36 @@ impl Behaviour for InventedRelays {
         Some(
             cabal.rewrite_vote(letter, (Lie::InventedRelays, 0), |cabal, vote| {
                 // A vote that names the counterfeit can't be merged, so every other one names only true certificates.
-                for (id, old) in cabal.certificates.clone() {
-                    vote.uploads.push(id);
-                    cabal
-                        .round(cabal.period)
-                        .forgeries
-                        .insert(Item::Certificate(id), Message::Certificate(old));
+                for old in cabal.certificates.clone().into_values() {
+                    name(cabal, vote, old);
                 }
                 let Some((certificate, newcomer)) = invent(cabal) else {
                     return;
                 };
                 vote.newcomers.push(newcomer);
                 if cabal.agreed("counterfeit").random() {
-                    let id = BatchHeader::selection(certificate.batch.header.digest(), 1);
-                    cabal
-                        .round(cabal.period)
-                        .forgeries
-                        .insert(Item::Certificate(id), Message::Certificate(certificate));
-                    vote.uploads.push(id);
+                    name(cabal, vote, certificate);
                 }
             }),
         )
+    }
+}
+
+/// Names a certificate's uploads in a vote, and serves it to whoever asks for one of them.
+fn name(cabal: &mut Cabal, vote: &mut Vote, certificate: Certificate) {
+    let Batch {
+        header,
+        descriptors,
+    } = &certificate.batch;
+    for (digest, _) in
+        (header.descriptors.iter().zip(descriptors)).filter(|(_, slot)| !slot.is_empty())
+    {
+        vote.uploads.push(*digest);
+        let forgeries = &mut cabal.round(cabal.period).forgeries;
+        forgeries.insert(
+            any_certificate(*digest),
+            Message::Certificate(certificate.clone()),
+        );
     }
 }
 

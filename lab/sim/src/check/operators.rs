@@ -6,7 +6,7 @@ use lanternway_format::{Digest, Document, Epoch, Period, Revoked, Trust, binary}
 use lanternway_merge::Vote;
 use lanternway_protocol::{
     Certified, Evidence, StoragePlace, Topic,
-    message::{Certificate, Proposal, SignedVote},
+    message::{Batch, Certificate, Date, Proposal, SignedVote},
 };
 
 use super::{documents::Documents, facts::Facts};
@@ -47,23 +47,38 @@ impl Operators {
             "host {host} casts a vote that others refuse: {:?}",
             vote.err()
         );
-        for id in vote.into_iter().flat_map(|vote: Vote| vote.uploads) {
-            let records = &facts.hosts[host].storage.synced.records;
-            // Its journal may have outlived its disk.
-            let Some(stored) = records.get(&(StoragePlace::Disk, format!("certificate-{id}")))
-            else {
+        let named = vote.map_or(Vec::new(), |vote: Vote| vote.uploads);
+        let oldest = Date::oldest_on(Some(parent.unverified_body()), signed.signed.claim.epoch);
+        // For each named upload that its disk has, whether some certificate there proves it. Its
+        // journal may have outlived its disk, so one that is absent is no fault.
+        let mut proven = BTreeMap::new();
+        for ((place, key), stored) in &facts.hosts[host].storage.synced.records {
+            if *place != StoragePlace::Disk || !key.starts_with("certificate-") {
                 continue;
-            };
-            if self.accepted.insert((parent.period(), Digest::of(stored))) {
-                let certificate: Certificate = binary::open(stored).expect("it was stored whole");
-                let refusal = Certified::check(&certificate, &stranger).err();
-                ensure!(
-                    refusal.is_none(),
-                    VotesAreAccepted,
-                    "host {host} names {id} on the document of period {}: {refusal:?}",
-                    parent.period()
-                );
             }
+            let certificate: Certificate = binary::open(stored).expect("it was stored whole");
+            let Batch {
+                header,
+                descriptors,
+            } = &certificate.batch;
+            for (digest, slot) in header.descriptors.iter().zip(descriptors) {
+                if !slot.is_empty() && named.binary_search(digest).is_ok() {
+                    let check = (parent.period(), Digest::of(stored));
+                    let is_good = self.accepted.contains(&check)
+                        || Certified::check(&certificate, &stranger).is_ok();
+                    self.accepted.extend(is_good.then_some(check));
+                    *proven.entry(*digest).or_insert(false) |=
+                        is_good && Date::of(header).outlasts(oldest);
+                }
+            }
+        }
+        for (digest, is_proven) in proven {
+            ensure!(
+                is_proven,
+                VotesAreAccepted,
+                "host {host} names {digest}, and can't prove it on the document of period {}",
+                parent.period()
+            );
         }
         Ok(())
     }

@@ -152,7 +152,7 @@ impl Receipts {
                 descriptor,
                 selection,
                 from,
-                height: certified.height,
+                height: certified.date.height,
             }
             .enter(&mut self.promises);
         }

@@ -67,6 +67,8 @@ pub struct Peer {
     pub helps_catch_up: bool,
     pub accepts: bool,
     pub stamps: bool,
+    /// It tells of every upload that it is told of.
+    pub tells: bool,
 }
 
 pub struct Rig {
@@ -130,6 +132,7 @@ impl Rig {
                 helps_catch_up: true,
                 accepts: true,
                 stamps: true,
+                tells: true,
             }; 9],
             operator: Operator::default(),
             reachable: Some(true),
@@ -352,12 +355,13 @@ impl Rig {
             Message::CatchUp { nonce } if peer.helps_catch_up => Message::Holdings {
                 nonce,
                 newest: None,
-                certificates: Vec::new(),
+                uploads: Vec::new(),
             },
             Message::Admit(batch) if peer.accepts => self.accept(seat, &batch, whole(&batch)),
             Message::Hold(certificate) if peer.stamps => {
                 self.stamp(seat, id_of(&certificate), self.round().next())
             }
+            Message::Told(told) if peer.tells => Message::Told(told),
             _ => return None,
         })
     }

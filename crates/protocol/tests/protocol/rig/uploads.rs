@@ -6,7 +6,7 @@ use lanternway_format::{
 };
 use lanternway_protocol::{
     Action, Input, Message, Offence, UploadError,
-    message::{Acceptance, Batch, Certificate},
+    message::{Acceptance, Batch, Certificate, Date, Dated, Item},
 };
 
 use super::{Rig, count, find, millis, probed};
@@ -113,7 +113,10 @@ impl Rig {
     }
 
     /// The whole batch, accepted by seats 1 to 6.
-    pub fn certify(&self, batch: Batch) -> Certificate {
+    pub fn certify(&self, mut batch: Batch) -> Certificate {
+        for slot in &mut batch.descriptors {
+            slot.truncate(slot.len() - 64);
+        }
         let acceptances = (1..=6).map(|seat| self.acceptance(seat, &batch, whole(&batch)));
         Certificate {
             acceptances: acceptances.collect(),
@@ -142,6 +145,12 @@ impl Rig {
         )
     }
 
+    /// The request for a descriptor that a vote on the newest document names.
+    pub fn item(&self, descriptor: Digest) -> Item {
+        let date = Date::oldest_on(Some(self.newest().body()), self.epoch());
+        Item::Descriptor(Dated { descriptor, date })
+    }
+
     /// The batches that it has passed on to seat 1.
     pub fn batches(&self) -> Vec<Batch> {
         let batch = |message| find!([message], Message::Admit(batch) => batch);
@@ -163,7 +172,18 @@ pub fn whole(batch: &Batch) -> u64 {
     (0..batch.descriptors.len().min(64)).fold(0, |mask, bit| mask | 1 << bit)
 }
 
-/// The name of a certificate: its batch, and the descriptors that six have accepted.
+/// The digest of a certificate's first descriptor.
+pub fn upload_of(certificate: &Certificate) -> Digest {
+    certificate.batch.header.descriptors[0]
+}
+
+/// That descriptor, with the certificate's date.
+pub fn dated(certificate: &Certificate) -> Dated {
+    let (descriptor, date) = (upload_of(certificate), Date::of(&certificate.batch.header));
+    Dated { descriptor, date }
+}
+
+/// What a stamp signs of a certificate: its batch, and the descriptors that six have accepted.
 pub fn id_of(Certificate { batch, acceptances }: &Certificate) -> Digest {
     let has_six = |bit: &u64| count!(acceptances, each if each.mask & bit != 0) >= 6;
     let mask = (0..64).map(|bit| 1 << bit).filter(has_six).sum();

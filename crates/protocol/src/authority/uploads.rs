@@ -1,0 +1,77 @@
+//! Passes certificates between peers and the parts that keep or need them.
+
+use lanternway_format::{PublicKey, Revoked};
+
+use super::Authority;
+use crate::{
+    Certified, Message,
+    certified::{Dated, revocations_on},
+    message::Certificate,
+    offence::Offence,
+    uploads::{Bundle, RECOVERED, is_too_far_ahead},
+};
+
+impl Authority {
+    pub(super) fn handle_hold(
+        &mut self,
+        from: PublicKey,
+        certificate: &Certificate,
+    ) -> Result<(), Offence> {
+        let (cx, held) = (&self.cx, &self.held);
+        if cx.committee.seat_of(&from).is_some()
+            && let Some(certified) = self.stamper.handle_hold(cx, held, from, certificate)?
+        {
+            self.ledger.handle_certificate(certified);
+        }
+        Ok(())
+    }
+
+    /// Takes a fetched certificate. A bad one refutes nothing: what it names is still wanted.
+    pub(super) fn handle_certificate(
+        &mut self,
+        from: PublicKey,
+        certificate: &Certificate,
+    ) -> Result<(), Offence> {
+        let (cx, effects) = (&self.cx, &mut self.effects);
+        let certified = Certified::unchecked(certificate, cx.committee.quorum())?;
+        let date = certified.date;
+        let dated = |descriptor| Dated { descriptor, date };
+        // Signatures are costly to check, so we take only what we asked this peer for.
+        let asked: Vec<_> = (certified.descriptors.iter())
+            .filter(|each| self.fetcher.accept_descriptor(dated(each.digest()), from))
+            .collect();
+        if asked.is_empty() {
+            return Ok(());
+        }
+        // Each vote is judged by the revocations of its own parent, which may be older than ours.
+        certified.verify(&cx.trust, Revoked::Ignored)?;
+        let is_void = certificate.has_revoked_key(&cx.trust, cx.height());
+        if let Some(catch_up) = &mut self.catch_up
+            && !is_void
+            && !is_too_far_ahead(cx, date)
+        {
+            let mut recovered = asked.clone();
+            recovered.retain(|each| catch_up.handle_upload(dated(each.digest())));
+            (self.held).hold(cx, effects, &certified, recovered, Some(RECOVERED));
+        }
+        self.held.hold(cx, effects, &certified, asked, None);
+        if is_void {
+            certified.verify(&cx.trust, revocations_on(cx.height(), date.height))?;
+        }
+        self.ledger.handle_certificate(&certified);
+        Ok(())
+    }
+
+    /// Answers a request for descriptors, with each certificate once.
+    pub(super) fn serve_descriptors(&mut self, to: PublicKey, wanted: impl Iterator<Item = Dated>) {
+        let cx = &self.cx;
+        let prove = |wanted: Dated| {
+            let in_round = self.round.proof(wanted);
+            let proof = in_round.or_else(|| self.held.prove(wanted, &cx.trust, cx.height()))?;
+            Some((wanted.descriptor, proof))
+        };
+        for certificate in Bundle::from_iter(wanted.filter_map(prove)).certificates() {
+            self.effects.send(to, Message::Certificate(certificate));
+        }
+    }
+}

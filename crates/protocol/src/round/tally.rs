@@ -1,0 +1,366 @@
+//! Completing the votes of a round: fetching each, its parent, and a certificate for all that it names.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use lanternway_format::{
+    Digest, DocumentId, Fingerprint, Height, Period, PublicKey, Seat, UnverifiedDocument,
+};
+use lanternway_merge::Vote;
+
+use super::votes::is_on_older_parent;
+use crate::{
+    Evidence, EvidenceError, Signed,
+    context::Context,
+    effects::Effects,
+    evidence,
+    fetch::{Fetcher, MAX_FETCH_ITEMS},
+    message::{Date, Dated, Item, SignedVote},
+    records::Record,
+    uploads::{Bundle, Holdings, Proof, is_shown, most_unspread_bytes},
+};
+
+/// The least that a descriptor takes in a certificate.
+const LEAST_DESCRIPTOR_BYTES: usize = 80;
+
+/// How many views after the cut a heavy vote may be proposed. Six honest votes are complete by then.
+const VIEWS_BEFORE_HEAVY_VOTES: u32 = 2;
+
+pub(super) struct Wanted {
+    pub signed: Signed,
+    /// The leader that proposed it, and so should have it.
+    pub leader: Option<Seat>,
+}
+
+#[derive(Default)]
+pub(super) struct Votes {
+    held: BTreeMap<Digest, Held>,
+    /// What proves the uploads that the votes name. The holdings may drop it in the meantime.
+    proofs: BTreeMap<Dated, Arc<Proof>>,
+}
+
+struct Held {
+    signed: SignedVote,
+    from: PublicKey,
+    state: State,
+}
+
+enum State {
+    /// Its parent is not at hand.
+    Sealed,
+    Open(Open),
+    Bad,
+}
+
+struct Open {
+    vote: Vote,
+    parent: Option<UnverifiedDocument>,
+    /// The oldest certificate that counts on that parent.
+    date: Date,
+    missing: Vec<Digest>,
+    /// The relays whose entries its uploads would change.
+    changed: BTreeSet<Fingerprint>,
+    /// The certificates and bytes of its uploads that we have not told our peers of.
+    untold: BTreeSet<Record>,
+    untold_bytes: usize,
+    /// The vote's own length.
+    bytes: usize,
+}
+
+impl Open {
+    fn new(signed: &SignedVote, vote: Vote, parent: Option<UnverifiedDocument>) -> Self {
+        let body = parent.as_ref().map(|parent| &**parent.unverified_body());
+        Self {
+            date: Date::oldest_on(body, signed.signed.claim.epoch),
+            missing: vote.uploads.clone(),
+            changed: BTreeSet::new(),
+            untold: BTreeSet::new(),
+            untold_bytes: 0,
+            bytes: signed.content.len(),
+            vote,
+            parent,
+        }
+    }
+
+    /// Finds what has arrived of the uploads that it names, and returns the next that are missing.
+    fn complete(
+        &mut self,
+        cx: &Context,
+        held: &Holdings,
+        proofs: &mut BTreeMap<Dated, Arc<Proof>>,
+    ) -> Vec<Dated> {
+        let parent = self.parent.as_ref().map(|it| &**it.unverified_body());
+        let height = parent.map_or(Height::ZERO, |parent| parent.height);
+        let mut lacking = Vec::new();
+        while lacking.len() < 2 * MAX_FETCH_ITEMS
+            && let Some(descriptor) = self.missing.pop()
+        {
+            let (date, upload) = (self.date, held.get(&descriptor));
+            let wanted = Dated { descriptor, date };
+            let Some((upload, proof)) = upload.zip(held.prove(wanted, &cx.trust, height)) else {
+                lacking.push(wanted);
+                continue;
+            };
+            proofs.entry(wanted).or_insert_with(|| proof.clone());
+            if !is_shown(parent, upload) {
+                self.changed.insert(upload.relay);
+            }
+            if !upload.is_told {
+                let is_another = self.untold.insert(proof.record().clone());
+                self.untold_bytes += upload.bytes + usize::from(is_another) * proof.overhead_bytes;
+            }
+        }
+        (self.missing).extend(lacking.iter().rev().map(|wanted| wanted.descriptor));
+        lacking
+    }
+
+    /// The bytes that followers may have to fetch from a leader that proposes this vote, beyond those
+    /// of an honest vote for the same relays.
+    fn weight(&self) -> usize {
+        let relays = self.changed.len() + self.missing.len();
+        let newcomers = self.vote.newcomers.len().min(relays);
+        let needed = Vote::most_bytes(self.vote.listed.len(), relays, newcomers);
+        self.untold_bytes
+            + self.missing.len() * LEAST_DESCRIPTOR_BYTES
+            + self.bytes.saturating_sub(needed)
+    }
+
+    fn is_light(&self, cx: &Context) -> bool {
+        self.weight() <= most_unspread_bytes(cx)
+    }
+}
+
+/// The votes and uploads behind one body.
+pub(super) struct Set {
+    votes: Vec<SignedVote>,
+    uploads: Bundle,
+}
+
+impl Set {
+    pub fn evidence(&self, period: Period) -> Evidence {
+        Evidence {
+            period,
+            votes: self.votes.clone(),
+            certificates: self.uploads.certificates().collect(),
+        }
+    }
+}
+
+impl Votes {
+    pub fn insert(&mut self, from: PublicKey, signed: SignedVote, wanted: &[Wanted]) {
+        let state = State::Sealed;
+        self.held
+            .entry(signed.signed.claim.subject)
+            .or_insert(Held {
+                signed,
+                from,
+                state,
+            });
+        // Votes are large, and a liar can sign any number. We keep at most two for each seat.
+        self.held.retain(|digest, _| {
+            wanted
+                .iter()
+                .any(|wanted| wanted.signed.claim.subject == *digest)
+        });
+    }
+
+    /// Opens the votes whose parent is at hand, and asks for all that is missing.
+    pub fn tick<'a>(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        holdings: &Holdings,
+        fetcher: &mut Fetcher,
+        wanted: &[Wanted],
+        body: impl Fn(Digest) -> Option<&'a UnverifiedDocument>,
+    ) {
+        let is_good = |open: &&Open| open.missing.is_empty() && open.is_light(cx);
+        let current = wanted
+            .iter()
+            .filter(|it| it.leader.is_none() && !is_on_older_parent(cx, &it.signed));
+        let good = current
+            .filter_map(|it| self.open(&it.signed))
+            .filter(|(_, open)| is_good(open));
+        let has_enough = good.count() >= cx.committee.quorum();
+        for Wanted { signed, leader } in wanted {
+            // A vote on an older parent is of use only to a leader that is still on that parent.
+            if leader.is_none() && is_on_older_parent(cx, signed) {
+                continue;
+            }
+            let source = cx.identity_of(leader.unwrap_or(signed.seat()));
+            let Some(held) = self.held.get_mut(&signed.claim.subject) else {
+                fetcher.want(cx, effects, Item::Vote(signed.claim.subject), source);
+                continue;
+            };
+            if let State::Sealed = held.state {
+                let opened = match find_parent(cx, held.signed.parent, &body) {
+                    // Auditors would refuse this copy. A liar may have signed the same vote with a good key
+                    // for the leader, so we drop the copy and don't condemn the vote.
+                    Ok(Some(parent)) if revokes_key_of(cx, &parent, &held.signed.signed) => {
+                        self.held.remove(&signed.claim.subject);
+                        continue;
+                    }
+                    Ok(parent) => {
+                        (held.signed.open(&cx.trust, parent.as_ref())).map(|vote| (vote, parent))
+                    }
+                    Err(digest) => {
+                        fetcher.want(cx, effects, Item::Body(digest), source);
+                        continue;
+                    }
+                };
+                held.state = match opened {
+                    Ok((vote, parent)) => {
+                        effects.emit(crate::Event::MergeVersions {
+                            seat: signed.seat(),
+                            versions: vote.settings.merge.versions.clone(),
+                        });
+                        State::Open(Open::new(&held.signed, vote, parent))
+                    }
+                    Err(error) => {
+                        effects.refuse(Some(held.from), error);
+                        State::Bad
+                    }
+                };
+            }
+            if let State::Open(open) = &mut held.state {
+                let missing = open.complete(cx, holdings, &mut self.proofs);
+                // No honest leader will propose this vote, so its uploads aren't worth fetching.
+                if leader.is_none() && has_enough && !open.is_light(cx) {
+                    continue;
+                }
+                // Our own vote lacks a certificate only if the journal survived and the disk
+                // didn't. Then any peer may have it.
+                let sources = if source == cx.identity && !missing.is_empty() {
+                    cx.peers()
+                } else {
+                    vec![source]
+                };
+                for upload in missing {
+                    for source in &sources {
+                        fetcher.want(cx, effects, Item::Descriptor(upload), *source);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Whether the vote is checked, and all that it names is held.
+    pub fn is_complete(&self, signed: &Signed) -> bool {
+        self.complete(signed).is_some()
+    }
+
+    /// These complete votes, less those that would hold up the followers of whoever proposed them.
+    ///
+    /// An honest vote names little that we have not told our peers of. A liar can give us any amount
+    /// in private, and we would have to pass all of it on within one view. After a partition honest
+    /// votes may be heavy too, so in the end the lightest make up a quorum.
+    pub fn without_heavy(&self, cx: &Context, mut votes: Vec<Signed>) -> Vec<Signed> {
+        let weight = |signed: &Signed| self.open(signed).map_or(usize::MAX, |(_, it)| it.weight());
+        let is_late = |signed: &Signed| {
+            let cut = cx.network().schedule().cut(signed.claim.period);
+            cx.now.wall >= cut + cx.timing.view * VIEWS_BEFORE_HEAVY_VOTES
+        };
+        votes.sort_by_key(weight);
+        let mut places = 0..;
+        votes.retain(|vote| {
+            let is_needed = places.next() < Some(cx.committee.quorum()) && is_late(vote);
+            is_needed || weight(vote) <= most_unspread_bytes(cx)
+        });
+        votes.sort_by_key(Signed::seat);
+        votes
+    }
+
+    /// Whether the vote carries an order for a merge version that this authority can't run.
+    pub fn orders_unknown_merge(&self, cx: &Context, signed: &Signed) -> bool {
+        let order = self
+            .complete(signed)
+            .and_then(|(_, open)| open.vote.settings.merge.order.as_ref());
+        order.is_some_and(|order| !cx.merge_versions.merges.can_run(order.version))
+    }
+
+    fn complete(&self, signed: &Signed) -> Option<(&SignedVote, &Open)> {
+        self.open(signed)
+            .filter(|(_, open)| open.missing.is_empty())
+    }
+
+    fn open(&self, signed: &Signed) -> Option<(&SignedVote, &Open)> {
+        let held = self.held.get(&signed.claim.subject)?;
+        let own = &held.signed.signed;
+        match &held.state {
+            State::Open(open) if (own.seat(), own.claim) == (signed.seat(), signed.claim) => {
+                Some((&held.signed, open))
+            }
+            _ => None,
+        }
+    }
+
+    /// Merges these votes, once all are complete.
+    pub fn merge<'a>(
+        &self,
+        cx: &Context,
+        claims: &[Signed],
+        body: impl Fn(Digest) -> Option<&'a UnverifiedDocument>,
+    ) -> Option<Result<(UnverifiedDocument, Set), EvidenceError>> {
+        let votes: Vec<_> = claims
+            .iter()
+            .map(|signed| self.complete(signed))
+            .collect::<Option<_>>()?;
+        let parent = votes.first()?.0.parent;
+        // Each vote leaves out the uploads that its own parent shows. Merged on any other parent,
+        // it could lose an acknowledged upload.
+        if let Some((other, _)) = votes.iter().find(|(vote, _)| vote.parent != parent) {
+            return Some(Err(EvidenceError::Parent(other.signed.seat())));
+        }
+        let parent = find_parent(cx, parent, body).ok()?;
+        let date = votes[0].1.date;
+        let votes: Vec<_> =
+            (votes.into_iter().map(|(signed, open)| (signed, &open.vote))).collect();
+        let proven = |&descriptor| (descriptor, &self.proofs[&Dated { descriptor, date }]);
+        let named: BTreeSet<_> = votes.iter().flat_map(|(_, vote)| &vote.uploads).collect();
+        let set = Set {
+            votes: votes.iter().map(|(signed, _)| (*signed).clone()).collect(),
+            uploads: named.into_iter().map(proven).collect(),
+        };
+        let uploads: Vec<_> = set.uploads.descriptors(cx).map(|(_, each)| each).collect();
+        let uploads: Vec<_> = uploads.iter().collect();
+        let merges = &cx.merge_versions.merges;
+        let merged = evidence::merge_votes(merges, &cx.trust, parent.as_ref(), &votes, &uploads);
+        Some(merged.map(|merged| (merged, set)))
+    }
+
+    pub fn signed(&self, digest: &Digest) -> Option<&SignedVote> {
+        self.held.get(digest).map(|held| &held.signed)
+    }
+
+    pub fn proof(&self, upload: Dated) -> Option<&Arc<Proof>> {
+        self.proofs.get(&upload)
+    }
+}
+
+/// Whether a vote's parent revokes the key that signed it.
+fn revokes_key_of(cx: &Context, parent: &UnverifiedDocument, vote: &Signed) -> bool {
+    let (parent, seat) = (parent.unverified_body(), vote.seat());
+    // The parent's record of a seat says nothing of a newcomer that has taken it since.
+    let holder = |epoch| Some(cx.trust.committee_at(epoch)?.member(seat)?.identity);
+    holder(parent.epoch()) == holder(vote.claim.epoch)
+        && (parent.keys.iter())
+            .any(|key| key.seat == seat && vote.endorsement.certificate.serial < key.revoked_below)
+}
+
+/// A vote's parent, or the digest to fetch. It needs no signatures: a quorum of votes name it, and
+/// honest authorities vote only on signed documents.
+fn find_parent<'a>(
+    cx: &Context,
+    parent: Option<DocumentId>,
+    body: impl Fn(Digest) -> Option<&'a UnverifiedDocument>,
+) -> Result<Option<UnverifiedDocument>, Digest> {
+    let find = |DocumentId { digest, .. }| {
+        let published = cx
+            .document(digest)
+            .map(|document| UnverifiedDocument::clone(document));
+        published.or_else(|| body(digest).cloned()).ok_or(digest)
+    };
+    parent.map(find).transpose()
+}

@@ -1,0 +1,211 @@
+//! Stores and stamps the certificates that origins send, as each origin's [share](super::share) allows.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use lanternway_format::{
+    Digest, MAX_BATCH_LEAD, Period, PublicKey, Revoked, SignedDescriptor, Stamp,
+};
+use lanternway_merge::CERTIFICATE_DOCUMENTS;
+
+use super::{
+    Holdings, Spreader,
+    share::{Backlog, Rate},
+};
+use crate::{
+    CertificateError, Certified, Message,
+    certified::{Date, Dated, without_signature},
+    context::Context,
+    effects::Effects,
+    message::Certificate,
+    offence::Offence,
+};
+
+/// A stamp promises that the upload will be listed. So a certificate is stamped only in the first
+/// half of its life, which leaves time for that even if some documents are passed over.
+const MAX_AGE_FOR_STAMP: u64 = CERTIFICATE_DOCUMENTS / 2;
+
+/// How much of one origin's may wait for its share. The origin sends the rest again.
+const MAX_WAITING_BYTES: usize = 2 << 20;
+
+#[derive(Default)]
+pub(crate) struct Stamper {
+    origins: BTreeMap<PublicKey, Account>,
+}
+
+#[derive(Default)]
+struct Account {
+    /// Certificates that wait for their stamps, each with the time when its origin gives up.
+    waiting: VecDeque<(Certified, Duration)>,
+    waiting_bytes: usize,
+    backlog: Backlog,
+    /// What makes up the backlog, oldest first.
+    spreading: VecDeque<Spreading>,
+}
+
+struct Spreading {
+    since: Duration,
+    sending_time: Duration,
+    /// Those of its descriptors that some peer may still lack.
+    descriptors: Vec<Digest>,
+}
+
+impl Stamper {
+    /// Checks a certificate, and queues it for its stamp. Returns it, unless it is of no use.
+    pub fn handle_hold(
+        &mut self,
+        cx: &Context,
+        held: &Holdings,
+        from: PublicKey,
+        certificate: &Certificate,
+    ) -> Result<Option<&Certified>, Offence> {
+        if !may_stamp(cx, Date::of(&certificate.batch.header), Period(0)) {
+            return Ok(None);
+        }
+        let certified = Certified::unchecked(certificate, cx.committee.quorum())?;
+        if !certified.is_whole() {
+            return Err(CertificateError::Shape.into());
+        }
+        let account = self.origins.entry(from).or_default();
+        if account.waiting_bytes >= MAX_WAITING_BYTES
+            || (account.waiting.iter()).any(|(other, _)| other.id == certified.id)
+        {
+            return Ok(None);
+        }
+        // If we have stamped all its uploads before, our word is good whatever its signatures are.
+        if from != cx.identity && unstamped(held, &certified).next().is_some() {
+            certified.verify(&cx.trust, Revoked::BeforeBatch(certified.date.height))?;
+        }
+        account.waiting_bytes += bytes_of(&certified, &certified.descriptors);
+        (account.waiting).push_back((certified, cx.after(cx.timing.upload)));
+        Ok(account.waiting.back().map(|(certified, _)| certified))
+    }
+
+    /// `next` is the next period that we vote in, if we are ready to stamp. Each certificate is stored
+    /// and stamped in one step, so no vote can come between.
+    pub fn tick(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        held: &mut Holdings,
+        spreader: &mut Spreader,
+        next: Option<Period>,
+    ) {
+        let signer = next.and_then(|next| Some((next, cx.signer(next)?)));
+        for (origin, account) in &mut self.origins {
+            account.refund(cx, held);
+            while let Some((certified, give_up)) = account.waiting.front() {
+                let is_wanted = may_stamp(cx, certified.date, next.unwrap_or_default())
+                    && !effects.wait_until(*give_up);
+                if is_wanted {
+                    let Some((next, (signer, seat))) = signer else {
+                        break;
+                    };
+                    let bytes = bytes_of(certified, unstamped(held, certified));
+                    let sending_time = Rate::of_an_origin(cx).time_for(bytes);
+                    if sending_time > account.backlog.room(cx) {
+                        effects.wake_at(cx.after(cx.timing.grace / 4));
+                        break;
+                    }
+                    let all = &certified.descriptors;
+                    let new = held.hold(cx, effects, certified, all, Some(next));
+                    let statement = Stamp::statement(cx.network(), certified.id, next);
+                    let stamp = Stamp {
+                        from: next,
+                        endorsement: signer.endorse(seat, &statement),
+                    };
+                    let selection = certified.id;
+                    effects.send(*origin, Message::Stamp { selection, stamp });
+                    spreader.tell_stamped(&new);
+                    account.charge(cx, sending_time, new);
+                }
+                let (done, _) = account.waiting.pop_front().expect("seen above");
+                account.waiting_bytes -= bytes_of(&done, &done.descriptors);
+            }
+        }
+    }
+}
+
+impl Account {
+    fn charge(&mut self, cx: &Context, sending_time: Duration, descriptors: Vec<Digest>) {
+        if !descriptors.is_empty() {
+            self.backlog.add(cx.now.monotonic, sending_time);
+            self.spreading.push_back(Spreading {
+                since: cx.now.monotonic,
+                sending_time,
+                descriptors,
+            });
+        }
+    }
+
+    /// Gives back the share of uploads that every peer has told us it holds. Nothing of those is left
+    /// to spread, so while all nine work, an origin is as fast as the real links are.
+    fn refund(&mut self, cx: &Context, held: &Holdings) {
+        let peers = cx.committee.members().len() as u32 - 1;
+        let is_everywhere = |digest: &mut Digest| {
+            (held.get(digest)).is_none_or(|upload| upload.holders.count_ones() >= peers)
+        };
+        let mut is_changed = false;
+        while let Some(oldest) = self.spreading.front_mut() {
+            while oldest.descriptors.pop_if(is_everywhere).is_some() {}
+            let done = oldest.since + oldest.sending_time;
+            if oldest.descriptors.is_empty() {
+                is_changed = true;
+            } else if done > cx.now.monotonic {
+                break;
+            } else if let Some(second) = self.spreading.get_mut(1) {
+                second.since = second.since.max(done);
+            }
+            self.spreading.pop_front();
+        }
+        if is_changed {
+            self.backlog = Backlog::default();
+            for each in &self.spreading {
+                self.backlog.add(each.since, each.sending_time);
+            }
+        }
+    }
+}
+
+/// Whether a batch of this date may be stamped for this period.
+fn may_stamp(cx: &Context, date: Date, period: Period) -> bool {
+    // A receipt's stamps must all come from the batch's committee. After a hand-over the origin
+    // starts again with a new batch.
+    date.epoch == cx.committee.epoch()
+        && cx.height() <= date.height.after(MAX_AGE_FOR_STAMP)
+        && period.0 <= date.period.0.saturating_add(MAX_AGE_FOR_STAMP)
+        && !is_too_far_ahead(cx, date)
+}
+
+/// Whether a certificate is dated so far ahead that a revocation which we have yet to see could
+/// void it.
+///
+/// A revoked key still counts for batches up to [`MAX_BATCH_LEAD`] documents past its revocation.
+/// So what we stamp within that lead stays good, and every peer will accept our vote.
+pub(crate) fn is_too_far_ahead(cx: &Context, date: Date) -> bool {
+    date.height > cx.height().after(MAX_BATCH_LEAD)
+}
+
+fn unstamped<'a>(
+    held: &'a Holdings,
+    certified: &'a Certified,
+) -> impl Iterator<Item = &'a SignedDescriptor> {
+    certified.descriptors.iter().filter(|descriptor| {
+        let (descriptor, date) = (descriptor.digest(), certified.date);
+        !held.has_stamped(Dated { descriptor, date })
+    })
+}
+
+/// What a peer would have to fetch, to get these descriptors of a certificate.
+fn bytes_of<'a>(
+    certified: &Certified,
+    descriptors: impl IntoIterator<Item = &'a SignedDescriptor>,
+) -> usize {
+    let lengths = (descriptors.into_iter()).map(|each| without_signature(each.bytes()).len());
+    match lengths.sum() {
+        0 => 0,
+        carried => carried + certified.certificate().overhead_bytes(),
+    }
+}
