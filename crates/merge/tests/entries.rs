@@ -78,6 +78,13 @@ fn a_rejected_entry_leaves_after_24_documents_though_it_runs() {
 }
 
 #[test]
+fn a_relay_that_stops_loses_running_and_leaves_after_24_documents() {
+    let mut world = World::new([testing::entry(0)]);
+    world.step(world::DOWN, &[]);
+    assert_eq!(world.documents_until_dropped(world::DOWN), 24);
+}
+
+#[test]
 fn a_leaving_relay_is_out_of_use_at_once_stays_for_24_documents_and_may_return() {
     let mut world = World::new([testing::entry(0)]);
     world.step(UP, &[&world.revise(2, Standing::Leaving)]);

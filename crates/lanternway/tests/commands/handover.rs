@@ -4,7 +4,7 @@ use std::path::Path;
 use lanternway_files::config;
 use lanternway_files::keyring::{Keyring, handover_text, read_handover};
 use lanternway_format::testing::TestNetwork;
-use lanternway_format::{Period, Trust};
+use lanternway_format::{Body, NextHandover, Period, Trust};
 use lanternway_net::system_time;
 use tempfile::{TempDir, tempdir};
 
@@ -18,6 +18,18 @@ fn drafted() -> TempDir {
     let folder = tempdir().unwrap();
     let dir = folder.path();
     found(dir);
+    write_document(dir, |_| {});
+    succeed(dir, &init("j"));
+    succeed(
+        dir,
+        &format!(
+            "handover draft {CURRENT} --replace c --with j.toml --from 2026-01-02T00:30:00Z --out draft"
+        ),
+    );
+    folder
+}
+
+fn write_document(dir: &Path, edit: impl FnOnce(&mut Body)) {
     let network = TestNetwork {
         network: lanternway_files::read_network(&dir.join("network.toml"))
             .unwrap()
@@ -30,19 +42,9 @@ fn drafted() -> TempDir {
             .into(),
     };
     let period = network.network.schedule().period_at(system_time());
-    fs::write(
-        dir.join("document"),
-        network.sign(network.body(period, None, Vec::new())).text(),
-    )
-    .unwrap();
-    succeed(dir, &init("j"));
-    succeed(
-        dir,
-        &format!(
-            "handover draft {CURRENT} --replace c --with j.toml --from 2026-01-02T00:30:00Z --out draft"
-        ),
-    );
-    folder
+    let mut body = network.body(period, None, Vec::new());
+    edit(&mut body);
+    fs::write(dir.join("document"), network.sign(body).text()).unwrap();
 }
 
 fn approve(name: &str, draft: &str) -> String {
@@ -251,4 +253,29 @@ fn the_draft_and_its_approver_name_the_outgoing_authority() {
     fs::write(dir.join("false"), draft.replace("seat = 2", "seat = 3")).unwrap();
     fail(dir, &approve("e", "false"), 1, "comments don't match");
     assert!(!dir.join("e/offline/identity.key.approved-1.toml").exists());
+}
+
+#[test]
+fn a_hand_over_that_a_document_names_can_no_longer_be_replaced() {
+    let folder = drafted();
+    let dir = folder.path();
+    let files = approvals(dir, &NAMES[..6], "draft");
+    succeed(
+        dir,
+        &format!("handover combine {CURRENT} --out done {files}"),
+    );
+    let handover = read_handover(
+        &dir.join("done"),
+        &lanternway_files::read_network(&dir.join("network.toml")).unwrap(),
+    )
+    .unwrap()
+    .handover;
+    write_document(dir, |body| {
+        body.next_handover = Some(NextHandover {
+            named_in: body.period,
+            handover,
+        })
+    });
+    let draft = format!("handover draft {CURRENT} --replace d --with j.toml --from 9 --out late");
+    fail(dir, &draft, 1, "can no longer be replaced");
 }

@@ -262,23 +262,19 @@ fn an_hourly_network_that_starts_half_a_minute_before_genesis_has_a_list_at_once
 }
 
 #[test]
-fn at_hourly_periods_a_reboot_half_a_minute_before_the_cut_costs_nothing() {
+fn authorities_that_start_in_the_middle_of_a_round_say_that_they_sit_it_out() {
     let cut = system_time() + MINUTE * 3 / 4;
     let (mut net, all) = found(HOUR, Some(cut - MINUTE * 35));
     net.cluster.start(&all).unwrap();
-    await_health(&all[0], 503, "sitting out period 1");
+    for authority in &all[..9] {
+        await_health(authority, 503, "sitting out period 1");
+    }
     assert_has(
         &run(net.dir(), &format!("status {NETWORK}")).stdout,
         "sitting out period 1",
     );
     let people = run(net.dir(), &format!("status {NETWORK}")).stdout;
     assert_has(&people, "it takes 6 authorities, and 0 are working");
-
-    net.cluster.kill(&all[..4]);
-    all[..4].iter().for_each(Node::clear_runtime_dir);
-    net.cluster.start(&all[..4]).unwrap();
-    let second = await_some("period 2", || net.document(&all[9], Period(2)));
-    assert_eq!(second.body().voters.len(), 9);
 }
 
 #[test]

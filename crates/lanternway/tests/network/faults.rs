@@ -57,7 +57,7 @@ fn five_publish_nothing_and_a_sixth_resumes_it() {
         net.dir(),
         &format!("{} --once --timeout 3s", relay_command("during")),
         1,
-        "gave up after 3s",
+        "gave up after 3 s",
     );
     sleep_until(net.schedule().valid_until(Period(first_missed.0 + 3)));
     for period in first_missed.0..=net.next_round().0 {

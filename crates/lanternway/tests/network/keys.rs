@@ -3,14 +3,11 @@ use std::path::Path;
 
 use lanternway_files::keyring::Keyring;
 use lanternway_files::{config, founding};
-use lanternway_format::{
-    Document, Epoch, Handover, KeyCertificate, Member, Period, RankedHandover, Seat, SecretKey,
-    Signer, Timestamp, binary,
-};
+use lanternway_format::{Document, KeyCertificate, Period, Seat, SecretKey, Signer, Timestamp};
 use lanternway_net::system_time;
 use lanternway_testnet::{AuthorityPlan, Node, Ports, Process};
 
-use crate::net::{Net, PERIOD, await_document, await_some, relay_command, request, sleep_until};
+use crate::net::{Net, await_document, await_some, relay_command, request, sleep_until};
 use crate::support::{command, fail, succeed};
 
 const YEAR: std::time::Duration = std::time::Duration::from_secs(365 * 24 * 3600);
@@ -239,100 +236,6 @@ fn an_authority_moves_to_another_address() {
     net.cluster.start(std::slice::from_ref(&moved)).unwrap();
     net.await_everyone(&moved);
     net.upload_once("relay", "--authority authority1");
-}
-
-#[test]
-fn a_hand_over_that_is_years_off_gives_way_to_an_urgent_one() {
-    let mut net = Net::start(0);
-    let newcomer = |net: &mut Net, name: &str| {
-        let ports = net.cluster.ports();
-        let plan = AuthorityPlan {
-            public: ports.free().unwrap().into(),
-            peer: ports.free().unwrap().into(),
-        };
-        let (node, member) = Node::found_authority(net.dir(), name, &plan).unwrap();
-        fs::write(
-            net.dir().join("newcomer.toml"),
-            founding::public_text(&member, None),
-        )
-        .unwrap();
-        node
-    };
-    let distant = newcomer(&mut net, "distant");
-    hand_over_in(&net, 0, &distant, 3 * YEAR.as_secs() / PERIOD.as_secs());
-    let document = net.await_everyone(&net.authorities[8]);
-    assert_eq!(document.body().next_handover, None);
-
-    let urgent = newcomer(&mut net, "urgent");
-    hand_over_in(&net, 1, &urgent, 2);
-    net.cluster.start(std::slice::from_ref(&urgent)).unwrap();
-    let named = net.await_document(&net.authorities[8], "its naming", |document| {
-        document.body().next_handover.is_some()
-    });
-    fs::write(net.dir().join("current"), named.text()).unwrap();
-    fail(
-        net.dir(),
-        "handover draft --network network.toml --document current --replace authority3 --with newcomer.toml --from 9 --out late",
-        1,
-        "can no longer be replaced",
-    );
-    let key = urgent.keyring().signer().unwrap().certificate;
-    let document = net.await_document(&net.authorities[8], "the newcomer", |document| {
-        signed_with(document, &key)
-    });
-    let [handover] = &document.body().handovers[..] else {
-        panic!("{:?}", document.body().handovers);
-    };
-    assert_eq!(handover.member.name.as_str(), "urgent");
-}
-
-#[test]
-fn a_pledge_that_release_0_1_stored_outlasts_a_later_approval() {
-    let mut net = Net::start(0);
-    let (all, network) = (net.authorities.clone(), net.testnet.network().clone());
-    let from = Period(net.next_round().0 + 6);
-    let approved = |url: &str, number| {
-        let member = Member {
-            url: url.into(),
-            ..network.founders().members()[8].clone()
-        };
-        let mut ranked = RankedHandover::from(Handover {
-            epoch: Epoch(1),
-            from,
-            seat: Seat(8),
-            member,
-            approvals: Vec::new(),
-        });
-        ranked.rank.number = number;
-        for (node, seat) in all.iter().zip(0..6) {
-            ranked.approve(
-                network.id(),
-                Seat(seat),
-                &config::read_key(&node.identity_file()).unwrap(),
-            );
-        }
-        ranked
-    };
-    // Six had pledged, in a file with no checksum, and three had been down.
-    let pledged = approved("http://127.0.0.1:1", 0).handover;
-    net.cluster.kill(&all);
-    for node in &all[..6] {
-        fs::write(
-            node.keys_dir().join("pledge-1.pledge"),
-            binary::seal(&(&pledged, from)),
-        )
-        .unwrap();
-    }
-    for node in &all {
-        node.keyring()
-            .add_handover(&network, &approved("http://127.0.0.1:2", 1))
-            .unwrap();
-    }
-    net.cluster.start(&all).unwrap();
-    let document = net.await_document(&all[8], "a hand-over that all nine follow", |document| {
-        document.body().handovers.len() == 1 && document.signatures().len() == 9
-    });
-    assert_eq!(document.body().handovers, [pledged]);
 }
 
 /// Adds the key that `keys rotate` makes on a machine whose clock is a year ahead.

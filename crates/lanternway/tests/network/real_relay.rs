@@ -211,38 +211,6 @@ fn a_relay_notices_its_copy_and_takes_its_entry_back_when_that_stops() {
 }
 
 #[test]
-fn a_relay_over_its_budget_is_told_when_to_return_and_does() {
-    let net = Net::start(0);
-    for authority in &net.authorities {
-        let settings = toml::toml! { params = { founding-documents = 1, narrow-burst-bytes = 120, narrow-rate-bytes = 30 } };
-        authority.configure(settings).unwrap();
-    }
-    net.upload_once("founder", "");
-    net.await_document(&net.authorities[0], "the budget", |document| {
-        document.body().param("narrow-rate-bytes").is_some()
-            && document.body().relays().count() == 1
-    });
-    let agents = ["a", "b", "c", "d"].map(|name| Agent::start(&net, name, ""));
-    net.await_document(&net.authorities[0], "all five", |document| {
-        document.body().relays().count() == 5
-    });
-    let logs = agents.map(|agent| agent.log());
-    let waits = logs
-        .iter()
-        .flat_map(|log| log.lines())
-        .filter(|line| line.contains("postponed"));
-    // Without the wait, each would ask four times a period.
-    assert!(
-        (1..=12).contains(
-            &waits
-                .filter(|line| line.contains("trying again at 2"))
-                .count()
-        ),
-        "{logs:#?}"
-    );
-}
-
-#[test]
 fn neighbours_that_race_for_a_budget_are_listed_while_their_first_authority_is_down() {
     let mut net = Net::start(0);
     for authority in &net.authorities {
@@ -257,38 +225,16 @@ fn neighbours_that_race_for_a_budget_are_listed_while_their_first_authority_is_d
             && document.body().relays().count() == 1
     });
     net.cluster.kill(&first);
-    let _agents = ["a", "b", "c"].map(|name| Agent::start(&net, name, ""));
+    let agents = ["a", "b", "c"].map(|name| Agent::start(&net, name, ""));
     net.await_document(&others[0], "all four", |document| {
         document.body().relays().count() == 4
     });
-}
-
-#[test]
-fn a_postponed_relay_asks_only_once_a_period() {
-    let net = Net::start(0);
-    for authority in &net.authorities {
-        let settings = toml::toml! { params = { founding-documents = 1, narrow-burst-bytes = 120, narrow-rate-bytes = 10 } };
-        authority.configure(settings).unwrap();
-    }
-    net.upload_once("founder", "");
-    net.await_document(&net.authorities[0], "the budget", |document| {
-        document.body().param("narrow-rate-bytes").is_some()
-            && document.body().relays().count() == 1
-    });
-    // The burst holds one newcomer, so the second must wait.
-    let [_first, second] = [("a", 2), ("b", 3)].map(|(name, relays)| {
-        let agent = Agent::start(&net, name, "");
-        net.await_document(&net.authorities[0], "one more relay", |document| {
-            document.body().relays().count() == relays
-        });
-        agent
-    });
-    let log = second.log();
+    // The burst holds one newcomer, so the others were told when to return.
+    let logs = agents.map(|agent| agent.log()).concat();
     let is_wait = |line: &&str| line.contains("postponed") && line.contains("trying again at 2");
-    // The budget has room again after three periods. Without the wait, it would ask four times in each.
     assert!(
-        (1..=4).contains(&log.lines().filter(is_wait).count()),
-        "{log}"
+        (1..=12).contains(&logs.lines().filter(is_wait).count()),
+        "{logs}"
     );
 }
 

@@ -2,7 +2,7 @@ use std::fs;
 
 use bytes::Bytes;
 use lanternway_files::config;
-use lanternway_format::{Document, Entry, Flags, Network, NetworkFile, Timestamp, testing};
+use lanternway_format::{Network, NetworkFile, Timestamp, testing};
 use lanternway_net::http::{self, StatusCode};
 use lanternway_net::system_time;
 use lanternway_testnet::{Listener, Plan, Ports};
@@ -56,44 +56,6 @@ fn an_upload_reaches_a_client_through_a_cache() {
     let later = net.await_document(authority, "the second upload", |_| true);
     let again = &later.body().entry(&relay).unwrap().profile;
     assert!(again.revision > profile.revision && !again.policy.allows(443));
-}
-
-#[test]
-fn a_relay_that_stops_loses_running_and_then_leaves() {
-    // Leaving takes 24 documents, so the period is the shortest there is.
-    let mut ports = Ports::default();
-    let plan = Plan::loopback(PERIOD / 2, 0, &mut ports).unwrap();
-    let net = Net::start_as(&plan, ports);
-    let authority = &net.authorities[0];
-    let flags = |document: &Document, name: &str| {
-        document
-            .body()
-            .relays()
-            .find(|entry| entry.profile.nickname.as_str() == name)
-            .map(|entry| entry.flags)
-    };
-    let runs = |document: &Document, name| {
-        flags(document, name).is_some_and(|flags| flags.contains(Flags::RUNNING))
-    };
-
-    let (_stays, stops) = (net.start_relay("stays"), net.start_relay("stops"));
-    net.await_document(authority, "both running", |document| {
-        runs(document, "stays") && runs(document, "stops")
-    });
-    drop(stops);
-    let idle = net.await_document(authority, "the loss of Running", |document| {
-        !runs(document, "stops")
-    });
-    let idle_since = idle
-        .body()
-        .relays()
-        .find_map(|entry| entry.idle_since)
-        .unwrap();
-    let gone = net.await_document(authority, "the relay to leave", |document| {
-        flags(document, "stops").is_none()
-    });
-    assert!(gone.body().height >= idle_since.after(Entry::IDLE_DOCUMENTS));
-    assert!(runs(&gone, "stays"));
 }
 
 #[test]

@@ -407,6 +407,24 @@ fn it_keeps_its_pledge_even_after_losing_its_disk() {
 }
 
 #[test]
+fn a_pledge_that_release_0_1_stored_outlasts_a_later_approval() {
+    let (mut rig, handover) = pledged(PERIOD / 4);
+    // That release stored no confirmation beside its pledge.
+    let records = rig.stored.len();
+    rig.stored
+        .retain(|(_, key), _| !key.starts_with("confirmed-"));
+    assert_eq!(rig.stored.len(), records - 1);
+    rig.restart_without(&[Disk, Journal]);
+    let later = rig.handover(ROUND, 1);
+    let superseded = Offence::HandoverSuperseded { epoch: Epoch(1) };
+    assert_eq!(install(&mut rig, &later), Err(superseded));
+    assert_eq!(own(&rig, Release).unwrap().subject, handover.digest());
+    hear_releases(&mut rig, &handover, 1..=5, ROUND);
+    rig.wait_for_cut();
+    assert!(rig.has_voted());
+}
+
+#[test]
 fn after_a_restart_it_releases_the_period_that_it_pledged_though_that_has_passed() {
     let (mut rig, _) = pledged(PERIOD / 4);
     rig.stop_for(2 * PERIOD);

@@ -114,6 +114,15 @@ fn without_its_journal_it_sits_out_a_round_whose_cut_is_within_two_skews() {
 }
 
 #[test]
+fn at_hourly_periods_a_reboot_half_a_minute_before_the_cut_costs_nothing() {
+    let mut rig = Rig::stopped_in(TestNetwork::new(GENESIS, 60 * PERIOD), START, |_| {}).started();
+    rig.wait_until(rig.next_cut() - PERIOD / 2);
+    rig.restart_without(&[Journal]);
+    rig.wait_for_cut();
+    assert!(rig.has_voted());
+}
+
+#[test]
 fn with_its_journal_it_sits_out_nothing() {
     let mut rig = Rig::new();
     rig.stop_for(PERIOD);

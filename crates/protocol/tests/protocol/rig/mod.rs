@@ -117,7 +117,11 @@ impl Rig {
 
     /// An authority that is yet to start, 5 s into the period of its document.
     pub fn stopped(period: u64, edit: impl FnOnce(&mut Body)) -> Self {
-        let net = TestNetwork::new(GENESIS, PERIOD);
+        Self::stopped_in(TestNetwork::new(GENESIS, PERIOD), period, edit)
+    }
+
+    /// The same in another network.
+    pub fn stopped_in(net: TestNetwork, period: u64, edit: impl FnOnce(&mut Body)) -> Self {
         let mut body = net.body(Period(period), None, Vec::new());
         body.height = Height(period);
         edit(&mut body);
