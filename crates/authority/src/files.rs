@@ -127,9 +127,26 @@ impl Files {
     fn poll_bandwidth(&mut self, policy: &mut Policy) -> bool {
         let path = policy.config.bandwidth_file.as_deref();
         let outcome = self.scanner.poll(path, self.state.clock.now());
+        let outcome = outcome.and_then(|()| self.check_coverage(path));
         self.state.record().note("bandwidth file", outcome);
         let before = std::mem::replace(&mut policy.measurements, self.scanner.measurements());
         before.as_ref().map(Arc::as_ptr) != policy.measurements.as_ref().map(Arc::as_ptr)
+    }
+
+    /// A scanner that is pointed at another network would cut every relay to the least weight.
+    fn check_coverage(&self, path: Option<&Path>) -> Result<(), FileError> {
+        let list = self.list.borrow().clone();
+        let (Some(path), Some(file), Some(list)) = (path, self.scanner.measurements(), list) else {
+            return Ok(());
+        };
+        let mut relays = list.relays().peekable();
+        if relays.peek().is_none() || relays.any(|it| file.get(&it.profile.identity).is_some()) {
+            return Ok(());
+        }
+        Err(FileError::new(
+            path,
+            "it measures none of the listed relays",
+        ))
     }
 
     /// Only an alert, since the name may be that of a member whose hand-over is still to come.

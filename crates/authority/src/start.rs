@@ -175,7 +175,9 @@ async fn serve(
         runtime: threads.runtime("monitor")?,
         allowances: Default::default(),
         refused_uploads: Default::default(),
+        can_be_spared: Default::default(),
     });
+    threads.keep(&monitor.runtime, monitoring::vigil::keep(monitor.clone()));
 
     let (ordered, turns) = mpsc::sync_channel(MAX_WAITING_TURNS);
     let committer = Committer {

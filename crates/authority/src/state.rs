@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use lanternway_format::{Body, Network, Period, Signer};
 use lanternway_net::Clock;
-use tokio::sync::watch;
+use tokio::{sync::watch, time::Instant};
 
 use crate::{
     Config,
@@ -26,6 +26,7 @@ pub struct State {
     pub findings: Arc<Findings>,
     /// The judge's view, which shares `policy`, `list` and `findings`.
     pub knowledge: Arc<Knowledge>,
+    pub started: Instant,
     record: Mutex<Record>,
 }
 
@@ -40,6 +41,7 @@ impl State {
             policy: knowledge.policy.clone(),
             list: knowledge.list.clone(),
             inbox: Arc::default(),
+            started: Instant::now(),
             findings: knowledge.findings.clone(),
             knowledge,
         })

@@ -123,13 +123,8 @@ impl Judge {
             let weight = opinion.weight.or(listed.map(|entry| entry.weight));
             let usable = opinion.set.contains(Flags::RUNNING | Flags::VALID);
             if let Some(weight) = weight.filter(|_| usable && profile.role == Role::Relay) {
-                let merits = Merits {
-                    weight,
-                    uptime: history.of(&profile.identity),
-                    is_of_age: case.age >= rules.get(GUARD_AGE),
-                    is_unmeasured: rules.are_strict()
-                        && file.is_some_and(|file| file.get(&profile.identity).is_none()),
-                };
+                let (identity, uptime) = (&profile.identity, history.of(&profile.identity));
+                let merits = Merits::new(identity, weight, uptime, case.age, rules, file);
                 candidates.push((opinion, merits));
             }
         }

@@ -1,10 +1,15 @@
 //! The rules for `Fast`, `Stable`, `Guard` and `Exit`, and for weights. They follow Tor's, with a
 //! period for each of its hours.
 
-use lanternway_format::{ExitPolicy, Flags};
+use std::fmt;
+
+use lanternway_format::{
+    ExitPolicy, Flags, PublicKey,
+    admission::params::{GUARD_AGE, Rules},
+};
 use serde::Serialize;
 
-use super::history::Uptime;
+use super::{BandwidthFile, history::Uptime};
 
 /// The default cap on a relay's own figure for its bandwidth, in kB/s.
 pub const MAX_UNMEASURED_WEIGHT: u32 = 10_000;
@@ -23,6 +28,25 @@ pub struct Merits {
     pub is_of_age: bool,
     /// Whether this authority's scanner has yet to measure it.
     pub is_unmeasured: bool,
+}
+
+impl Merits {
+    pub(crate) fn new(
+        identity: &PublicKey,
+        weight: u32,
+        uptime: Uptime,
+        age: u32,
+        rules: &Rules,
+        file: Option<&BandwidthFile>,
+    ) -> Self {
+        Self {
+            weight,
+            uptime,
+            is_of_age: age >= rules.get(GUARD_AGE),
+            is_unmeasured: rules.are_strict()
+                && file.is_some_and(|file| file.get(identity).is_none()),
+        }
+    }
 }
 
 /// What a relay must reach for each flag.
@@ -81,17 +105,85 @@ impl Thresholds {
 
     /// Which of `Fast`, `Stable` and `Guard` a running, valid relay earns.
     pub fn flags(&self, relay: &Merits) -> Flags {
-        let fast = !relay.is_unmeasured && relay.weight >= self.fast_weight;
-        let stable = relay.uptime.mean_run_periods() >= self.stable_run_periods;
-        let guard = relay.is_of_age
-            && relay.weight >= self.guard_weight
-            && relay.uptime.known_periods() >= self.guard_known_periods
-            && relay.uptime.up_permille() >= self.guard_up_permille;
-        let mut flags = Flags::empty();
-        flags.set(Flags::FAST, fast);
-        flags.set(Flags::STABLE, stable);
-        flags.set(Flags::GUARD, fast && stable && guard);
-        flags
+        let unmet = self.demands(relay).into_iter().filter(|it| !it.is_met());
+        unmet.fold(Flags::FAST | Flags::STABLE | Flags::GUARD, |flags, it| {
+            flags - it.flags
+        })
+    }
+
+    /// All that those flags ask of it.
+    pub(crate) fn demands(&self, relay: &Merits) -> [Demand; 7] {
+        use Measure::{Age, Known, MeanRun, Measured, Up, Weight};
+        let (fast, stable) = (Flags::FAST | Flags::GUARD, Flags::STABLE | Flags::GUARD);
+        let (guard, uptime) = (Flags::GUARD, &relay.uptime);
+        [
+            (fast, Measured, u32::from(!relay.is_unmeasured), 1),
+            (Flags::FAST, Weight, relay.weight, self.fast_weight),
+            (
+                stable,
+                MeanRun,
+                uptime.mean_run_periods(),
+                self.stable_run_periods,
+            ),
+            (guard, Age, relay.is_of_age.into(), 1),
+            (
+                guard,
+                Weight,
+                relay.weight,
+                self.guard_weight.max(self.fast_weight),
+            ),
+            (
+                guard,
+                Known,
+                uptime.known_periods(),
+                self.guard_known_periods,
+            ),
+            (guard, Up, uptime.up_permille(), self.guard_up_permille),
+        ]
+        .map(|(flags, measure, has, needs)| Demand {
+            flags,
+            measure,
+            has,
+            needs,
+        })
+    }
+}
+
+/// One thing that some flags ask of a relay. Its text says how the relay falls short.
+pub(crate) struct Demand {
+    pub flags: Flags,
+    measure: Measure,
+    has: u32,
+    needs: u32,
+}
+
+enum Measure {
+    Measured,
+    Weight,
+    MeanRun,
+    Age,
+    Known,
+    Up,
+}
+
+impl Demand {
+    pub fn is_met(&self) -> bool {
+        self.has >= self.needs
+    }
+}
+
+impl fmt::Display for Demand {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { has, needs, .. } = *self;
+        let percent = |permille| f64::from(permille) / 10.0;
+        match self.measure {
+            Measure::Measured => write!(f, "the scanner hasn't measured it"),
+            Measure::Weight => write!(f, "weight {has} kB/s, needs {needs}"),
+            Measure::MeanRun => write!(f, "mean run of {has} periods, needs {needs}"),
+            Measure::Age => write!(f, "not yet listed for long enough"),
+            Measure::Known => write!(f, "known for {has} periods, needs {needs}"),
+            Measure::Up => write!(f, "up {}%, needs {}%", percent(has), percent(needs)),
+        }
     }
 }
 

@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use lanternway_format::{Period, Timestamp};
-use lanternway_protocol::Waiting;
+use lanternway_format::{Epoch, Period, Timestamp};
+use lanternway_protocol::{Timing, Waiting};
 
-use super::{Alert, Level, Outcome, Peer, SittingOut, Span, Status};
+use super::{
+    Alert, Freshness, Level, Outcome, Peer, SittingOut, Span, Status, gather::STALE_PINGS,
+};
 use crate::{record::Record, state::State};
 
 /// The part that [`Record::problems`] names while the disk refuses writes.
@@ -13,6 +15,7 @@ const STORAGE: &str = "storage";
 
 /// Whether the authority serves the current list and can take part. Cheap enough for any rate.
 pub fn health(state: &State, now: Timestamp) -> Result<String, String> {
+    seat(state, now)?;
     let newest = state.newest_period();
     let schedule = state.network.schedule();
     let (current, round) = (schedule.period_at(now), schedule.round_at(now));
@@ -54,9 +57,62 @@ pub fn health(state: &State, now: Timestamp) -> Result<String, String> {
     }
 }
 
-pub fn raise(status: &Status, record: &Record) -> Vec<Alert> {
+/// Whether the network has this authority as a member.
+pub fn seat(state: &State, now: Timestamp) -> Result<(), String> {
+    let epoch = state.list.borrow().as_ref().map(|list| list.epoch());
+    let record = state.record();
+    let (trust, identity) = (&record.trust, &record.identity);
+    let is_in = |epoch| {
+        trust
+            .committee_at(epoch)
+            .is_some_and(|it| it.seat_of(identity).is_some())
+    };
+    let (epoch, newest) = (epoch.unwrap_or(Epoch(0)), trust.committee());
+    let has_been_seated = (0..epoch.0).map(Epoch).any(is_in);
+    // A document reaches the list a moment before its hand-over reaches the record.
+    if is_in(epoch.min(newest.epoch())) {
+        Ok(())
+    } else if is_in(newest.epoch()) {
+        match newest.from() {
+            from if from > state.network.schedule().round_at(now) => Err(format!(
+                "it waits for its seat, which it gets from period {from}"
+            )),
+            _ => Ok(()),
+        }
+    } else if has_been_seated {
+        Err("its seat has been handed over; stop it, and destroy its keys".into())
+    } else {
+        Err(format!(
+            "its identity key, {identity}, has no seat in this network; check `keys` and `network`, or install its hand-over"
+        ))
+    }
+}
+
+/// Whether peers reach this authority. They answer its questions about the time on links that they dial.
+pub fn peer_port(state: &State, status: &Status) -> Result<(), String> {
+    let others = status
+        .authorities
+        .iter()
+        .filter(|peer| peer.identity != status.identity);
+    let linked: Vec<_> = others.filter(|peer| peer.connected).collect();
+    let patience = Timing::new(state.network.schedule()).ping * STALE_PINGS;
+    let is_unreached = linked.len() > state.network.founders().liars()
+        && linked.iter().all(|peer| peer.clock_offset_ms.is_none())
+        && state.started.elapsed() > patience;
+    let record = state.record();
+    let mut members = record.trust.committee().members().iter();
+    match members.find(|member| member.identity == status.identity) {
+        Some(own) if is_unreached => Err(format!(
+            "it reaches its peers, and none reaches it at {}; check `peer_listen` and the firewall",
+            own.peer
+        )),
+        _ => Ok(()),
+    }
+}
+
+pub fn raise(state: &State, status: &Status, record: &Record) -> Vec<Alert> {
     let mut alerts = Alerts(Vec::new());
-    alerts.on_itself(status, record);
+    alerts.on_itself(state, status, record);
     alerts.on_rounds(status);
     alerts.on_merge_versions(status);
     let skew_ms = record.trust.network().schedule().skew().as_millis() as u64;
@@ -78,6 +134,9 @@ pub fn raise(status: &Status, record: &Record) -> Vec<Alert> {
         let asked = status.caches.len();
         let text = format!("{lagging} of {asked} caches lag or don't answer");
         alerts.add(Level::Warning, text);
+    } else if (status.caches.iter()).any(|cache| cache.list != Some(Freshness::Current)) {
+        let text = "when they were last asked, caches had no current list to serve";
+        alerts.add(Level::Warning, text.into());
     }
     for handover in status.handovers.iter().skip(status.epoch) {
         let (seat, member, from) = (handover.seat, &handover.member, handover.from);
@@ -87,8 +146,11 @@ pub fn raise(status: &Status, record: &Record) -> Vec<Alert> {
             Level::Warning
         };
         let (name, url) = (&member.name, &member.url);
-        let text =
-            format!("a hand-over is pending: seat {seat} to {name} at {url} from period {from}");
+        let outgoing = status.authorities.get(seat.index());
+        let outgoing = outgoing.map_or("", |peer| peer.name.as_str());
+        let text = format!(
+            "a hand-over is pending: seat {seat}, of {outgoing}, to {name} at {url} from period {from}"
+        );
         alerts.add(level, text);
     }
     alerts.0.sort_by_key(|alert| alert.level);
@@ -98,7 +160,7 @@ pub fn raise(status: &Status, record: &Record) -> Vec<Alert> {
 struct Alerts(Vec<Alert>);
 
 impl Alerts {
-    fn on_itself(&mut self, status: &Status, record: &Record) {
+    fn on_itself(&mut self, state: &State, status: &Status, record: &Record) {
         let mut add = |level, text| {
             self.0.push(Alert {
                 level,
@@ -109,10 +171,22 @@ impl Alerts {
         if let Some(cause) = &status.unhealthy {
             add(Level::Critical, cause.clone());
         }
+        if let Err(fault) = peer_port(state, status) {
+            add(Level::Critical, fault);
+        }
+        let has_measurements = state
+            .policy
+            .borrow()
+            .fresh_measurements(status.now)
+            .is_some();
         // The causes name files on the operator's machine, so they stay in the log.
         for part in record.problems.keys().filter(|part| **part != STORAGE) {
             let (level, trouble) = match *part {
                 "revocation" => (Level::Critical, "a revocation has not taken effect".into()),
+                "bandwidth file" if !has_measurements => (
+                    Level::Warning,
+                    "it has no usable bandwidth file, so it takes relays at their own word".into(),
+                ),
                 _ => (Level::Warning, format!("trouble with its {part}")),
             };
             add(level, format!("{trouble}; its log has the cause"));

@@ -1,18 +1,17 @@
 //! Gathers a [`Status`] from the authority's parts.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::time::Duration;
 
 use lanternway_format::{
     Body, Digest, Epoch, KeyCertificate, Period, PublicKey, Schedule, Timestamp, Trust, Word,
 };
-use lanternway_protocol::{Equivocation, Lane, Step, Timing, Waiting};
+use lanternway_protocol::{Equivocation, Step, Timing, Waiting};
 
 use super::{
     Outcome, Outlook, Peer, Proof, Reboot, Refusal, Round, Sample, SittingOut, Span, Status,
     alerts, rounds,
 };
 use crate::{
-    link::Links,
     record::{MAX_PERIODS, Record},
     state::State,
 };
@@ -21,9 +20,10 @@ use crate::{
 const KEY_NOTICE: Duration = Duration::from_secs(30 * 86_400);
 
 /// After this many unanswered comparisons, a peer's clock is unknown.
-const STALE_PINGS: u32 = 4;
+pub const STALE_PINGS: u32 = 4;
 
-pub fn status(state: &State, links: &Links, now: Timestamp) -> Status {
+/// `linked` names the peers to which this authority has a link.
+pub fn status(state: &State, linked: &[Word], now: Timestamp) -> Status {
     let record = state.record().clone();
     let list = state.list.borrow().clone();
     let schedule = state.network.schedule();
@@ -39,7 +39,6 @@ pub fn status(state: &State, links: &Links, now: Timestamp) -> Status {
     let epoch = list.as_ref().map_or(0, |list| list.handovers.len());
     let committee =
         (record.trust.committee_at(Epoch(epoch as u32))).unwrap_or(record.trust.committee());
-    let traffic = links.traffic();
     let peers = committee.seats().zip(committee.members());
     let authorities = peers.map(|(seat, member)| {
         let is_self = member.identity == record.identity;
@@ -48,13 +47,10 @@ pub fn status(state: &State, links: &Links, now: Timestamp) -> Status {
         let key = (is_self.then(|| state.signer.borrow().certificate)).or(listed_key);
         let clock = (record.clocks.get(&member.identity))
             .filter(|clock| now.since(clock.at) < Timing::new(schedule).ping * STALE_PINGS);
-        let is_up = traffic.iter().any(|(name, lane, traffic)| {
-            (name, *lane) == (&member.name, Lane::Round) && traffic.up.load(Relaxed)
-        });
         Peer {
             name: member.name.clone(),
             identity: member.identity,
-            connected: is_self || is_up,
+            connected: is_self || linked.contains(&member.name),
             clock_offset_ms: clock.map(|clock| clock.offset_ms),
             round_trip_ms: clock.map(|clock| clock.round_trip.as_millis() as u64),
             key_until: key.map(|key| Timestamp::from_secs(key.until)),
@@ -116,7 +112,7 @@ pub fn status(state: &State, links: &Links, now: Timestamp) -> Status {
             .collect(),
         refusals: refusals.collect(),
     };
-    status.alerts = alerts::raise(&status, &record);
+    status.alerts = alerts::raise(state, &status, &record);
     status
 }
 

@@ -61,8 +61,8 @@ impl Families {
         );
         gauge(
             "safe_to_reboot",
-            "Whether a prompt reboot would cost it no round.",
-            flag(matches!(status.reboot, Reboot::SafeIfBackBy(_))),
+            "Whether a prompt reboot would cost it no round, and the network can spare it.",
+            flag(matches!(status.reboot, Reboot::SafeIfBackBy(_)) && status.outlook.spare() > 0),
         );
         gauge(
             "spare_authorities",

@@ -7,6 +7,7 @@ mod alerts;
 mod allowance;
 mod assessment;
 pub(crate) mod caches;
+mod causes;
 pub(crate) mod evidence;
 mod explanation;
 mod gather;
@@ -20,8 +21,14 @@ mod results;
 pub(crate) mod rounds;
 mod search;
 mod status;
+#[cfg(test)]
+mod tests;
+pub(crate) mod vigil;
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 use http::{HeaderValue, Response, StatusCode, Uri, header};
@@ -30,6 +37,7 @@ use lanternway_net::wire::{
     ASSESSMENT_PREFIX, EVIDENCE_PREFIX, HEALTH_PATH, METRICS_PATH, PROOF_PREFIX, STATUS_PATH,
     STYLE_PATH,
 };
+use lanternway_protocol::Lane;
 use lanternway_server::{Archive, Metrics, text_reply};
 use serde::Serialize;
 use tokio::runtime::Handle;
@@ -48,8 +56,8 @@ pub use search::{Match, named_key, search};
 pub use status::*;
 
 const BINARY: &str = "application/octet-stream";
-const POLICY: &str = "default-src 'none'; style-src 'self'; img-src data:; form-action 'self'; \
-                      base-uri 'none'; frame-ancestors 'none'";
+const POLICY: &str = "default-src 'none'; style-src 'self'; script-src 'self'; connect-src 'self'; \
+                      img-src data:; form-action 'self'; base-uri 'none'; frame-ancestors 'none'";
 
 pub(crate) struct Monitor {
     pub state: Arc<State>,
@@ -60,6 +68,8 @@ pub(crate) struct Monitor {
     pub runtime: Handle,
     pub allowances: Allowances,
     pub refused_uploads: RefusedUploads,
+    /// Whether the network had an authority to spare a moment ago. Working it out is too dear for `/health`.
+    pub can_be_spared: AtomicBool,
 }
 
 /// Apart, so that a flood of one kind of request leaves the others working.
@@ -78,6 +88,7 @@ impl Monitor {
         let route = match path {
             HEALTH_PATH => return Some(self.health()),
             STYLE_PATH => Route::Style,
+            page::SCRIPT_PATH => Route::Script,
             "/" => Route::Page(page::query(uri)),
             METRICS_PATH => Route::Metrics,
             STATUS_PATH => Route::Status,
@@ -99,7 +110,7 @@ impl Monitor {
 
     fn allowance(&self, route: &Route) -> &Allowance {
         match route {
-            Route::Page(_) | Route::Style => &self.allowances.page,
+            Route::Page(_) | Route::Style | Route::Script => &self.allowances.page,
             Route::Status => &self.allowances.status,
             Route::Metrics => &self.allowances.metrics,
             Route::Evidence(_) | Route::Proof(_) | Route::Assessment(_) => &self.allowances.audits,
@@ -107,19 +118,19 @@ impl Monitor {
     }
 
     fn answer(&self, route: &Route) -> Response<Bytes> {
-        let status = || gather::status(&self.state, &self.links, self.state.clock.now());
         match route {
             Route::Style => reply("text/css", include_str!("style.css")),
+            Route::Script => reply("text/javascript", include_str!("live.js")),
             Route::Page(query) => {
                 let results = (!query.is_empty()).then(|| self.results(query));
                 let refresh = self.state.network.schedule().length / 2;
-                let page = page::render(&status(), query, results, refresh);
+                let page = page::render(&self.status(), query, results, refresh);
                 reply("text/html; charset=utf-8", page.into_string())
             }
-            Route::Status => json(&status()),
+            Route::Status => json(&self.status()),
             Route::Metrics => reply(
                 prometheus::TEXT_FORMAT,
-                metrics::render(&status(), &self.links) + &self.downloads.render(),
+                metrics::render(&self.status(), &self.links) + &self.downloads.render(),
             ),
             Route::Evidence(period) => match self.evidence_folder.get(&self.state, *period) {
                 Some(evidence) => reply(BINARY, evidence),
@@ -140,6 +151,14 @@ impl Monitor {
         }
     }
 
+    fn status(&self) -> Status {
+        let lanes = self.links.traffic().into_iter();
+        let up =
+            lanes.filter(|(_, lane, traffic)| *lane == Lane::Round && traffic.up.load(Relaxed));
+        let linked: Vec<_> = up.map(|(name, ..)| name).collect();
+        gather::status(&self.state, &linked, self.state.clock.now())
+    }
+
     fn results(&self, query: &str) -> maud::Markup {
         let list = self.state.list.borrow().clone();
         let merged = list.as_ref().and_then(|list| {
@@ -147,7 +166,15 @@ impl Monitor {
                 .merged(&self.state, &self.archive, list.period)
         });
         let refusal_of = |identity: &_| self.refused_uploads.of(&self.state, identity);
-        results::render(list.as_deref(), merged.as_deref(), query, refusal_of)
+        let cause_of =
+            |entry: &_, flag| causes::of(&self.state, entry, flag, self.state.clock.now());
+        results::render(
+            list.as_deref(),
+            merged.as_deref(),
+            query,
+            refusal_of,
+            cause_of,
+        )
     }
 
     fn health(&self) -> Response<Bytes> {
@@ -157,6 +184,7 @@ impl Monitor {
             Err(cause) => (StatusCode::SERVICE_UNAVAILABLE, cause),
         };
         let reboot = Reboot::of(&self.state.record(), newest, now);
+        let reboot = reboot.advice(self.can_be_spared.load(Relaxed));
         text_reply(code, format!("{verdict}\n{reboot}"))
     }
 }
@@ -164,6 +192,7 @@ impl Monitor {
 enum Route {
     Page(String),
     Style,
+    Script,
     Status,
     Metrics,
     Evidence(Period),

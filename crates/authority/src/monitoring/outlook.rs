@@ -5,7 +5,7 @@ use std::fmt;
 use lanternway_format::{Period, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::Span;
+use super::{Level, Span};
 
 /// The headline of a status.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -30,6 +30,16 @@ impl Outlook {
     /// How many more authorities may fail. Below zero, how many must return.
     pub fn spare(&self) -> i64 {
         self.working as i64 - self.quorum as i64
+    }
+
+    /// How urgent it is, unless all is well.
+    pub fn level(&self) -> Option<Level> {
+        match self.spare() {
+            _ if !self.is_current() => Some(Level::Critical),
+            ..0 => Some(Level::Critical),
+            0 => Some(Level::Warning),
+            1.. => None,
+        }
     }
 
     /// Whether clients have the current period's document.

@@ -1,4 +1,4 @@
-//! The health page. It has no script, and `maud` escapes every value that is put in it.
+//! The health page. `maud` escapes every value that is put in it, and its one script only keeps it current.
 
 use std::time::Duration;
 
@@ -9,6 +9,8 @@ use lanternway_protocol::Step;
 use maud::{DOCTYPE, Markup, html};
 
 use super::{Level, Outcome, Outlook, Part, Round, Span, Status, plot::plot, step_noun};
+
+pub const SCRIPT_PATH: &str = "/live.js";
 
 const MAX_QUERY_CHARS: usize = 80;
 const MIN_REFRESH_S: u64 = 5;
@@ -22,7 +24,7 @@ pub fn query(uri: &Uri) -> String {
     query.trim().chars().take(MAX_QUERY_CHARS).collect()
 }
 
-/// A page with the `results` of a search stays as it is. Any other is loaded anew after `refresh`.
+/// The page, with the `results` of a search if there was one. It updates itself after each `refresh`.
 pub fn render(status: &Status, query: &str, results: Option<Markup>, refresh: Duration) -> Markup {
     let own = status
         .authorities
@@ -35,18 +37,16 @@ pub fn render(status: &Status, query: &str, results: Option<Markup>, refresh: Du
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                @if results.is_none() {
-                    meta http-equiv="refresh" content=(refresh.as_secs().clamp(MIN_REFRESH_S, MAX_REFRESH_S));
-                }
                 title { (name) " · " (status.network_name) " health" }
                 link rel="stylesheet" href=(STYLE_PATH);
                 link rel="icon" href="data:,";
+                script src=(SCRIPT_PATH) defer {}
             }
-            body {
+            body data-refresh-seconds=(refresh.as_secs().clamp(MIN_REFRESH_S, MAX_REFRESH_S)) {
                 header {
                     div {
                         h1 { (name) }
-                        p { "Network " (status.network_name) ", period " (status.period) ", as seen at " (unbroken(whole_seconds(status.now))) }
+                        p #seen { "Network " (status.network_name) ", period " (status.period) ", as seen at " (unbroken(whole_seconds(status.now))) }
                     }
                     form action="/" role="search" {
                         input type="search" name="q" value=(query) maxlength=(MAX_QUERY_CHARS)
@@ -54,11 +54,13 @@ pub fn render(status: &Status, query: &str, results: Option<Markup>, refresh: Du
                         button { "Find a relay" }
                     }
                 }
+                noscript { p.note { "Without JavaScript this page doesn't update itself." } }
+                p #lost .critical role="alert" hidden { "This authority doesn't answer. What follows is out of date." }
                 main {
-                    @if let Some(results) = results { (results) }
                     (outlook(&status.outlook))
                     (alerts(status))
-                    p #reboot { "This authority is " (unbroken(status.reboot)) "." }
+                    @if let Some(results) = results { (results) }
+                    p #reboot { "This authority is " (unbroken(status.reboot_advice())) "." }
                     (plots(status))
                     (rounds(status))
                     (authorities(status))
@@ -76,19 +78,16 @@ pub fn render(status: &Status, query: &str, results: Option<Markup>, refresh: Du
 }
 
 fn outlook(outlook: &Outlook) -> Markup {
-    let tone = match outlook.spare() {
-        _ if !outlook.is_current() => "critical",
-        ..0 => "critical",
-        0 => "warning",
-        1.. => "good",
-    };
+    let tone = outlook
+        .level()
+        .map_or("good".into(), |level| level.to_string());
     html! { p #outlook class=(tone) { (unbroken(outlook)) } }
 }
 
 fn alerts(status: &Status) -> Markup {
     html! {
         ul #alerts {
-            @if status.alerts.iter().all(|alert| alert.level == Level::Notice) {
+            @if status.outlook.level().is_none() && status.alerts.iter().all(|alert| alert.level == Level::Notice) {
                 li.good { b { "well" } "Nothing needs attention." }
             }
             @for alert in &status.alerts {
@@ -278,59 +277,4 @@ fn or_dash(value: Option<impl ToString>) -> String {
 
 fn whole_seconds(time: Timestamp) -> Timestamp {
     Timestamp::from_secs(time.as_secs())
-}
-
-#[cfg(test)]
-mod tests {
-    use lanternway_format::{Digest, Period, PublicKey};
-
-    use super::*;
-    use crate::monitoring::{Alert, CacheReading, Refusal};
-
-    #[test]
-    fn what_others_say_stays_text() {
-        let hostile = || String::from("\"><b id=x>");
-        let status = Status {
-            outlook: Outlook::default(),
-            sitting_out: None,
-            reboot: crate::monitoring::Reboot::Costs(Period(1)),
-            used_through: Period(0),
-            merge_version: 2,
-            format: Status::FORMAT,
-            network: Digest::default(),
-            network_name: "test".parse().unwrap(),
-            identity: PublicKey::default(),
-            now: Timestamp(0),
-            period: Period(0),
-            newest: Period(0),
-            relays: 0,
-            unhealthy: None,
-            alerts: vec![Alert {
-                level: Level::Notice,
-                own: false,
-                text: hostile(),
-            }],
-            authorities: Vec::new(),
-            rounds: Vec::new(),
-            history: Vec::new(),
-            handovers: Vec::new(),
-            epoch: 0,
-            caches: vec![CacheReading {
-                address: hostile(),
-                nickname: Some(hostile()),
-                periods_behind: None,
-                list: None,
-            }],
-            proofs: Vec::new(),
-            refusals: vec![Refusal {
-                at: Timestamp(0),
-                from: None,
-                cause: hostile(),
-            }],
-        };
-        let results = crate::monitoring::results::render(None, None, &hostile(), |_| None);
-        let page = render(&status, &hostile(), Some(results), Duration::ZERO).into_string();
-        assert_eq!(page.matches("&quot;&gt;&lt;b id=x&gt;").count(), 6);
-        assert!(!page.contains("<b id=x"));
-    }
 }

@@ -40,6 +40,16 @@ impl SittingOut {
 }
 
 impl Reboot {
+    /// A reboot that overruns costs a round, which the network must be able to bear.
+    pub(crate) fn advice(self, can_be_spared: bool) -> String {
+        match self {
+            Self::SafeIfBackBy(_) if !can_be_spared => {
+                "not safe to reboot while the network has no authority to spare".into()
+            }
+            _ => self.to_string(),
+        }
+    }
+
     pub(crate) fn of(record: &Record, newest: Period, now: Timestamp) -> Self {
         let schedule = record.trust.network().schedule();
         let round = schedule.round_at(now);

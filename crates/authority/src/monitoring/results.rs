@@ -1,23 +1,28 @@
 //! The health page's answer to a search.
 
-use lanternway_format::{Body, Entry, PublicKey};
+use lanternway_format::{Body, Entry, Flags, PublicKey};
 use maud::{Markup, html};
 
 use super::{Explanation, Merged, RefusedUpload, named_key, search};
 
 const MAX_RESULTS: usize = 20;
 
-/// `merged` is `None` if this authority doesn't have the votes behind `list`.
+/// `merged` is `None` if this authority doesn't have the votes behind `list`. `cause_of` gives its
+/// own grounds for a flag.
 pub fn render(
     list: Option<&Body>,
     merged: Option<&Merged>,
     query: &str,
     refusal_of: impl Fn(&PublicKey) -> Option<RefusedUpload>,
+    cause_of: impl Fn(&Entry, Flags) -> Option<String>,
 ) -> Markup {
     let found = list.map(|list| search(list, query)).unwrap_or_default();
     let why = |identity: PublicKey, is_open| {
         html! {
-            @if let Some(merged) = merged { (reasons(&merged.explain(identity), is_open)) }
+            @if let Some(merged) = merged {
+                @let entry = list.and_then(|list| list.entry(&identity));
+                (reasons(&merged.explain(identity), is_open, |flag| cause_of(entry?, flag)))
+            }
             @if let Some(refusal) = refusal_of(&identity) {
                 p.warning { "This authority refused revision " (refusal.revision) " at " (refusal.at) ": " (refusal.cause) }
             }
@@ -25,9 +30,9 @@ pub fn render(
     };
     html! {
         section #results {
-            h2 { "Relays that match “" (query) "”" }
+            h2 { "Relays that match “" (query) "”" @if let Some(list) = list { " in the list of period " (list.period) } }
             @if found.is_empty() {
-                p { "None in the newest list." }
+                p { @if list.is_some() { "None." } @else { "This authority has no list." } }
                 @if let Some(identity) = named_key(query) { (why(identity, false)) }
             }
             @for (index, (_, entry)) in found.iter().take(MAX_RESULTS).enumerate() {
@@ -53,18 +58,25 @@ fn facts(entry: &Entry) -> Markup {
     }
 }
 
-fn reasons(explanation: &Explanation, is_open: bool) -> Markup {
+fn reasons(
+    explanation: &Explanation,
+    is_open: bool,
+    cause_of: impl Fn(Flags) -> Option<String>,
+) -> Markup {
     html! {
         p { b { @if explanation.listed { "Listed: " } @else { "Not listed: " } } (explanation.reason) "." }
         @if let Some(weight) = &explanation.weight {
-            details open[is_open] {
+            details id=(explanation.id) open[is_open] {
                 summary { "Why it has these flags and this weight" }
                 div.scroll { table {
                     tr { th { "Flag" } th { "Has" } th { "Why" } }
-                    @for tally in &explanation.flags {
+                    @for (tally, flag) in explanation.flags.iter().zip(Flags::all()) {
                         tr {
                             th { (tally.flag) } td { @if tally.set { "yes" } @else { "no" } }
-                            td { (tally.yes) " for, " (tally.no) " against; " (tally.reason) }
+                            td {
+                                @if let Some(cause) = cause_of(flag) { "By this authority: " (cause) "." }
+                                small { (tally.yes) " for, " (tally.no) " against; " (tally.reason) }
+                            }
                         }
                     }
                 } }
@@ -79,7 +91,7 @@ fn reasons(explanation: &Explanation, is_open: bool) -> Markup {
 mod tests {
     use std::time::Duration;
 
-    use lanternway_format::{Flags, Period, Role, Seat, testing};
+    use lanternway_format::{Period, Role, Seat, testing};
     use lanternway_merge::Vote;
     use lanternway_protocol::Recomputed;
 
@@ -103,7 +115,14 @@ mod tests {
             parent: Some(parent),
             trust: net.trust(),
         };
-        render(Some(merged.document.body()), Some(&merged), query, |_| None).into_string()
+        render(
+            Some(merged.document.body()),
+            Some(&merged),
+            query,
+            |_| None,
+            |_, _| None,
+        )
+        .into_string()
     }
 
     #[test]

@@ -1,5 +1,7 @@
 //! Finds relays and caches in a list.
 
+use std::net::{IpAddr, SocketAddr};
+
 use lanternway_format::{Body, Entry, Fingerprint, PublicKey};
 
 /// How well an entry answers a query, the best first.
@@ -34,48 +36,62 @@ pub fn named_key(query: &str) -> Option<PublicKey> {
 }
 
 struct Query {
-    /// The first word, since an entry's addresses are often copied together.
-    word: String,
+    /// Each in lower case, or as the list spells it if it is an address; and as it was typed.
+    words: Vec<(String, String)>,
+    /// The whole text, as one key.
     key: String,
 }
 
 impl Query {
     fn new(text: &str) -> Self {
-        let word = text
-            .split([' ', '\t', '\n', ','])
-            .next()
-            .unwrap_or_default();
         // An IPv6 address has many spellings, and the list has one.
-        let bare = word.trim_matches(['[', ']']);
-        let address = word
-            .parse::<std::net::SocketAddr>()
-            .map(|it| it.to_string());
-        let ip = bare.parse::<std::net::IpAddr>().map(|ip| ip.to_string());
+        let spell = |word: &str| {
+            let address = word.parse::<SocketAddr>().map(|it| it.to_string());
+            let ip = word.trim_matches(['[', ']']).parse::<IpAddr>();
+            let plain = address.or(ip.map(|ip| ip.to_string()));
+            (
+                plain.unwrap_or_else(|_| word.to_ascii_lowercase()),
+                word.into(),
+            )
+        };
+        let words = text.split(|it: char| it.is_whitespace() || it == ',');
         Self {
-            word: address.or(ip).unwrap_or_else(|_| word.to_ascii_lowercase()),
+            words: words.filter(|word| !word.is_empty()).map(spell).collect(),
             key: as_key(text),
         }
     }
 
+    /// Every word must match, and the worst match counts.
     fn judge(&self, entry: &Entry) -> Option<Match> {
-        let (profile, word) = (&entry.profile, self.word.as_str());
+        let profile = &entry.profile;
         let nickname = profile.nickname.as_str().to_ascii_lowercase();
         let keys = [entry.id().to_string(), profile.identity.to_string()];
-        let spellings = |it: std::net::SocketAddr| [it.to_string(), it.ip().to_string()];
+        let spellings = |it: SocketAddr| [it.to_string(), it.ip().to_string()];
         let addresses: Vec<_> = profile.addresses().flat_map(spellings).collect();
-        if word.is_empty() {
-            None
-        } else if nickname == word || keys.contains(&self.key) || addresses.contains(&self.word) {
-            Some(Match::Exact)
-        } else if nickname.starts_with(word) {
-            Some(Match::NicknameStart)
-        } else if keys.iter().any(|key| key.starts_with(&self.key))
-            || addresses.iter().any(|address| address.starts_with(word))
-        {
-            Some(Match::Start)
-        } else {
-            nickname.contains(word).then_some(Match::InNickname)
-        }
+        let among = |texts: &[String], word: &str| {
+            let starting = texts.iter().filter(|text| text.starts_with(word));
+            let how = |text: &String| {
+                if text == word {
+                    Match::Exact
+                } else {
+                    Match::Start
+                }
+            };
+            starting.map(how).min()
+        };
+        let judge_word = |(word, typed): &(String, String)| {
+            let by_nickname = nickname.find(word).map(|at| match at {
+                0 if nickname == *word => Match::Exact,
+                0 => Match::NicknameStart,
+                _ => Match::InNickname,
+            });
+            let ways = [by_nickname, among(&keys, typed), among(&addresses, word)];
+            ways.into_iter().flatten().min()
+        };
+        self.words.first()?;
+        let worst = |so_far: Match, word| Some(so_far.max(judge_word(word)?));
+        let by_words = self.words.iter().try_fold(Match::Exact, worst);
+        by_words.into_iter().chain(among(&keys, &self.key)).min()
     }
 }
 
@@ -119,6 +135,13 @@ mod tests {
         assert_eq!(found("HERON"), ["Heron", "heron2", "greyHeron"]);
         assert_eq!(found("192.0.2.1"), ["Heron", "greyHeron", "heron2"]);
         assert!(found("").is_empty() && found("egret").is_empty());
+    }
+
+    #[test]
+    fn every_word_must_match() {
+        assert_eq!(found("heron 192.0.2.10"), ["heron2"]);
+        assert_eq!(found("grey, heron"), ["greyHeron"]);
+        assert!(found("heron egret").is_empty() && found("egret heron").is_empty());
     }
 
     #[test]

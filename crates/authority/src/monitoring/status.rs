@@ -35,7 +35,7 @@ pub struct Status {
     pub outlook: Outlook,
     /// The rounds that it stays out of, if they haven't all passed.
     pub sitting_out: Option<SittingOut>,
-    /// What a reboot would cost now.
+    /// What a reboot would cost this authority now.
     pub reboot: Reboot,
     /// The latest period that it holds a document for, or may have voted in before its start.
     pub used_through: Period,
@@ -68,6 +68,11 @@ impl Status {
     /// How many rounds it describes.
     /// Few enough for the status to be a small reply, which a flood of downloads doesn't hold up.
     pub const ROUNDS: usize = 12;
+
+    /// Whether to reboot the authority now, given what the network has to spare.
+    pub fn reboot_advice(&self) -> String {
+        self.reboot.advice(self.outlook.spare() > 0)
+    }
 
     /// How many of the caches that were asked give clients a current list, and what others give.
     pub fn cache_summary(&self) -> String {

@@ -43,6 +43,7 @@ struct Answer<'a> {
     newest: Option<Period>,
     sitting_out: Option<SittingOut>,
     reboot: Option<Reboot>,
+    reboot_advice: Option<String>,
     used_through: Option<Period>,
     alerts: Vec<&'a Alert>,
 }
@@ -77,6 +78,7 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
             newest: answer.as_ref().ok().map(|status| status.newest),
             sitting_out: answer.as_ref().ok().and_then(|status| status.sitting_out),
             reboot: answer.as_ref().ok().map(|status| status.reboot),
+            reboot_advice: answer.as_ref().ok().map(Status::reboot_advice),
             used_through: answer.as_ref().ok().map(|status| status.used_through),
             alerts: alerts.filter(|alert| alert.own).collect(),
         }
@@ -193,11 +195,8 @@ impl Report<'_> {
     fn write_reboots(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let mut alike: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for answer in &self.answers {
-            if let Some(reboot) = answer.reboot {
-                alike
-                    .entry(reboot.to_string())
-                    .or_default()
-                    .push(answer.who());
+            if let Some(reboot) = &answer.reboot_advice {
+                alike.entry(reboot).or_default().push(answer.who());
             }
         }
         alike.iter().try_for_each(|(reboot, who)| match who.len() {
@@ -232,7 +231,7 @@ impl Report<'_> {
                 .map(|((level, news), who)| (level, format!("{} {news}", joined(who)))),
         );
         alerts.sort_by_key(|(level, _)| *level);
-        if alerts.is_empty() {
+        if alerts.is_empty() && self.status.outlook.level().is_none() {
             writeln!(f, "Nothing needs attention")?;
         }
         for (level, text) in alerts {

@@ -86,6 +86,10 @@ impl Browser {
         self.runtime.block_on(self.client.goto(url)).unwrap();
     }
 
+    fn run(&self, expression: &str) -> Value {
+        self.runtime.block_on(evaluate(&self.client, expression))
+    }
+
     /// Waits, without loading the page again, and checks that it needs no scrolling sideways.
     #[track_caller]
     pub fn await_text(&self, selector: &str, part: &str) -> String {
@@ -148,13 +152,8 @@ async fn evaluate(browser: &Client, expression: &str) -> Value {
         .unwrap()
 }
 
-/// A page of search results doesn't load itself anew in the middle of a test.
-fn still(url: &str) -> String {
-    format!("{url}/?q=nobody")
-}
-
 async fn search(browser: &Client, url: &str, query: &str) -> String {
-    browser.goto(&still(url)).await.unwrap();
+    browser.goto(&format!("{url}/?q=nobody")).await.unwrap();
     let field = browser.find(Locator::Css("input")).await.unwrap();
     field.clear().await.unwrap();
     field.send_keys(query).await.unwrap();
@@ -165,7 +164,7 @@ async fn search(browser: &Client, url: &str, query: &str) -> String {
 }
 
 async fn browse(browser: &Client, url: &str, relay: &str) {
-    browser.goto(&still(url)).await.unwrap();
+    browser.goto(url).await.unwrap();
     assert_has(&text(browser, "#alerts").await, "authority9 was missing");
     // A phone shows one column in place of each authority's.
     assert_has(&text(browser, "#seats").await, "authority9: no vote");
@@ -175,10 +174,11 @@ async fn browse(browser: &Client, url: &str, relay: &str) {
     assert_has(&text(browser, "#steps").await, "prepare");
     let drawn = "[...document.querySelectorAll('svg path')].map(line => line.getTotalLength() > 0)";
     assert_eq!(evaluate(browser, drawn).await, json!([true, true]));
-    let loaded = "performance.getEntriesByType('resource').map(each => each.name)";
+    let loaded =
+        "performance.getEntriesByType('resource').map(each => each.name).slice(0, 2).sort()";
     assert_eq!(
         evaluate(browser, loaded).await,
-        json!([format!("{url}/style.css")])
+        json!([format!("{url}/live.js"), format!("{url}/style.css")])
     );
     assert_eq!(
         evaluate(
@@ -196,14 +196,24 @@ async fn browse(browser: &Client, url: &str, relay: &str) {
 
     let found = search(browser, url, "HERO").await;
     photograph(browser, "search").await;
-    for part in [&relay[..16], "Listed: ", "Running yes", "the median of"] {
+    for part in [
+        &relay[..16],
+        "Listed: ",
+        "Running yes",
+        "the median of",
+        "in the list of period",
+    ] {
         assert_has(&found, part);
     }
     assert_has(&search(browser, url, &relay[..2]).await, "heron");
     assert_has(&search(browser, url, relay).await, "heron");
     assert_has(&search(browser, url, HOSTILE).await, HOSTILE);
     assert_eq!(
-        evaluate(browser, "document.querySelectorAll('script, img').length").await,
+        evaluate(
+            browser,
+            "document.querySelectorAll('body script, img').length"
+        )
+        .await,
         0
     );
     assert_eq!(
@@ -238,7 +248,9 @@ fn a_page_left_open_follows_an_outage_through_expiry_and_recovery() {
     let mut net = Net::start(1);
     let all = net.authorities.clone();
     let browser = Browser::open(&net);
-    browser.show(&all[0].url);
+    browser.show(&format!("{}/?q=heron", all[0].url));
+    browser.run("document.querySelector('input').value = 'half typ'");
+    browser.run("document.querySelector('#steps').open = true");
     browser.await_text("#outlook", "The network can take 3 more failures");
     browser.await_text("#outlook.good", "current until");
     browser.await_text("#caches", "1 of 1 asked are current");
@@ -256,18 +268,26 @@ fn a_page_left_open_follows_an_outage_through_expiry_and_recovery() {
     browser.await_text("#caches", "0 of 1 asked are current, 1 with no usable list");
     browser.await_text("#plots figure:last-child b", "period");
     browser.photograph("expired");
+    assert_eq!(
+        browser.run("document.querySelector('input').value"),
+        "half typ"
+    );
+    assert_eq!(browser.run("document.querySelector('#steps').open"), true);
     let people = run(net.dir(), &format!("status {NETWORK}")).stdout;
     assert_has(&people, "Clients have no usable list");
 
     // One that starts now can't even open a round, and still knows why.
     net.cluster.kill(&all[..1]);
+    browser.await_text("#lost:not([hidden])", "out of date");
+    browser.photograph("lost");
     net.cluster.start(&all[..1]).unwrap();
-    browser.show(&all[0].url);
+    browser.await_text("#lost[hidden]", "");
     browser.await_text("#alerts", "authority6, authority7, authority8, authority9");
     browser.await_text("#outlook", "Clients have no usable list");
 
     net.cluster.start(&all[5..6]).unwrap();
     browser.await_text("#outlook.warning", "The network can take no more failures");
+    browser.await_text("#reboot", "not safe to reboot");
     browser.show(&net.testnet.caches()[0].url);
     browser.await_text("body", "serving period");
 }
@@ -319,7 +339,7 @@ fn each_alert_appears_on_the_page_and_a_mended_fault_leaves_it() {
     let proof = two_votes_of_authority7(&net);
     let stop = tell_authority9(&mut net, proof);
     alert("the signing key of authority2 expires in 20 days");
-    alert("a hand-over is pending: seat 4 to authority5");
+    alert("a hand-over is pending: seat 4, of authority5, to authority5");
     alert("authority7 signed two conflicting messages");
     browser.await_text("#conduct", "authority7 signed two different");
     browser.photograph("alerts");

@@ -4,7 +4,7 @@ use std::net::TcpListener;
 use std::time::Duration;
 
 use lanternway_files::config;
-use lanternway_format::{KeyCertificate, Period, SecretKey, Signer};
+use lanternway_format::{KeyCertificate, Period, PublicKey, SecretKey, Signer};
 use lanternway_net::system_time;
 use serde_json::{Value, json};
 
@@ -127,14 +127,23 @@ fn lagging_caches_expiring_keys_pending_handovers_and_bad_files_are_reported() {
     await_alert(
         &net,
         &all[0],
-        "pending: seat 4 to authority5 at http://127.0.0.1:1 from period 9000",
+        "pending: seat 4, of authority5, to authority5 at http://127.0.0.1:1 from period 9000",
     );
 
     all[3]
         .configure(toml::toml! { bandwidth_file = "private-name" })
         .unwrap();
-    await_alert(&net, &all[3], "trouble with its bandwidth file");
+    await_alert(&net, &all[3], "it has no usable bandwidth file");
     assert!(!get(&all[3], "/v1/status").1.contains("private-name"));
+    net.upload_once("heron", "");
+    let foreign = net.dir().join("foreign");
+    let (now, key) = (system_time().as_secs(), PublicKey([1; 32]));
+    std::fs::write(&foreign, format!("{now}\nbw=7 master_key_ed25519={key}\n")).unwrap();
+    let foreign = foreign.to_str().unwrap();
+    all[1]
+        .configure(toml::toml! { bandwidth_file = foreign })
+        .unwrap();
+    await_alert(&net, &all[1], "trouble with its bandwidth file");
     all[2]
         .configure(toml::toml! { peer_addresses = { authorty1 = "127.0.0.1:1" } })
         .unwrap();
@@ -142,7 +151,7 @@ fn lagging_caches_expiring_keys_pending_handovers_and_bad_files_are_reported() {
     let everyone = format!("status {NETWORK}");
     assert_has(
         &run(net.dir(), &everyone).stdout,
-        "authority4 said: trouble with its bandwidth file",
+        "authority4 said: it has no usable bandwidth file",
     );
 
     net.cluster.kill(&all);

@@ -1,0 +1,44 @@
+//! Why this authority votes as it does on each of a relay's flags, in words.
+
+use lanternway_format::{Entry, Flags, Role, Span, Timestamp};
+
+use crate::{
+    judge::{Merits, is_exit},
+    prober::Question,
+    state::State,
+};
+
+/// What this authority knows now that bears on one flag, or nothing if the tally says it all.
+pub fn of(state: &State, entry: &Entry, flag: Flags, now: Timestamp) -> Option<String> {
+    let (policy, profile) = (state.policy.borrow().clone(), &entry.profile);
+    let named = |is_named: bool, list| is_named.then(|| format!("its `{list}` list names it"));
+    match flag {
+        Flags::VALID => named(policy.config.reject.name(profile), "reject"),
+        Flags::BAD_EXIT => named(policy.config.bad_exits.name(profile), "bad_exits"),
+        Flags::RUNNING => {
+            let asked = (profile.identity, profile.address()?, Question::First);
+            Some(match state.findings.latest(asked) {
+                Some((true, age)) => format!("it answered a probe {} ago", Span::from(age)),
+                Some((false, age)) => format!("it failed a probe {} ago", Span::from(age)),
+                None => "it hasn't been probed lately".into(),
+            })
+        }
+        _ if profile.role == Role::Cache => Some("a cache never has it".into()),
+        Flags::EXIT => {
+            (!is_exit(&profile.policy)).then(|| "it doesn't allow ports 80 and 443".into())
+        }
+        _ if !entry.is_usable() => Some("no opinion while it is out of use".into()),
+        _ => {
+            let (rules, file) = (state.knowledge.rules(), policy.fresh_measurements(now));
+            let uptime = state.history().of(&profile.identity);
+            let (weight, age) = (entry.weight, rules.age(Some(entry)));
+            let merits = Merits::new(&profile.identity, weight, uptime, age, &rules, file);
+            let demands = state.knowledge.thresholds.borrow().demands(&merits);
+            let unmet = demands
+                .iter()
+                .filter(|it| it.flags.contains(flag) && !it.is_met());
+            let unmet: Vec<_> = unmet.map(ToString::to_string).collect();
+            (!unmet.is_empty()).then(|| unmet.join("; "))
+        }
+    }
+}
