@@ -2,11 +2,11 @@
 //!
 //! No client waits for it, so its models are plain.
 
-use std::collections::BTreeMap;
+use std::{borrow::Borrow, collections::BTreeMap};
 
 use lanternway_format::{
-    Allowance, AnnexEntry, Body, Contact, Extension, Fingerprint, Format, Height, LeanEntry,
-    PublicKey, Standing, UnverifiedDocument, UnverifiedLean, binary,
+    Allowance, AnnexEntry, Body, Contact, Extension, Fingerprint, Format, Height, LeanBody,
+    LeanEntry, PublicKey, Standing, UnverifiedDocument, UnverifiedLean, binary,
     limits::{MAX_ANNEX_BYTES, MAX_RETIRED},
 };
 use serde::{Serialize, de::DeserializeOwned};
@@ -30,7 +30,12 @@ pub fn encode_annex(base: Option<&Body>, target: &UnverifiedDocument) -> Vec<u8>
         return Vec::new();
     }
     // Only a body that has no text of its own can fail here, and then decoding refuses what is written.
-    let _ = code(&mut encoder, base.unwrap_or(&Body::default()), target, body);
+    let _ = code(
+        &mut encoder,
+        base.unwrap_or(&Body::default()),
+        (&body.with_entries(Vec::new()), body.lines()),
+        body,
+    );
     let summary = Summary {
         period: body.period,
         base: base.map(|base| base.period),
@@ -65,32 +70,34 @@ pub fn decode_annex_within(
     let mut decoder = Decoder::new(sections, limit_bytes.min(MAX_ANNEX_BYTES));
     let nothing = Body::default();
     let old = named_base(base, summary.base)?.unwrap_or(&nothing);
-    let body = code(&mut decoder, old, document, &nothing)?;
+    let lean = document.unverified_body();
+    let body = code(&mut decoder, old, (lean, lean.entries.iter()), &nothing)?;
     decoder.finish()?;
     UnverifiedDocument::join(document.clone(), body).map_err(DecodeError::Annex)
 }
 
+/// `header` and `lines` are the document's. Only a decoder gets the entries back.
 fn code<C: Coder>(
     coder: &mut C,
     old: &Body,
-    document: &UnverifiedLean,
+    (header, lines): (&LeanBody, impl Iterator<Item = impl Borrow<LeanEntry>>),
     new: &Body,
 ) -> Result<Body, DecodeError> {
-    let lean = document.unverified_body();
-    let mut body = lean.with_entries(Vec::with_capacity(lean.entries.len()));
+    let mut body = header.with_entries(Vec::with_capacity(header.entries.len()));
     let [old_lines, new_lines] = [old, new].map(|body| {
         body.unknown_annex_lines
             .iter()
             .map(String::as_bytes)
             .collect::<Vec<_>>()
     });
-    let lines = Header::new(coder).lines(&old_lines, &new_lines)?;
-    body.unknown_annex_lines = lines.into_iter().map(text).collect::<Result<_, _>>()?;
+    let unknown = Header::new(coder).lines(&old_lines, &new_lines)?;
+    body.unknown_annex_lines = unknown.into_iter().map(text).collect::<Result<_, _>>()?;
     body.retired = code_retired(coder, &old.retired, &new.retired)?;
 
     let (mut models, blank) = ([Model::new(), Model::new()], blank());
     let (mut before, mut last_newcomer) = (old.entries.iter().peekable(), blank.clone());
-    for (index, line) in lean.entries.iter().enumerate() {
+    for (index, line) in lines.enumerate() {
+        let line = line.borrow();
         while before.next_if(|old| old.id() < line.id).is_some() {}
         let old = before
             .next_if(|old| old.id() == line.id)
@@ -108,7 +115,9 @@ fn code<C: Coder>(
             }
         };
         coder.spend(entry.extension.as_str().len())?;
-        body.entries.push(entry.join(line));
+        if !C::ENCODING {
+            body.entries.push(entry.join(line));
+        }
     }
     Ok(body)
 }

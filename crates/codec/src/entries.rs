@@ -20,9 +20,9 @@ const REST: usize = 8;
 pub(crate) fn encode(
     encoder: &mut Encoder,
     old: &[LeanEntry],
-    new: &[LeanEntry],
+    new: &mut [LeanEntry],
 ) -> Result<(), DecodeError> {
-    let new = families::as_in_base(old, new);
+    families::name_as_in_base(old, new);
     let (mut successors, mut joined) = (Vec::with_capacity(old.len()), Vec::new());
     let mut rest = new.iter().peekable();
     for entry in old {

@@ -15,10 +15,10 @@ pub(crate) fn made_up(number: usize) -> Fingerprint {
     Fingerprint(name)
 }
 
-/// The entries of `new`, with each family named as most deltas want it: as a member's was in the base.
-pub(crate) fn as_in_base(old: &[LeanEntry], new: &[LeanEntry]) -> Vec<LeanEntry> {
+/// Names each family of `new` as most deltas want it: as a member's was in the base.
+pub(crate) fn name_as_in_base(old: &[LeanEntry], new: &mut [LeanEntry]) {
     let (mut names, mut taken) = (HashMap::new(), HashSet::new());
-    for entry in new {
+    for entry in &*new {
         if let Some(family) = entry.family
             && !names.contains_key(&family)
             && let Ok(index) = old.binary_search_by_key(&entry.id, |old| old.id)
@@ -28,15 +28,8 @@ pub(crate) fn as_in_base(old: &[LeanEntry], new: &[LeanEntry]) -> Vec<LeanEntry>
             names.insert(family, before);
         }
     }
-    let rename = |entry: &LeanEntry| {
+    for family in new.iter_mut().filter_map(|entry| entry.family.as_mut()) {
         let unused = made_up(names.len());
-        let family = entry
-            .family
-            .map(|family| *names.entry(family).or_insert(unused));
-        LeanEntry {
-            family,
-            ..entry.clone()
-        }
-    };
-    new.iter().map(rename).collect()
+        *family = *names.entry(*family).or_insert(unused);
+    }
 }

@@ -1,8 +1,8 @@
 //! The outside of a delta: what it rebuilds from what, its two sections, the signatures and any annex.
 
 use lanternway_format::{
-    Endorsement, Format, KeyCertificate, KeyRecord, Period, Seat, Signature, UnverifiedLean,
-    binary, limits::MAX_DELTA_BYTES,
+    AnyDocument, Endorsement, Format, KeyCertificate, KeyRecord, Period, Seat, Signature, binary,
+    limits::MAX_DELTA_BYTES,
 };
 use serde::Deserialize;
 
@@ -43,7 +43,7 @@ pub fn lean_part(bytes: &[u8]) -> Result<&[u8], DecodeError> {
     Ok(&bytes[..bytes.len() - Frame::read(bytes)?.annex.len()])
 }
 
-pub(crate) fn write(summary: Summary, encoder: Encoder, target: &UnverifiedLean) -> Vec<u8> {
+pub(crate) fn write(summary: Summary, encoder: Encoder, target: &impl AnyDocument) -> Vec<u8> {
     let body = target.unverified_body();
     let mut bytes = binary::encode(&(
         body.format as u8,
@@ -79,7 +79,7 @@ pub(crate) fn write(summary: Summary, encoder: Encoder, target: &UnverifiedLean)
 }
 
 /// A bit for each signer's seat, if they sign in order and under their certificates in the body.
-fn usual_seats(target: &UnverifiedLean) -> Option<u32> {
+fn usual_seats(target: &impl AnyDocument) -> Option<u32> {
     let keys = &target.unverified_body().keys;
     target.signatures().iter().try_fold(0, |seats, each| {
         let bit = 1u32.checked_shl(each.seat.0.into())?;
@@ -148,7 +148,7 @@ impl<'a> Frame<'a> {
 
     /// Tells damage and a wrong base from a forgery. It is no defence: the signatures are.
     #[allow(unexpected_cfgs, reason = "cargo-fuzz sets `fuzzing`")]
-    pub(crate) fn check(&self, rebuilt: &UnverifiedLean) -> Result<(), DecodeError> {
+    pub(crate) fn check(&self, rebuilt: &impl AnyDocument) -> Result<(), DecodeError> {
         if checksum(rebuilt) == self.checksum || cfg!(fuzzing) {
             Ok(())
         } else {
@@ -230,7 +230,7 @@ fn certificate_of(keys: &[KeyRecord], seat: Seat) -> Option<KeyCertificate> {
         .map(|key| key.certificate)
 }
 
-fn checksum(document: &UnverifiedLean) -> [u8; 4] {
+fn checksum(document: &impl AnyDocument) -> [u8; 4] {
     let [a, b, c, d, ..] = document.digest().0;
     [a, b, c, d]
 }

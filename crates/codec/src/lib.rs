@@ -7,7 +7,7 @@
 //! ```
 //! use lanternway_format::{Period, Timestamp, testing};
 //!
-//! let network = testing::TestNetwork::new(Timestamp(0), std::time::Duration::from_secs(60));
+//! let network = testing::TestNetwork::new(Timestamp::from_secs(1_800_000_000), std::time::Duration::from_secs(60));
 //! let old = network.sign(network.body(Period(1), None, (0..100).map(testing::entry).collect()));
 //! let new = network.sign(network.body(Period(2), Some(&old), (1..101).map(testing::entry).collect()));
 //!
@@ -33,8 +33,8 @@ mod v1;
 
 pub use lanternway_format::limits::MAX_DELTA_BYTES;
 use lanternway_format::{
-    Body, Digest, Format, LeanBody, MAX_DOCUMENT_BYTES, MAX_ENTRIES, Period, UnverifiedDocument,
-    UnverifiedLean,
+    AnyDocument, Body, Digest, Format, LeanBody, MAX_DOCUMENT_BYTES, MAX_ENTRIES, Period,
+    UnverifiedDocument, UnverifiedLean,
 };
 
 pub use crate::{
@@ -60,7 +60,8 @@ pub fn encode(base: Option<&Body>, target: &UnverifiedDocument) -> Vec<u8> {
     if target.unverified_body().format == Format::V1 {
         return v1::encode(target);
     }
-    let mut bytes = write(base.map(Body::lean).as_ref(), None, target);
+    let body = target.unverified_body().lean();
+    let mut bytes = write(base.map(Body::lean).as_ref(), None, body, target);
     bytes.extend(encode_annex(base, target));
     bytes
 }
@@ -77,7 +78,20 @@ pub fn encode_lean(base: Option<&UnverifiedLean>, target: &UnverifiedLean) -> Ve
             .unwrap_or_default();
     }
     let old = base.map(|base| &**base.unverified_body());
-    write(old, base.map(UnverifiedLean::digest), target)
+    let body = LeanBody::clone(target.unverified_body());
+    write(old, base.map(UnverifiedLean::digest), body, target)
+}
+
+/// As [`encode_lean`], for a server, which holds no text. `base` is a body and its digest.
+pub fn encode_without_annex(
+    base: Option<(&LeanBody, Digest)>,
+    target: &UnverifiedDocument,
+) -> Vec<u8> {
+    if target.unverified_body().format == Format::V1 {
+        return v1::encode(target);
+    }
+    let (old, digest) = base.unzip();
+    write(old, digest, target.unverified_body().lean(), target)
 }
 
 /// Rebuilds a document and its annex. `base` is the body that [`peek`] names; a snapshot ignores it.
@@ -85,23 +99,49 @@ pub fn encode_lean(base: Option<&UnverifiedLean>, target: &UnverifiedLean) -> Ve
 /// The result is always what [`UnverifiedDocument::parse`] would make of its texts, so signatures on the document vouch
 /// for every field. Time and memory are linear in the sizes of `base` and `bytes`.
 pub fn decode(base: Option<&Body>, bytes: &[u8]) -> Result<UnverifiedDocument, DecodeError> {
-    let frame = Frame::read(bytes)?;
-    if frame.format == Format::V1 {
-        return v1::decode(&frame, MAX_REBUILT_BYTES);
-    }
-    let old = named_base(base, frame.summary.base)?.map(Body::lean);
-    let lean = rebuild(&frame, old.as_ref(), None, MAX_REBUILT_BYTES)?;
-    decode_annex(&lean, base, frame.annex)
+    decode_whole(base, None, bytes, usize::MAX)
 }
 
-/// As [`decode`] from the body of `base`, but faster, because it copies the lines that haven't changed.
+/// As [`decode`] from the body of `base`. It also takes a client's delta that is followed by its annex's.
 pub fn apply(base: &UnverifiedDocument, bytes: &[u8]) -> Result<UnverifiedDocument, DecodeError> {
-    let (lean, annex) = bytes.split_at(lean_part(bytes)?.len());
-    decode_annex(
-        &decode_lean(Some(base), lean)?,
-        Some(base.unverified_body()),
-        annex,
+    decode_within(Some(base), bytes, usize::MAX)
+}
+
+/// As [`apply`] or [`decode`], with the limit of [`decode_lean_within`] on each of the two texts.
+pub fn decode_within(
+    base: Option<&UnverifiedDocument>,
+    bytes: &[u8],
+    limit_bytes: usize,
+) -> Result<UnverifiedDocument, DecodeError> {
+    let body = base.map(|base| &**base.unverified_body());
+    decode_whole(
+        body,
+        base.map(UnverifiedDocument::digest),
+        bytes,
+        limit_bytes,
     )
+}
+
+fn decode_whole(
+    base: Option<&Body>,
+    digest: Option<Digest>,
+    bytes: &[u8],
+    limit_bytes: usize,
+) -> Result<UnverifiedDocument, DecodeError> {
+    let (frame, limit_bytes) = (Frame::read(bytes)?, limit_bytes.min(MAX_REBUILT_BYTES));
+    if frame.format == Format::V1 {
+        return v1::decode(&frame, limit_bytes);
+    }
+    let old = named_base(base, frame.summary.base)?.map(Body::lean);
+    let lean = rebuild(
+        &frame,
+        old.as_ref(),
+        old.as_ref().and(digest),
+        None,
+        limit_bytes,
+    )?;
+    drop(old);
+    decode_annex_within(&lean, base, frame.annex, limit_bytes)
 }
 
 /// Rebuilds a document without its annex. `base` is the one that [`peek`] names; a snapshot ignores it.
@@ -124,7 +164,7 @@ pub fn decode_lean_within(
 ) -> Result<UnverifiedLean, DecodeError> {
     let (frame, limit_bytes) = (Frame::read(bytes)?, limit_bytes.min(MAX_REBUILT_BYTES));
     if frame.format == Format::V1 {
-        return Ok(UnverifiedLean::clone(&*v1::decode(&frame, limit_bytes)?));
+        return Ok(v1::decode(&frame, limit_bytes)?.to_lean());
     }
     if !frame.annex.is_empty() {
         return Err(DecodeError::TrailingBytes);
@@ -133,18 +173,30 @@ pub fn decode_lean_within(
         base.map(|base| &**base.unverified_body()),
         frame.summary.base,
     )?;
-    rebuild(&frame, old, old.and(base), limit_bytes)
+    let held = old.and(base);
+    rebuild(
+        &frame,
+        old,
+        held.map(UnverifiedLean::digest),
+        held,
+        limit_bytes,
+    )
 }
 
-/// With the base's digest, that of a parent which is the base needn't be sent.
-fn write(base: Option<&LeanBody>, digest: Option<Digest>, target: &UnverifiedLean) -> Vec<u8> {
-    let (nothing, body) = (Body::default().lean(), target.unverified_body());
+/// `body` is the lean body of `target`. With the base's digest, that of a parent which is the base needn't be sent.
+fn write(
+    base: Option<&LeanBody>,
+    digest: Option<Digest>,
+    mut body: LeanBody,
+    target: &impl AnyDocument,
+) -> Vec<u8> {
+    let nothing = Body::default().lean();
     let old = base.unwrap_or(&nothing);
     let mut encoder = Encoder::default();
     let annex = target.annex_digest().unwrap_or_default();
     // Only a body that has no text of its own can fail here, and then decoding refuses what is written.
-    let _ = header::code(&mut encoder, (old, digest), body.period, (body, annex))
-        .and_then(|_| entries::encode(&mut encoder, &old.entries, &body.entries));
+    let _ = header::code(&mut encoder, (old, digest), body.period, (&body, annex))
+        .and_then(|_| entries::encode(&mut encoder, &old.entries, &mut body.entries));
     let summary = Summary {
         period: body.period,
         base: base.map(|base| base.period),
@@ -152,10 +204,11 @@ fn write(base: Option<&LeanBody>, digest: Option<Digest>, target: &UnverifiedLea
     frame::write(summary, encoder, target)
 }
 
-/// `held` is the document whose body is `base`, if it is at hand.
+/// `held` is the document whose body is `base`, if it is at hand. Its unchanged lines are copied.
 fn rebuild(
     frame: &Frame<'_>,
     base: Option<&LeanBody>,
+    digest: Option<Digest>,
     held: Option<&UnverifiedLean>,
     limit_bytes: usize,
 ) -> Result<UnverifiedLean, DecodeError> {
@@ -164,7 +217,7 @@ fn rebuild(
     let mut decoder = Decoder::new(frame.sections, limit_bytes);
     let (mut body, annex) = header::code(
         &mut decoder,
-        (old, held.map(UnverifiedLean::digest)),
+        (old, digest),
         frame.summary.period,
         (&nothing, Digest::default()),
     )?;

@@ -83,6 +83,10 @@ impl<'a> Newcomers<'a> {
         let like = old_neighbour.or(self.coded.last()).unwrap_or(&self.blank);
         let wanted = wanted.unwrap_or(&self.blank);
         let entry = self.model.code(coder, fields, like, wanted)?;
+        // An encoder needs only the last.
+        if C::ENCODING {
+            self.coded.clear();
+        }
         self.coded.push(entry);
         Ok(())
     }

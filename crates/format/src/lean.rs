@@ -77,15 +77,37 @@ impl LeanEntry {
 impl Body {
     /// What clients get of it.
     pub fn lean(&self) -> LeanBody {
-        let mut entries: Vec<_> = self.entries.iter().map(Entry::line).collect();
-        LeanEntry::name_families(&mut entries);
-        self.with_entries(entries)
+        self.with_entries(self.lines().collect())
+    }
+
+    /// Whether that is `lean`.
+    pub(crate) fn has_lean(&self, lean: &LeanBody) -> bool {
+        self.with_entries::<()>(Vec::new()) == lean.with_entries(Vec::new())
+            && self.entries.len() == lean.entries.len()
+            && self
+                .lines()
+                .zip(&lean.entries)
+                .all(|(own, other)| own == *other)
+    }
+
+    /// The entries' lines, with the families named as [`LeanEntry::name_families`] does.
+    pub fn lines(&self) -> impl Iterator<Item = LeanEntry> {
+        let mut families = HashMap::new();
+        for entry in &self.entries {
+            if let Some(key) = entry.profile.family {
+                let (_, members) = families.entry(key.id()).or_insert((entry.id(), 0));
+                *members += 1;
+            }
+        }
+        self.entries.iter().map(move |entry| {
+            let family = entry.profile.family.map(|key| families[&key.id()]);
+            entry.line(family.and_then(|(first, members)| (members > 1).then_some(first)))
+        })
     }
 }
 
 impl Entry {
-    /// Its line, with the family still named after its key.
-    fn line(&self) -> LeanEntry {
+    fn line(&self, family: Option<Fingerprint>) -> LeanEntry {
         let profile = &self.profile;
         LeanEntry {
             role: profile.role,
@@ -99,7 +121,7 @@ impl Entry {
             weight: self.weight,
             version: profile.version.clone(),
             policy: profile.policy.clone(),
-            family: profile.family.map(|key| key.id()),
+            family,
             extension: self.extension.clone(),
         }
     }

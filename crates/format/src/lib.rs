@@ -59,7 +59,9 @@ pub use network::{Network, NetworkError, NetworkFile, VoidPeriods};
 pub use rank::{Rank, RankedHandover};
 pub use receipt::{BatchHeader, MAX_BATCH_DESCRIPTORS, Receipt, ReceiptError, Stamp};
 pub use revocation::{MAX_BATCH_LEAD, Revocation, Revoked};
-pub use signed::{Document, LeanDocument, UnverifiedDocument, UnverifiedLean, Verified};
+pub use signed::{
+    AnyDocument, Document, LeanDocument, UnverifiedDocument, UnverifiedLean, Verified,
+};
 pub use span::Span;
 pub use text::ParseError;
 pub use time::{AgeError, Period, STALE_PERIODS, Schedule, Timestamp, rfc3339};

@@ -2,15 +2,21 @@
 //!
 //! Authorities sign one text, the *document*, which names a second, its *annex*, by digest. Clients
 //! hold the first alone, as a [`LeanDocument`]. Servers hold both, as a [`Document`].
+//!
+//! A [`Document`] holds its entries once, and writes its texts out when they are asked for.
 
-use std::{fmt, ops::Deref, sync::Arc};
+use std::{
+    fmt,
+    ops::Deref,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
 
 use crate::{
-    Body, Digest, DocumentId, Endorsement, Format, LeanBody, ParseError, Period,
+    Body, Digest, DocumentId, Endorsement, Entry, Format, LeanBody, LeanEntry, ParseError, Period,
     limits::{self, MAX_ANNEX_BYTES, PastLimit},
-    text,
+    text::{self, Hashed},
 };
 
 /// A document with its annex and a quorum of good signatures.
@@ -34,7 +40,7 @@ impl Document {
 
     /// What a client holds of it.
     pub fn lean(&self) -> LeanDocument {
-        Verified(self.0.lean.clone())
+        Verified(self.0.to_lean())
     }
 }
 
@@ -47,7 +53,7 @@ impl LeanDocument {
 
 impl From<Document> for LeanDocument {
     fn from(document: Document) -> Self {
-        Self(document.0.lean)
+        document.lean()
     }
 }
 
@@ -59,37 +65,137 @@ impl<D> Deref for Verified<D> {
     }
 }
 
+/// A document with or without its annex, which nobody may have signed.
+pub trait AnyDocument {
+    /// What it holds of each entry.
+    type Entry;
+    /// The body.
+    fn unverified_body(&self) -> &Arc<Body<Self::Entry>>;
+    /// The SHA-256 of the body's text.
+    fn digest(&self) -> Digest;
+    /// The SHA-256 of its annex's text. A document of format 1 has none.
+    fn annex_digest(&self) -> Option<Digest>;
+    /// The signature lines.
+    fn signatures(&self) -> &[Endorsement];
+}
+
+/// Gives both kinds of document the methods of [`AnyDocument`], with no need to import it.
+macro_rules! any_document {
+    ($type:ident, $entry:ident) => {
+        impl $type {
+            /// The body, which nobody may have signed.
+            pub fn unverified_body(&self) -> &Arc<Body<$entry>> {
+                &self.body
+            }
+
+            /// The SHA-256 of the body's text.
+            pub fn digest(&self) -> Digest {
+                self.digest
+            }
+
+            /// The SHA-256 of its annex's text. A document of format 1 has none.
+            pub fn annex_digest(&self) -> Option<Digest> {
+                self.annex
+            }
+
+            /// The signature lines.
+            pub fn signatures(&self) -> &[Endorsement] {
+                &self.signatures
+            }
+
+            /// The period that it is for.
+            pub fn period(&self) -> Period {
+                self.body.period
+            }
+
+            /// Its period and digest.
+            pub fn id(&self) -> DocumentId {
+                DocumentId {
+                    period: self.period(),
+                    digest: self.digest,
+                }
+            }
+
+            /// The length of its text before the signatures.
+            pub fn body_bytes(&self) -> usize {
+                self.body_bytes
+            }
+        }
+
+        impl AnyDocument for $type {
+            type Entry = $entry;
+
+            fn unverified_body(&self) -> &Arc<Body<$entry>> {
+                &self.body
+            }
+
+            fn digest(&self) -> Digest {
+                self.digest
+            }
+
+            fn annex_digest(&self) -> Option<Digest> {
+                self.annex
+            }
+
+            fn signatures(&self) -> &[Endorsement] {
+                &self.signatures
+            }
+        }
+
+        impl PartialEq for $type {
+            fn eq(&self, other: &Self) -> bool {
+                self.digest == other.digest && self.signatures == other.signatures
+            }
+        }
+
+        impl Eq for $type {}
+
+        impl fmt::Debug for $type {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                let (digest, period, count) = (self.digest, self.period(), self.signatures.len());
+                write!(
+                    f,
+                    "document {digest} of period {period}, {count} signatures"
+                )
+            }
+        }
+    };
+}
+
+any_document!(UnverifiedDocument, Entry);
+any_document!(UnverifiedLean, LeanEntry);
+
 /// A document and the annex that it names, which nobody may have signed. Cloning is cheap.
+///
+/// It dereferences to what a client holds. That form is built at first use and then kept, which
+/// doubles the memory. So a server calls [`to_lean`](Self::to_lean) or [`to_text`](Self::to_text).
 #[derive(Clone)]
 pub struct UnverifiedDocument {
-    lean: UnverifiedLean,
     body: Arc<Body>,
+    digest: Digest,
+    body_bytes: usize,
+    annex: Option<Digest>,
     annex_bytes: usize,
+    signatures: Vec<Endorsement>,
+    lean: Arc<OnceLock<UnverifiedLean>>,
 }
 
 impl UnverifiedDocument {
-    /// Writes out and hashes an annex and its document.
+    /// Hashes an annex and its document.
     pub fn new(body: impl Into<Arc<Body>>, signatures: Vec<Endorsement>) -> Self {
         let body = body.into();
-        let mut annex_bytes = 0;
-        let lean = match body.format {
-            Format::V1 => {
-                let mut text = text::render_header(&body, None);
-                text::v1::render_entries(&body.entries, &mut text);
-                UnverifiedLean::finish(body.lean(), None, text, Arc::default(), signatures)
-            }
-            Format::V2 => {
-                let annex = text::annex::render(&body);
-                annex_bytes = annex.len();
-                let digest = Digest::of(&annex);
-                drop(annex);
-                UnverifiedLean::new(body.lean(), digest, signatures, None)
-            }
-        };
+        let annex =
+            (body.format == Format::V2).then(|| Hashed::of(|out| text::annex::write(&body, out)));
+        let (annex, annex_bytes) = annex.unzip();
+        let (digest, body_bytes) = Hashed::of(|out| text::write_body(&body, annex, out));
         Self {
-            lean,
             body,
-            annex_bytes,
+            digest,
+            body_bytes,
+            annex,
+            annex_bytes: annex_bytes.unwrap_or(0),
+            signatures,
+            lean: Arc::default(),
         }
     }
 
@@ -97,11 +203,12 @@ impl UnverifiedDocument {
     /// deltas and snapshots, in an archive or on a link, are the sum of the two on its texts.
     pub fn check_limits(&self) -> Result<(), PastLimit> {
         let Self {
-            lean,
             body,
+            body_bytes,
             annex_bytes,
+            ..
         } = self;
-        let header = &lean.text[..lean.line_bounds.first().copied().unwrap_or(0)];
+        let header = text::render_header(body, self.annex);
         let header = header.split_inclusive(|byte| *byte == b'\n');
         let unknown = body.unknown_lines.iter().map(|line| &line.text);
         let longest = unknown
@@ -110,7 +217,7 @@ impl UnverifiedDocument {
             .max();
         let room = limits::MAX_DOCUMENT_BYTES - limits::MAX_SIGNATURES_BYTES;
         let counts = [
-            ("bytes before its signatures", lean.body_bytes, room),
+            ("bytes before its signatures", *body_bytes, room),
             ("bytes in its annex", *annex_bytes, MAX_ANNEX_BYTES),
             ("entries", body.entries.len(), limits::MAX_ENTRIES),
             ("retired keys", body.retired.len(), limits::MAX_RETIRED),
@@ -146,21 +253,24 @@ impl UnverifiedDocument {
     /// The result is always what [`parse`](Self::parse) makes of the two texts, so signatures on
     /// the document vouch for every field of both.
     pub fn join(lean: UnverifiedLean, body: Body) -> Result<Self, ParseError> {
-        let annex = text::annex::render(&body);
-        if annex.len() > MAX_ANNEX_BYTES {
+        let (annex, annex_bytes) = Hashed::of(|out| text::annex::write(&body, out));
+        if annex_bytes > MAX_ANNEX_BYTES {
             return Err(ParseError::TooLarge);
         }
-        if lean.annex != Some(Digest::of(&annex))
-            || body.lean() != *lean.body
+        if lean.annex != Some(annex)
+            || !body.has_lean(&lean.body)
             || !text::annex::is_unambiguous(&body)
         {
             return Err(ParseError::OtherAnnex);
         }
-        let (body, annex_bytes) = (Arc::new(body), annex.len());
         Ok(Self {
-            lean,
-            body,
+            body: Arc::new(body),
+            digest: lean.digest,
+            body_bytes: lean.body_bytes,
+            annex: lean.annex,
             annex_bytes,
+            signatures: lean.signatures,
+            lean: Arc::default(),
         })
     }
 
@@ -168,30 +278,41 @@ impl UnverifiedDocument {
     #[must_use]
     pub fn with_signatures(&self, signatures: Vec<Endorsement>) -> Self {
         Self {
-            lean: self.lean.with_signatures(signatures),
-            body: self.body.clone(),
-            annex_bytes: self.annex_bytes,
+            signatures,
+            lean: Arc::default(),
+            ..self.clone()
         }
     }
 
-    /// The body joined with its annex, which nobody may have signed.
-    pub fn unverified_body(&self) -> &Arc<Body> {
-        &self.body
+    /// Builds what a client holds of it.
+    pub fn to_lean(&self) -> UnverifiedLean {
+        let (body, signatures) = (self.body.lean(), self.signatures.clone());
+        match self.annex {
+            Some(annex) => UnverifiedLean::new(body, annex, signatures, None),
+            None => {
+                UnverifiedLean::finish(body, None, self.body_text(), Arc::default(), signatures)
+            }
+        }
+    }
+
+    /// Writes out the whole file: the body, then the signature lines.
+    pub fn to_text(&self) -> Vec<u8> {
+        let mut text = self.body_text();
+        text::render_signatures(&self.signatures, &mut text);
+        text
+    }
+
+    fn body_text(&self) -> Vec<u8> {
+        let mut text = Vec::with_capacity(self.body_bytes + limits::MAX_SIGNATURES_BYTES);
+        text::write_body(&self.body, self.annex, &mut text);
+        text
     }
 
     /// Writes out the annex.
     pub fn annex_text(&self) -> Vec<u8> {
-        text::annex::render(&self.body)
-    }
-
-    /// The period that it is for.
-    pub fn period(&self) -> Period {
-        self.lean.period()
-    }
-
-    /// Its period and digest.
-    pub fn id(&self) -> DocumentId {
-        self.lean.id()
+        let mut text = Vec::with_capacity(self.annex_bytes);
+        text::annex::write(&self.body, &mut text);
+        text
     }
 }
 
@@ -199,7 +320,7 @@ impl Deref for UnverifiedDocument {
     type Target = UnverifiedLean;
 
     fn deref(&self) -> &UnverifiedLean {
-        &self.lean
+        self.lean.get_or_init(|| self.to_lean())
     }
 }
 
@@ -262,7 +383,7 @@ impl UnverifiedLean {
     /// Reads a document's text, of either format. It has exactly one spelling.
     pub fn parse(text: &[u8]) -> Result<Self, ParseError> {
         match text::format_of(text)? {
-            Format::V1 => Ok(text::v1::parse(text)?.lean),
+            Format::V1 => Ok(text::v1::parse(text)?.to_lean()),
             Format::V2 => text::parse(text),
         }
     }
@@ -291,87 +412,8 @@ impl UnverifiedLean {
         }
     }
 
-    /// The body, which nobody may have signed.
-    pub fn unverified_body(&self) -> &Arc<LeanBody> {
-        &self.body
-    }
-
-    /// The SHA-256 of its annex's text. A document of format 1 has none.
-    pub fn annex_digest(&self) -> Option<Digest> {
-        self.annex
-    }
-
-    /// The signature lines.
-    pub fn signatures(&self) -> &[Endorsement] {
-        &self.signatures
-    }
-
     /// The whole file: the body, then the signature lines.
     pub fn text(&self) -> &Bytes {
         &self.text
-    }
-
-    /// The SHA-256 of the body's text.
-    pub fn digest(&self) -> Digest {
-        self.digest
-    }
-
-    /// The period that it is for.
-    pub fn period(&self) -> Period {
-        self.body.period
-    }
-
-    /// Its period and digest.
-    pub fn id(&self) -> DocumentId {
-        DocumentId {
-            period: self.period(),
-            digest: self.digest,
-        }
-    }
-}
-
-impl AsRef<UnverifiedLean> for UnverifiedLean {
-    fn as_ref(&self) -> &Self {
-        self
-    }
-}
-
-impl AsRef<UnverifiedLean> for UnverifiedDocument {
-    fn as_ref(&self) -> &UnverifiedLean {
-        &self.lean
-    }
-}
-
-impl PartialEq for UnverifiedLean {
-    fn eq(&self, other: &Self) -> bool {
-        self.digest == other.digest && self.signatures == other.signatures
-    }
-}
-
-impl Eq for UnverifiedLean {}
-
-impl PartialEq for UnverifiedDocument {
-    fn eq(&self, other: &Self) -> bool {
-        self.lean == other.lean
-    }
-}
-
-impl Eq for UnverifiedDocument {}
-
-impl fmt::Debug for UnverifiedLean {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            f,
-            "document {} of period {}, {} signatures",
-            self.digest,
-            self.period(),
-            self.signatures.len()
-        )
-    }
-}
-
-impl fmt::Debug for UnverifiedDocument {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.lean.fmt(f)
     }
 }

@@ -5,6 +5,7 @@
 pub(crate) mod annex;
 mod entry_line;
 mod header;
+mod sink;
 pub(crate) mod v1;
 
 use std::{
@@ -14,7 +15,10 @@ use std::{
 };
 
 use self::header::{ANNEX, read_header_line, read_signature};
-pub(crate) use self::header::{render_header, render_signatures};
+pub(crate) use self::{
+    header::{render_header, render_signatures},
+    sink::{Hashed, Sink},
+};
 use crate::{
     Body, Digest, Endorsement, FieldError, Format, LeanBody, LeanEntry, Role, UnknownLine,
     UnverifiedLean,
@@ -45,6 +49,17 @@ pub enum ParseError {
     Spelling { line: usize },
     #[error("the annex is not the one that the document names")]
     OtherAnnex,
+}
+
+/// Writes all of a document but its signatures.
+pub(crate) fn write_body(body: &Body, annex: Option<Digest>, out: &mut impl Sink) {
+    out.buffer().extend(render_header(body, annex));
+    match body.format {
+        Format::V1 => v1::render_entries(&body.entries, out.buffer()),
+        Format::V2 => body
+            .lines()
+            .for_each(|line| entry_line::write(&line, out.buffer())),
+    }
 }
 
 /// The entries' lines in a text that is already written.

@@ -6,8 +6,8 @@ use std::{
 };
 
 use crate::{
-    Committee, Digest, Endorsement, Epoch, Format, Handover, HandoverError, Height, KeyCertificate,
-    Network, Period, PublicKey, Purpose, Revoked, Seat, Statement, UnverifiedLean, Verified, Word,
+    AnyDocument, Committee, Digest, Endorsement, Epoch, Format, Handover, HandoverError, Height,
+    KeyCertificate, Network, Period, PublicKey, Purpose, Revoked, Seat, Statement, Verified, Word,
     keys::verify_all_by_zip_215, revocation::Revocations,
 };
 
@@ -46,15 +46,12 @@ impl Trust {
     ///
     /// One bad signature line refuses the file, since it is then not what its source published.
     /// A good signature by a revoked key is merely not counted.
-    pub fn verify<D: AsRef<UnverifiedLean>>(
-        &self,
-        document: D,
-    ) -> Result<Verified<D>, VerifyError> {
-        self.check_document(document.as_ref())?;
+    pub fn verify<D: AnyDocument>(&self, document: D) -> Result<Verified<D>, VerifyError> {
+        self.check_document(&document)?;
         Ok(Verified(document))
     }
 
-    fn check_document(&self, document: &UnverifiedLean) -> Result<(), VerifyError> {
+    fn check_document(&self, document: &impl AnyDocument) -> Result<(), VerifyError> {
         let body = document.unverified_body();
         let (period, schedule) = (body.period, self.network.schedule());
         if body.network != self.network.id() {
@@ -138,8 +135,8 @@ impl Trust {
     }
 
     /// Takes up the hand-overs and revocations of a document, if it is the newest so far.
-    pub fn learn<D: AsRef<UnverifiedLean>>(&mut self, document: &Verified<D>) {
-        let body = document.0.as_ref().unverified_body();
+    pub fn learn<D: AnyDocument>(&mut self, document: &Verified<D>) {
+        let body = document.0.unverified_body();
         if body.period <= self.newest {
             return;
         }

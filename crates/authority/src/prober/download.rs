@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use lanternway_format::{Digest, Document, Network, Trust};
+use lanternway_format::{Digest, DocumentId, LeanDocument, Network, Trust};
 use lanternway_net::{
     Endpoint, Tcp,
     http::{self, StatusCode},
@@ -25,8 +25,9 @@ pub struct Downloads {
 }
 
 struct Expected {
-    base: Option<Document>,
-    document: Document,
+    base: Option<LeanDocument>,
+    document: DocumentId,
+    text_bytes: usize,
     /// Replies that were right. Caches send much the same bytes, so few need decoding.
     right: Mutex<HashSet<Digest>>,
 }
@@ -45,7 +46,7 @@ impl Downloads {
         let expected = self.expected()?;
         let held = expected.base.as_ref().map_or(0, |base| base.period().0);
         let request = http::get(&wire::update_path(held));
-        let limit = expected.document.text().len() + SPARE_BYTES;
+        let limit = expected.text_bytes + SPARE_BYTES;
         let reply = http::exchange(&Tcp, cache, request, limit, timeout).await;
         Some(reply.is_ok_and(|reply| {
             reply.status() == StatusCode::OK && expected.is_met(&self.network, reply.body())
@@ -60,13 +61,17 @@ impl Downloads {
         let mut latest = self.latest.lock().unwrap_or_else(PoisonError::into_inner);
         if latest
             .as_ref()
-            .is_none_or(|last| last.document.period() != period)
+            .is_none_or(|last| last.document.period != period)
         {
+            // The old base goes first, so that two are never held at once.
+            *latest = None;
             let document = self.archive.load(period).ok()??;
             let parent = document.body().parent;
             *latest = Some(Arc::new(Expected {
-                base: parent.and_then(|parent| self.archive.load(parent.period).ok()?),
-                document,
+                base: parent
+                    .and_then(|parent| Some(self.archive.load(parent.period).ok()??.lean())),
+                document: document.id(),
+                text_bytes: document.body_bytes(),
                 right: Mutex::default(),
             }));
         }
@@ -81,9 +86,9 @@ impl Expected {
         if right.contains(&digest) {
             return true;
         }
-        let base = self.base.as_ref().map(|base| &***base);
+        let base = self.base.as_deref();
         let is_right = lanternway_codec::decode_lean(base, reply).is_ok_and(|rebuilt| {
-            rebuilt.digest() == self.document.digest()
+            rebuilt.digest() == self.document.digest
                 && Trust::new(network.clone()).verify(rebuilt).is_ok()
         });
         is_right && right.insert(digest)

@@ -49,7 +49,7 @@ pub(crate) fn decode(
     decoder.finish()?;
 
     let document = UnverifiedDocument::new(body, signatures);
-    if document.text().len() > MAX_DOCUMENT_BYTES {
+    if document.body_bytes() > MAX_DOCUMENT_BYTES {
         return Err(DecodeError::DocumentTooLarge);
     }
     frame.check(&document)?;

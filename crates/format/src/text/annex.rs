@@ -2,7 +2,7 @@
 
 use base64_simd::STANDARD_NO_PAD as BASE64;
 
-use super::{Fields, entry_line::Line, is_words, numbered_lines};
+use super::{Fields, Sink, entry_line::Line, is_words, numbered_lines};
 use crate::{
     Allowance, AnnexEntry, Body, Contact, FieldError, LeanBody, ParseError, Standing,
     limits::{MAX_ANNEX_BYTES, MAX_LINE_BYTES, MAX_OTHER_LINES, MAX_RETIRED},
@@ -16,23 +16,20 @@ const STANDINGS: [(Standing, &str); 3] = [
     (Standing::Retired, "retired"),
 ];
 
-pub(crate) fn render(body: &Body) -> Vec<u8> {
-    let mut out = Vec::with_capacity(body.entries.len() * 160);
+pub(crate) fn write(body: &Body, out: &mut impl Sink) {
     let unknown = body.unknown_annex_lines.iter().map(String::as_str);
     for line in [FIRST_LINE].into_iter().chain(unknown) {
-        out.extend_from_slice(line.as_bytes());
-        out.push(b'\n');
+        Line::start(out.buffer(), line).end("");
     }
     for (id, age) in &body.retired {
-        let mut line = Line::start(&mut out, "retired");
+        let mut line = Line::start(out.buffer(), "retired");
         line.base64(&id.0);
         line.number(*age);
         line.end("");
     }
     for entry in &body.entries {
-        write_entry(&AnnexEntry::of(entry), &mut out);
+        write_entry(&AnnexEntry::of(entry), out.buffer());
     }
-    out
 }
 
 fn write_entry(entry: &AnnexEntry, out: &mut Vec<u8>) {

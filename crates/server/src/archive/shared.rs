@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::Receiver;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use lanternway_codec::{decode_lean, encode, encode_annex, encode_lean, lean_part};
-use lanternway_format::{Document, Period, Trust, UnverifiedDocument, UnverifiedLean};
+use lanternway_codec::{decode_lean, encode, encode_annex, encode_without_annex, lean_part};
+use lanternway_format::{Digest, Document, LeanBody, Period, Trust, UnverifiedDocument};
 use lanternway_net::Clock;
 use tokio::sync::watch;
 
@@ -106,10 +106,13 @@ impl Shared {
         let bytes = || {
             let target = read(item.target)?;
             Some(match item.form {
-                Form::Text => target.text().clone(),
+                Form::Text => target.to_text().into(),
                 Form::AnnexText => target.annex_text().into(),
-                Form::Snapshot => encode_lean(None, &target).into(),
-                Form::DeltaFrom(base) => encode_lean(Some(&self.read_lean(base)?), &target).into(),
+                Form::Snapshot => encode_without_annex(None, &target).into(),
+                Form::DeltaFrom(base) => {
+                    let (body, digest) = self.read_lean(base)?;
+                    encode_without_annex(Some((&body, digest)), &target).into()
+                }
                 Form::WholeFrom(base) => encode(body(base)?.as_deref(), &target).into(),
                 Form::AnnexFrom(base) => encode_annex(body(base)?.as_deref(), &target).into(),
             })
@@ -130,16 +133,20 @@ impl Shared {
         }
     }
 
-    /// As [`read`](Self::read), in a fraction of the time.
-    fn read_lean(&self, period: Period) -> Option<UnverifiedLean> {
+    /// What a client holds of a document, and its digest. That is faster than [`read`](Self::read).
+    fn read_lean(&self, period: Period) -> Option<(Arc<LeanBody>, Digest)> {
         let stored = || {
             let snapshot = self.disk.read(period).ok()?;
             let document = decode_lean(None, lean_part(&snapshot).ok()?).ok()?;
-            (document.period() == period).then_some(document)
+            (document.period() == period)
+                .then(|| (document.unverified_body().clone(), document.digest()))
         };
         let is_in_memory = self.index().recent.contains_key(&period);
         // Reading it whole also finds out what is wrong with a file, and sets it aside.
-        let whole = || Some(UnverifiedLean::clone(&*self.read(period).ok()??));
+        let whole = || {
+            let document = self.read(period).ok()??;
+            Some((document.unverified_body().lean().into(), document.digest()))
+        };
         (!is_in_memory).then(stored).flatten().or_else(whole)
     }
 

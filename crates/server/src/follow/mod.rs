@@ -397,7 +397,7 @@ impl Follower {
     fn limit_bytes(&self, source: &Endpoint, base: Option<&Document>) -> usize {
         let is_known = self.authorities().contains(source) || self.fallbacks().contains(source);
         match base {
-            Some(base) if !is_known => 2 * base.text().len() + SPARE_BYTES,
+            Some(base) if !is_known => 2 * base.body_bytes() + SPARE_BYTES,
             _ => wire::MAX_UPDATE_BYTES,
         }
     }

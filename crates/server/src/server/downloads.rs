@@ -268,7 +268,7 @@ impl Downloads {
             let document = archive.load(period).ok()??;
             let text = match form {
                 Form::AnnexText => document.annex_text().into(),
-                _ => document.text().clone(),
+                _ => document.to_text().into(),
             };
             Some(Finished::new(period, slot.hold(text)))
         };
