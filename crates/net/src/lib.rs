@@ -14,6 +14,7 @@ mod endpoint;
 pub mod http;
 pub mod probe;
 pub mod pull;
+pub mod race;
 pub mod seal;
 mod socks;
 mod transport;

@@ -4,13 +4,19 @@ use std::future::Future;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::pin::Pin;
+use std::time::Duration;
 
 use lanternway_format::PublicKey;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpSocket, UdpSocket, lookup_host};
 
 use crate::seal::{Agreement, SealError};
-use crate::{Endpoint, Host};
+use crate::{Endpoint, Host, race};
+
+/// What each of a name's addresses gets before the next is tried too.
+const HEAD_START: Duration = Duration::from_millis(200);
+/// Bounds the sockets that one name can take.
+const MAX_ADDRESSES: usize = 8;
 
 /// Opens byte streams to servers. Implement it to refresh over the anonymity network itself.
 ///
@@ -120,37 +126,66 @@ impl Tcp {
 
 impl Transport for Tcp {
     fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
-        Box::pin(at_any_address(server, |address| {
-            Self::connect_from(None, address)
-        }))
+        Box::pin(async {
+            let addresses = resolve(server).await?.into_iter();
+            let attempts = addresses.map(|address| Self::connect_from(None, address));
+            race::first(attempts, HEAD_START).await
+        })
     }
 
     fn carries_datagrams(&self) -> bool {
         true
     }
 
+    /// One socket has one address, which may be dead. [`datagrams`](Self::datagrams) tries them all.
     fn datagram_socket<'a>(&'a self, server: &'a Endpoint) -> Binding<'a> {
-        Box::pin(at_any_address(server, |address| {
-            Self::datagram_socket_from(None, address)
-        }))
+        Box::pin(async {
+            let addresses = resolve(server).await?.into_iter();
+            let attempts = addresses.map(|address| Self::datagram_socket_from(None, address));
+            race::first(attempts, HEAD_START).await
+        })
+    }
+
+    fn datagrams<'a>(&'a self, server: &'a Endpoint) -> Opening<'a> {
+        Box::pin(async {
+            let mut sockets = Vec::new();
+            for address in resolve(server).await? {
+                let socket = Self::datagram_socket_from(None, address).await;
+                sockets.push(socket.map(|socket| Box::new(socket) as _));
+            }
+            race::datagrams(sockets, HEAD_START)
+        })
     }
 }
 
-/// Tries each of the server's addresses in turn.
-async fn at_any_address<T, F: Future<Output = io::Result<T>>>(
-    server: &Endpoint,
-    open: impl Fn(SocketAddr) -> F,
-) -> io::Result<T> {
-    let addresses = match &server.host {
+async fn resolve(server: &Endpoint) -> io::Result<Vec<SocketAddr>> {
+    Ok(match &server.host {
         Host::Ip(ip) => vec![SocketAddr::new(*ip, server.port)],
-        Host::Name(name) => lookup_host((&**name, server.port)).await?.collect(),
-    };
-    let mut result = Err(io::ErrorKind::NotFound.into());
-    for address in addresses {
-        result = open(address).await;
-        if result.is_ok() {
-            break;
-        }
-    }
-    result
+        Host::Name(name) => alternate(lookup_host((&**name, server.port)).await?.collect()),
+    })
+}
+
+/// The system's order, but with IPv4 and IPv6 in turn, since all of one version tend to fail together.
+fn alternate(addresses: Vec<SocketAddr>) -> Vec<SocketAddr> {
+    let mut counts = [0; 2];
+    let mut ranked: Vec<_> = (addresses.into_iter())
+        .map(|address| {
+            let count = &mut counts[usize::from(address.is_ipv6())];
+            *count += 1;
+            (*count, address)
+        })
+        .collect();
+    ranked.sort_by_key(|(rank, _)| *rank);
+    let ranked = ranked.into_iter().take(MAX_ADDRESSES);
+    ranked.map(|(_, address)| address).collect()
+}
+
+#[test]
+fn the_second_address_tried_is_of_the_other_version() {
+    let parse = |all: [&str; 3]| all.map(|each| each.parse().unwrap()).to_vec();
+    let found = parse(["[::1]:1", "[::2]:1", "127.0.0.1:1"]);
+    assert_eq!(
+        alternate(found),
+        parse(["[::1]:1", "127.0.0.1:1", "[::2]:1"])
+    );
 }

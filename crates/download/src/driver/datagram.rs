@@ -8,13 +8,13 @@ use lanternway_net::datagram::{self, DATAGRAM_BYTES, Exchange, Progress};
 use lanternway_net::http::HttpError;
 use lanternway_net::pull::FirstFlight;
 use lanternway_net::seal::{self, AnswerKind, Ask, SealError};
-use lanternway_net::{Datagrams, Transport};
+use lanternway_net::{Datagrams, Transport, race};
 use tokio::time::{Instant, timeout_at};
 
 use super::Outbox;
 use super::pull::{self, Outgoing};
 use crate::machine::{Answer, Event};
-use crate::{Offence, Server};
+use crate::{Offence, Policy, Server};
 
 /// A server's queue may put this long between two parts of a reply.
 const PAUSE_BETWEEN_PARTS: Duration = Duration::from_millis(40);
@@ -143,16 +143,16 @@ pub(super) async fn probe(
     }
 }
 
-/// A machine without IPv4 has no route to the first address, and says so at once.
 pub(super) async fn open(
     transport: &dyn Transport,
     server: &Server,
 ) -> Result<Box<dyn Datagrams>, Offence> {
-    match (transport.datagrams(&server.endpoint).await, server.second) {
-        (Err(_), Some(second)) => transport.datagrams(&second.into()).await,
-        (first, _) => first,
+    let mut sockets = Vec::new();
+    for endpoint in super::endpoints(server) {
+        sockets.push(transport.datagrams(&endpoint).await);
     }
-    .map_err(unreachable)
+    // Longer than a name's addresses get. Every distant client would otherwise draw each reply twice.
+    race::datagrams(sockets, Policy::DIRECT.patience).map_err(unreachable)
 }
 
 pub(super) async fn send(socket: &dyn Datagrams, datagram: &[u8]) -> Result<(), Offence> {

@@ -15,10 +15,10 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use lanternway_format::Period;
-use lanternway_net::Transport;
 use lanternway_net::datagram::{MAX_PARTS, parts_for};
 use lanternway_net::pull::Puller;
 use lanternway_net::seal::{self, AnswerKind, Ask, Extent};
+use lanternway_net::{Endpoint, Transport};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
@@ -236,6 +236,10 @@ fn perform<'a>(
             mailbox.puller().close(id);
         }
     }
+}
+
+fn endpoints(server: &Server) -> impl Iterator<Item = Endpoint> {
+    std::iter::once(server.endpoint.clone()).chain(server.second.map(Endpoint::from))
 }
 
 /// No body is longer than 96 MiB.

@@ -1,7 +1,6 @@
 //! One connection, and its one request.
 
 use std::io;
-use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,7 +8,7 @@ use http::StatusCode;
 use lanternway_format::Period;
 use lanternway_net::http::{self as client, HttpError};
 use lanternway_net::seal::{self, AnswerKind, Extent, Question, RECORD_BYTES, SealError};
-use lanternway_net::{Endpoint, Stream, Transport, wire};
+use lanternway_net::{Endpoint, Stream, Transport, race, wire};
 use tokio::io::AsyncReadExt;
 use tokio::sync::oneshot;
 
@@ -24,9 +23,11 @@ pub(super) async fn exchange(
     request: oneshot::Receiver<Request>,
     outbox: Outbox<'_>,
 ) -> Result<(), Offence> {
-    let mut stream = connect(transport, server, policy)
-        .await
-        .map_err(HttpError::Connect)?;
+    let endpoints: Vec<_> = super::endpoints(server).collect();
+    let connect = |index| transport.connect(&endpoints[index]);
+    let attempts = (0..endpoints.len()).map(connect);
+    let connected = race::first(attempts, policy.patience).await;
+    let mut stream = connected.map_err(HttpError::Connect)?;
     outbox.tell(Event::Connected);
     let request = tokio::select! {
         biased;
@@ -51,27 +52,6 @@ pub(super) async fn exchange(
         .agree(&key)?
         .seal(&outbox.mailbox.ask(held, 0, range));
     Box::pin(sealed(stream, &server.endpoint, question, period, outbox)).await
-}
-
-/// Tries the second address when the first fails, or is silent for long.
-async fn connect(
-    transport: &dyn Transport,
-    server: &Server,
-    policy: &Policy,
-) -> io::Result<Box<dyn Stream>> {
-    let mut first = pin!(transport.connect(&server.endpoint));
-    let Some(second) = server.second.map(Endpoint::from) else {
-        return first.await;
-    };
-    match tokio::time::timeout(policy.patience, &mut first).await {
-        Ok(Ok(stream)) => Ok(stream),
-        Ok(Err(error)) => transport.connect(&second).await.map_err(|_| error),
-        Err(_) => tokio::select! {
-            Ok(stream) = first => Ok(stream),
-            Ok(stream) = transport.connect(&second) => Ok(stream),
-            else => Err(io::ErrorKind::HostUnreachable.into()),
-        },
-    }
 }
 
 /// `range_of` is the period that the delta leads to, if only a range of it is asked for.
