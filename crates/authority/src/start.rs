@@ -9,11 +9,10 @@ use std::{
 
 use lanternway_files::keyring::Keyring;
 use lanternway_files::take_over;
-use lanternway_format::{Document, Network, Signer};
+use lanternway_format::{Document, Network, PublicKey, Signer};
 use lanternway_net::{Clock, Endpoint};
 use lanternway_protocol::{Authority, Input, Node, Start};
-use lanternway_server::{Archive, Limits, Server, ask_fallbacks, fill_history};
-use tokio::net::lookup_host;
+use lanternway_server::{Archive, Checkup, Limits, Server, ask_fallbacks, fill_history};
 use tokio_util::sync::CancellationToken;
 use tracing::info;
 
@@ -166,6 +165,9 @@ async fn serve(
         evidence_folder.clone().save_each(state.clone()),
     );
     threads.keep(&prober_runtime, monitoring::caches::watch(state.clone()));
+    let checkup = state.checkup.get_or_init(|| Checkup::new(server.metrics()));
+    let checking = check_port(state.clone(), checkup.clone(), server.sealing_key());
+    threads.keep(&prober_runtime, checking);
     let monitor = Arc::new(Monitor {
         state: state.clone(),
         links: links.clone(),
@@ -218,6 +220,21 @@ async fn serve(
     Ok(())
 }
 
+/// Checks the URL of its seat, with the sealing key that clients are given for that.
+async fn check_port(state: Arc<State>, checkup: Arc<Checkup>, own_key: PublicKey) {
+    let announced = || {
+        let record = state.record();
+        let members = record.trust.committee().members().iter();
+        let own = members.filter(|member| member.identity == record.identity);
+        let way = |url: &str| {
+            let key = state.network.sealing_key(url).unwrap_or(own_key);
+            Some((url.parse().ok()?, key))
+        };
+        own.filter_map(|member| way(&member.url)).collect()
+    };
+    match checkup.run(announced).await {}
+}
+
 /// Gives the protocol what the fallback caches have beyond the archive, then tells it so.
 async fn check_fallbacks(state: Arc<State>, archive: Archive) {
     let give = |input| state.inbox.push(Source::Local, vec![input], None);
@@ -234,9 +251,6 @@ async fn listen<T>(
         address: endpoint.clone(),
         cause,
     };
-    let address = lookup_host(endpoint.to_string())
-        .await
-        .map_err(failed)?
-        .min_by_key(SocketAddr::is_ipv6);
-    bind(address.ok_or_else(|| failed(io::ErrorKind::NotFound.into()))?).map_err(failed)
+    let address = lanternway_net::accept::listen_address(&endpoint.to_string()).await;
+    address.and_then(bind).map_err(failed)
 }

@@ -1,9 +1,10 @@
 //! What the authority's threads share.
 
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use lanternway_format::{Body, Network, Period, Signer};
 use lanternway_net::Clock;
+use lanternway_server::{Checkup, Finding};
 use tokio::{sync::watch, time::Instant};
 
 use crate::{
@@ -27,6 +28,8 @@ pub struct State {
     /// The judge's view, which shares `policy`, `list` and `findings`.
     pub knowledge: Arc<Knowledge>,
     pub started: Instant,
+    /// Set once the public port is open.
+    pub checkup: OnceLock<Arc<Checkup>>,
     record: Mutex<Record>,
 }
 
@@ -44,6 +47,7 @@ impl State {
             started: Instant::now(),
             findings: knowledge.findings.clone(),
             knowledge,
+            checkup: OnceLock::new(),
         })
     }
 
@@ -53,6 +57,12 @@ impl State {
             .borrow()
             .as_ref()
             .map_or(Period(0), |list| list.period)
+    }
+
+    /// Whether the public port can be reached, and how much it serves.
+    pub fn port_findings(&self) -> Vec<Finding> {
+        let findings = |checkup: &Arc<Checkup>| [checkup.reach(), vec![checkup.served()]].concat();
+        self.checkup.get().map_or_else(Vec::new, findings)
     }
 
     pub fn history(&self) -> MutexGuard<'_, History> {

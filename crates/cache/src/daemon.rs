@@ -3,21 +3,27 @@
 use std::convert::Infallible;
 use std::future::{pending, ready};
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::ops::ControlFlow;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use http::header::CONTENT_TYPE;
 use http::{HeaderValue, Request, Response, StatusCode};
-use lanternway_announce::{AddressError, Addresses, Agent, Description, describe, probe};
+use lanternway_announce::{
+    AddressError, Addresses, Agent, Description, Event, ProbeLog, describe, probe,
+};
 use lanternway_files::config::{FileError, read_or_create_key, set_aside_damaged_key};
 use lanternway_files::keyring::{Keyring, create_private_dir};
 use lanternway_format::{Network, Role, SecretKey};
+use lanternway_net::accept::listen_address;
 use lanternway_net::seal::SealingKey;
-use lanternway_net::{Clock, Endpoint, system_time, wire};
+use lanternway_net::{Clock, Endpoint, wire};
+use lanternway_server::{
+    Archive, ArchiveError, Checkup, Finding, Follower, Limits, Metrics, Server, text_reply,
+};
 
 use crate::Config;
-use lanternway_server::Follower;
-use lanternway_server::{Archive, ArchiveError, Gate, Limits, Metrics, Server, text_reply};
+use crate::status::Status;
 
 const KEY_FILE: &str = "identity.key";
 const DEFAULT_NICKNAME: &str = "cache";
@@ -30,7 +36,7 @@ pub enum CacheError {
     File(#[from] FileError),
     #[error(transparent)]
     Archive(#[from] ArchiveError),
-    #[error("can't find the address of {endpoint}: {cause}")]
+    #[error("can't listen on {endpoint}: {cause}")]
     Resolve {
         endpoint: Endpoint,
         cause: std::io::Error,
@@ -62,7 +68,11 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
     archive.build_ahead();
     let mut limits = Limits::default();
     limits.capacity_kb_s = config.capacity.unwrap_or(limits.capacity_kb_s);
-    let listen = resolve(&config.listen).await?;
+    let listen = listen_address(&config.listen.to_string()).await;
+    let listen = listen.map_err(|cause| CacheError::Resolve {
+        endpoint: config.listen.clone(),
+        cause,
+    })?;
     let server = Server::bind(listen, archive.clone(), limits)
         .map_err(|cause| CacheError::Listen {
             address: listen,
@@ -80,14 +90,31 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
     let mut descriptor = describe(Role::Cache, key.public(), nickname, current, capacity);
     descriptor.profile.onion_key = sealing_public;
     let description = Description::from(descriptor);
+    let status = Arc::new(Status {
+        network_name: network.file().name.to_string(),
+        description: description.clone(),
+        archive: archive.clone(),
+        gate: server.gate(),
+        checkup: Checkup::new(server.metrics()),
+        listing: Mutex::new(match &addresses {
+            Ok(_) => Finding::good("it is asking to be listed"),
+            Err(finding) => finding.clone(),
+        }),
+    });
+    let agent = Agent::new(network.clone(), key.clone(), description.clone());
+    let probes = agent.probe_log();
     let announce = async {
-        let Some(addresses) = addresses else {
+        let Ok(addresses) = addresses.inspect_err(Finding::log) else {
             return pending().await;
         };
-        let agent = Agent::new(network.clone(), key.clone(), description.clone());
+        let report = |event: Event<'_>| {
+            event.log();
+            status.note(&event);
+            ControlFlow::Continue(())
+        };
         tokio::select! {
             never = addresses.follow(&description) => never,
-            never = agent.run_and_log(|| archive.newest()) => never,
+            never = agent.run(|| archive.newest(), report) => never,
         }
     };
     let follower = Follower::new(
@@ -99,120 +126,91 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
     let routes = Routes {
         network: network.clone(),
         key: key.clone(),
-        description: description.clone(),
-        archive: archive.clone(),
-        gate: server.gate(),
+        status: status.clone(),
+        probes,
         metrics: server.metrics(),
     };
     tokio::select! {
         never = server.serve(move |request| ready(routes.reply(&request))) => Ok(never),
         never = follower.run() => Ok(never),
         never = announce => Ok(never),
+        never = check_up(&network, &status) => Ok(never),
+        never = status.log_changes() => Ok(never),
     }
 }
 
-/// `None` for a cache that can serve, but not be listed.
+/// Checks its listed addresses, and the key that the network file gives for it if it is a fallback.
+async fn check_up(network: &Network, status: &Status) -> Infallible {
+    let own: Vec<_> = status.description.get().profile.addresses().collect();
+    let mut as_fallback = Vec::new();
+    for url in network.fallbacks() {
+        if let (Ok(endpoint), Some(key)) = (url.parse::<Endpoint>(), network.sealing_key(url))
+            && let Ok(mut found) = tokio::net::lookup_host(endpoint.to_string()).await
+            && found.any(|address| own.contains(&address))
+        {
+            as_fallback.push((endpoint, key));
+        }
+    }
+    let announced = || {
+        let profile = status.description.get().profile;
+        let listed = profile
+            .addresses()
+            .map(|each| (each.into(), profile.onion_key));
+        listed.chain(as_fallback.iter().cloned()).collect()
+    };
+    status.checkup.run(announced).await
+}
+
+/// The inner error is for a cache that can serve, but not be listed.
 async fn public_addresses(
     network: &Arc<Network>,
     config: &Config,
-) -> Result<Option<Addresses>, CacheError> {
+) -> Result<Result<Addresses, Finding>, CacheError> {
     let endpoints = config.address.clone();
     let endpoints = endpoints.unwrap_or_else(|| vec![config.listen.clone()]);
     match Addresses::resolve(network.clone(), endpoints).await {
-        Ok(addresses) => Ok(Some(addresses)),
-        Err(AddressError::Refused(cause)) => {
-            tracing::warn!(
-                "not asking to be listed: set `address` to where clients reach this cache ({cause})"
-            );
-            Ok(None)
-        }
+        Ok(addresses) => Ok(Ok(addresses)),
+        Err(AddressError::Refused(cause)) => Ok(Err(Finding::bad(format!(
+            "not asking to be listed: set `address` to where clients reach this cache ({cause})"
+        )))),
         Err(error) => Err(CacheError::Address(error)),
     }
-}
-
-/// An IPv4 address if the host has one, since more clients can reach it.
-async fn resolve(endpoint: &Endpoint) -> Result<SocketAddr, CacheError> {
-    let found = tokio::net::lookup_host(endpoint.to_string())
-        .await
-        .and_then(|addresses| {
-            addresses
-                .min_by_key(SocketAddr::is_ipv6)
-                .ok_or(std::io::ErrorKind::NotFound.into())
-        });
-    found.map_err(|cause| CacheError::Resolve {
-        endpoint: endpoint.clone(),
-        cause,
-    })
 }
 
 struct Routes {
     network: Arc<Network>,
     key: SecretKey,
-    description: Description,
-    archive: Archive,
-    gate: Gate,
+    status: Arc<Status>,
+    probes: Arc<ProbeLog>,
     metrics: Arc<Metrics>,
 }
 
 impl Routes {
     fn reply(&self, request: &Request<Bytes>) -> Response<Bytes> {
         match request.uri().path() {
-            "/" => self.front_page(),
-            wire::HEALTH_PATH => self.health(),
-            wire::METRICS_PATH => {
-                let mut reply = Response::new(self.metrics.render().into());
-                reply.headers_mut().insert(
-                    CONTENT_TYPE,
-                    HeaderValue::from_static(Metrics::CONTENT_TYPE),
-                );
-                reply
-            }
+            "/" => typed("text/html; charset=utf-8", self.status.page()),
+            wire::HEALTH_PATH => match self.status.health() {
+                (true, text) => text_reply(StatusCode::OK, text),
+                (false, text) => text_reply(StatusCode::SERVICE_UNAVAILABLE, text),
+            },
+            wire::METRICS_PATH => typed(Metrics::CONTENT_TYPE, self.metrics.render()),
             path => {
                 let answer = |address| probe::answer(&self.network, &self.key, address, path);
-                match self.description.address().and_then(answer) {
-                    Some(signature) => Response::new(Bytes::copy_from_slice(&signature)),
-                    None => text_reply(StatusCode::NOT_FOUND, "no such path on a directory cache"),
-                }
+                let Some(signature) = self.status.description.address().and_then(answer) else {
+                    return text_reply(StatusCode::NOT_FOUND, "no such path on a directory cache");
+                };
+                let prober = request.headers().get(wire::PROBER);
+                self.probes
+                    .record(prober.and_then(|name| name.to_str().ok()));
+                Response::new(Bytes::copy_from_slice(&signature))
             }
         }
     }
+}
 
-    fn front_page(&self) -> Response<Bytes> {
-        let page = format!(
-            "This is a directory cache of the network {name}. It passes on the signed list of \
-             relays, and carries nobody's traffic.\n\n\
-             Now: {state}\n\
-             /v1/document  the list in use\n\
-             /health       whether it can serve clients\n\
-             /metrics      for Prometheus\n\n\
-             Identity     {identity}\n\
-             Sealing key  {sealing_key}",
-            name = self.network.file().name,
-            state = String::from_utf8_lossy(self.health().body()),
-            identity = self.key.public(),
-            sealing_key = self.description.get().profile.onion_key,
-        );
-        text_reply(StatusCode::OK, page)
-    }
-
-    fn health(&self) -> Response<Bytes> {
-        if !self.gate.is_open() {
-            return text_reply(StatusCode::SERVICE_UNAVAILABLE, "catching up");
-        }
-        let (schedule, now) = (self.archive.schedule(), system_time());
-        let current = schedule.period_at(now);
-        let Some(period) = self.archive.in_use(current) else {
-            return text_reply(StatusCode::OK, "no document is in use yet");
-        };
-        match schedule.check_usable(period, now) {
-            Ok(()) if period == current => {
-                text_reply(StatusCode::OK, format!("serving period {period}"))
-            }
-            Ok(()) => text_reply(
-                StatusCode::OK,
-                format!("serving period {period}, stale in period {current}"),
-            ),
-            Err(error) => text_reply(StatusCode::SERVICE_UNAVAILABLE, error),
-        }
-    }
+fn typed(media_type: &'static str, body: String) -> Response<Bytes> {
+    let mut reply = Response::new(body.into());
+    let media_type = HeaderValue::from_static(media_type);
+    reply.headers_mut().insert(CONTENT_TYPE, media_type);
+    reply
 }

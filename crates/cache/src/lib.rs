@@ -5,6 +5,7 @@
 
 mod config;
 mod daemon;
+mod status;
 
 pub use config::Config;
 pub use daemon::{CacheError, run};

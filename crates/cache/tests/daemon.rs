@@ -52,8 +52,18 @@ struct Cache {
 
 impl Cache {
     fn start(test: &TestNetwork, on_disk: &[Document]) -> Self {
-        let (address, folder) = (free_address(), TempDir::new().unwrap());
-        let config = configure(&folder, test, address);
+        Self::start_at(free_address(), test, on_disk, |_| {})
+    }
+
+    fn start_at(
+        address: SocketAddr,
+        test: &TestNetwork,
+        on_disk: &[Document],
+        edit: impl FnOnce(&mut Config),
+    ) -> Self {
+        let folder = TempDir::new().unwrap();
+        let mut config = configure(&folder, test, address);
+        edit(&mut config);
         let archive = Archive::open(&config.data_dir, &test.network, Clock::system()).unwrap();
         for document in on_disk {
             archive.insert(document.clone()).unwrap();
@@ -65,6 +75,17 @@ impl Cache {
             folder,
             _task: task,
         }
+    }
+
+    /// Waits until `/health` has a line that starts so, and gives the page.
+    async fn says(&self, start: &str) -> String {
+        self.first_answer("/").await;
+        eventually(start, async || {
+            let health = text(self.address, "/health").await;
+            health.lines().any(|line| line.starts_with(start))
+        })
+        .await;
+        text(self.address, "/").await
     }
 
     /// The first reply to `path` that isn't a refusal.
@@ -79,6 +100,10 @@ impl Cache {
         .await;
         answer.unwrap()
     }
+}
+
+async fn text(address: SocketAddr, path: &str) -> String {
+    String::from_utf8(fetch(address, path).await.into_body().into()).unwrap()
 }
 
 fn configure(folder: &TempDir, test: &TestNetwork, address: SocketAddr) -> Config {
@@ -96,11 +121,23 @@ fn configure(folder: &TempDir, test: &TestNetwork, address: SocketAddr) -> Confi
 
 /// A source that gives every request this body; also counts the requests.
 async fn canned(tasks: &mut JoinSet<()>, listener: TcpListener, body: Vec<u8>) -> Arc<AtomicUsize> {
+    canned_as(tasks, listener, StatusCode::OK, body)
+}
+
+fn canned_as(
+    tasks: &mut JoinSet<()>,
+    listener: TcpListener,
+    status: StatusCode,
+    body: Vec<u8>,
+) -> Arc<AtomicUsize> {
     let asked = Arc::new(AtomicUsize::new(0));
     let count = asked.clone();
     tasks.spawn(async move {
         while let Ok((mut stream, _)) = listener.accept().await {
-            let head = format!("HTTP/1.1 200 OK\r\ncontent-length: {}\r\n\r\n", body.len());
+            let head = format!(
+                "HTTP/1.1 {status}\r\ncontent-length: {}\r\n\r\n",
+                body.len()
+            );
             let _ = stream.read(&mut [0; 4096]).await;
             let _ = stream.write_all(&[head.as_bytes(), &body].concat()).await;
             count.fetch_add(1, Ordering::Relaxed);
@@ -160,8 +197,8 @@ async fn a_cache_with_an_old_disk_answers_no_client_until_it_has_caught_up() {
         documents[9].text()
     );
     assert_eq!(
-        fetch(cache.address, "/health").await.body(),
-        "serving period 10\n"
+        text(cache.address, "/health").await.lines().next(),
+        Some("serving period 10")
     );
 }
 
@@ -180,8 +217,8 @@ async fn with_the_authorities_down_a_cache_serves_the_last_document_that_any_cac
         documents[7].text()
     );
     assert_eq!(
-        fetch(cache.address, "/health").await.body(),
-        "serving period 8, stale in period 10\n"
+        text(cache.address, "/health").await.lines().next(),
+        Some("serving period 8, stale in period 10")
     );
 }
 
@@ -251,8 +288,8 @@ async fn a_cache_announces_both_addresses_and_a_key_that_it_answers_to_on_each()
     let both = ["127.0.0.1", "[::1]"].map(|host| format!("{host}:{port}"));
     configure(&folder, &test, format!("[::]:{port}").parse().unwrap());
     let file = folder.path().join("cache.toml");
-    let text = fs::read_to_string(&file).unwrap();
-    fs::write(&file, format!("{text}address = {both:?}\n")).unwrap();
+    let start = fs::read_to_string(&file).unwrap();
+    fs::write(&file, format!("{start}address = {both:?}\n")).unwrap();
     let upload = async {
         loop {
             let (mut request, mut stream) = (Vec::new(), authority.accept().await.unwrap().0);
@@ -275,7 +312,7 @@ async fn a_cache_announces_both_addresses_and_a_key_that_it_answers_to_on_each()
             let mut reader = question.reader();
             reader.push(ask(address, request).await.body()).unwrap();
             assert!(reader.is_complete());
-            let page = String::from_utf8(fetch(address, "/").await.into_body().into()).unwrap();
+            let page = text(address, "/").await;
             assert!(page.contains(&profile.onion_key.to_string()), "{page}");
         }
     };
@@ -341,4 +378,89 @@ async fn a_cache_passes_over_a_document_from_the_far_future() {
         fetch(cache.address, "/v1/document/14").await.status(),
         StatusCode::NOT_FOUND
     );
+}
+
+#[tokio::test]
+async fn a_cache_that_the_authorities_refuse_says_why_and_their_words_stay_text() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let test = network(2, listener.local_addr().unwrap(), &[]);
+    let (mut tasks, cause) = (JoinSet::new(), b"<b>the range is full".to_vec());
+    canned_as(&mut tasks, listener, StatusCode::FORBIDDEN, cause);
+    let cache = Cache::start(&test, &chain(&test, 1..=2, relays(20)));
+    cache.first_answer("/v1/update/1").await;
+    for protocol in ["TCP", "UDP"] {
+        let way = format!("ok: {} answers over {protocol}", cache.address);
+        cache.says(&way).await;
+    }
+    cache.says("ok: 1 downloads").await;
+    let page = cache.says("problem: the authorities refuse").await;
+    for part in [
+        "1 thing needs attention",
+        "serving period 2",
+        "&lt;b&gt;the range is full",
+        r#"name="viewport""#,
+    ] {
+        assert!(page.contains(part), "{part}: {page}");
+    }
+}
+
+#[tokio::test]
+async fn a_cache_says_which_of_its_ways_in_fail() {
+    let test = network(1, "127.0.0.1:1".parse().unwrap(), &[]);
+    let wrong = free_address();
+    let announce = |config: &mut Config| config.address = Some(vec![wrong.into()]);
+    let cache = Cache::start_at(free_address(), &test, &[], announce);
+    for protocol in ["TCP", "UDP"] {
+        let way = format!("problem: {wrong} fails over {protocol}");
+        cache.says(&way).await;
+    }
+    let metrics = text(cache.address, "/metrics").await;
+    assert!(metrics.contains("lanternway_unreachable_ways 2\n"));
+}
+
+#[tokio::test]
+async fn a_fallback_says_if_it_lacks_the_key_that_the_network_file_gives_for_it() {
+    let (address, key) = (free_address(), server_key().public());
+    let test = network_at(1, |file| {
+        file.fallbacks = vec![format!("http://{address}")];
+        file.sealing_keys.insert(format!("http://{address}"), key);
+    });
+    let cache = Cache::start_at(address, &test, &[], |_| {});
+    let page = cache.says(&format!("problem: {address} fails")).await;
+    assert!(page.contains(&format!("sealed to {key}")), "{page}");
+}
+
+#[tokio::test]
+async fn a_cache_that_clients_reach_only_by_stream_suspects_its_firewall() {
+    let test = network(1, "127.0.0.1:1".parse().unwrap(), &[]);
+    let cache = Cache::start(&test, &[]);
+    let own_check = format!("ok: {} answers over UDP", cache.address);
+    assert!(!cache.says(&own_check).await.contains("firewall"));
+    for _ in 0..100 {
+        ask(cache.address, post(wire::SEALED_PATH, "a question".into())).await;
+    }
+    cache.says("problem: clients come over TCP").await;
+}
+
+#[tokio::test]
+async fn a_cache_with_no_address_says_that_it_is_not_listed() {
+    let test = network(1, "127.0.0.1:1".parse().unwrap(), &[]);
+    let wildcard = |config: &mut Config| config.address = Some(vec!["0.0.0.0:9".parse().unwrap()]);
+    let cache = Cache::start_at(free_address(), &test, &[], wildcard);
+    cache.says("problem: not asking to be listed").await;
+}
+
+#[tokio::test]
+async fn a_listed_cache_says_if_it_fails_its_test_downloads() {
+    let address = free_address();
+    let test = network(2, address, &[]);
+    let cache = Cache::start(&test, &[]);
+    cache.first_answer("/metrics").await;
+    let mut entries = relays(20);
+    let key = read_key(&cache.folder.path().join("keys/identity.key")).unwrap();
+    let profile = &mut entries[0].profile;
+    (profile.role, profile.identity) = (lanternway_format::Role::Cache, key.public());
+    entries[0].weight = 0;
+    let _authority = authority(address, &test, &chain(&test, 1..=2, entries));
+    cache.says("problem: no clients are sent to it").await;
 }

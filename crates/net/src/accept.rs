@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 use std::convert::Infallible;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
@@ -16,6 +16,7 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use lanternway_format::admission::{Prefix, Width};
+use tokio::net::{TcpSocket, lookup_host};
 use tokio::task::{AbortHandle, JoinSet, yield_now};
 use tokio::time::Instant;
 
@@ -99,6 +100,25 @@ impl PeerWait {
 
     fn age_ms(&self) -> u64 {
         self.accepted.elapsed().as_millis() as u64
+    }
+}
+
+/// What to bind for a configured `HOST:PORT`.
+///
+/// Of a name's addresses that is an IPv4 one, since more clients can reach it. `[::]` means every
+/// address of the machine, which on a kernel without IPv6 is spelled `0.0.0.0`.
+pub async fn listen_address(configured: &str) -> io::Result<SocketAddr> {
+    let found = lookup_host(configured)
+        .await?
+        .min_by_key(SocketAddr::is_ipv6);
+    let address = found.ok_or(io::ErrorKind::NotFound)?;
+    if address.is_ipv4() || TcpSocket::new_v6().is_ok() {
+        Ok(address)
+    } else if address.ip().is_unspecified() {
+        Ok((Ipv4Addr::UNSPECIFIED, address.port()).into())
+    } else {
+        let cause = "this machine has no IPv6";
+        Err(io::Error::new(io::ErrorKind::Unsupported, cause))
     }
 }
 

@@ -102,3 +102,31 @@ async fn a_pool_keeps_its_place_against_any_number_of_ranges() {
     let mark = |number, waiting: &PeerWait| waiting.join_pool(u8::from(number == 0));
     assert_eq!(survivors(&hosts, mark, SECOND).await, [0, 47, 48]);
 }
+
+/// The filter applies to this test's thread alone.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn without_ipv6_the_wildcard_means_every_ipv4_address() {
+    use seccompiler::{
+        BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
+        SeccompRule,
+    };
+    let family = libc::AF_INET6 as u64;
+    let is_ipv6 = SeccompCondition::new(0, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, family);
+    let rule = SeccompRule::new(vec![is_ipv6.unwrap()]).unwrap();
+    let filter = SeccompFilter::new(
+        [(libc::SYS_socket, vec![rule])].into(),
+        SeccompAction::Allow,
+        SeccompAction::Errno(libc::EAFNOSUPPORT as u32),
+        std::env::consts::ARCH.try_into().unwrap(),
+    );
+    let program = BpfProgram::try_from(filter.unwrap()).unwrap();
+    // An emulator may have no filters, and then there is nothing to test.
+    if seccompiler::apply_filter(&program).is_err() {
+        return;
+    }
+    let address = accept::listen_address("[::]:9030").await.unwrap();
+    assert_eq!(address.to_string(), "0.0.0.0:9030");
+    let error = accept::listen_address("[::1]:9030").await.unwrap_err();
+    assert_eq!(error.to_string(), "this machine has no IPv6");
+}

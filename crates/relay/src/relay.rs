@@ -199,7 +199,8 @@ impl Relay {
             address: settings.listen.clone(),
             cause,
         };
-        let listener = TcpListener::bind(&settings.listen)
+        let address = lanternway_net::accept::listen_address(&settings.listen).await;
+        let listener = TcpListener::bind(address.map_err(cannot_listen)?)
             .await
             .map_err(cannot_listen)?;
         let listening = listener.local_addr().map_err(cannot_listen)?;

@@ -7,12 +7,14 @@
 #![warn(missing_docs)]
 
 mod archive;
+mod checkup;
 mod follow;
 mod metrics;
 mod open_files;
 mod server;
 
 pub use archive::{Archive, ArchiveError, HISTORY_DOCUMENTS, Worker};
+pub use checkup::{Checkup, Finding};
 pub use follow::fallbacks::ask_fallbacks;
 pub use follow::sources::{FOLLOWERS_PER_AUTHORITY, Kind, Sources, search_step};
 pub use follow::{Follower, fill_history};

@@ -12,6 +12,7 @@ pub struct Metrics {
     pub(crate) datagrams_opened: IntCounter,
     pub(crate) datagrams_unread: IntCounter,
     pub(crate) datagrams_unreadable: IntCounter,
+    pub(crate) sealed_streams: IntCounter,
     pub(crate) texts: IntCounter,
     pub(crate) unchanged: IntCounter,
     pub(crate) shed: IntCounter,
@@ -21,6 +22,7 @@ pub struct Metrics {
     pub(crate) evicted: IntCounter,
     pub(crate) connections: IntGauge,
     pub(crate) followers: IntGauge,
+    pub(crate) unreachable: IntGauge,
     pub(crate) backlog_bytes: IntGauge,
     pub(crate) reply_bytes: IntGauge,
     pub(crate) documents: IntGauge,
@@ -54,7 +56,9 @@ impl Metrics {
             "result",
         );
         let sent = IntCounter::new("download_bytes_total", "Body bytes handed to the kernel.");
+        let streams = IntCounter::new("sealed_streams_total", "Questions that came over TCP.");
         Self {
+            sealed_streams: register(&registry, streams),
             deltas: replies.with_label_values(&["delta"]),
             snapshots: replies.with_label_values(&["snapshot"]),
             outlines: replies.with_label_values(&["outline"]),
@@ -70,6 +74,10 @@ impl Metrics {
             evicted: dropped.with_label_values(&["room"]),
             connections: gauge("connections", "Open connections on the public port."),
             followers: gauge("followers", "Requests that wait for the next document."),
+            unreachable: gauge(
+                "unreachable_ways",
+                "Announced ways in that fail their check.",
+            ),
             backlog_bytes: gauge("backlog_bytes", "Reply bytes that wait for the link."),
             reply_bytes: gauge("archive_reply_bytes", "Finished replies held in memory."),
             documents: gauge("archive_documents", "Documents held."),

@@ -191,6 +191,9 @@ impl Alerts {
             };
             add(level, format!("{trouble}; its log has the cause"));
         }
+        for finding in status.port.iter().filter(|finding| !finding.is_good) {
+            add(Level::Warning, finding.text.clone());
+        }
         for file in &record.damaged_files {
             add(
                 Level::Warning,

@@ -88,6 +88,7 @@ pub fn status(state: &State, linked: &[Word], now: Timestamp) -> Status {
     let mut status = Status {
         format: Status::FORMAT,
         network: state.network.id(),
+        port: state.port_findings(),
         network_name: state.network.file().name.clone(),
         identity: record.identity,
         now,

@@ -185,7 +185,9 @@ impl Monitor {
         };
         let reboot = Reboot::of(&self.state.record(), newest, now);
         let reboot = reboot.advice(self.can_be_spared.load(Relaxed));
-        text_reply(code, format!("{verdict}\n{reboot}"))
+        let findings = self.state.port_findings();
+        let port: String = findings.iter().map(|line| format!("\n{line}")).collect();
+        text_reply(code, format!("{verdict}\n{reboot}{port}"))
     }
 }
 

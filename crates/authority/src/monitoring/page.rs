@@ -65,6 +65,10 @@ pub fn render(status: &Status, query: &str, results: Option<Markup>, refresh: Du
                     (rounds(status))
                     (authorities(status))
                     (caches(status))
+                    section #port {
+                        h2 { "Public port" }
+                        @for finding in &status.port { p .warning[!finding.is_good] { (finding.text) } }
+                    }
                     (conduct(status))
                 }
                 footer {

@@ -55,6 +55,9 @@ pub struct Status {
     pub epoch: usize,
     /// The caches that it asked last, the worst first.
     pub caches: Vec<CacheReading>,
+    /// Whether its public port can be reached, and how much that serves.
+    #[serde(default)]
+    pub port: Vec<lanternway_server::Finding>,
     /// The proofs of equivocation that it holds.
     pub proofs: Vec<Proof>,
     /// The latest messages that it refused, newest first.

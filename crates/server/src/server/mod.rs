@@ -179,6 +179,11 @@ impl Server {
         Self { key, ..self }
     }
 
+    /// The public half of the key that it opens questions with.
+    pub fn sealing_key(&self) -> lanternway_format::PublicKey {
+        self.key.public()
+    }
+
     /// Where it listens.
     pub fn local_addr(&self) -> SocketAddr {
         self.address
@@ -305,6 +310,7 @@ where
         progress.begin_reply(is_last);
         if head.uri.path() == wire::SEALED_PATH {
             let (downloads, party) = (&self.downloads, progress.party);
+            downloads.metrics.sealed_streams.inc();
             return sealed::reply(downloads, &self.key, party, &head.method, &body).await;
         }
         progress.begin_work();
