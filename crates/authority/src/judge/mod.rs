@@ -201,6 +201,13 @@ impl lanternway_protocol::Judge for Judge {
         drop(history);
 
         let thresholds = self.rank(&cases, &mut opinions, &rules, file);
+        // Clients of release 0.2 would move a bad exit's whole weight to the first hop.
+        for (case, opinion) in cases.iter().zip(&mut opinions) {
+            if case.is_listed_as_bad() || opinion.set.contains(Flags::BAD_EXIT) {
+                opinion.known |= Flags::GUARD;
+                opinion.set -= Flags::GUARD;
+            }
+        }
         debug!(%period, ?thresholds);
         self.knowledge.thresholds.send_replace(thresholds);
         opinions
@@ -227,8 +234,7 @@ impl Policy {
         let profile = case.subject.profile;
         let is_relay = profile.role == Role::Relay;
         // A bad exit that turned into a cache and back would otherwise return unmarked.
-        let listed = case.subject.listed;
-        let is_marked = listed.is_some_and(|entry| entry.flags.contains(Flags::BAD_EXIT));
+        let is_marked = case.is_listed_as_bad();
         let verdicts = [
             (Flags::RUNNING, case.running),
             (Flags::VALID, Some(!self.config.reject.name(profile))),
@@ -315,6 +321,11 @@ impl Policy {
 }
 
 impl Case<'_> {
+    fn is_listed_as_bad(&self) -> bool {
+        let listed = self.subject.listed;
+        listed.is_some_and(|entry| entry.flags.contains(Flags::BAD_EXIT))
+    }
+
     fn stays(&self) -> bool {
         let Subject { profile, listed } = self.subject;
         listed.is_some_and(|entry| continues(&entry.profile, profile))

@@ -27,6 +27,11 @@ pub fn of(state: &State, entry: &Entry, flag: Flags, now: Timestamp) -> Option<S
         Flags::EXIT => {
             (!is_exit(&profile.policy)).then(|| "it doesn't allow ports 80 and 443".into())
         }
+        Flags::GUARD
+            if entry.flags.contains(Flags::BAD_EXIT) || policy.config.bad_exits.name(profile) =>
+        {
+            Some("a bad exit is never a guard".into())
+        }
         _ if !entry.is_usable() => Some("no opinion while it is out of use".into()),
         _ => {
             let (rules, file) = (state.knowledge.rules(), policy.fresh_measurements(now));

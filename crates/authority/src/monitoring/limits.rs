@@ -1,7 +1,7 @@
 //! The limits that bear on a listed entry, in words, from the signed document alone.
 
 use lanternway_format::{
-    Body, Entry, Network, Role,
+    Body, Entry, Flags, Network, Role,
     admission::params::{
         ALLOWANCE_BYTES, ALLOWANCE_DOCUMENTS, FULL_WEIGHT_AGE, GUARD_AGE, Rules, UNLIMITED,
     },
@@ -20,6 +20,9 @@ pub fn of(network: &Network, body: &Body, entry: &Entry) -> Vec<String> {
                 "It has been listed for {age} documents, and {what} needs {needed} ({name})"
             ));
         }
+    }
+    if entry.flags.contains(Flags::BAD_EXIT) {
+        limits.push("It has BadExit, so authorities vote against Guard".into());
     }
     if let Some(second) = entry
         .profile

@@ -308,3 +308,20 @@ fn a_spell_as_a_cache_does_not_lift_bad_exit() {
         [Some(true), Some(false)]
     );
 }
+
+#[test]
+fn a_bad_exit_is_voted_no_guard_whether_it_runs_or_not() {
+    let mut court = Court::new(0);
+    for flags in [Flags::BAD_EXIT, Flags::empty(), Flags::empty()] {
+        court.add(1, 1, 1000, |entry| entry.flags |= flags | Flags::GUARD);
+    }
+    let named = crate::Pattern::Id(court.entries[1].id());
+    court.set(|policy| policy.config.bad_exits = vec![named].into());
+    for is_running in [true, false] {
+        let opinions = court.round_with(|_| Some(is_running));
+        assert_eq!(
+            on(Flags::GUARD, &opinions),
+            [Some(false), Some(false), None]
+        );
+    }
+}
