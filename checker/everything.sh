@@ -6,12 +6,13 @@ out=$(realpath -m "${1:?name a new folder for the results}") seed=${2:-200} jobs
 cd "$(dirname "$0")/.." && mkdir "$out" || exit 2
 
 faults=(checker/scenarios/*.toml scenarios/{all-stopped,bad-caches,bad-follower,bad-leaders,bandwidth-files,crashes}.toml
-    scenarios/{empty-disk,five-cut-off,frozen-caches,hand-overs,holding-back,key-renewal,late-vote,liars,partitions}.toml
+    scenarios/{empty-disk,five-cut-off,frozen-caches,hand-overs,hang-up,holding-back,key-renewal,late-vote,liars}.toml
+    scenarios/{padded-certificates,partitions}.toml
     scenarios/{restored-backup,revoked-acceptance,second-list,slow-authority,slow-links,two-faced}.toml
     scenarios/{upgrade,upgrade-liars,upload-storm,wrong-clocks}.toml
     scenarios/admission/{full-list,honest-operators,squatters,unmeasured-weight}.toml)
 # These are busy throughout, and would starve the others.
-loads=(scenarios/flood.toml scenarios/admission/{bought-bytes,bought-capacity,oversized-list}.toml)
+loads=(scenarios/{flood,throwaway-retirements}.toml scenarios/admission/{bought-bytes,bought-capacity,oversized-list}.toml)
 
 failed=0
 step() { "${@:2}" >"$out/$1.txt" 2>&1; }

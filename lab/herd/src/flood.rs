@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanternway_download::{self as download, Caches, Guards, Job, Receiver, Rejection};
-use lanternway_format::{Network, Period, PublicKey, SecretKey, testing};
+use lanternway_format::{
+    MAX_BATCH_DESCRIPTORS, Network, Period, PublicKey, SecretKey, Standing, Timestamp, testing,
+};
 use lanternway_net::datagram::Exchange;
 use lanternway_net::http::{self, HeaderValue, header};
 use lanternway_net::seal::Ask;
@@ -27,6 +29,9 @@ use crate::draw::Draw;
 const FIRST_SOURCE: Ipv4Addr = Ipv4Addr::new(127, 64, 0, 1);
 /// The least time between one connection's requests, as a round trip would be.
 const PAUSE: Duration = Duration::from_millis(50);
+/// Retirements start at the last whole second within this time, and are repeated at most so often.
+const RETIREMENTS_LEAD: Duration = Duration::from_millis(2500);
+const RETIREMENT_INTERVAL: Duration = Duration::from_secs(1);
 const SLOW_READ: Duration = Duration::from_secs(2);
 /// Datagrams come from this many addresses, each in a batch every [`BATCH_INTERVAL`].
 const DATAGRAM_SOURCES: u32 = 100;
@@ -46,6 +51,8 @@ pub struct Load {
     pub varied: bool,
     /// Each source of datagrams is in a range of its own, as forged ones can be.
     pub forged: bool,
+    /// One address also keeps this many uploads open, each the retirement of a key that was never listed.
+    pub retirements: usize,
 }
 
 /// The server that is flooded.
@@ -121,6 +128,12 @@ impl Flood {
         for number in 0..load.connections {
             tasks.spawn(flooder.clone().keep_asking(number));
         }
+        // Each authority must get its own retirements before it hears of another's.
+        let together =
+            Timestamp::from_secs((flooder.target.clock.now() + RETIREMENTS_LEAD).as_secs());
+        for retirement in flooder.retirements() {
+            tasks.spawn(flooder.clone().keep_retiring(retirement, together));
+        }
         for number in (0..DATAGRAM_SOURCES).filter(|_| load.datagrams_a_second > 0) {
             let flooder = flooder.clone();
             tasks.spawn(async move {
@@ -195,6 +208,25 @@ impl Flooder {
             let range = HeaderValue::from_static("bytes=0-13999");
             request.headers_mut().insert(header::RANGE, range);
         }
+        self.exchange(number, kind, request).await
+    }
+
+    async fn keep_retiring(self: Arc<Self>, retirement: Bytes, from: Timestamp) {
+        sleep(from.since(self.target.clock.now())).await;
+        loop {
+            self.requests.fetch_add(1, Relaxed);
+            let request = http::post(wire::UPLOAD_PATH, retirement.clone());
+            let post = Box::pin(self.exchange(0, Request::JunkUpload, request));
+            let _ = tokio::join!(post, sleep(RETIREMENT_INTERVAL));
+        }
+    }
+
+    async fn exchange(
+        &self,
+        number: u32,
+        kind: Request,
+        request: http::Request<Bytes>,
+    ) -> anyhow::Result<()> {
         let stream = self.connect(number, kind).await?;
         let reply = http::send_on(stream, &self.target.address.into(), request).await?;
         (self.served).fetch_add(reply.status().is_success().into(), Relaxed);
@@ -285,6 +317,21 @@ impl Flooder {
             descriptor.profile.identity = key.public();
         }
         descriptor.sign(&self.target.network, &key).bytes().clone()
+    }
+
+    /// Retirements of one batch's worth of new keys, each under as many dates as it takes.
+    fn retirements(&self) -> Vec<Bytes> {
+        let keys = [(); MAX_BATCH_DESCRIPTORS].map(|()| SecretKey::generate());
+        let now = self.target.clock.now();
+        let retirement = |number: usize| {
+            let (key, age) = (&keys[number % keys.len()], number / keys.len());
+            let mut descriptor = testing::descriptor(0, now - Duration::from_secs(age as u64));
+            descriptor.profile.ipv4 = self.target.address.to_string().parse().ok();
+            descriptor.profile.identity = key.public();
+            descriptor.profile.standing = Standing::Retired;
+            descriptor.sign(&self.target.network, key).bytes().clone()
+        };
+        (0..self.load.retirements).map(retirement).collect()
     }
 
     fn period_now(&self) -> Period {

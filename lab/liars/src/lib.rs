@@ -7,6 +7,7 @@
 
 mod behaviour;
 mod cabal;
+mod canvass;
 mod forge;
 mod lie;
 mod lies;

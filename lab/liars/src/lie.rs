@@ -80,6 +80,10 @@ pub enum Lie {
     HoardedAcceptances,
     /// Fills three honest authorities' budgets with uploads that it never has certified.
     StalledUploads,
+    /// Gives each peer its own certificates for honest uploads, one an upload and padded with junk.
+    PaddedCertificates,
+    /// Names what each peer alone holds, delivers nothing, and keeps closing its connections.
+    HangUp,
 }
 
 impl Lie {

@@ -195,6 +195,13 @@ fn problems(history: &History, periods: &[Round]) -> Vec<String> {
                 round.round
             ));
         }
+        let relays = &history.stage.scenario.settings(round.round).relays;
+        if (relays.refused_at_most).is_some_and(|most| round.uploads_refused > most) {
+            problems.push(format!(
+                "in period {} every authority turned down {} uploads",
+                round.round, round.uploads_refused
+            ));
+        }
     }
     problems
 }

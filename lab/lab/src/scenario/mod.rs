@@ -92,6 +92,8 @@ pub struct Relays {
     pub fan_out: usize,
     /// How many authorities, from the first on, relays go to first. All, if not given.
     pub origins: Option<usize>,
+    /// A run fails if more of a period's uploads than this are turned down by every authority.
+    pub refused_at_most: Option<usize>,
 }
 
 impl Default for Relays {
@@ -105,6 +107,7 @@ impl Default for Relays {
             replayed: 0.0,
             fan_out: 1,
             origins: None,
+            refused_at_most: None,
         }
     }
 }

@@ -27,6 +27,8 @@ const PACKET_BYTES: usize = 1400;
 const CHUNKS_IN_FLIGHT: usize = 128;
 /// Sleeping is coarser than a packet's time on a fast link, so a capped one may catch up by this.
 const BURST: Duration = Duration::from_millis(5);
+/// How long a connection lasts on a link that hangs up: enough for a handshake and a few messages.
+const HANG_UP_AFTER: Duration = Duration::from_millis(100);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy)]
@@ -52,6 +54,8 @@ impl Conditions {
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Link {
     pub cut: bool,
+    /// Each connection is closed soon after it is made.
+    pub hangs_up: bool,
     /// Added to the bytes that the dialler sends.
     pub delay: Duration,
     /// Added to the bytes that come back.
@@ -151,7 +155,16 @@ impl Links {
         tokio::select! {
             result = self.pump(from_dialler, to_listener, peer, way, true) => result,
             result = self.pump(from_listener, to_dialler, peer, way, false) => result,
+            () = self.hang_up(peer, way) => Ok(()),
         }
+    }
+
+    async fn hang_up(&self, peer: usize, way: Way) {
+        let mut conditions = self.conditions.clone();
+        let _ = conditions
+            .wait_for(|now| now.peers[peer][way as usize].hangs_up)
+            .await;
+        sleep(HANG_UP_AFTER).await;
     }
 
     /// Moves bytes one way until the connection ends. `forward` is away from the dialler.
@@ -334,6 +347,15 @@ mod tests {
             rig.far.read_u8().await.unwrap_err().kind(),
             io::ErrorKind::UnexpectedEof
         );
+    }
+
+    #[tokio::test]
+    async fn a_link_that_hangs_up_closes_its_connection() {
+        let mut rig = rig().await;
+        rig.receiver
+            .send_modify(|now| now.peers[0][Way::In as usize].hangs_up = true);
+        let closed = tokio::time::timeout(Duration::from_secs(10), rig.near.read_u8());
+        assert!(closed.await.unwrap().is_err());
     }
 
     #[tokio::test]

@@ -14,6 +14,7 @@ use lanternway_herd::bad_cache::Misconduct;
 use lanternway_herd::flood::{Flood, Target};
 use lanternway_herd::link::Link as ClientLink;
 use lanternway_herd::{Medium, bad_cache};
+use lanternway_liars::Lie;
 use lanternway_net::Clock;
 use lanternway_testnet::{Node, Ports};
 use tokio::net::{TcpListener, TcpSocket};
@@ -356,9 +357,9 @@ fn link_conditions(stage: &Stage, seat: usize, active: &[Episode], now: Timestam
         let half = settings.round_trip(seat, peer, count) / 2;
         [
             Link {
-                cut: false,
                 delay: half,
                 return_delay: half,
+                ..Link::default()
             },
             Link::default(),
         ]
@@ -378,6 +379,12 @@ fn link_conditions(stage: &Stage, seat: usize, active: &[Episode], now: Timestam
                     .into_iter()
                     .chain([bits_per_second])
                     .min();
+                continue;
+            }
+            Kind::Lie { how: Lie::HangUp } => {
+                for links in &mut conditions.peers {
+                    links[Way::In as usize].hangs_up = true;
+                }
                 continue;
             }
             _ => continue,

@@ -11,12 +11,14 @@ mod forged_orders;
 mod forged_proposal;
 mod forged_receipts;
 mod framing;
+mod hang_up;
 mod hidden_document;
 mod hoarded_uploads;
 mod invented_relays;
 mod last_moment;
 mod misdated_batches;
 mod oversized_vote;
+mod padded_certificates;
 mod replay;
 mod rival_handover;
 mod selective;
@@ -66,6 +68,8 @@ impl Lie {
             Self::ShiftingKeys => Box::new(shifting_keys::ShiftingKeys),
             Self::RivalHandover => Box::new(rival_handover::RivalHandover),
             Self::ForgedOrders => Box::new(forged_orders::ForgedOrders),
+            Self::PaddedCertificates => Box::<padded_certificates::PaddedCertificates>::default(),
+            Self::HangUp => Box::<hang_up::HangUp>::default(),
             Self::Flood => Box::new(flood::Flood),
             Self::HiddenDocument => Box::new(hidden_document::HiddenDocument),
             Self::Selective => Box::new(selective::Selective),
