@@ -16,7 +16,7 @@ use serde::{
 };
 use sha2::{Digest as _, Sha256};
 
-use crate::{FieldError, Period, binary};
+use crate::{FieldError, Period, binary, work::Work};
 
 /// What a key signs: the line `lanternway PURPOSE v1`, the network's identity, the period as
 /// eight big-endian bytes, and a digest.
@@ -143,6 +143,7 @@ impl SecretKey {
 
     /// Signs a statement.
     pub fn sign(&self, statement: &Statement) -> Signature {
+        Work::Signing.count(1);
         Signature(self.0.sign(&statement.to_bytes()).into())
     }
 }
@@ -169,6 +170,7 @@ impl PublicKey {
     #[must_use]
     #[allow(unexpected_cfgs, reason = "cargo-fuzz sets `fuzzing`")]
     pub fn verify(&self, statement: &Statement, signature: &Signature) -> bool {
+        Work::Check.count(1);
         if cfg!(fuzzing) {
             // Only that library has a stand-in.
             return verify_all_by_zip_215(&[(*self, *statement, *signature)]);
@@ -207,6 +209,10 @@ impl PartialOrd for Fingerprint {
 /// It is the rule of descriptors, which only authorities check, and of documents of format 1.
 #[must_use]
 pub(crate) fn verify_all_by_zip_215(items: &[(PublicKey, Statement, Signature)]) -> bool {
+    match items.len() {
+        1 => Work::Check.count(1),
+        many => Work::BatchedCheck.count(many),
+    }
     if let [(key, statement, signature)] = items {
         return VerificationKey::try_from(key.0)
             .and_then(|key| key.verify(&signature.0.into(), &statement.to_bytes()))
@@ -239,6 +245,7 @@ pub struct Digest(pub [u8; 32]);
 impl Digest {
     /// The digest of these bytes.
     pub fn of(bytes: &[u8]) -> Self {
+        Work::HashedByte.count(bytes.len());
         Self(Sha256::digest(bytes).into())
     }
 

@@ -35,6 +35,7 @@ pub mod testing;
 mod text;
 mod time;
 mod trust;
+pub mod work;
 
 pub use advice::{Advice, RequiredVersion, is_release};
 pub use annex::AnnexEntry;

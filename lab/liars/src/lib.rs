@@ -13,6 +13,7 @@ mod lie;
 mod lies;
 mod next_merge;
 mod operator;
+pub mod script;
 mod withheld;
 
 use std::{
@@ -28,6 +29,7 @@ use lanternway_protocol::{Action, Input, Message, Node, Now};
 use crate::{
     behaviour::Behaviour,
     cabal::{Cabal, Letter},
+    script::{Player, Rule, Vocabulary},
 };
 pub use lie::Lie;
 pub use next_merge::{NEXT_MERGE_VERSION, upgraded_merges};
@@ -63,6 +65,8 @@ pub struct Liar {
     cabal: Cabal,
     /// In the order of [`Lie`], so that what one forges, a later one may delay or withhold.
     behaviours: Vec<Box<dyn Behaviour>>,
+    /// Has the last word on every letter.
+    script: Option<Player>,
     uploads: BTreeMap<u64, Bytes>,
     next_beat: Duration,
     delayed: BTreeMap<Duration, Vec<Action>>,
@@ -84,11 +88,24 @@ impl Liar {
                 plot.seed,
             ),
             behaviours: Vec::new(),
+            script: None,
             uploads: BTreeMap::new(),
             next_beat: Duration::ZERO,
             delayed: BTreeMap::new(),
             actions: VecDeque::new(),
         }
+    }
+
+    /// The same liar, also following these rules. Their times count from this period's cut.
+    #[must_use]
+    pub fn with_rules(mut self, rules: &[Rule], period: Period) -> Self {
+        self.script = Some(Player::new(rules, period));
+        self
+    }
+
+    /// What its rules could refer to.
+    pub fn vocabulary(&self) -> Vocabulary {
+        (self.script.as_ref()).map_or_else(Vocabulary::new, |script| script.vocabulary(&self.cabal))
     }
 
     /// Shows it a message between other authorities, as a wiretap would.
@@ -110,7 +127,7 @@ impl Liar {
             return;
         };
         self.cabal.note(&message);
-        if self.behaviours.is_empty() {
+        if self.behaviours.is_empty() && self.script.is_none() {
             return;
         }
         if let Message::Fetch { items, .. } = &message {
@@ -120,6 +137,7 @@ impl Liar {
         }
         if !self.cabal.is_accomplice(&from) {
             self.let_each(|behaviour, cabal| behaviour.hear(cabal, from, &message));
+            self.play(|script, cabal| script.hear(cabal, from, &message));
         }
     }
 
@@ -128,6 +146,7 @@ impl Liar {
             self.next_beat = now.monotonic + self.cabal.schedule().length / BEATS_PER_PERIOD;
             self.let_each(|behaviour, cabal| behaviour.beat(cabal));
         }
+        self.play(Player::tick);
         while let Some(due) = self
             .delayed
             .first_entry()
@@ -176,6 +195,18 @@ impl Liar {
         }) else {
             return;
         };
+        match self.script {
+            Some(_) => self.play(|script, cabal| script.send(cabal, letter)),
+            None => self.post(letter),
+        }
+    }
+
+    fn play(&mut self, act: impl FnOnce(&mut Player, &mut Cabal) -> Vec<Letter>) {
+        let letters = (self.script.as_mut()).map(|script| act(script, &mut self.cabal));
+        (letters.into_iter().flatten()).for_each(|letter| self.post(letter));
+    }
+
+    fn post(&mut self, letter: Letter) {
         let bytes = letter.garbled.unwrap_or_else(|| letter.message.encode());
         let action = Action::Send {
             to: letter.to,
@@ -233,6 +264,7 @@ impl Node for Liar {
             .keys()
             .next()
             .map_or(self.next_beat, |due| self.next_beat.min(*due));
-        self.inner.wakeup().min(own)
+        let script = self.script.as_ref().map_or(own, Player::wakeup);
+        self.inner.wakeup().min(own).min(script)
     }
 }

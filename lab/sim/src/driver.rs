@@ -4,18 +4,23 @@ use std::{hash::Hash as _, time::Duration};
 
 use bytes::Bytes;
 use lanternway_format::PublicKey;
-use lanternway_protocol::{Action, Input, Message, StoragePlace};
+use lanternway_protocol::{Action, Input, Lane, Message, StoragePlace};
 use rand::Rng as _;
 
 use crate::{
     Check, Class, Disk, Hosts, Restart, Trigger,
-    host::Role,
-    verdict::Verdict,
+    costs::thread_time,
+    lines::Parcel,
+    process::{Role, Source},
+    verdict::{Verdict, ensure},
     world::{Happening, World},
 };
 
 /// More ticks in a row than this, each asking for another at once, is a busy loop.
 const MAX_RESTLESS_TICKS: u32 = 1000;
+
+/// What the checks and the liars take over a message, in real time.
+const EXAMINING_A_BYTE: Duration = Duration::from_nanos(10);
 
 const PLAIN_RESTART: Restart = Restart {
     reboots: false,
@@ -23,7 +28,7 @@ const PLAIN_RESTART: Restart = Restart {
 };
 
 impl World<'_> {
-    /// Gives a process what waits for it and a tick, and performs its actions.
+    /// Lets a process take a turn, unless it is still busy with the last.
     pub fn step(&mut self, host: usize) -> Verdict {
         let now = self.facts.now;
         let machine = &mut self.facts.hosts[host];
@@ -35,44 +40,66 @@ impl World<'_> {
         else {
             return Ok(());
         };
-        let had_input = !process.waiting.is_empty();
-        for input in std::mem::take(&mut process.waiting)
-            .into_iter()
-            .chain([Input::Tick])
-        {
-            process.node().handle(input, clocks);
-        }
-        while let Some(action) = self.facts.hosts[host]
-            .process
-            .as_mut()
-            .and_then(|process| process.node().poll_action())
-        {
-            self.perform(host, action)?;
-        }
-        let Some(process) = self.facts.hosts[host].process.as_mut() else {
+        if now < process.busy_until {
+            let free = process.busy_until;
+            self.wake(host, free);
             return Ok(());
-        };
-        let wanted = process.started.saturating_add(process.node().wakeup());
+        }
+        let began = self.calibration.is_some().then(thread_time);
+        let turn = process.take_turn(clocks);
+        let real = began.map_or(Duration::ZERO, |began| thread_time() - began);
+        let time = turn.bill.time().max(real);
+        self.gauges.effort += turn.bill.effort().max(real);
+        if let Role::Honest(_) = process.role {
+            if let Some(calibration) = &mut self.calibration {
+                calibration.add(&turn.bill, real);
+            }
+            let memory = turn
+                .bill
+                .peak_bytes
+                .saturating_add_signed(process.held_bytes);
+            self.gauges.worked(host, time, memory);
+        }
+        let (started, out) = (process.started, process.spend(&turn, now..now + time));
+        let wanted = started.saturating_add(process.node().wakeup());
         process.restless_ticks = if wanted <= now {
-            process.restless_ticks + u32::from(!had_input)
+            process.restless_ticks + u32::from(turn.sources.is_empty())
         } else {
             0
         };
-        if process.restless_ticks > MAX_RESTLESS_TICKS {
-            return Err((
-                Check::Robust,
-                format!("host {host} asks for tick after tick at once"),
-            ));
+        ensure!(
+            process.restless_ticks <= MAX_RESTLESS_TICKS,
+            Robust,
+            "host {host} asks for tick after tick at once"
+        );
+        let wakeup = match process.has_input() {
+            true => process.busy_until.max(now),
+            false => wanted
+                .max(process.busy_until)
+                .max(now + Duration::from_micros(100)),
+        };
+        if !turn.actions.is_empty() {
+            self.schedule(out, Happening::Actions(host, started, turn.actions));
         }
-        let wakeup = wanted.max(now + Duration::from_micros(100));
-        if process.wakeup.is_none_or(|scheduled| wakeup < scheduled) {
-            process.wakeup = Some(wakeup);
-            self.schedule(wakeup, Happening::Tick(host));
+        self.wake(host, wakeup);
+        for source in turn.sources {
+            if let Source::Peer(peer, lane) = source {
+                self.pump((peer, host, lane));
+            }
         }
         Ok(())
     }
 
-    fn perform(&mut self, host: usize, action: Action) -> Verdict {
+    pub fn wake(&mut self, host: usize, at: Duration) {
+        if let Some(process) = &mut self.facts.hosts[host].process
+            && process.wakeup.is_none_or(|scheduled| at < scheduled)
+        {
+            process.wakeup = Some(at);
+            self.schedule(at, Happening::Tick(host));
+        }
+    }
+
+    pub fn perform(&mut self, host: usize, action: Action) -> Verdict {
         if self.crashes_at(host, &action) {
             return Ok(());
         }
@@ -81,11 +108,12 @@ impl World<'_> {
             action,
             Action::Send { .. } | Action::Reply { .. } | Action::Publish(_)
         ) {
-            storage.sync(&mut self.rng);
+            // No script restores a backup, and its disks are large.
+            storage.sync(&mut self.rng, self.facts.plan.script.is_none());
         }
         match action {
             Action::Store { place, key, value } => storage.write(place, key, value),
-            Action::Send { to, bytes, .. } => return self.send(host, to, bytes),
+            Action::Send { to, lane, bytes } => return self.send(host, to, lane, bytes),
             Action::Reply { ticket, result } => {
                 self.log(host, || {
                     format!(
@@ -93,6 +121,7 @@ impl World<'_> {
                         result.as_ref().map(|receipt| receipt.listed_from())
                     )
                 });
+                self.answer_post(host, ticket, &result);
                 return self.checks.replied(&self.facts, host, ticket, result);
             }
             Action::Probe {
@@ -124,6 +153,10 @@ impl World<'_> {
                     )
                 });
                 self.checks.published(&self.facts, host, &document)?;
+                if self.facts.is_honest(host) {
+                    let name = "ms from the cut to the last publication";
+                    (self.gauges).reached(&self.facts, host, document.period(), name);
+                }
                 self.facts.hosts[host].storage.synced.document = Some((*document).clone());
             }
             Action::Peers { trust, epoch } => {
@@ -146,6 +179,9 @@ impl World<'_> {
                         | lanternway_protocol::Event::Step { .. }
                 ) {
                     self.log(host, || format!("{event:?}"));
+                }
+                if self.facts.is_honest(host) {
+                    self.gauges.event(&self.facts, host, &event);
                 }
                 return self.checks.event(&self.facts, host, &event);
             }
@@ -195,7 +231,7 @@ impl World<'_> {
         true
     }
 
-    fn send(&mut self, host: usize, to: PublicKey, bytes: Bytes) -> Verdict {
+    fn send(&mut self, host: usize, to: PublicKey, lane: Lane, bytes: Bytes) -> Verdict {
         if (host, &bytes) != (self.last_sent.0, &self.last_sent.1) {
             self.last_sent = (host, bytes.clone(), self.examine(host, &bytes)?);
         }
@@ -231,16 +267,12 @@ impl World<'_> {
                 )
             });
         }
-        let from = self.facts.hosts[host].signer.identity;
-        for delay in transit.into_iter().flatten() {
-            self.give(
-                receiver,
-                delay,
-                Input::Message {
-                    from,
-                    bytes: bytes.clone(),
-                },
-            );
+        let parcel = Parcel {
+            bytes: bytes.clone(),
+            transit,
+        };
+        if transit[0].is_some() && self.post((host, receiver, lane), parcel) {
+            self.gauges.sent(&self.facts, (host, receiver), &bytes);
         }
         Ok(())
     }
@@ -248,6 +280,7 @@ impl World<'_> {
     /// Shows a message to the checks and to the liars, who see everything.
     fn examine(&mut self, host: usize, bytes: &Bytes) -> Verdict<Class> {
         let is_honest = self.facts.is_honest(host);
+        self.gauges.effort += EXAMINING_A_BYTE * bytes.len() as u32;
         let message = match Message::decode(bytes) {
             Ok(message) => message,
             Err(error) if is_honest => {
@@ -297,20 +330,23 @@ impl World<'_> {
             .filter(|peer| peer != host && !before.contains(peer) && self.is_linked(host, peer))
             .iter()
         {
-            for (from, to) in [(host, peer), (peer, host)] {
-                let identity = self.facts.hosts[from].signer.identity;
-                if let [Some(delay), _] =
-                    self.facts
-                        .plan
-                        .transit((from, to), Class::Other, self.facts.now, &mut self.rng)
-                {
-                    self.give(to, delay, Input::Connected(identity));
-                }
-            }
+            self.connect(host, peer);
+            self.connect(peer, host);
         }
     }
 
-    fn is_linked(&self, a: usize, b: usize) -> bool {
+    /// Tells a dialler that its connection to a host is made.
+    pub fn connect(&mut self, host: usize, dialler: usize) {
+        let (plan, identity) = (self.facts.plan, self.facts.hosts[host].signer.identity);
+        if let [Some(delay), _] =
+            plan.transit((host, dialler), Class::Other, self.facts.now, &mut self.rng)
+        {
+            let source = Source::Peer(host, Lane::Round);
+            self.give_from(source, dialler, delay, Input::Connected(identity));
+        }
+    }
+
+    pub fn is_linked(&self, a: usize, b: usize) -> bool {
         let keeps = |host: usize, peer| {
             self.facts.hosts[host]
                 .process

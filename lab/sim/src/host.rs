@@ -6,11 +6,10 @@ use bytes::Bytes;
 use lanternway_format::{
     Period, RankedHandover, SecretKey, Signer, Timestamp, UnverifiedDocument, testing,
 };
-use lanternway_liars::Liar;
-use lanternway_protocol::{Authority, Input, Node, Now, StoragePlace, Stored};
+use lanternway_protocol::{Now, StoragePlace, Stored};
 use rand::{Rng, seq::IndexedRandom as _};
 
-use crate::{Disk, Hosts, Restart, plan::ORIGIN};
+use crate::{Disk, Restart, plan::ORIGIN, process::Process};
 
 const BACKUPS: usize = 6;
 
@@ -33,32 +32,6 @@ pub(crate) struct Host {
     pub booted: Duration,
     pub paused_until: Duration,
     pub full_until: Duration,
-}
-
-pub(crate) struct Process {
-    pub role: Role,
-    pub started: Duration,
-    /// The tick that is scheduled. Any other that comes up is stale.
-    pub wakeup: Option<Duration>,
-    /// Ticks in a row after which it wanted another at once.
-    pub restless_ticks: u32,
-    /// With whom it keeps links.
-    pub peers: Hosts,
-    pub waiting: Vec<Input>,
-}
-
-pub(crate) enum Role {
-    Honest(Box<Authority>),
-    Liar(Box<Liar>),
-}
-
-impl Process {
-    pub fn node(&mut self) -> &mut dyn Node {
-        match &mut self.role {
-            Role::Honest(authority) => &mut **authority,
-            Role::Liar(liar) => &mut **liar,
-        }
-    }
 }
 
 impl Host {
@@ -128,8 +101,8 @@ impl Storage {
         self.unsynced.push(((place, key), value));
     }
 
-    pub fn sync(&mut self, rng: &mut impl Rng) {
-        if !self.unsynced.is_empty() && rng.random_ratio(1, 4) {
+    pub fn sync(&mut self, rng: &mut impl Rng, is_backed_up: bool) {
+        if is_backed_up && !self.unsynced.is_empty() && rng.random_ratio(1, 4) {
             if self.backups.len() == BACKUPS {
                 self.backups.remove(rng.random_range(0..BACKUPS));
             }

@@ -1,5 +1,7 @@
 //! Runs families of seeds on every core, or replays one.
 
+mod searching;
+
 use std::{
     process::ExitCode,
     sync::atomic::{AtomicUsize, Ordering},
@@ -13,9 +15,12 @@ use rayon::iter::{ParallelBridge as _, ParallelIterator as _};
 /// Simulates Lanternway's authorities under faults and liars, and checks the promises.
 #[derive(Parser)]
 #[command(
-    after_help = "Examples:\n  lanternway-sim --seeds 100\n  lanternway-sim restarts --first 17 --trace"
+    after_help = "Examples:\n  lanternway-sim --seeds 100\n  lanternway-sim restarts --first 17 --trace\n  lanternway-sim search --time 5m",
+    args_conflicts_with_subcommands = true
 )]
 struct Arguments {
+    #[command(subcommand)]
+    command: Option<Command>,
     /// The kinds of run; by default, all.
     families: Vec<Family>,
     /// The first seed.
@@ -32,14 +37,31 @@ struct Arguments {
     max_failures: usize,
 }
 
-fn main() -> ExitCode {
+#[derive(clap::Subcommand)]
+enum Command {
+    Search(searching::Searches),
+    Replay(searching::Replays),
+}
+
+fn main() -> anyhow::Result<ExitCode> {
+    let arguments = Arguments::parse();
+    let has_passed = match &arguments.command {
+        Some(Command::Search(searches)) => searches.run()?,
+        Some(Command::Replay(replays)) => replays.run()?,
+        None => run_families(arguments),
+    };
+    Ok(ExitCode::from(u8::from(!has_passed)))
+}
+
+fn run_families(arguments: Arguments) -> bool {
     let Arguments {
         families,
         first,
         seeds,
         trace,
         max_failures,
-    } = Arguments::parse();
+        ..
+    } = arguments;
     let families = if families.is_empty() {
         Family::value_variants()
     } else {
@@ -71,9 +93,5 @@ fn main() -> ExitCode {
         "{counts}{failures:>14}  failures, in {:.1?}",
         started.elapsed()
     );
-    if failures == 0 {
-        ExitCode::SUCCESS
-    } else {
-        ExitCode::FAILURE
-    }
+    failures == 0
 }

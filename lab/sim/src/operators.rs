@@ -9,9 +9,11 @@ use rand::Rng as _;
 
 use crate::{
     Counter, Disk, Fault, Hosts, Replaces, Restart, Trigger,
-    host::{Process, Role},
+    costs::Bill,
     plan::{HOSTS, QUORUM},
+    process::{Process, Role, Source},
     relays::NoisyJudge,
+    search::PREBUILT,
     verdict::Verdict,
     world::{ArmedCrash, Happening, World},
 };
@@ -38,19 +40,20 @@ impl World<'_> {
         }
         let image = machine.storage.synced.clone();
         let lacks_document = image.document.is_none();
-        let started = Authority::new(Start {
+        let start = Start {
             network: self.network.clone(),
             signer: machine.signer.clone(),
             judge: Box::new(NoisyJudge {
                 host,
                 relay_stops: plan.relay_stops,
-                is_strict: plan.crowd.is_some(),
+                is_strict: plan.is_strict(),
             }),
             stored: image.records,
             document: image.document,
             seed: self.rng.random(),
             now: machine.clocks(now),
-        });
+        };
+        let (started, bill) = Bill::of(|| Authority::new(start));
         let started = started.map(|authority| authority.with_merges(machine.merges.clone()));
         let authority = Box::new(started.map_err(|error| {
             (
@@ -58,7 +61,7 @@ impl World<'_> {
                 format!("host {host} can't start: {error}"),
             )
         })?);
-        let waiting = machine
+        let installed: Vec<_> = machine
             .handovers
             .iter()
             .cloned()
@@ -66,17 +69,19 @@ impl World<'_> {
             .chain(machine.merge_order.clone().map(Input::MergeOrder))
             .collect();
         let role = match plan.liars.contains(host) {
-            true => Role::Liar(Box::new(Liar::new(authority, self.plot(host)))),
+            true => {
+                let liar = Liar::new(authority, self.plot(host));
+                Role::Liar(Box::new(match &plan.script {
+                    Some(script) => liar.with_rules(&script.rules(), PREBUILT.next()),
+                    None => liar,
+                }))
+            }
             false => Role::Honest(authority),
         };
-        let process = Process {
-            role,
-            started: now,
-            wakeup: None,
-            restless_ticks: 0,
-            peers: Hosts::default(),
-            waiting,
-        };
+        let mut process = Process::new(role, now, &bill);
+        for input in installed {
+            process.push(Source::Local, input);
+        }
         self.facts.hosts[host].process = Some(process);
         self.checks.started(&self.facts, host, restart);
         if lacks_document {
@@ -127,6 +132,7 @@ impl World<'_> {
         if machine.process.take().is_some() {
             machine.storage.crash(&mut self.rng);
             machine.troubles.push(now..Duration::MAX);
+            self.lines.close(host);
             self.log(host, || "dies".into());
             self.schedule(
                 now + downtime + Duration::from_millis(1),
@@ -181,6 +187,12 @@ impl World<'_> {
                 machine.paused_until = machine.paused_until.max(span.end);
                 machine.troubles.push(span.clone());
             }
+            Fault::HangUp { host, peers, every } if self.facts.now < span.end => {
+                self.hang_up(host, peers);
+                self.schedule(self.facts.now + every, Happening::Begin(index));
+            }
+            Fault::HangUp { .. } => {}
+            Fault::Stall { host, peers } => self.stall(host, peers, !span.is_empty()),
             Fault::FullDisk { host } => {
                 let machine = &mut self.facts.hosts[host];
                 machine.full_until = machine.full_until.max(span.end);
@@ -219,6 +231,7 @@ impl World<'_> {
     pub fn end(&mut self, index: usize) -> Verdict {
         match self.facts.plan.faults[index].1 {
             Fault::Pause { host } => return self.step(host),
+            Fault::Stall { host, peers } => self.stall(host, peers, false),
             Fault::ClockStep { host, error_ms } | Fault::ClockJump { host, error_ms } => {
                 self.facts.hosts[host].clock_error_ms -= error_ms
             }

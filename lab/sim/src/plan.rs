@@ -6,6 +6,8 @@ use lanternway_format::{Period, Purpose, Schedule, Timestamp};
 use lanternway_liars::Lie;
 use lanternway_protocol::Message;
 
+use crate::search::Script;
+
 /// The checks use their own copies of the sizes, so that a mistake in the product's shows.
 pub(crate) const SEATS: usize = 9;
 pub(crate) const QUORUM: usize = 6;
@@ -15,7 +17,7 @@ pub(crate) const HOSTS: usize = 12;
 /// What a right clock shows when a run begins.
 pub(crate) const ORIGIN: Timestamp = Timestamp(1_800_000_000_000);
 
-/// Every run's schedule: periods of a minute, the first ten seconds after the start.
+/// The schedule of every family: periods of a minute, the first ten seconds after the start.
 pub fn schedule() -> Schedule {
     Schedule {
         genesis: ORIGIN + Duration::from_secs(10),
@@ -39,6 +41,8 @@ pub struct Plan {
     pub seed: u64,
     /// How many rounds are played.
     pub periods: u64,
+    /// The length of a period, if it is not a minute.
+    pub length: Option<Duration>,
     /// Who lies.
     pub liars: Hosts,
     /// Their lies in each period, from period 0.
@@ -63,6 +67,31 @@ pub struct Plan {
     pub relay_stops: Option<Duration>,
     /// With one, the authorities follow the production rules.
     pub crowd: Option<Crowd>,
+    /// The script that it was made from. It has the liars' rules, the uploaders and the first list.
+    pub script: Option<Script>,
+}
+
+impl Plan {
+    pub(crate) fn schedule(&self) -> Schedule {
+        let usual = schedule();
+        let length = self.length.unwrap_or(usual.length);
+        Schedule { length, ..usual }
+    }
+
+    pub(crate) fn cut(&self, period: Period) -> Duration {
+        time_of(self.schedule().cut(period))
+    }
+
+    /// For how long before the cut six authorities must have been well and connected: three skews.
+    /// One that starts later than this may have to sit out, and counts as down.
+    pub(crate) fn settle(&self) -> Duration {
+        3 * self.schedule().skew()
+    }
+
+    /// Whether the authorities follow the production rules.
+    pub(crate) fn is_strict(&self) -> bool {
+        self.crowd.is_some() || self.script.is_some()
+    }
 }
 
 /// Many new relays in one /24.
@@ -87,6 +116,14 @@ pub enum Fault {
     },
     /// It does nothing, and its inputs wait.
     Pause { host: usize },
+    /// It closes these peers' connections at this interval, and they dial again.
+    HangUp {
+        host: usize,
+        peers: Hosts,
+        every: Duration,
+    },
+    /// It reads nothing from these peers.
+    Stall { host: usize, peers: Hosts },
     /// Each write to its data folder kills it.
     FullDisk { host: usize },
     /// Its clock is wrong by this much.
@@ -305,7 +342,7 @@ impl std::fmt::Display for Plan {
             writeln!(
                 f,
                 "lies in period {period}, cut {:?}: {lies:?}",
-                cut(Period(period as u64))
+                self.cut(Period(period as u64))
             )?;
         }
         self.faults

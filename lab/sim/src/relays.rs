@@ -14,7 +14,7 @@ use lanternway_format::{
 use lanternway_merge::{Opinion, Settings};
 use lanternway_protocol::{Judge, Now, Subject};
 
-use crate::plan::ORIGIN;
+use crate::{Plan, plan::ORIGIN, search::population};
 
 /// Enough that each founder can be wrong about one of its own.
 pub(crate) const RELAYS: u32 = 9;
@@ -30,15 +30,32 @@ pub(crate) struct Relays {
     /// By identity, the relay's number and its descriptors in order of revision.
     sent: BTreeMap<PublicKey, (u32, Vec<SignedDescriptor>)>,
     stops: Option<Duration>,
+    /// Whether the run starts with a script's list.
+    has_population: bool,
+    /// The keys that a script's uploaders have used, and whether each answers a probe.
+    pub hostile: BTreeMap<PublicKey, bool>,
 }
 
 impl Relays {
-    pub fn new(stops: Option<Duration>) -> Self {
+    pub fn new(plan: &Plan) -> Self {
         Self {
             keys: BTreeMap::new(),
             sent: BTreeMap::new(),
-            stops,
+            stops: plan.relay_stops,
+            has_population: plan.script.is_some(),
+            hostile: BTreeMap::new(),
         }
+    }
+
+    /// Takes an upload of one of a script's honest relays.
+    pub fn register(&mut self, descriptor: &SignedDescriptor) {
+        let sent = (u32::MAX, vec![descriptor.clone()]);
+        self.sent.insert(descriptor.profile().identity, sent);
+    }
+
+    fn first_profile(&self, identity: &PublicKey) -> Option<&Profile> {
+        self.has_population
+            .then(|| population::first_profile(identity))?
     }
 
     pub fn descriptor(
@@ -67,9 +84,10 @@ impl Relays {
     }
 
     pub fn is_running(&self, identity: &PublicKey, now: Duration) -> bool {
-        self.sent
-            .get(identity)
-            .is_some_and(|(number, _)| !has_stopped(*number, self.stops, now))
+        let sent = self.sent.get(identity);
+        sent.is_some_and(|(number, _)| !has_stopped(*number, self.stops, now))
+            || self.hostile.get(identity) == Some(&true)
+            || self.first_profile(identity).is_some()
     }
 
     pub fn has_superseded(&self, profile: &Profile) -> bool {
@@ -83,7 +101,7 @@ impl Relays {
         sent.is_some_and(|(_, sent)| {
             sent.iter()
                 .any(|descriptor| descriptor.profile() == profile)
-        })
+        }) || self.first_profile(&profile.identity) == Some(profile)
     }
 }
 
@@ -120,11 +138,16 @@ impl Judge for NoisyJudge {
                 .ipv4
                 .map_or(0, |address| address.ip().octets()[3])
                 .into();
+            let address = subject.profile.address();
             let is_down = relay as usize == self.host
+                || address.is_some_and(|address| address.port() == population::GONE_PORT)
                 || has_stopped(relay, self.relay_stops, now.wall.since(ORIGIN));
             let noise = now.wall.0 + u64::from(relay) * 31 + self.host as u64 * 17;
             // A crowd's weights stand still, so that its bytes are those of its uploads.
-            let noise = if is_in_crowd(subject.profile) {
+            // So do most of a script's, as most of a real list's do.
+            let is_steady = address.is_some_and(|address| !address.ip().is_loopback())
+                && subject.profile.identity.0[31] >= 16;
+            let noise = if is_in_crowd(subject.profile) || is_steady {
                 0
             } else {
                 noise

@@ -2,7 +2,23 @@
 
 use std::{collections::BTreeMap, fmt, time::Duration};
 
-use crate::Check;
+use lanternway_liars::script::Vocabulary;
+
+use crate::{Check, Readings};
+
+/// All that is known of a run, whether or not it passed.
+pub struct Outcome {
+    /// The verdict.
+    pub result: Result<Report, Failure>,
+    /// What it cost honest authorities.
+    pub readings: Readings,
+    /// What a script's liars came across.
+    pub vocabulary: Vocabulary,
+    /// Roughly the processor time that it takes to play with fast signatures.
+    pub effort: Duration,
+    /// Whether a script was given up for the effort that it took.
+    pub is_cut_short: bool,
+}
 
 /// A run in which every check held.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,6 +87,8 @@ pub enum Counter {
     LongestRoundMs,
     #[strum(to_string = "most bytes stored by an authority")]
     MostBytesStored,
+    #[strum(to_string = "most bytes of memory held by an authority")]
+    MostMemory,
 }
 
 /// How often things happened, so that a run that tests nothing shows.

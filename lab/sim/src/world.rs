@@ -3,6 +3,7 @@
 use std::{
     collections::BTreeMap,
     hash::{DefaultHasher, Hasher as _},
+    net::IpAddr,
     ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
     sync::Arc,
@@ -10,25 +11,50 @@ use std::{
 };
 
 use bytes::Bytes;
-use lanternway_format::{Network, Period, PublicKey, Trust, testing::TestNetwork};
-use lanternway_protocol::Input;
+use lanternway_format::{
+    Network, Period, PublicKey, SignedDescriptor, Trust, testing::TestNetwork,
+};
+use lanternway_protocol::{Action, Input};
 use rand::{Rng as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Check, Class, Disk, Failure, Plan, Report, Restart, Trigger, Upload,
+    Calibration, Check, Class, Disk, Failure, Outcome, Plan, Report, Restart, Trigger, Upload,
     check::{Checks, Facts},
+    gauges::Gauges,
     host::Host,
-    plan::{HOSTS, ORIGIN, SEATS, cut},
+    lines::{Channel, Lines},
+    plan::{HOSTS, ORIGIN, SEATS},
+    process::{Role, Source},
     relays::{Relays, is_in_crowd},
-    schedule,
+    search::{Post, Uploads, population},
     verdict::Verdict,
 };
+
+/// What the scheduler and the checks take over each happening, in real time.
+const EFFORT_OF_A_HAPPENING: Duration = Duration::from_micros(1);
+
+/// In a script's run an idle authority gathers inputs for this long. A tick for each of a flood's
+/// inputs would take most of a search's time.
+const GATHERING: Duration = Duration::from_millis(3);
+
+/// A script's document is due this soon after the cut, if the deadline is later. It is six views of
+/// the longest kind, and a stalled round is slow to play.
+const LONGEST_ROUND: Duration = Duration::from_secs(120);
+
+/// A script is given up when it has taken this much.
+const MAX_EFFORT: Duration = Duration::from_secs(30);
 
 impl Plan {
     /// Plays the plan. With `trace`, prints every fault, message and event.
     pub fn run(&self, trace: bool) -> Result<Report, Failure> {
-        let mut world = World::new(self, trace);
+        self.play(trace, None).result
+    }
+
+    /// The same, with all that was measured. With a calibration, work that really takes longer than
+    /// its price is charged in full, so the run can't be replayed exactly.
+    pub fn play(&self, trace: bool, calibration: Option<&mut Calibration>) -> Outcome {
+        let mut world = World::new(self, trace, calibration);
         let verdict = catch_unwind(AssertUnwindSafe(|| world.play())).unwrap_or_else(|panic| {
             let text = panic.downcast_ref::<String>().map(String::as_str);
             Err((
@@ -39,9 +65,14 @@ impl Plan {
                 ),
             ))
         });
-        match verdict {
+        let liars =
+            (world.facts.hosts.iter()).filter_map(|host| match &host.process.as_ref()?.role {
+                Role::Liar(liar) => Some(liar.vocabulary()),
+                Role::Honest(_) => None,
+            });
+        let result = match verdict {
             Ok(()) => Ok(Report {
-                counts: world.checks.counts,
+                counts: world.checks.counts.clone(),
                 fingerprint: world.fingerprint.finish(),
             }),
             Err((check, detail)) => Err(Failure {
@@ -49,6 +80,13 @@ impl Plan {
                 at: world.facts.now,
                 detail,
             }),
+        };
+        Outcome {
+            result,
+            readings: world.gauges.readings(),
+            vocabulary: liars.flatten().collect(),
+            effort: world.gauges.effort,
+            is_cut_short: world.is_too_long(),
         }
     }
 }
@@ -57,6 +95,10 @@ pub(crate) struct World<'a> {
     pub facts: Facts<'a>,
     pub network: Arc<Network>,
     pub checks: Checks,
+    pub gauges: Gauges,
+    pub calibration: Option<&'a mut Calibration>,
+    pub lines: Lines,
+    pub uploads: Uploads,
     pub rng: ChaCha8Rng,
     /// By host, the crashes that wait for their trigger.
     pub armed: [Vec<ArmedCrash>; HOSTS],
@@ -81,23 +123,31 @@ pub(crate) struct ArmedCrash {
 #[allow(clippy::large_enum_variant, reason = "the agenda boxes them")]
 pub(crate) enum Happening {
     /// An input for the process that started at this time, and for no later one.
-    Input(usize, Duration, Input),
+    Input(usize, Duration, Source, Input),
+    /// What that process did in a turn takes effect.
+    Actions(usize, Duration, Vec<Action>),
+    LineTurn(Channel),
     Tick(usize),
     Start(usize, Restart),
     /// The plan's fault with this index begins.
     Begin(usize),
     End(usize),
     Upload(Upload),
+    Post(Post),
     Deadline(Period),
     RoundEnds(Period),
 }
 
 impl<'a> World<'a> {
-    fn new(plan: &'a Plan, trace: bool) -> Self {
-        let network = TestNetwork::new(schedule().genesis, schedule().length).network;
-        let hosts: Vec<Host> = (0..HOSTS)
+    fn new(plan: &'a Plan, trace: bool, calibration: Option<&'a mut Calibration>) -> Self {
+        let founders = TestNetwork::new(plan.schedule().genesis, plan.schedule().length);
+        let (prebuilt, network) = (population::prebuilt(plan, &founders), founders.network);
+        let mut hosts: Vec<Host> = (0..HOSTS)
             .map(|host| Host::new(host, plan.skews[host]))
             .collect();
+        for host in &mut hosts {
+            host.storage.synced.document = prebuilt.as_deref().cloned();
+        }
         Self {
             identities: hosts
                 .iter()
@@ -108,11 +158,15 @@ impl<'a> World<'a> {
                 plan,
                 now: Duration::ZERO,
                 hosts,
-                relays: Relays::new(plan.relay_stops),
+                relays: Relays::new(plan),
                 trust: Trust::new(network.clone()),
                 committees: vec![std::array::from_fn(|seat| seat)],
             },
-            checks: Checks::new(&network),
+            checks: Checks::new(&network, prebuilt),
+            gauges: Gauges::default(),
+            calibration,
+            lines: Lines::default(),
+            uploads: Uploads::default(),
             network,
             rng: ChaCha8Rng::seed_from_u64(plan.seed),
             armed: Default::default(),
@@ -146,35 +200,90 @@ impl<'a> World<'a> {
         for upload in &plan.uploads {
             self.schedule(upload.at, Happening::Upload(*upload));
         }
-        let round_ends = |period: Period| cut(period.next()) - schedule().skew();
+        if plan.script.is_some() {
+            self.schedule_posts();
+        }
+        let round_ends = |period: Period| plan.cut(period.next()) - plan.schedule().skew();
         for period in (1..=plan.periods).map(Period) {
-            self.schedule(
-                crate::time_of(schedule().deadline(period)),
-                Happening::Deadline(period),
-            );
+            let deadline = crate::time_of(plan.schedule().deadline(period));
+            let due = deadline.min(plan.cut(period) + LONGEST_ROUND);
+            self.schedule(due, Happening::Deadline(period));
             self.schedule(round_ends(period), Happening::RoundEnds(period));
         }
         while let Some(((at, _), happening)) = self.agenda.pop_first()
             && at <= round_ends(Period(plan.periods))
+            && !self.is_too_long()
+            && !self.is_script_over()
         {
             self.facts.now = at;
+            self.gauges.effort += EFFORT_OF_A_HAPPENING;
             self.happen(*happening)?;
         }
-        self.checks.finish(&self.facts);
-        Ok(())
+        self.checks.finish(&self.facts, &self.gauges)
+    }
+
+    fn is_too_long(&self) -> bool {
+        self.gauges.effort > MAX_EFFORT && self.facts.plan.script.is_some()
+    }
+
+    /// Whether all that a script's run is owed has come.
+    fn is_script_over(&self) -> bool {
+        let Facts { plan, hosts, .. } = &self.facts;
+        let is_owing = |host: &usize| self.facts.is_honest(*host) && !plan.down.contains(*host);
+        plan.script.is_some()
+            && self.uploads.are_over()
+            && ((0..SEATS).filter(is_owing)).all(|host| hosts[host].serves().0 >= plan.periods)
+    }
+
+    fn is_running(&self, host: usize, started: Duration) -> bool {
+        let process = self.facts.hosts[host].process.as_ref();
+        process.is_some_and(|process| process.started == started)
+    }
+
+    /// Posts a descriptor to an authority, and returns the upload's ticket.
+    pub fn upload(
+        &mut self,
+        origin: usize,
+        descriptor: SignedDescriptor,
+        sender: Option<IpAddr>,
+    ) -> u64 {
+        let (bytes, name) = (descriptor.bytes().clone(), descriptor.profile().identity);
+        let ticket = (self.checks.receipts).uploaded(&self.facts, origin, descriptor);
+        self.log(origin, || {
+            format!("upload {ticket} of {name:.8} from {sender:?}")
+        });
+        self.give(origin, Duration::ZERO, Input::Upload { ticket, bytes });
+        ticket
     }
 
     fn happen(&mut self, happening: Happening) -> Verdict {
         let now = self.facts.now;
         match happening {
-            Happening::Input(host, started, input) => {
+            Happening::Input(host, started, source, input) => {
                 let process = self.facts.hosts[host].process.as_mut();
                 let Some(process) = process.filter(|process| process.started == started) else {
                     return Ok(());
                 };
-                process.waiting.push(input);
-                self.step(host)
+                process.push(source, input);
+                if self.facts.plan.script.is_none() {
+                    return self.step(host);
+                }
+                self.wake(host, now + GATHERING);
+                Ok(())
             }
+            Happening::Actions(host, started, actions) => {
+                for action in actions {
+                    if self.is_running(host, started) {
+                        self.perform(host, action)?;
+                    }
+                }
+                Ok(())
+            }
+            Happening::LineTurn(channel) => {
+                self.take_line_turn(channel);
+                Ok(())
+            }
+            Happening::Post(post) => self.make_post(post),
             Happening::Tick(host) => {
                 let process = self.facts.hosts[host].process.as_mut();
                 let is_due = process
@@ -203,13 +312,7 @@ impl<'a> World<'a> {
                 {
                     return Ok(());
                 }
-                let bytes = descriptor.bytes().clone();
-                let ticket = self
-                    .checks
-                    .receipts
-                    .uploaded(&self.facts, origin, descriptor);
-                self.log(origin, || format!("upload {ticket} of relay {relay}"));
-                self.give(origin, Duration::ZERO, Input::Upload { ticket, bytes });
+                self.upload(origin, descriptor, None);
                 Ok(())
             }
             Happening::Deadline(period) => self.checks.at_deadline(&self.facts, period),
@@ -222,10 +325,19 @@ impl<'a> World<'a> {
 
     /// Schedules an input for the host's present process, if it has one.
     pub fn give(&mut self, host: usize, delay: Duration, input: Input) {
+        let source = match input {
+            Input::Upload { .. } => Source::Uploads,
+            Input::Probed { .. } => Source::Probes,
+            _ => Source::Local,
+        };
+        self.give_from(source, host, delay, input);
+    }
+
+    pub fn give_from(&mut self, source: Source, host: usize, delay: Duration, input: Input) {
         if let Some(process) = &self.facts.hosts[host].process {
             self.schedule(
                 self.facts.now + delay,
-                Happening::Input(host, process.started, input),
+                Happening::Input(host, process.started, source, input),
             );
         }
     }

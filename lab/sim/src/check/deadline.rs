@@ -13,15 +13,11 @@ use super::{
 };
 use crate::{
     Counter, Counts, Hosts,
-    plan::{QUORUM, cut},
-    schedule,
+    plan::QUORUM,
     verdict::{Verdict, ensure},
 };
 
-/// For how long before the cut the six must have been well and connected: three skews. An
-/// authority that starts later than this may have to sit out, and counts as down.
-const SETTLE: Duration = Duration::from_secs(6);
-/// How long six that connect in mid-round may take: the same as from a cut, and `SETTLE`.
+/// How long six that connect in mid-round may take: the same as from a cut, and three skews.
 const RECOVERY: Duration = Duration::from_secs(21);
 
 #[derive(Default)]
@@ -47,7 +43,7 @@ impl Deadline {
         period: Period,
         counts: &mut Counts,
     ) -> Verdict {
-        let during = cut(period) - SETTLE..facts.now;
+        let during = facts.plan.cut(period).saturating_sub(facts.plan.settle())..facts.now;
         let owing = facts.connected(self.members(facts, documents, period, &during), &during);
         let late = owing.filter(|host| facts.hosts[host].serves() < period);
         ensure!(
@@ -81,7 +77,7 @@ impl Deadline {
             counts.add(Counter::PeriodsOnTime, 1);
             counts.raise(
                 Counter::LongestRoundMs,
-                last.saturating_sub(cut(period)).as_millis() as u64,
+                last.saturating_sub(facts.plan.cut(period)).as_millis() as u64,
             );
         }
         Ok(())
@@ -94,8 +90,15 @@ impl Deadline {
         period: Period,
         counts: &mut Counts,
     ) -> Verdict {
-        let members = self.members(facts, documents, period, &(cut(period) - SETTLE..facts.now));
-        let awake = members.filter(|host| facts.hosts[host].booted + SETTLE <= cut(period));
+        let members = self.members(
+            facts,
+            documents,
+            period,
+            &(facts.plan.cut(period).saturating_sub(facts.plan.settle())..facts.now),
+        );
+        let awake = members.filter(|host| {
+            facts.hosts[host].booted + facts.plan.settle() <= facts.plan.cut(period)
+        });
         let owing = facts.connected(awake, &(facts.now - RECOVERY..facts.now));
         let late = owing.filter(|host| facts.hosts[host].serves() < period);
         ensure!(
@@ -103,7 +106,7 @@ impl Deadline {
             Recovers,
             "of {owing:?}, {late:?} don't serve period {period}"
         );
-        let deadline = crate::time_of(schedule().deadline(period));
+        let deadline = crate::time_of(facts.plan.schedule().deadline(period));
         let was_late = |host| {
             self.published
                 .get(&(host, period))
@@ -136,12 +139,15 @@ impl Deadline {
             return Ok(());
         }
         let (during, round) = (
-            at.saturating_sub(SETTLE)..facts.now,
-            schedule().round_at(crate::plan::ORIGIN + *at),
+            at.saturating_sub(facts.plan.settle())..facts.now,
+            facts.plan.schedule().round_at(crate::plan::ORIGIN + *at),
         );
         // A member that was seated a moment ago must still catch up, like one that has just started.
         let rounds = [
-            schedule().round_at(crate::plan::ORIGIN + during.start),
+            facts
+                .plan
+                .schedule()
+                .round_at(crate::plan::ORIGIN + during.start),
             round,
             round.next(),
         ];

@@ -11,7 +11,7 @@ use lanternway_format::{Body, Document, Entry, Flags, Network, Period, Trust, Un
 use super::{budgets, facts::Facts};
 use crate::{
     Counter, Counts,
-    plan::{QUORUM, cut},
+    plan::QUORUM,
     relays::{HONEST_WEIGHTS, honest_settings},
     verdict::{Verdict, ensure},
 };
@@ -31,10 +31,11 @@ pub(crate) struct Documents {
 }
 
 impl Documents {
-    pub fn new(network: &Arc<Network>) -> Self {
+    pub fn new(network: &Arc<Network>, prebuilt: Option<Document>) -> Self {
+        let prebuilt = prebuilt.map(|document| (document.period(), (document, Duration::ZERO)));
         Self {
             client: Trust::new(network.clone()),
-            by_period: BTreeMap::new(),
+            by_period: prebuilt.into_iter().collect(),
             split: BTreeSet::new(),
             crowd_bytes: 0,
         }
@@ -147,7 +148,7 @@ impl Documents {
         counts.add(Counter::MergeMovesUp, (0 < was && was < is).into());
         counts.add(Counter::MergeMovesDown, (is < was).into());
         ensure!(
-            body.params == honest_settings(facts.plan.crowd.is_some()).params
+            body.params == honest_settings(facts.plan.is_strict()).params
                 && body.recommended_versions.is_empty(),
             HonestList,
             "period {period} has the liars' settings"
@@ -186,6 +187,10 @@ fn fault_in(
     entry: &Entry,
     was: Option<&Entry>,
 ) -> Option<&'static str> {
+    // An uploader may say anything of its own relays, but they must exist.
+    if let Some(answers) = facts.relays.hostile.get(&entry.profile.identity) {
+        return (!answers).then_some("lists a relay that answers no probe");
+    }
     let runs_at = |time| facts.relays.is_running(&entry.profile.identity, time);
     let mut lost = was.map_or(Flags::empty(), |was| was.flags - entry.flags);
     if !runs_at(facts.now) {
@@ -199,7 +204,12 @@ fn fault_in(
             "lists what no relay uploaded",
         ),
         (
-            was.is_none() && !runs_at(cut(Period(period.0.saturating_sub(IDLE_DOCUMENTS)))),
+            was.is_none()
+                && !runs_at(
+                    facts
+                        .plan
+                        .cut(Period(period.0.saturating_sub(IDLE_DOCUMENTS))),
+                ),
             "revives a relay",
         ),
         (

@@ -15,12 +15,16 @@ use lanternway_protocol::{Event, Message, UploadError};
 
 use crate::{
     Counter, Counts, Disk, Hosts, Restart,
+    gauges::{Gauges, MEMORY},
     verdict::{Verdict, ensure},
 };
 pub(crate) use facts::Facts;
 
 /// The most that an honest authority may store for nine relays, whatever the liars send.
 const MAX_STORED_BYTES: u64 = 1 << 20;
+
+/// The most that its protocol may hold in memory, with up to 8,000 relays.
+const MAX_MEMORY_BYTES: u64 = 256 << 20;
 
 pub(crate) struct Checks {
     pub counts: Counts,
@@ -35,11 +39,11 @@ pub(crate) struct Checks {
 }
 
 impl Checks {
-    pub fn new(network: &Arc<Network>) -> Self {
+    pub fn new(network: &Arc<Network>, prebuilt: Option<Document>) -> Self {
         Self {
             counts: Counts::default(),
             messages: 0,
-            documents: documents::Documents::new(network),
+            documents: documents::Documents::new(network, prebuilt),
             receipts: receipts::Receipts::default(),
             operators: operators::Operators::default(),
             signatures: signatures::Signatures::default(),
@@ -116,12 +120,24 @@ impl Checks {
             self.receipts
                 .replied(facts, host, ticket, result, &mut self.counts)?
         {
-            return self.deadline.refused(facts, &self.documents, &refusal);
+            // A script's honest relays try the next authority, and are judged as they do.
+            return match facts.plan.script {
+                Some(_) => Ok(()),
+                None => self.deadline.refused(facts, &self.documents, &refusal),
+            };
         }
         self.receipts_are_honoured(facts)
     }
 
+    /// A script makes thousands of receipts, so they are judged only at each document and at its end.
     fn receipts_are_honoured(&self, facts: &Facts) -> Verdict {
+        match facts.plan.script {
+            Some(_) => Ok(()),
+            None => self.judge_receipts(facts),
+        }
+    }
+
+    fn judge_receipts(&self, facts: &Facts) -> Verdict {
         self.documents
             .all()
             .try_for_each(|document| self.receipts.honoured(facts, document))
@@ -182,7 +198,7 @@ impl Checks {
             let bytes = machine.storage.bytes();
             self.counts.raise(Counter::MostBytesStored, bytes);
             ensure!(
-                bytes <= MAX_STORED_BYTES,
+                bytes <= MAX_STORED_BYTES || facts.plan.script.is_some(),
                 Robust,
                 "host {host} stores {bytes} bytes"
             );
@@ -192,12 +208,14 @@ impl Checks {
     }
 
     pub fn at_end_of_round(&mut self, facts: &Facts, period: Period) -> Verdict {
-        self.receipts.all_answered(facts)?;
+        if facts.plan.script.is_none() {
+            self.receipts.all_answered(facts)?;
+        }
         self.deadline
             .recovered(facts, &self.documents, period, &mut self.counts)
     }
 
-    pub fn finish(&mut self, facts: &Facts) {
+    pub fn finish(&mut self, facts: &Facts, gauges: &Gauges) -> Verdict {
         self.counts.add(Counter::Runs, 1);
         self.counts.add(Counter::Messages, self.messages);
         self.counts.add(
@@ -208,5 +226,13 @@ impl Checks {
             .add(Counter::HandoversCompleted, self.documents.epoch() as u64);
         self.counts
             .add(Counter::ReceiptsExcused, self.receipts.excused());
+        let memory = gauges.get(MEMORY);
+        self.counts.raise(Counter::MostMemory, memory);
+        ensure!(
+            memory <= MAX_MEMORY_BYTES,
+            Robust,
+            "an authority holds {memory} bytes of memory"
+        );
+        self.judge_receipts(facts)
     }
 }

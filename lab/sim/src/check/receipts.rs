@@ -228,7 +228,7 @@ impl Receipts {
             let may_be_gone = !facts.relays.is_running(&profile.identity, facts.now)
                 && body.height > promise.height.after(IDLE_DOCUMENTS);
             ensure!(
-                listed >= Some(profile.revision) || may_be_gone,
+                body.supersedes(profile) || may_be_gone,
                 ReceiptHonoured,
                 "{} has a receipt for revision {} from period {}, kept by {:?}, and period {} lists {listed:?}",
                 profile.nickname,

@@ -8,8 +8,7 @@ use lanternway_protocol::{Claim, Message, Signed, Topic};
 use super::facts::Facts;
 use crate::{
     Hosts,
-    plan::{HOSTS, cut},
-    schedule,
+    plan::HOSTS,
     verdict::{Verdict, ensure},
 };
 
@@ -149,9 +148,9 @@ impl Signatures {
             }
         }
         if purpose == Purpose::Vote {
-            let early = cut(period).saturating_sub(facts.now);
+            let early = facts.plan.cut(period).saturating_sub(facts.now);
             ensure!(
-                early <= 3 * schedule().skew(),
+                early <= facts.plan.settle(),
                 VotesInTime,
                 "host {host} votes {early:?} before the cut of period {period}"
             );

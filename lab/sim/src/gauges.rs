@@ -1,0 +1,150 @@
+//! What liars and uploaders have made honest authorities wait for, send, compute and hold. The search
+//! climbs on these.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use lanternway_format::{Period, binary};
+use lanternway_protocol::{Event, Offence, View, message::MessageKind};
+
+use crate::{
+    Hosts,
+    check::Facts,
+    plan::{HOSTS, ORIGIN, QUORUM},
+};
+
+/// The figures of one run, by name.
+pub type Readings = BTreeMap<String, u64>;
+
+/// The names of those that the search is after. The others are steps on the way.
+pub const GOALS: [&str; 5] = [SIXTH_SIGNATURE, ROUND_BYTES, MEMORY, REFUSALS, RECEIPT];
+const SIXTH_SIGNATURE: &str = "ms from the cut to the sixth honest signature";
+const ROUND_BYTES: &str = "bytes between honest authorities in rounds";
+pub(crate) const MEMORY: &str = "bytes of memory at one authority";
+pub(crate) const REFUSALS: &str = "honest uploads refused";
+pub(crate) const RECEIPT: &str = "ms to an honest relay's receipt";
+
+#[derive(Default)]
+pub(crate) struct Gauges {
+    readings: BTreeMap<&'static str, u64>,
+    /// What honest authorities sent: by the message's second byte, which is its kind, whether it went
+    /// to a liar, and whether a round was running.
+    sent_bytes: BTreeMap<(u8, bool, bool), u64>,
+    /// One of each kind that was refused.
+    offences: Vec<Offence>,
+    signers: BTreeMap<Period, Hosts>,
+    processor: [Duration; HOSTS],
+    /// Roughly the real time that the run has taken. Unlike that, it is the same in every replay.
+    pub effort: Duration,
+}
+
+impl Gauges {
+    pub fn raise(&mut self, name: &'static str, value: u64) {
+        let reading = self.readings.entry(name).or_default();
+        *reading = value.max(*reading);
+    }
+
+    pub fn add(&mut self, name: &'static str, amount: u64) {
+        *self.readings.entry(name).or_default() += amount;
+    }
+
+    /// Takes an honest authority's turn, and the most memory that it held in it.
+    pub fn worked(&mut self, host: usize, time: Duration, memory: u64) {
+        self.processor[host] += time;
+        self.raise(
+            "ms of processor time at one authority",
+            millis(self.processor[host]),
+        );
+        self.raise("ms of the longest turn", millis(time));
+        self.raise(MEMORY, memory);
+    }
+
+    pub fn sent(&mut self, facts: &Facts, (from, to): (usize, usize), bytes: &[u8]) {
+        if let (true, [_, kind, ..]) = (facts.is_honest(from), bytes) {
+            let round = facts.plan.schedule().round_at(ORIGIN + facts.now);
+            let key = (
+                *kind,
+                !facts.is_honest(to),
+                facts.hosts[from].serves() < round,
+            );
+            *self.sent_bytes.entry(key).or_default() += bytes.len() as u64;
+        }
+    }
+
+    /// Takes an honest authority's step in a round, if it has been well since before the cut.
+    pub fn reached(&mut self, facts: &Facts, host: usize, period: Period, name: &'static str) {
+        let cut = facts.plan.cut(period);
+        if facts.hosts[host].is_well(&(cut.saturating_sub(facts.plan.settle())..facts.now)) {
+            self.raise(name, millis(facts.now.saturating_sub(cut)));
+        }
+    }
+
+    pub fn event(&mut self, facts: &Facts, host: usize, event: &Event) {
+        match event {
+            Event::View {
+                period,
+                view: View::FIRST,
+                ..
+            } => {
+                self.reached(facts, host, *period, "ms from the cut to a quorum of votes");
+            }
+            Event::Decided { period, view, .. } => {
+                self.reached(facts, host, *period, "ms from the cut to a decision");
+                self.raise("views that failed", view.0);
+            }
+            Event::Signed { period, .. } => {
+                let signers = self.signers.entry(*period).or_default();
+                signers.set(host, true);
+                if signers.count() == QUORUM {
+                    self.reached(facts, host, *period, SIXTH_SIGNATURE);
+                }
+            }
+            Event::CaughtUp => {
+                let process = facts.hosts[host].process.as_ref();
+                let started = process.map_or(facts.now, |process| process.started);
+                self.raise("ms to catch up", millis(facts.now - started));
+            }
+            Event::Refused { cause, .. } => {
+                let kind = std::mem::discriminant(cause);
+                if !self
+                    .offences
+                    .iter()
+                    .any(|seen| std::mem::discriminant(seen) == kind)
+                {
+                    self.offences.push(cause.clone());
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn get(&self, name: &str) -> u64 {
+        self.readings.get(name).copied().unwrap_or(0)
+    }
+
+    pub fn readings(&self) -> Readings {
+        let mut readings: Readings = (self.readings.iter())
+            .map(|(name, value)| ((*name).into(), *value))
+            .collect();
+        for ((kind, is_to_liar, is_in_round), bytes) in &self.sent_bytes {
+            let kind: MessageKind = binary::decode(&[*kind]).expect("an honest authority sent it");
+            let whom = if *is_to_liar { "liars" } else { "honest peers" };
+            let when = if *is_in_round { "in" } else { "between" };
+            readings.insert(format!("bytes of {kind:?} to {whom} {when} rounds"), *bytes);
+            if *is_in_round && !is_to_liar {
+                *readings.entry(ROUND_BYTES.into()).or_default() += bytes;
+            }
+        }
+        for offence in &self.offences {
+            let name: String = format!("{offence:?}")
+                .chars()
+                .take_while(char::is_ascii_alphabetic)
+                .collect();
+            readings.insert(format!("refusals for {name}"), 1);
+        }
+        readings
+    }
+}
+
+pub(crate) fn millis(time: Duration) -> u64 {
+    time.as_millis() as u64
+}

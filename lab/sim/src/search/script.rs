@@ -1,0 +1,183 @@
+//! All that the adversary does in one short run, as data.
+
+use std::{ops::Range, time::Duration};
+
+use lanternway_format::Period;
+use lanternway_liars::{
+    Lie,
+    script::{Rule, Span},
+};
+use serde::{Deserialize, Serialize};
+
+use super::Uploader;
+use crate::{Disk, Fault, Hosts, Plan, Restart, Trigger, plan::SEATS};
+
+/// A script's run starts with this period's document published. Its times count from the next cut.
+pub(crate) const PREBUILT: Period = Period(1);
+
+/// By then every authority has started and caught up.
+const FIRST_MOVE: Duration = Duration::from_secs(5);
+
+/// Peers dial no more often than this.
+const DIAL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A network, and what liars and uploaders do to it. Six honest authorities stay connected throughout,
+/// so every document and every honest relay's receipt is owed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Script {
+    /// Decides each message's delay.
+    pub seed: u64,
+    /// The length of a period.
+    pub period_s: u64,
+    /// How many rounds are played.
+    pub rounds: u64,
+    /// How many relays are listed at the start.
+    pub relays: u32,
+    /// The longest that a link takes, one way.
+    pub latency_ms: u64,
+    /// The seats that lie. Only the first two count.
+    pub liars: Vec<usize>,
+    /// The seats that are down. They count while six honest ones are left.
+    pub down: Vec<usize>,
+    /// How far the liars set their clocks ahead, so that they speak first.
+    pub liars_ahead_ms: i64,
+    /// What happens.
+    pub moves: Vec<Move>,
+}
+
+/// One thing that the adversary does. Both liars make each of the liars' moves.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "move", rename_all = "kebab-case")]
+#[allow(missing_docs, reason = "each variant explains its fields")]
+pub enum Move {
+    /// The liars drop, delay, repeat or edit messages.
+    Send(Rule),
+    /// They tell one of the written lies throughout.
+    Lie { lie: Lie },
+    /// They close their peers' connections, again and again.
+    HangUp(Links),
+    /// They stop reading from their peers.
+    Stall(Links),
+    /// A stranger uploads.
+    Upload(Uploader),
+    /// An honest authority restarts as the span begins, if six others are there.
+    Restart {
+        span: Span,
+        seat: usize,
+        is_wiped: bool,
+    },
+}
+
+/// Some of the liars' links, for some time.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Links {
+    /// When.
+    pub span: Span,
+    /// The seats that are left alone.
+    pub spares: Vec<u8>,
+    /// How long a connection lasts, when they hang up.
+    pub every_ms: u64,
+}
+
+impl Default for Script {
+    fn default() -> Self {
+        Self {
+            seed: 0,
+            period_s: 60,
+            rounds: 1,
+            relays: 100,
+            latency_ms: 40,
+            liars: Vec::new(),
+            down: Vec::new(),
+            liars_ahead_ms: 0,
+            moves: Vec::new(),
+        }
+    }
+}
+
+impl Script {
+    /// The run that it describes.
+    pub fn plan(&self) -> Plan {
+        let liars: Hosts = self.liars.iter().take(2).map(|seat| seat % SEATS).collect();
+        let honest =
+            (self.down.iter().map(|seat| seat % SEATS)).filter(|seat| !liars.contains(*seat));
+        let mut plan = Plan {
+            seed: self.seed,
+            length: Some(Duration::from_secs(self.period_s.max(60))),
+            periods: PREBUILT.0 + self.rounds.max(1),
+            liars,
+            down: honest.take(3 - liars.count()).collect(),
+            latency: Duration::from_millis(self.latency_ms.clamp(1, 140)),
+            skews: std::array::from_fn(|host| {
+                self.liars_ahead_ms * i64::from(liars.contains(host))
+            }),
+            has_caches: true,
+            script: Some(self.clone()),
+            ..Plan::default()
+        };
+        let (mut lies, mut may_restart) = (Vec::new(), liars.count() + plan.down.count() < 3);
+        for each in &self.moves {
+            match each {
+                Move::Lie { lie } => lies.push(*lie),
+                Move::HangUp(links) | Move::Stall(links) => {
+                    let peers = unspared(&links.spares);
+                    let every = DIAL_INTERVAL.max(Duration::from_millis(links.every_ms));
+                    for host in liars.iter() {
+                        let fault = match each {
+                            Move::HangUp(_) => Fault::HangUp { host, peers, every },
+                            _ => Fault::Stall { host, peers },
+                        };
+                        plan.faults.push((plan.times(links.span), fault));
+                    }
+                }
+                Move::Restart {
+                    span,
+                    seat,
+                    is_wiped,
+                } if std::mem::take(&mut may_restart) => {
+                    let disk = if *is_wiped { Disk::Empty } else { Disk::Kept };
+                    let fault = Fault::Crash {
+                        host: seat % SEATS,
+                        trigger: Trigger::AtOnce,
+                        downtime: Duration::from_secs(1),
+                        restart: Restart {
+                            reboots: *is_wiped,
+                            disk,
+                        },
+                    };
+                    plan.faults.push((plan.times(*span), fault));
+                }
+                Move::Restart { .. } | Move::Send(_) | Move::Upload(_) => {}
+            }
+        }
+        plan.lies = vec![lies; plan.periods as usize + 2];
+        plan
+    }
+
+    pub(crate) fn rules(&self) -> Vec<Rule> {
+        let rule = |each: &Move| match each {
+            Move::Send(rule) => Some(rule.clone()),
+            _ => None,
+        };
+        self.moves.iter().filter_map(rule).collect()
+    }
+}
+
+impl Plan {
+    /// A script's span, in the run's own time.
+    pub(crate) fn times(&self, span: Span) -> Range<Duration> {
+        let cut_ms = self.cut(PREBUILT.next()).as_millis() as u64;
+        let time = |ms| Duration::from_millis(cut_ms.saturating_add_signed(ms)).max(FIRST_MOVE);
+        let end = self.cut(Period(self.periods + 1));
+        span.from_ms.map_or(FIRST_MOVE, time)..span.until_ms.map_or(end, time)
+    }
+}
+
+/// The seats other than these.
+pub(super) fn unspared(spares: &[u8]) -> Hosts {
+    (0..SEATS)
+        .filter(|seat| !spares.contains(&(*seat as u8)))
+        .collect()
+}

@@ -1,0 +1,384 @@
+//! Who uploads in a script's run: the adversary's uploaders, and honest relays with new onion keys.
+
+use std::{
+    collections::BTreeMap,
+    net::{Ipv4Addr, SocketAddrV4},
+    time::Duration,
+};
+
+use lanternway_format::{
+    Descriptor, Digest, ExitPolicy, Period, PublicKey, Receipt, SignedDescriptor, Standing,
+};
+use lanternway_liars::script::Span;
+use lanternway_protocol::UploadError;
+use rand::Rng as _;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    Move, PREBUILT,
+    population::{self, GONE_PORT},
+    script::unspared,
+};
+use crate::{
+    gauges::{RECEIPT, REFUSALS, millis},
+    plan::{ORIGIN, SEATS},
+    verdict::{Verdict, ensure},
+    world::{Happening, World},
+};
+
+/// The uploads that one address may have open at an authority, and the most addresses of one uploader.
+const OPEN_PER_ADDRESS: u32 = 64;
+const MAX_ADDRESSES: u32 = 64;
+
+/// Honest uploads before each cut, spread evenly, and around it.
+const SPREAD_UPLOADS: u32 = 6;
+const UPLOADS_AT_THE_CUT: u32 = 3;
+
+/// An honest relay asks the next authority after this long, and must have its receipt within that.
+const AGENT_PATIENCE: Duration = Duration::from_secs(2);
+const RECEIPT_WITHIN: Duration = Duration::from_secs(30);
+
+/// Keeps a number of uploads open at some authorities.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Uploader {
+    /// When it posts.
+    pub span: Span,
+    /// The seats that it leaves alone.
+    pub spares: Vec<u8>,
+    /// How many uploads it has open at each of the others.
+    pub open: u32,
+    /// The time between the first of them.
+    pub pace_ms: u32,
+    /// How long after an answer it posts again. With 0, it doesn't.
+    pub again_ms: u32,
+    /// What is new each time.
+    pub renews: Renewal,
+    /// Whose keys it uses.
+    pub keys: Keys,
+    /// How many of the open uploads, besides the first, share a key and differ only in their dates.
+    pub more_dates: u32,
+    /// Whether each authority gets other keys.
+    pub is_split: bool,
+    /// How many /16s it has, at least. It has one for every 64 open uploads.
+    pub ranges: u32,
+    /// What each descriptor says of its relay.
+    pub standing: Standing,
+    /// The ports in each one's own exit policy.
+    pub ports: u32,
+    /// Whether its new relays answer probes.
+    pub answers: Answers,
+    /// Whether the signatures are bad.
+    pub is_forged: bool,
+}
+
+/// What differs when an upload is posted again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+#[allow(missing_docs, reason = "each is named after what differs")]
+pub enum Renewal {
+    #[default]
+    Nothing,
+    Date,
+    Revision,
+    Key,
+}
+
+/// Whose descriptors an uploader posts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Keys {
+    /// Those of keys that it has just made.
+    #[default]
+    New,
+    /// New revisions of its own listed relays. It owns nearly all of the list.
+    Listed,
+    /// What its listed relays are listed with already.
+    Unchanged,
+    /// Copies of what honest relays have uploaded.
+    Others,
+}
+
+/// Which probes a relay answers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+#[allow(missing_docs, reason = "each is named after those that it answers")]
+pub enum Answers {
+    #[default]
+    All,
+    OnlyAdmission,
+    None,
+}
+
+/// An upload that is due or open.
+#[derive(Clone, Copy)]
+pub(crate) enum Post {
+    /// By the script's move, at an authority: which of its open uploads, and for which time.
+    Hostile {
+        index: usize,
+        origin: usize,
+        slot: u32,
+        time: u32,
+    },
+    /// An honest relay's attempt with this number.
+    Honest { relay: u32, attempt: usize },
+}
+
+#[derive(Default)]
+pub(crate) struct Uploads {
+    tickets: BTreeMap<u64, Post>,
+    /// The honest relays that have no receipt yet: when each starts, and its next attempt.
+    waiting: BTreeMap<u32, (Duration, usize)>,
+    /// What honest relays have uploaded.
+    honest: Vec<SignedDescriptor>,
+}
+
+impl Uploads {
+    pub fn are_over(&self) -> bool {
+        self.waiting.is_empty()
+    }
+}
+
+impl<'a> World<'a> {
+    pub fn schedule_posts(&mut self) {
+        let plan = self.facts.plan;
+        for (index, uploader) in self.uploaders() {
+            let (span, open) = (
+                plan.times(uploader.span),
+                uploader.open.min(OPEN_PER_ADDRESS * MAX_ADDRESSES),
+            );
+            for (origin, slot) in unspared(&uploader.spares)
+                .iter()
+                .flat_map(|origin| (0..open).map(move |slot| (origin, slot)))
+            {
+                let at = span.start + Duration::from_millis(uploader.pace_ms.into()) * slot;
+                self.schedule(
+                    at,
+                    Happening::Post(Post::Hostile {
+                        index,
+                        origin,
+                        slot,
+                        time: 0,
+                    }),
+                );
+            }
+        }
+        let mut relays = 0..population::HONEST;
+        for period in (PREBUILT.0 + 1..=plan.periods).map(Period) {
+            let (begin, cut) = (plan.cut(period.previous()), plan.cut(period));
+            let spread =
+                (1..=SPREAD_UPLOADS).map(|n| begin + (cut - begin) * n / (SPREAD_UPLOADS + 1));
+            let near = (0..UPLOADS_AT_THE_CUT)
+                .map(|n| cut + Duration::from_secs(n.into()) - Duration::from_millis(1100));
+            for (at, relay) in spread.chain(near).zip(&mut relays) {
+                let attempt = self.rng.random_range(0..SEATS);
+                self.uploads.waiting.insert(relay, (at, attempt));
+                self.schedule(at, Happening::Post(Post::Honest { relay, attempt }));
+            }
+        }
+    }
+
+    pub fn make_post(&mut self, post: Post) -> Verdict {
+        let now = self.facts.now;
+        let (origin, descriptor, sender) = match post {
+            Post::Hostile {
+                index,
+                origin,
+                slot,
+                time,
+            } => {
+                let Some((descriptor, sender)) = self.hostile_upload(index, origin, slot, time)
+                else {
+                    return Ok(());
+                };
+                (origin, descriptor, sender)
+            }
+            Post::Honest { relay, attempt } => {
+                let waiting = self.uploads.waiting.get_mut(&relay);
+                let Some((since, next)) = waiting.filter(|(_, next)| *next == attempt) else {
+                    return Ok(());
+                };
+                ensure!(
+                    now < *since + RECEIPT_WITHIN,
+                    UploadSucceeds,
+                    "a listed relay has had no receipt for its new key since {since:.3?}"
+                );
+                *next += 1;
+                let (key, mut descriptor) = population::listed(relay, ORIGIN + *since);
+                renew(&mut descriptor, 1);
+                let sender = descriptor.profile.ipv4.map(|address| *address.ip());
+                let descriptor = descriptor.sign(&self.network, key);
+                self.facts.relays.register(&descriptor);
+                self.uploads.honest.push(descriptor.clone());
+                let again = Post::Honest {
+                    relay,
+                    attempt: attempt + 1,
+                };
+                self.schedule(now + AGENT_PATIENCE, Happening::Post(again));
+                (
+                    attempt % SEATS,
+                    descriptor,
+                    sender.expect("every listed relay has one"),
+                )
+            }
+        };
+        let ticket = self.upload(origin, descriptor, Some(sender.into()));
+        self.uploads.tickets.insert(ticket, post);
+        Ok(())
+    }
+
+    /// Takes the answer to any upload.
+    pub fn answer_post(&mut self, host: usize, ticket: u64, result: &Result<Receipt, UploadError>) {
+        let (now, round_trip) = (self.facts.now, 2 * self.facts.plan.latency);
+        match self.uploads.tickets.remove(&ticket) {
+            Some(Post::Hostile {
+                index,
+                origin,
+                slot,
+                time,
+            }) => {
+                let again_ms = self.uploader(index).again_ms;
+                if again_ms > 0 {
+                    let at = now + round_trip.max(Duration::from_millis(again_ms.into()));
+                    self.schedule(
+                        at,
+                        Happening::Post(Post::Hostile {
+                            index,
+                            origin,
+                            slot,
+                            time: time + 1,
+                        }),
+                    );
+                }
+            }
+            // The other checks judge a liar's receipts. Here the relay simply goes on without one.
+            Some(Post::Honest { .. }) if !self.facts.is_honest(host) => {}
+            Some(Post::Honest { relay, .. }) if result.is_ok() => {
+                if let Some((since, _)) = self.uploads.waiting.remove(&relay) {
+                    self.gauges.raise(RECEIPT, millis(now - since));
+                }
+            }
+            Some(Post::Honest { relay, attempt }) => {
+                let is_well =
+                    self.facts.hosts[host].is_well(&(now.saturating_sub(RECEIPT_WITHIN / 6)..now));
+                self.gauges.add(REFUSALS, is_well.into());
+                let again = Post::Honest {
+                    relay,
+                    attempt: attempt + 1,
+                };
+                self.schedule(
+                    now + round_trip.max(AGENT_PATIENCE / 4),
+                    Happening::Post(again),
+                );
+            }
+            None => {}
+        }
+    }
+
+    fn uploaders(&self) -> impl Iterator<Item = (usize, &'a Uploader)> + use<'a> {
+        let moves = self
+            .facts
+            .plan
+            .script
+            .iter()
+            .flat_map(|script| &script.moves);
+        moves.enumerate().filter_map(|(index, each)| match each {
+            Move::Upload(uploader) => Some((index, uploader)),
+            _ => None,
+        })
+    }
+
+    fn uploader(&self, index: usize) -> &'a Uploader {
+        let found = self.uploaders().find(|(other, _)| *other == index);
+        found.expect("only an uploader's move posts").1
+    }
+
+    /// A descriptor, and the address that posts it.
+    fn hostile_upload(
+        &mut self,
+        index: usize,
+        origin: usize,
+        slot: u32,
+        time: u32,
+    ) -> Option<(SignedDescriptor, Ipv4Addr)> {
+        let (plan, uploader) = (self.facts.plan, self.uploader(index));
+        let span = Some(plan.times(uploader.span)).filter(|span| self.facts.now < span.end)?;
+        let ranges = (uploader
+            .open
+            .div_ceil(OPEN_PER_ADDRESS)
+            .max(uploader.ranges))
+        .min(MAX_ADDRESSES);
+        let sender = Ipv4Addr::new(20, (slot % ranges) as u8, 0, 1);
+        let times = |renewal| if uploader.renews == renewal { time } else { 0 };
+        let dates = uploader.more_dates.saturating_add(1).min(uploader.open);
+        let set =
+            times(Renewal::Key) * SEATS as u32 + if uploader.is_split { origin as u32 } else { 0 };
+        let number = set
+            .wrapping_mul(uploader.open.div_ceil(dates))
+            .wrapping_add(slot / dates);
+        let age = (slot % dates + times(Renewal::Date).wrapping_mul(dates)) % 1800;
+        let published = ORIGIN + span.start - Duration::from_secs(age.into());
+        let own = population::count(plan) - population::HONEST;
+        let (key, mut descriptor) = match uploader.keys {
+            Keys::Others => {
+                let honest = &self.uploads.honest;
+                return Some((
+                    honest.iter().rev().cycle().nth(slot as usize)?.clone(),
+                    sender,
+                ));
+            }
+            Keys::New => {
+                let [_, _, high, low] = (number / ranges).to_be_bytes();
+                let ip = Ipv4Addr::new(20, (number % ranges) as u8, low, 100 + high % 100);
+                let port = if uploader.answers == Answers::All {
+                    9001
+                } else {
+                    GONE_PORT
+                };
+                population::newcomer(number, SocketAddrV4::new(ip, port), published)
+            }
+            Keys::Listed | Keys::Unchanged => {
+                let (key, descriptor) =
+                    population::listed(population::HONEST + number % own, published);
+                (key.clone(), descriptor)
+            }
+        };
+        if uploader.keys != Keys::Unchanged {
+            renew(&mut descriptor, 1 + times(Renewal::Revision));
+            descriptor.profile.policy = policy(uploader.ports, descriptor.profile.onion_key);
+        }
+        descriptor.profile.standing = uploader.standing;
+        let answers = uploader.keys != Keys::New || uploader.answers != Answers::None;
+        *self
+            .facts
+            .relays
+            .hostile
+            .entry(descriptor.profile.identity)
+            .or_default() |= answers;
+        let forger = population::listed(0, published).0;
+        Some((
+            descriptor.sign(
+                &self.network,
+                if uploader.is_forged { forger } else { &key },
+            ),
+            sender,
+        ))
+    }
+}
+
+fn renew(descriptor: &mut Descriptor, revisions: u32) {
+    let profile = &mut descriptor.profile;
+    profile.revision += revisions;
+    profile.onion_key = PublicKey(Digest::of_value(&(profile.identity, revisions)).0);
+}
+
+/// A policy that hardly any other relay has.
+fn policy(ports: u32, seed: PublicKey) -> ExitPolicy {
+    let steps = seed.0.iter().cycle().take(ports.min(160) as usize);
+    let ports = steps.scan(10_000, |port, step| {
+        *port += 2 + u32::from(*step);
+        Some(port.to_string())
+    });
+    let text = format!("accept:{}", ports.collect::<Vec<_>>().join(","));
+    text.parse().unwrap_or_else(|_| ExitPolicy::reject_all())
+}

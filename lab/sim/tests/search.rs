@@ -1,0 +1,144 @@
+//! The costs, the general moves and the search.
+
+use lanternway_sim::{
+    Counter, Outcome,
+    search::{Move, Script, Search},
+};
+
+const SIXTH_SIGNATURE: &str = "ms from the cut to the sixth honest signature";
+
+fn script(moves: &str) -> Script {
+    toml::from_str(&format!("liars = [0, 1]\n{moves}")).unwrap()
+}
+
+fn play(script: &Script) -> Outcome {
+    let outcome = script.plan().play(false, None);
+    assert!(!outcome.is_cut_short, "{script}");
+    if let Err(failure) = &outcome.result {
+        panic!("{failure}\n{script}");
+    }
+    outcome
+}
+
+fn refusals(outcome: &Outcome) -> Vec<&String> {
+    let names = outcome.readings.keys();
+    names.filter(|name| name.starts_with("refusals")).collect()
+}
+
+#[test]
+fn junk_on_a_line_delays_what_comes_after_it() {
+    let flood = script(
+        r#"[[moves]]
+        move = "send"
+        span.from_ms = -2000
+        on.every = 1000
+        kind = "Ping"
+        copies = 10
+        edits = [{ path = "", change = "set", by = [200000, 1, 0] }]"#,
+    );
+    let [calm, flooded] = [script(""), flood].map(|script| play(&script).readings[SIXTH_SIGNATURE]);
+    assert!(flooded > calm + 20, "{calm} ms, then {flooded} ms");
+}
+
+#[test]
+fn a_longer_list_costs_time_and_memory() {
+    let [short, long] = ["relays = 100", "relays = 4000"].map(|size| play(&script(size)).readings);
+    for name in [
+        "ms of processor time at one authority",
+        "bytes of memory at one authority",
+    ] {
+        assert!(
+            long[name] > short[name] * 11 / 10,
+            "{name}: {short:?} {long:?}"
+        );
+    }
+}
+
+#[test]
+fn an_edit_that_changes_nothing_leaves_every_message_as_it_was() {
+    let rule = "[[moves]]\nmove = 'send'\ncopies = 1\n";
+    let edited = format!("{rule}is_unsigned = true\nedits = [{{ path = 'nothing' }}]");
+    let [plain, edited] = [rule, &edited].map(|moves| play(&script(moves)).result.unwrap());
+    assert_eq!(plain, edited);
+}
+
+#[test]
+fn an_edited_claim_is_refused_unless_it_is_signed_again() {
+    let rule = r#"[[moves]]
+        move = "send"
+        on = "besides"
+        kind = "ClaimPrepare"
+        copies = 1
+        edits = [{ path = "claim.subject", change = "scramble", by = [0, 0, 1] }]
+        "#;
+    let (signed, unsigned) = (
+        play(&script(rule)),
+        play(&script(&format!("{rule}is_unsigned = true"))),
+    );
+    assert_eq!(refusals(&unsigned), ["refusals for Signature"]);
+    assert!(refusals(&signed).is_empty());
+    let proofs = |outcome: Outcome| {
+        outcome
+            .result
+            .unwrap()
+            .counts
+            .get(Counter::ProofsOfEquivocation)
+    };
+    assert!(proofs(signed) > 0);
+    assert_eq!(proofs(unsigned), 0);
+}
+
+#[test]
+fn an_uploaders_relays_get_receipts_only_if_they_answer() {
+    let receipts = |answers: &str| {
+        let moves =
+            format!("[[moves]]\nmove = 'upload'\nopen = 40\nranges = 40\nanswers = '{answers}'");
+        play(&script(&moves))
+            .result
+            .unwrap()
+            .counts
+            .get(Counter::Receipts)
+    };
+    assert!(receipts("all") >= receipts("none") + 40);
+}
+
+#[test]
+fn a_search_replays_exactly_and_finds_a_later_signature() {
+    let search = || {
+        let mut search = Search::new(SEED);
+        assert_eq!(search.step(), None);
+        let calm = search.records[SIXTH_SIGNATURE].0;
+        for _ in 0..16 {
+            if let Some((script, failure)) = search.step() {
+                panic!("{failure}\n{script}");
+            }
+        }
+        (calm, search.records)
+    };
+    const SEED: u64 = 12;
+    let (calm, records) = search();
+    let (latest, script) = &records[SIXTH_SIGNATURE];
+    assert!(*latest > calm, "{calm} ms, then {latest} ms");
+    assert_eq!(toml::from_str(&script.to_string()).as_ref(), Ok(script));
+    assert_eq!(search().1, records);
+}
+
+#[test]
+fn a_script_is_reduced_to_what_its_failure_needs() {
+    let long = script(
+        r#"relays = 2000
+        [[moves]]
+        move = "stall"
+        [[moves]]
+        move = "upload"
+        open = 9
+        ports = 4
+        spares = [1, 2]"#,
+    );
+    let is_needed = |each: &Move| matches!(each, Move::Upload(uploader) if uploader.ports == 4);
+    let short = long.reduce(|shorter| shorter.moves.iter().any(is_needed));
+    assert_eq!(
+        short.to_string(),
+        "\n[[moves]]\nmove = \"upload\"\nports = 4\n"
+    );
+}
