@@ -17,7 +17,7 @@ STEPS = ("edits", "model", "placements", "soak", "mutants")
 
 # A family, and the seeds that cover each of its placements or lies once.
 PLACEMENTS = {
-    "one-lie": 64,
+    "one-lie": 68,
     "three-down": 84,
     "two-liars-one-down": 252,
     "two-liars-three-down": 1260,

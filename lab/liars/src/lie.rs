@@ -64,6 +64,10 @@ pub enum Lie {
     StolenKey,
     /// Rotates and revokes at any instant, and signs for each peer with another of its keys.
     ShiftingKeys,
+    /// Gives each peer its own certificates for honest uploads, one an upload and padded with junk.
+    PaddedCertificates,
+    /// Names what each peer alone holds, delivers nothing, and keeps closing its connections.
+    HangUp,
     /// Floods the peer links with junk, fetches, batches and claims for endless views and periods.
     Flood,
     /// Completes a document in secret, and shows it to some peers in the next round.
@@ -80,15 +84,11 @@ pub enum Lie {
     HoardedAcceptances,
     /// Fills three honest authorities' budgets with uploads that it never has certified.
     StalledUploads,
-    /// Gives each peer its own certificates for honest uploads, one an upload and padded with junk.
-    PaddedCertificates,
-    /// Names what each peer alone holds, delivers nothing, and keeps closing its connections.
-    HangUp,
 }
 
 impl Lie {
     /// Every lie but those against budgets, which need a crowd of relays and the production rules.
-    pub const ALL: [Self; 32] = [
+    pub const ALL: [Self; 34] = [
         Self::FalseOpinions,
         Self::InventedRelays,
         Self::FalseSupport,
@@ -116,6 +116,8 @@ impl Lie {
         Self::EdgeBatches,
         Self::StolenKey,
         Self::ShiftingKeys,
+        Self::PaddedCertificates,
+        Self::HangUp,
         Self::Flood,
         Self::HiddenDocument,
         Self::Selective,

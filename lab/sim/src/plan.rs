@@ -14,6 +14,9 @@ pub(crate) const QUORUM: usize = 6;
 /// The founders, then those who wait for a seat.
 pub(crate) const HOSTS: usize = 12;
 
+/// Peers dial no more often than this.
+pub(crate) const DIAL_INTERVAL: Duration = Duration::from_millis(250);
+
 /// What a right clock shows when a run begins.
 pub(crate) const ORIGIN: Timestamp = Timestamp(1_800_000_000_000);
 

@@ -16,8 +16,8 @@ use rand::{Rng as _, SeedableRng as _, seq::IndexedRandom as _};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
-    Hosts, Plan, Upload,
-    plan::{SEATS, cut},
+    Fault, Hosts, Plan, Upload,
+    plan::{DIAL_INTERVAL, SEATS, cut},
     schedule,
 };
 use draft::Draw;
@@ -32,7 +32,7 @@ const CALM_PERIODS: u64 = 2;
 pub enum Family {
     /// No faults.
     Calm,
-    /// Two liars tell one lie throughout, with one authority down on odd passes. 64 seeds cover all.
+    /// Two liars tell one lie throughout, with one authority down on odd passes. 68 seeds cover all.
     OneLie,
     /// Two liars and one down. 252 seeds cover every placement.
     TwoLiarsOneDown,
@@ -118,6 +118,7 @@ impl Family {
         if self == Self::Operators && seed % 4 == 3 {
             draw.handovers();
         }
+        draw.hang_ups();
         draw.plan
     }
 }
@@ -193,6 +194,22 @@ impl Draw {
         self.plan.lies = (0..=self.plan.periods + 1)
             .map(|_| self.lies(family))
             .collect();
+    }
+
+    /// Does for the lie of that name what only a liar's driver can.
+    fn hang_ups(&mut self) {
+        for (period, lies) in (0..).map(Period).zip(&self.plan.lies) {
+            for host in self
+                .plan
+                .liars
+                .filter(|_| lies.contains(&Lie::HangUp))
+                .iter()
+            {
+                let (peers, every) = (Hosts::ALL, DIAL_INTERVAL);
+                let span = cut(period)..cut(period.next());
+                (self.plan.faults).push((span, Fault::HangUp { host, peers, every }));
+            }
+        }
     }
 
     fn stop_a_relay(&mut self) {

@@ -10,16 +10,16 @@ use lanternway_liars::{
 use serde::{Deserialize, Serialize};
 
 use super::Uploader;
-use crate::{Disk, Fault, Hosts, Plan, Restart, Trigger, plan::SEATS};
+use crate::{
+    Disk, Fault, Hosts, Plan, Restart, Trigger,
+    plan::{DIAL_INTERVAL, SEATS},
+};
 
 /// A script's run starts with this period's document published. Its times count from the next cut.
 pub(crate) const PREBUILT: Period = Period(1);
 
 /// By then every authority has started and caught up.
 const FIRST_MOVE: Duration = Duration::from_secs(5);
-
-/// Peers dial no more often than this.
-const DIAL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A network, and what liars and uploaders do to it. Six honest authorities stay connected throughout,
 /// so every document and every honest relay's receipt is owed.
