@@ -123,7 +123,7 @@ impl<'a> World<'a> {
                     let bytes = descriptor(&self.network, number as u8).bytes().clone();
                     self.inputs.push_back((
                         host,
-                        Input::Upload {
+                        Input::Upload { sender: None,
                             ticket: number,
                             bytes,
                         },

@@ -126,8 +126,7 @@ async fn serve(
     );
     let links = Arc::new(links?);
     threads.keep(&links_runtime, overdue::watch(state.clone()));
-    let (uploads, batching) = Uploads::new(state.clone());
-    threads.keep(&links_runtime, batching);
+    let uploads = Uploads::new(state.clone());
 
     let files_runtime = threads.runtime("files")?;
     threads.keep(

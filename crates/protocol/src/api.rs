@@ -1,6 +1,11 @@
 //! What a driver gives the protocol, and what it must do in return.
 
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use lanternway_format::{
@@ -82,8 +87,13 @@ pub enum Input {
     Message { from: PublicKey, bytes: Bytes },
     /// The link to this authority was made anew, so earlier messages may have been lost.
     Connected(PublicKey),
-    /// The body of an upload. Exactly one [`Action::Reply`] will carry its ticket.
-    Upload { ticket: u64, bytes: Bytes },
+    /// The body of an upload. Exactly one [`Action::Reply`] will carry its ticket. Limits are divided
+    /// among senders; a test network, whose relays may all share one address, gives none.
+    Upload {
+        ticket: u64,
+        sender: Option<IpAddr>,
+        bytes: Bytes,
+    },
     /// The outcome of an [`Action::Probe`].
     Probed {
         identity: PublicKey,
@@ -210,6 +220,8 @@ pub enum UploadError {
     TooOften,
     #[error("this authority has too many uploads waiting to be listed; try another")]
     Full,
+    #[error("this authority has no more room for {0} from your address or its range; try another")]
+    Share(&'static str),
     #[error("this authority is not ready for uploads; try another")]
     NotReady,
     #[error("no quorum of authorities accepted and stored the upload in time; try another")]
@@ -227,7 +239,7 @@ impl UploadError {
             Self::Unreachable(_) | Self::EitherUnreachable { .. } => 422,
             Self::Retired => 410,
             Self::TooOften | Self::Budget { .. } => 429,
-            Self::Full | Self::NotReady | Self::NoQuorum => 503,
+            Self::Full | Self::Share(_) | Self::NotReady | Self::NoQuorum => 503,
         }
     }
 }

@@ -329,7 +329,8 @@ impl Authority {
         self.stamper
             .tick(cx, effects, held, &mut self.spreader, next);
         self.spreader.tick(cx, effects, held, &mut self.fetcher);
-        self.origin.tick(cx, effects, &mut self.ledger, next);
+        let share = self.stamper.own_share(cx);
+        self.origin.tick(cx, effects, &mut self.ledger, share, next);
         self.acceptor.tick(cx, effects);
     }
 
@@ -424,6 +425,7 @@ impl Authority {
         self.spreader.tell_anew(effects, &self.held, &cx.peers());
         self.ledger.handle_document(cx, effects, &self.held);
         self.origin.handle_document();
+        self.acceptor.handle_document();
         // The vote, the committee and what is worth fetching may all have changed.
         effects.wake_at_once();
         Ok(())
@@ -479,7 +481,13 @@ impl Node for Authority {
             Input::Message { from, .. } | Input::Connected(from) if from == cx.identity => {}
             Input::Message { from, bytes } => self.receive(from, Message::decode(&bytes)),
             Input::Connected(peer) => self.peers.entry(peer).or_default().has_reconnected = true,
-            Input::Upload { ticket, bytes } => self.origin.handle_upload(effects, ticket, bytes),
+            Input::Upload {
+                ticket,
+                sender,
+                bytes,
+            } => self
+                .origin
+                .handle_upload(cx, effects, ticket, sender, bytes),
             Input::Probed {
                 identity,
                 address,

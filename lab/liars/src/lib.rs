@@ -230,7 +230,7 @@ impl Node for Liar {
         match &input {
             Input::Tick => self.beat(now),
             Input::Message { from, bytes } => self.hear(*from, bytes),
-            Input::Upload { ticket, bytes } => {
+            Input::Upload { ticket, bytes, .. } => {
                 self.uploads.insert(*ticket, bytes.clone());
                 self.let_each(|behaviour, cabal| behaviour.upload(cabal, bytes));
             }

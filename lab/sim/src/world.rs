@@ -252,7 +252,15 @@ impl<'a> World<'a> {
         self.log(origin, || {
             format!("upload {ticket} of {name:.8} from {sender:?}")
         });
-        self.give(origin, Duration::ZERO, Input::Upload { ticket, bytes });
+        self.give(
+            origin,
+            Duration::ZERO,
+            Input::Upload {
+                sender,
+                ticket,
+                bytes,
+            },
+        );
         ticket
     }
 

@@ -7,6 +7,8 @@ use lanternway_format::{BatchHeader, Digest, Period, PublicKey, Seat, SignedDesc
 use super::{
     Ledger, Target,
     ledger::{Admitted, Source},
+    quota::PeerQuotas,
+    tickets::MAX_OPEN_UPLOADS,
 };
 use crate::{
     Message,
@@ -23,15 +25,14 @@ const MAX_DRIFT: u64 = lanternway_format::MAX_BATCH_LEAD;
 /// How long descriptors whose probes have answered wait for the rest of their batch.
 const STRAGGLER_WAIT: Duration = Duration::from_millis(250);
 
-/// Descriptors of one origin that may wait for probes.
-const MAX_PROBES_PER_ORIGIN: usize = 16_384;
-
 #[derive(Default)]
 pub(crate) struct Acceptor {
     /// Batches that wait for probes, or whose acceptance is yet to be sent.
     open: BTreeMap<Digest, Open>,
     probing: BTreeMap<Target, Vec<(Digest, usize, SignedDescriptor)>>,
+    /// An honest origin has no more of these than it has uploads open.
     probes_by_origin: BTreeMap<Seat, usize>,
+    quotas: PeerQuotas,
 }
 
 struct Open {
@@ -98,11 +99,10 @@ impl Acceptor {
             // Each was admitted on its way into the batch.
             open.mask = (0..digests.len()).fold(0, |mask, bit| mask | 1 << bit);
         } else {
-            require(ledger.room(cx, origin) >= digests.len(), Offence::PastQuota)?;
-            ledger.charge(origin, digests.len());
-            for (bit, descriptor) in well_signed(cx, batch) {
+            require(self.quotas.charge(cx, origin, digests), Offence::PastQuota)?;
+            for (bit, descriptor) in well_signed(cx, ledger, batch) {
                 let probes = self.probes_by_origin.entry(origin).or_default();
-                match (*probes < MAX_PROBES_PER_ORIGIN)
+                match (*probes < MAX_OPEN_UPLOADS)
                     .then(|| ledger.admit(cx, effects, &descriptor, false, open.source))
                 {
                     Some(Ok(Admitted::Now)) => open.mask |= 1 << bit,
@@ -136,6 +136,9 @@ impl Acceptor {
                 .get_mut(&digest)
                 .expect("a batch stays open while it has probes");
             open.probes -= 1;
+            if open.probes == 0 && open.mask == 0 {
+                open.tell = Some(cx.now.monotonic);
+            }
             *self.probes_by_origin.entry(open.origin.0).or_default() -= 1;
             if reachable
                 && ledger.admit(cx, effects, &descriptor, true, open.source) == Ok(Admitted::Now)
@@ -148,13 +151,18 @@ impl Acceptor {
         }
     }
 
+    pub fn handle_document(&mut self) {
+        self.quotas = PeerQuotas::default();
+    }
+
     pub fn tick(&mut self, cx: &Context, effects: &mut Effects) {
         self.open.retain(|batch, open| {
             if open
                 .tell
                 .take_if(|at| open.probes == 0 || effects.wait_until(*at))
                 .is_some()
-                && open.mask != 0
+                // The origin is told even of none, so that a batch which fails frees its place.
+                && (open.mask != 0 || open.probes == 0)
                 && let Some((signer, seat)) = cx.signer(open.period)
             {
                 let endorsement = signer.endorse(
@@ -178,22 +186,17 @@ impl Acceptor {
 }
 
 /// The descriptors that are what the header names and whose signatures are good, with their bits.
-fn well_signed(cx: &Context, batch: &Batch) -> Vec<(usize, SignedDescriptor)> {
+fn well_signed(cx: &Context, ledger: &Ledger, batch: &Batch) -> Vec<(usize, SignedDescriptor)> {
     let named = |(bit, bytes): (usize, &bytes::Bytes)| {
         let descriptor = SignedDescriptor::parse(bytes.clone()).ok()?;
         (descriptor.digest() == batch.header.descriptors[bit]).then_some((bit, descriptor))
     };
-    let parsed: Vec<_> = batch
-        .descriptors
-        .iter()
-        .enumerate()
-        .filter_map(named)
-        .collect();
-    let descriptors: Vec<_> = parsed.iter().map(|(_, descriptor)| descriptor).collect();
+    let parsed = batch.descriptors.iter().enumerate().filter_map(named);
+    // A relay that uploads to all nine has its signature checked once.
+    let (mut good, new): (Vec<_>, Vec<_>) = parsed.partition(|(_, each)| ledger.knows(each));
+    let descriptors: Vec<_> = new.iter().map(|(_, descriptor)| descriptor).collect();
     let verdicts = SignedDescriptor::verify_each(&descriptors, cx.network());
-    parsed
-        .into_iter()
-        .zip(verdicts)
-        .filter_map(|(each, verdict)| verdict.is_ok().then_some(each))
-        .collect()
+    let checked = new.into_iter().zip(verdicts);
+    good.extend(checked.filter_map(|(each, verdict)| verdict.is_ok().then_some(each)));
+    good
 }

@@ -26,20 +26,13 @@ use crate::{
 /// Revisions of one relay that may wait to be listed.
 const MAX_WAITING_REVISIONS: usize = 16;
 
-/// Retirements of unlisted keys that may wait. No address pays for them.
-const MAX_UNLISTED_RETIREMENTS: usize = 64;
+/// Retirements of unlisted keys that a peer may pass on between two documents. It is twice what an
+/// honest one takes, as its documents don't come at the same moment as ours.
+const MAX_UNLISTED_RETIREMENTS: usize = 2 * super::quota::UNLISTED_RETIREMENTS;
 
-/// Descriptors that one origin may pass on between two documents: this many, or
-/// [`QUOTA_PER_ENTRY`] for each entry if that is more.
-const LEAST_QUOTA: usize = 32_768;
-const QUOTA_PER_ENTRY: usize = 2;
-
-/// Uploads that change nothing, which an origin passes on between two documents: of one key, and in
-/// all. No budget pays for them, and a key can sign one profile under any number of dates. Without
-/// these limits one relay could use up every origin's quota, and nobody else would get a receipt.
+/// Uploads of one key that change nothing, which an origin takes between two documents. No budget
+/// pays for them, and a key can sign one profile under any number of dates.
 const MAX_RESTATEMENTS_OF_A_KEY: usize = 16;
-/// All keys together get this part of the quota, which grows with the list.
-const RESTATEMENT_SHARES: usize = 4;
 
 /// One origin's uncertified uploads may take this part of a prefix's burst. That is more than an honest
 /// origin has under way, and two liars leave two thirds.
@@ -50,8 +43,8 @@ const PERIODS_FOR_ROOM: u32 = 3;
 
 pub(crate) struct Ledger {
     waiting: WaitingList,
-    unlisted_retirements: usize,
-    charged: BTreeMap<Seat, usize>,
+    /// By origin, since the newest document.
+    unlisted_retirements: BTreeMap<Seat, usize>,
     /// The uploads that change nothing, which we have taken as the origin since the newest document.
     restatements: BTreeSet<(Fingerprint, Digest)>,
     /// Running entries and accepted newcomers.
@@ -114,8 +107,7 @@ impl Ledger {
         let mut budgets = Budgets::after(cx.network(), cx.newest_body());
         let mut ledger = Self {
             waiting: WaitingList::restore(stored, &mut budgets)?,
-            unlisted_retirements: 0,
-            charged: BTreeMap::new(),
+            unlisted_retirements: BTreeMap::new(),
             restatements: BTreeSet::new(),
             crowding: Crowding::new(budgets.rules()),
             budgets,
@@ -144,8 +136,8 @@ impl Ledger {
         }
         admission::check(descriptor.descriptor(), cx.network(), cx.now.wall)?;
         match (self.is_retired(cx, id), profile.standing) {
-            (false, Standing::Retired) => return self.retire(cx, descriptor),
-            (true, Standing::Retired) => return self.restate(cx, descriptor, part),
+            (false, Standing::Retired) => return self.retire(cx, descriptor, source),
+            (true, Standing::Retired) => return self.restate(descriptor, part),
             (true, _) => return Err(UploadError::Retired),
             (false, _) => {}
         }
@@ -157,7 +149,7 @@ impl Ledger {
         if is_repeat(descriptor, listed, &earlier, cx.height())? {
             return match self.waiting.get(profile) {
                 Some(_) => self.repeat(cx, effects, descriptor, source),
-                None => self.restate(cx, descriptor, part),
+                None => self.restate(descriptor, part),
             };
         }
         if earlier.len() >= MAX_WAITING_REVISIONS {
@@ -201,7 +193,6 @@ impl Ledger {
     /// Accepts a descriptor that says what is listed already, or retires a key again.
     fn restate(
         &mut self,
-        cx: &Context,
         descriptor: &SignedDescriptor,
         part: Part,
     ) -> Result<Admitted, UploadError> {
@@ -213,9 +204,6 @@ impl Ledger {
         let of_key = (id, Digest::default())..=(id, Digest([u8::MAX; 32]));
         if self.restatements.range(of_key).count() >= MAX_RESTATEMENTS_OF_A_KEY {
             return Err(UploadError::TooOften);
-        }
-        if self.restatements.len() >= quota(cx) / RESTATEMENT_SHARES {
-            return Err(UploadError::Full);
         }
         self.restatements.insert((id, digest));
         Ok(Admitted::Now)
@@ -312,13 +300,16 @@ impl Ledger {
         &mut self,
         cx: &Context,
         descriptor: &SignedDescriptor,
+        source: Source,
     ) -> Result<Admitted, UploadError> {
-        let profile = descriptor.profile();
-        if listed(cx, profile).is_none() {
-            if self.unlisted_retirements >= MAX_UNLISTED_RETIREMENTS {
+        if let Source::Peer { origin, .. } = source
+            && listed(cx, descriptor.profile()).is_none()
+        {
+            let taken = self.unlisted_retirements.entry(origin).or_default();
+            if *taken >= MAX_UNLISTED_RETIREMENTS {
                 return Err(UploadError::Full);
             }
-            self.unlisted_retirements += 1;
+            *taken += 1;
         }
         self.waiting.add(unpaid(descriptor, cx.height()));
         Ok(Admitted::Now)
@@ -380,19 +371,15 @@ impl Ledger {
         self.probing.remove(target);
     }
 
-    /// How many more descriptors this origin may pass on before the next document.
-    pub fn room(&self, cx: &Context, origin: Seat) -> usize {
-        quota(cx).saturating_sub(self.charged.get(&origin).copied().unwrap_or(0))
-    }
-
-    pub fn charge(&mut self, origin: Seat, descriptors: usize) {
-        *self.charged.entry(origin).or_default() += descriptors;
+    /// Whether we have accepted this very descriptor, or seen it certified, and it waits to be listed.
+    pub fn knows(&self, descriptor: &SignedDescriptor) -> bool {
+        (self.waiting.get(descriptor.profile())).is_some_and(|it| it.digest == descriptor.digest())
     }
 
     /// Counts everything anew, from the newest document and what still waits to be listed.
     pub fn handle_document(&mut self, cx: &Context, effects: &mut Effects, held: &Holdings) {
         let Some(body) = cx.newest_body() else { return };
-        self.charged.clear();
+        self.unlisted_retirements.clear();
         self.restatements.clear();
         self.waiting.handle_document(effects, body);
         // What others certified takes room too.
@@ -408,10 +395,8 @@ impl Ledger {
             profile: &waiting.profile,
             charge: waiting.charge,
         });
-        let (retirements, changes): (Vec<_>, Vec<_>) =
-            changes.partition(|change| change.profile.standing == Standing::Retired);
-        let is_unlisted = |change: &&Change<'_>| change.listed.is_none();
-        self.unlisted_retirements = retirements.iter().filter(is_unlisted).count();
+        let is_kept = |change: &Change<'_>| change.profile.standing != Standing::Retired;
+        let changes: Vec<_> = changes.filter(is_kept).collect();
         (self.budgets).advance(cx.network(), body, changes.iter().copied());
 
         self.crowding = Crowding::new(self.budgets.rules());
@@ -421,7 +406,7 @@ impl Ledger {
             self.crowding.count(entry.profile.address());
             (self.crowding).count(second.filter(|_| entry.second_confirmed).map(Into::into));
         }
-        let newcomers = changes.iter().filter(is_unlisted);
+        let newcomers = changes.iter().filter(|change| change.listed.is_none());
         let newcomers: BTreeMap<_, _> = newcomers
             .map(|change| (change.profile.identity.id(), change.profile.address()))
             .collect();
@@ -432,19 +417,22 @@ impl Ledger {
 /// Only a key that answers at an address may spend that address's budget. Otherwise a stranger or
 /// a former tenant could use it up. `Running` is the authorities' word that it still answers.
 fn needs_probe(listed: Option<&Entry>, earlier: &[(&Profile, Charge)], profile: &Profile) -> bool {
-    let is_running =
-        |entry: &Entry| entry.flags.contains(Flags::RUNNING) && continues(&entry.profile, profile);
     let known =
         || (earlier.iter().map(|(known, _)| *known)).chain(listed.map(|entry| &entry.profile));
     // A relay that has already stopped may say so, once.
     let says_farewell = profile.standing == Standing::Leaving
         && known().any(|known| continues(known, profile))
         && known().all(|known| known.standing == Standing::Active);
-    !(listed.is_some_and(is_running) || says_farewell)
+    !(is_running(listed, profile) || says_farewell)
 }
 
-fn quota(cx: &Context) -> usize {
-    LEAST_QUOTA.max(QUOTA_PER_ENTRY * cx.newest_body().map_or(0, |body| body.entries.len()))
+/// Whether some authority may probe for this upload, whatever it has been sent before.
+pub(super) fn may_need_probe(cx: &Context, profile: &Profile) -> bool {
+    profile.standing != Standing::Retired && !is_running(listed(cx, profile), profile)
+}
+
+fn is_running(listed: Option<&Entry>, profile: &Profile) -> bool {
+    listed.is_some_and(|it| it.flags.contains(Flags::RUNNING) && continues(&it.profile, profile))
 }
 
 fn unpaid(descriptor: &SignedDescriptor, height: Height) -> WaitingUpload {

@@ -5,12 +5,17 @@
 //! authority then stores the certificate ([`holdings`]) and stamps it ([`stamper`]); a quorum's stamps
 //! are the receipt ([`receipts`]). Before the cut, whoever lacks a stamped upload fetches it
 //! ([`spreader`]), and [`share`] keeps that from taking long.
+//!
+//! Every limit on the way is divided: by seat among peers, and by address among [`senders`].
 
 mod acceptor;
 mod holdings;
 mod ledger;
 mod origin;
+mod queue;
+mod quota;
 mod receipts;
+mod senders;
 mod share;
 mod spreader;
 mod stamper;

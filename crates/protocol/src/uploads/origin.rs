@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     mem,
+    net::IpAddr,
     time::Duration,
 };
 
@@ -11,9 +12,13 @@ use lanternway_format::{BatchHeader, MAX_BATCH_DESCRIPTORS, Period, Seat, Signed
 
 use super::{
     Ledger, Target,
-    ledger::{Admitted, Source},
+    ledger::{Admitted, Source, may_need_probe},
+    queue::{Queue, Queued},
+    quota::OwnQuota,
     receipts::Receipts,
-    tickets::{Tickets, refuse},
+    senders::{Held, Sender},
+    stamper::OwnShare,
+    tickets::Tickets,
 };
 use crate::{UploadError, context::Context, effects::Effects, message::Batch};
 
@@ -27,30 +32,27 @@ const MAX_OPEN_BATCHES: usize = 48;
 /// The same while a round runs against its deadline, so that its steps don't queue behind uploads.
 const MAX_OPEN_BATCHES_IN_A_ROUND: usize = 3;
 
-/// Uploads that may wait for probes.
-const MAX_PROBES: usize = 12_288;
-
 /// How long an upload waits for those of its neighbours before it is sent to another authority.
 const NEIGHBOURS_WAIT: Duration = Duration::from_secs(4);
+
+/// What a certificate adds to an upload that is alone in its batch.
+const CERTIFICATE_BYTES: usize = 1200;
 
 #[derive(Default)]
 pub(crate) struct Origin {
     unchecked: Vec<Upload>,
     probing: BTreeMap<Target, Vec<Upload>>,
-    probes: usize,
     /// Those that wait for their neighbours' uploads, and whether each has been probed.
     deferred: VecDeque<(Upload, bool)>,
-    /// Those that needed no probe, and those that did: peers answer the first kind at once.
+    /// Those that peers answer at once, and those that they may have to probe.
     queues: [Queue; 2],
+    /// When each queue's last batch went.
+    last_batches: [Duration; 2],
+    quota: OwnQuota,
+    /// The bytes that each sender has added to our [share](super::share) since that was last unused.
+    spreading: Held<8>,
     tickets: Tickets,
     pub receipts: Receipts,
-}
-
-/// Admitted descriptors, each with the time until which it waits for a batch.
-#[derive(Default)]
-struct Queue {
-    ready: VecDeque<(SignedDescriptor, Duration)>,
-    last_batch: Duration,
 }
 
 struct Upload {
@@ -60,15 +62,32 @@ struct Upload {
 }
 
 impl Origin {
-    pub fn handle_upload(&mut self, effects: &mut Effects, ticket: u64, bytes: Bytes) {
-        match SignedDescriptor::parse(bytes) {
-            Ok(descriptor) => self.unchecked.push(Upload {
-                ticket,
-                descriptor,
-                deferred_until: None,
-            }),
-            Err(error) => refuse(effects, ticket, error.into()),
+    pub fn handle_upload(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        ticket: u64,
+        sender: Option<IpAddr>,
+        bytes: Bytes,
+    ) {
+        let opened = SignedDescriptor::parse(bytes).map_err(UploadError::from);
+        let opened = opened.and_then(|descriptor| {
+            let is_probed = may_need_probe(cx, descriptor.profile());
+            self.tickets.open(ticket, Sender::new(sender), is_probed)?;
+            Ok(descriptor)
+        });
+        match opened {
+            Ok(descriptor) => self.start(ticket, descriptor),
+            Err(error) => self.tickets.refuse(effects, ticket, error),
         }
+    }
+
+    fn start(&mut self, ticket: u64, descriptor: SignedDescriptor) {
+        self.unchecked.push(Upload {
+            ticket,
+            descriptor,
+            deferred_until: None,
+        });
     }
 
     pub fn handle_probed(
@@ -80,7 +99,6 @@ impl Origin {
         reachable: bool,
     ) {
         for upload in self.probing.remove(target).unwrap_or_default() {
-            self.probes -= 1;
             if reachable {
                 self.admit(cx, effects, ledger, upload, true);
             } else {
@@ -92,13 +110,15 @@ impl Origin {
                     },
                     None => UploadError::Unreachable(address),
                 };
-                refuse(effects, upload.ticket, error);
+                self.tickets.refuse(effects, upload.ticket, error);
             }
         }
     }
 
     pub fn handle_document(&mut self) {
         self.tickets.handle_document();
+        self.quota = OwnQuota::default();
+        self.spreading = Held::default();
     }
 
     /// `next` is the next period that this authority votes in, if it is ready for uploads.
@@ -107,35 +127,44 @@ impl Origin {
         cx: &Context,
         effects: &mut Effects,
         ledger: &mut Ledger,
+        share: OwnShare,
         next: Option<Period>,
     ) {
         // After a hand-over nobody stamps the old committee's batches. Their uploads start again,
         // so that the relays notice only a delay.
-        for (digest, bytes) in self.receipts.withdraw(cx.committee.epoch()) {
-            for ticket in self.tickets.take(digest) {
-                self.handle_upload(effects, ticket, bytes.clone());
+        for bytes in self.receipts.withdraw(cx.committee.epoch()) {
+            let descriptor = SignedDescriptor::parse(bytes).expect("read before");
+            for ticket in self.tickets.take(descriptor.digest()) {
+                self.start(ticket, descriptor.clone());
             }
         }
         // Our seat and the next period that we vote in, if we are ready to give receipts.
         let ready = next.and_then(|next| Some((cx.signer(next)?.1, next)));
-        for uploads in chunks(mem::take(&mut self.unchecked)) {
-            let descriptors: Vec<_> = uploads.iter().map(|upload| &upload.descriptor).collect();
-            let verdicts = SignedDescriptor::verify_each(&descriptors, cx.network());
-            for (upload, verdict) in uploads.into_iter().zip(verdicts) {
-                match verdict {
-                    Err(error) => refuse(effects, upload.ticket, error.into()),
-                    Ok(()) if ready.is_none() => {
-                        refuse(effects, upload.ticket, UploadError::NotReady)
-                    }
-                    Ok(()) => self.admit(cx, effects, ledger, upload, false),
-                }
-            }
-        }
+        self.check(cx, effects, ledger, ready.is_some());
         self.receipts.tick(cx, effects, &mut self.tickets, next);
         self.resume(cx, effects, ledger);
         for probed in [false, true] {
-            while let Some(descriptors) = self.next_batch(cx, effects, probed) {
-                self.open_batch(cx, effects, ledger, ready, descriptors, probed);
+            for late in self.queues[usize::from(probed)].expire(effects) {
+                (self.tickets).fail(effects, late.descriptor.digest(), &UploadError::NoQuorum);
+            }
+            while let Some(descriptors) = self.next_batch(cx, effects, share, probed) {
+                self.open_batch(cx, effects, ready, descriptors, probed);
+            }
+        }
+    }
+
+    /// Checks the new uploads' signatures, many at a time, and admits those that are good.
+    fn check(&mut self, cx: &Context, effects: &mut Effects, ledger: &mut Ledger, is_ready: bool) {
+        let uploads = mem::take(&mut self.unchecked);
+        let descriptors: Vec<_> = uploads.iter().map(|upload| &upload.descriptor).collect();
+        let verdicts: Vec<_> = (descriptors.chunks(MAX_BATCH_DESCRIPTORS))
+            .flat_map(|some| SignedDescriptor::verify_each(some, cx.network()))
+            .collect();
+        for (upload, verdict) in uploads.into_iter().zip(verdicts) {
+            match verdict {
+                Ok(()) if is_ready => self.admit(cx, effects, ledger, upload, false),
+                Ok(()) => (self.tickets).refuse(effects, upload.ticket, UploadError::NotReady),
+                Err(error) => self.tickets.refuse(effects, upload.ticket, error.into()),
             }
         }
     }
@@ -152,46 +181,8 @@ impl Origin {
                 .deferred_until
                 .is_some_and(|until| effects.wait_until(until))
         }) {
-            refuse(effects, late.ticket, UploadError::Full);
+            self.tickets.refuse(effects, late.ticket, UploadError::Full);
         }
-    }
-
-    fn next_batch(
-        &mut self,
-        cx: &Context,
-        effects: &mut Effects,
-        probed: bool,
-    ) -> Option<Vec<SignedDescriptor>> {
-        let queue = &mut self.queues[usize::from(probed)];
-        while let Some((late, _)) = queue
-            .ready
-            .pop_front_if(|(_, until)| effects.wait_until(*until))
-        {
-            self.tickets
-                .fail(effects, late.digest(), &UploadError::NoQuorum);
-        }
-        let count = queue.ready.len().min(MAX_BATCH_DESCRIPTORS);
-        let open = self.receipts.open_batches(probed);
-        let most = if cx.is_round_running() {
-            MAX_OPEN_BATCHES_IN_A_ROUND
-        } else {
-            MAX_OPEN_BATCHES
-        };
-        let pause = BATCH_INTERVAL * open.max(1) as u32;
-        if count == 0
-            || open >= most
-            || count < MAX_BATCH_DESCRIPTORS && !effects.wait_until(queue.last_batch + pause)
-        {
-            return None;
-        }
-        queue.last_batch = cx.now.monotonic;
-        Some(
-            queue
-                .ready
-                .drain(..count)
-                .map(|(descriptor, _)| descriptor)
-                .collect(),
-        )
     }
 
     fn admit(
@@ -202,97 +193,107 @@ impl Origin {
         mut upload: Upload,
         probed: bool,
     ) {
-        // Keys are free, so newcomers can fill the queue of probes. They are turned away at half
-        // its size, which leaves room for listed relays that have moved.
-        let verdict = if self.probes >= MAX_PROBES
-            && cx
-                .newest_body()
-                .is_none_or(|body| body.entry(&upload.descriptor.profile().identity).is_none())
-        {
-            Err(UploadError::Full)
-        } else {
-            ledger.admit(cx, effects, &upload.descriptor, probed, Source::Relay)
-        };
+        let (sender, descriptor) = (self.tickets.sender(upload.ticket), &upload.descriptor);
+        let verdict = self.quota.find(cx, sender, descriptor).and_then(|purse| {
+            let admitted = ledger.admit(cx, effects, descriptor, probed, Source::Relay)?;
+            Ok((admitted, purse))
+        });
         match verdict {
-            Ok(Admitted::Now) => {
-                if self
-                    .tickets
-                    .join(effects, upload.descriptor.digest(), upload.ticket)
-                {
-                    let until = cx.after(cx.timing.upload);
-                    self.queues[usize::from(probed)]
-                        .ready
-                        .push_back((upload.descriptor, until));
+            Ok((Admitted::Now, purse)) => {
+                if (self.tickets).join(effects, descriptor.digest(), upload.ticket) {
+                    self.quota.charge(sender, descriptor, purse);
+                    let queue = usize::from(may_need_probe(cx, descriptor.profile()));
+                    self.queues[queue].push(Queued {
+                        descriptor: upload.descriptor,
+                        sender,
+                        until: cx.after(cx.timing.upload),
+                    });
                 }
             }
-            Ok(Admitted::AfterNeighbours) => {
+            Ok((Admitted::AfterNeighbours, _)) => {
                 upload
                     .deferred_until
                     .get_or_insert(cx.after(NEIGHBOURS_WAIT));
                 self.deferred.push_back((upload, probed));
             }
-            Ok(Admitted::AfterProbe(_)) if self.probes >= 2 * MAX_PROBES => {
-                refuse(effects, upload.ticket, UploadError::Full)
+            Ok((Admitted::AfterProbe(target), _)) => {
+                self.probing.entry(target).or_default().push(upload)
             }
-            Ok(Admitted::AfterProbe(target)) => {
-                self.probing.entry(target).or_default().push(upload);
-                self.probes += 1;
-            }
-            Err(error) => refuse(effects, upload.ticket, error),
+            Err(error) => self.tickets.refuse(effects, upload.ticket, error),
         }
+    }
+
+    fn next_batch(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        share: OwnShare,
+        probed: bool,
+    ) -> Option<Vec<SignedDescriptor>> {
+        let kind = usize::from(probed);
+        let (queue, last_batch) = (&mut self.queues[kind], &mut self.last_batches[kind]);
+        if queue.len() == 0 {
+            return None;
+        }
+        let open = self.receipts.under_way(cx, probed);
+        let most = match cx.is_round_running() {
+            true => MAX_OPEN_BATCHES_IN_A_ROUND,
+            false => MAX_OPEN_BATCHES,
+        };
+        let pause = BATCH_INTERVAL * open.max(1) as u32;
+        let is_full = queue.len() >= MAX_BATCH_DESCRIPTORS;
+        if open >= most || !is_full && !effects.wait_until(*last_batch + pause) {
+            return None;
+        }
+        // One range must not use up our share, or everyone's receipts would wait for the cut.
+        let mut unstamped = self.receipts.unstamped_bytes(cx);
+        if share.used_bytes + unstamped == 0 {
+            self.spreading = Held::default();
+        }
+        let batch = queue.take(|upload| {
+            let (used, free) = (
+                share.used_bytes + unstamped,
+                share.free_bytes.saturating_sub(unstamped),
+            );
+            let may_go = self.spreading.is_within(upload.sender, free, used);
+            if may_go {
+                let bytes = upload.descriptor.bytes().len();
+                self.spreading
+                    .take(upload.sender, bytes + CERTIFICATE_BYTES);
+                unstamped += bytes;
+            }
+            may_go
+        });
+        if batch.is_empty() {
+            effects.wake_at(cx.after(cx.timing.grace / 4));
+            return None;
+        }
+        *last_batch = cx.now.monotonic;
+        Some(batch)
     }
 
     fn open_batch(
         &mut self,
         cx: &Context,
         effects: &mut Effects,
-        ledger: &mut Ledger,
         ready: Option<(Seat, Period)>,
         uploads: Vec<SignedDescriptor>,
         probed: bool,
     ) {
-        let digests: Vec<_> = uploads.iter().map(SignedDescriptor::digest).collect();
-        let Some((origin, period)) =
-            ready.filter(|(seat, _)| ledger.room(cx, *seat) >= uploads.len())
-        else {
-            let error = ready.map_or(UploadError::NotReady, |_| UploadError::Full);
-            return digests
-                .into_iter()
-                .for_each(|digest| self.tickets.fail(effects, digest, &error));
+        let digests = uploads.iter().map(SignedDescriptor::digest);
+        let Some((origin, period)) = ready else {
+            return digests.for_each(|it| self.tickets.fail(effects, it, &UploadError::NotReady));
         };
-        ledger.charge(origin, uploads.len());
-        let header = BatchHeader {
-            epoch: cx.committee.epoch(),
-            origin,
-            period,
-            height: cx.height(),
-            descriptors: digests,
-        };
-        let descriptors = uploads
-            .iter()
-            .map(|upload| upload.bytes().clone())
-            .collect();
-        self.receipts.open(
-            cx,
-            effects,
-            Batch {
-                header,
-                descriptors,
+        let batch = Batch {
+            header: BatchHeader {
+                epoch: cx.committee.epoch(),
+                origin,
+                period,
+                height: cx.height(),
+                descriptors: digests.collect(),
             },
-            probed,
-        );
+            descriptors: uploads.iter().map(|each| each.bytes().clone()).collect(),
+        };
+        self.receipts.open(cx, effects, batch, probed);
     }
-}
-
-fn chunks(uploads: Vec<Upload>) -> impl Iterator<Item = Vec<Upload>> {
-    let mut uploads = uploads.into_iter();
-    std::iter::from_fn(move || {
-        Some(
-            uploads
-                .by_ref()
-                .take(MAX_BATCH_DESCRIPTORS)
-                .collect::<Vec<_>>(),
-        )
-        .filter(|chunk| !chunk.is_empty())
-    })
 }

@@ -70,11 +70,23 @@ impl Receipts {
         effects.broadcast(&cx.committee, Message::Admit(batch));
     }
 
-    pub fn open_batches(&self, probed: bool) -> usize {
-        self.batches
-            .values()
-            .filter(|open| open.probed == probed)
-            .count()
+    /// How many batches of one kind the peers are still working on. One that waits only for uploads
+    /// which they have turned down doesn't count, or a sender could keep every place taken with those.
+    pub fn under_way(&self, cx: &Context, probed: bool) -> usize {
+        let is_under_way = |open: &&Open| {
+            open.probed == probed && (!open.is_answered(cx) || open.accepted & open.unanswered != 0)
+        };
+        self.batches.values().filter(is_under_way).count()
+    }
+
+    /// The descriptors' bytes in batches that are yet to come up for our own stamp.
+    pub fn unstamped_bytes(&self, cx: &Context) -> usize {
+        let early = |open: &&Open| open.stampings.is_empty() && !open.is_answered(cx);
+        let batches = self.batches.values().filter(early);
+        (batches
+            .flat_map(|open| &open.batch.descriptors)
+            .map(Bytes::len))
+        .sum()
     }
 
     pub fn handle_acceptance(
@@ -92,13 +104,10 @@ impl Receipts {
             return Ok(());
         };
         let seat = acceptance.endorsement.seat;
-        let before = open
-            .acceptances
-            .get(&seat)
-            .map_or(0, |earlier| earlier.mask);
         // An honest acceptance only ever gains bits, so anything else is old or a lie. Ignoring it
         // means that what is certified never shrinks.
-        if acceptance.mask == before || acceptance.mask & before != before {
+        let before = open.acceptances.get(&seat).map(|earlier| earlier.mask);
+        if before.is_some_and(|it| acceptance.mask == it || acceptance.mask & it != it) {
             return Ok(());
         }
         require(
@@ -166,19 +175,14 @@ impl Receipts {
     }
 
     /// Takes back the unanswered uploads of a committee that has handed over.
-    pub fn withdraw(&mut self, epoch: Epoch) -> Vec<(Digest, Bytes)> {
+    pub fn withdraw(&mut self, epoch: Epoch) -> Vec<Bytes> {
         let mut uploads = Vec::new();
         for Open {
             batch, unanswered, ..
         } in self.batches.values_mut()
         {
             if batch.header.epoch != epoch {
-                let upload = |bit: usize| {
-                    (
-                        batch.header.descriptors[bit],
-                        batch.descriptors[bit].clone(),
-                    )
-                };
+                let upload = |bit: usize| batch.descriptors[bit].clone();
                 uploads.extend(bits(mem::take(unanswered)).map(upload));
             }
         }
@@ -200,7 +204,8 @@ impl Receipts {
                 .is_some()
             {
                 let selection = BatchHeader::selection(*digest, open.accepted);
-                let acceptances = open.acceptances.values().copied().collect();
+                let useful = |each: &Acceptance| each.mask & open.accepted != 0;
+                let acceptances = open.acceptances.values().copied().filter(useful).collect();
                 let stamping = Stamping {
                     mask: open.accepted,
                     acceptances,
@@ -243,6 +248,10 @@ fn whole(batch: &Batch) -> u64 {
 impl Open {
     fn whole(&self) -> u64 {
         whole(&self.batch)
+    }
+
+    fn is_answered(&self, cx: &Context) -> bool {
+        self.acceptances.len() >= cx.committee.quorum()
     }
 
     fn acknowledge(

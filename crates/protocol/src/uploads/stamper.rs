@@ -52,7 +52,24 @@ struct Spreading {
     descriptors: Vec<Digest>,
 }
 
+/// How much of its share an origin has used, by its own count.
+#[derive(Clone, Copy)]
+pub(crate) struct OwnShare {
+    pub used_bytes: usize,
+    pub free_bytes: usize,
+}
+
 impl Stamper {
+    pub fn own_share(&self, cx: &Context) -> OwnShare {
+        let own = self.origins.get(&cx.identity);
+        let backlog = own.map_or_else(Backlog::default, |account| account.backlog);
+        let (rate, waiting) = (Rate::of_an_origin(cx), own.map_or(0, |it| it.waiting_bytes));
+        OwnShare {
+            used_bytes: rate.bytes_in(backlog.left(cx)) + waiting,
+            free_bytes: rate.bytes_in(backlog.room(cx)).saturating_sub(waiting),
+        }
+    }
+
     /// Checks a certificate, and queues it for its stamp. Returns it, unless it is of no use.
     pub fn handle_hold(
         &mut self,

@@ -85,14 +85,17 @@ fn one_bad_descriptor_does_not_spoil_its_batch() {
 }
 
 #[test]
-fn it_signs_nothing_for_a_batch_of_which_it_accepts_nothing() {
+fn it_tells_an_origin_when_it_accepts_nothing_of_a_batch() {
     let mut rig = Rig::new();
     rig.reachable = Some(false);
     rig.offer(&rig.batch(&rig.relays([1]))).unwrap();
     rig.wait(RESEND);
     assert_eq!(
-        (rig.probes(), count!(rig.sent(1), Message::Accept { .. })),
-        (1, 0)
+        (
+            rig.probes(),
+            count!(rig.sent(1), Message::Accept { acceptance, .. } if acceptance.mask == 0)
+        ),
+        (1, 1)
     );
 }
 

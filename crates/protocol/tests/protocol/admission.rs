@@ -47,7 +47,12 @@ fn beside(rig: &Rig, relay: u32, revision: u32, host: u32) -> SignedDescriptor {
 fn an_upload_is_a_descriptor_that_its_relay_signed() {
     let mut rig = Rig::new();
     let bytes = Bytes::new();
-    rig.give(Input::Upload { ticket: 0, bytes }).unwrap();
+    rig.give(Input::Upload {
+        sender: None,
+        ticket: 0,
+        bytes,
+    })
+    .unwrap();
     assert_eq!(rig.replies[&0], Err(DescriptorError::TooShort(0).into()));
     let forged =
         (rig.relay(1).descriptor().clone()).sign(&rig.net.network, &testing::key("thief", 0));
@@ -249,17 +254,6 @@ fn a_retired_key_uploads_nothing_but_its_retirement() {
         assert!(rig.upload(&retirement(&rig, relay)).is_ok());
         assert_eq!(upload!(rig.revision(relay, 9)), Some(UploadError::Retired));
     }
-}
-
-#[test]
-fn sixty_four_retirements_of_unlisted_keys_may_wait() {
-    let mut rig = Rig::with(|body| list(body, 100..=101));
-    let retire = |rig: &mut Rig, relay| rig.upload(&retirement(rig, relay)).err();
-    assert_eq!(retire(&mut rig, 100), None);
-    assert!((0..63).all(|relay| retire(&mut rig, relay).is_none()));
-    rig.pass(1);
-    let outcomes = [63, 63, 64, 101].map(|relay| retire(&mut rig, relay));
-    assert_eq!(outcomes, [None, None, Some(UploadError::Full), None]);
 }
 
 #[test]

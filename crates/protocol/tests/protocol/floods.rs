@@ -7,10 +7,10 @@ use lanternway_protocol::{Offence, UploadError, message::Batch};
 use crate::rig::*;
 
 /// A batch of seat 1 with this many things that are no descriptors.
-fn junk(rig: &Rig, count: usize) -> Batch {
+fn junk(rig: &Rig, first: usize, count: usize) -> Batch {
     let mut batch = rig.batch(&[]);
     batch.descriptors = vec![Bytes::new(); count];
-    batch.header.descriptors = vec![digest(0); count];
+    batch.header.descriptors = (first..first + count).map(digest).collect();
     batch
 }
 
@@ -23,11 +23,12 @@ fn fill(body: &mut Body, entries: usize) {
 }
 
 #[test]
-pub fn an_origin_passes_on_32768_descriptors_between_documents_or_two_for_each_entry() {
-    for (entries, quota) in [(0, 32_768), (16_416, 32_832)] {
+pub fn an_origin_passes_on_32768_descriptors_between_documents_or_four_for_each_entry() {
+    for (entries, quota) in [(0, 32_768), (8208, 32_832)] {
         let mut rig = Rig::with(|body| fill(body, entries));
-        let (full, mut one) = (junk(&rig, 64), junk(&rig, 1));
-        assert!((0..quota / 64).all(|_| rig.offer(&full).is_ok()));
+        let (full, mut one) = (junk(&rig, 0, 64), junk(&rig, quota, 1));
+        assert!((0..quota / 64).all(|at| rig.offer(&junk(&rig, 64 * at, 64)).is_ok()));
+        assert_eq!(rig.offer(&junk(&rig, 7, 64)), Ok(0), "each counts once");
         assert_eq!(rig.offer(&one), Err(Offence::PastQuota));
         one.header.origin = Seat(2);
         assert_eq!(rig.offer(&one), Ok(0));
@@ -53,36 +54,6 @@ fn an_origin_has_16384_descriptors_waiting_for_probes_at_a_peer() {
     assert_eq!([1, 2].map(|relay| probes(&mut rig, relay)), [1, 0]);
     rig.answer_probe(&rig.relay(1), false);
     assert_eq!([3, 4].map(|relay| probes(&mut rig, relay)), [1, 0]);
-}
-
-#[test]
-fn newcomers_have_12288_places_to_wait_for_probes_and_listed_relays_as_many_again() {
-    let mut rig = Rig::with(|body| list(body, 0..=1));
-    rig.reachable = None;
-    let moved = rig.profile(0, |profile| {
-        (profile.revision, profile.ipv4) = (2, testing::entry(9).profile.ipv4)
-    });
-    let (newcomer, other) = (rig.relay(2), rig.relay(3));
-    let is_refused = |rig: &mut Rig, upload: &SignedDescriptor| {
-        let ticket = rig.post([upload])[0];
-        rig.replies.get(&ticket) == Some(&Err(UploadError::Full))
-    };
-    rig.post(std::iter::repeat_n(&newcomer, 12_287));
-    assert_eq!(
-        [(); 2].map(|()| is_refused(&mut rig, &other)),
-        [false, true]
-    );
-    rig.post(std::iter::repeat_n(&moved, 12_287));
-    assert_eq!(
-        [(); 2].map(|()| is_refused(&mut rig, &moved)),
-        [false, true]
-    );
-    assert!(rig.upload(&rig.revision(1, 2)).is_ok(), "it needs no probe");
-    rig.answer_probe(&other, false);
-    assert_eq!(
-        [(); 2].map(|()| is_refused(&mut rig, &moved)),
-        [false, true]
-    );
 }
 
 #[test]
@@ -121,17 +92,6 @@ fn a_key_says_again_what_is_listed_in_16_descriptors_between_documents() {
         rig.pass(1);
         assert!(rig.upload(&all[16]).is_ok());
     }
-}
-
-#[test]
-fn uploads_that_change_nothing_take_a_quarter_of_an_origins_quota() {
-    let mut rig = Rig::with(|body| list(body, 0..=512));
-    rig.script(1..=8, |peer| peer.accepts = false);
-    let flood = (0..8192).map(|at| redated(&rig, at / 16, Standing::Active, (at % 16).into()));
-    rig.post(&flood.collect::<Vec<_>>());
-    let tickets = rig.post(&[rig.relay(512), rig.revision(512, 2)]);
-    let refusals: Vec<_> = rig.replies.iter().collect();
-    assert_eq!(refusals, [(&tickets[0], &Err(UploadError::Full))]);
 }
 
 /// As when all agents restart. In a longer list nine origins must have room for all between them.

@@ -20,6 +20,7 @@ mod receipts;
 mod restarts;
 mod revocations;
 mod rig;
+mod senders;
 mod signing;
 mod spreading;
 mod stale_keys;

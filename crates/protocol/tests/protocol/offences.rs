@@ -52,7 +52,7 @@ const _: fn(Offence) -> fn() = |offence| match offence {
     }
     Offence::OtherOrigin(_) => acceptances::a_batch_is_taken_only_from_its_origin,
     Offence::PastQuota => {
-        floods::an_origin_passes_on_32768_descriptors_between_documents_or_two_for_each_entry
+        floods::an_origin_passes_on_32768_descriptors_between_documents_or_four_for_each_entry
     }
     Offence::AcceptsBeyondBatch => receipts::an_acceptance_covers_only_what_the_batch_holds,
     Offence::TooManyReleases(_) => {

@@ -11,7 +11,7 @@ mod uploads;
 use std::{
     collections::{BTreeMap, VecDeque},
     mem,
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
     time::Duration,
 };
 
@@ -78,6 +78,8 @@ pub struct Rig {
     pub operator: Operator,
     /// How relays answer probes, if they do.
     pub reachable: Option<bool>,
+    /// The address that uploads come from.
+    pub sender: Option<IpAddr>,
     /// How far the authority's system clock is from the true time.
     pub clock_ahead_ms: i64,
     pub stored: Stored,
@@ -140,6 +142,7 @@ impl Rig {
             }; 9],
             operator: Operator::default(),
             reachable: Some(true),
+            sender: None,
             clock_ahead_ms: 0,
             stored: Stored::new(),
             boot: document.body().valid_after + Duration::from_secs(5) - monotonic,

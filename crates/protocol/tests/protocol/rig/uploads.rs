@@ -42,6 +42,7 @@ impl Rig {
             self.tickets += 1;
             Input::Upload {
                 ticket: self.tickets,
+                sender: self.sender,
                 bytes: descriptor.bytes().clone(),
             }
         };

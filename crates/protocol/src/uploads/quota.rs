@@ -1,0 +1,121 @@
+//! How many descriptors an origin may pass on between two documents, and whose.
+//!
+//! A descriptor counts once however often it is passed on. Otherwise an upload that finds no quorum
+//! could be repeated until the quota was gone.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use lanternway_format::{Digest, Fingerprint, Seat, SignedDescriptor, Standing};
+
+use super::senders::{Held, Sender};
+use crate::{UploadError, context::Context};
+
+/// An origin's quota is this many descriptors, or twice the reserve if that is more.
+const LEAST_QUOTA: usize = 32_768;
+
+/// Each listed relay has one new key or address in the reserve, and its retirement.
+const RESERVED_FOR_AN_ENTRY: usize = 2;
+
+/// Retirements of unlisted keys that an origin takes. No budget pays for them, and each is remembered.
+pub(super) const UNLISTED_RETIREMENTS: usize = 16;
+
+/// The start of a digest. Whoever finds two that start alike gets one upload for nothing.
+type Mark = [u8; 8];
+
+fn mark(digest: &Digest) -> Mark {
+    *digest.0.first_chunk().expect("a digest is longer")
+}
+
+fn reserve(cx: &Context) -> usize {
+    RESERVED_FOR_AN_ENTRY * cx.newest_body().map_or(0, |body| body.entries.len())
+}
+
+fn quota(cx: &Context) -> usize {
+    LEAST_QUOTA.max(2 * reserve(cx))
+}
+
+/// What each peer has passed on to us since the newest document.
+#[derive(Default)]
+pub(super) struct PeerQuotas(BTreeMap<Seat, BTreeSet<Mark>>);
+
+impl PeerQuotas {
+    /// Counts a batch, unless that would take its origin past its quota.
+    pub fn charge(&mut self, cx: &Context, origin: Seat, descriptors: &[Digest]) -> bool {
+        let charged = self.0.entry(origin).or_default();
+        let new = descriptors.iter().map(mark);
+        let new: Vec<_> = new.filter(|mark| !charged.contains(mark)).collect();
+        let fits = charged.len() + new.len() <= quota(cx);
+        if fits {
+            charged.extend(new);
+        }
+        fits
+    }
+}
+
+/// What we have taken from relays since the newest document. It keeps us within our quota.
+#[derive(Default)]
+pub(super) struct OwnQuota {
+    charged: BTreeSet<Mark>,
+    /// The relays that have used their reserve, and whether that was to retire.
+    reserved: BTreeSet<(Fingerprint, bool)>,
+    /// All but the reserve.
+    common: Held<64>,
+    unlisted_retirements: Held<4>,
+}
+
+/// The part of the quota that an upload comes out of.
+#[derive(Clone, Copy)]
+pub(super) enum Purse {
+    Paid,
+    Reserve,
+    Common,
+    UnlistedRetirement,
+}
+
+impl OwnQuota {
+    /// Finds room for an upload, without taking it.
+    pub fn find(
+        &self,
+        cx: &Context,
+        sender: Sender,
+        descriptor: &SignedDescriptor,
+    ) -> Result<Purse, UploadError> {
+        let profile = descriptor.profile();
+        let listed = cx.newest_body().and_then(|it| it.entry(&profile.identity));
+        let retires = profile.standing == Standing::Retired;
+        let is_urgent = listed.is_some_and(|entry| {
+            let old = &entry.profile;
+            retires || old.onion_key != profile.onion_key || old.address() != profile.address()
+        });
+        if self.charged.contains(&mark(&descriptor.digest())) {
+            Ok(Purse::Paid)
+        } else if is_urgent && !self.reserved.contains(&(profile.identity.id(), retires)) {
+            Ok(Purse::Reserve)
+        } else if !self.common.has_room(sender, quota(cx) - reserve(cx)) {
+            Err(UploadError::Share("uploads for this period"))
+        } else if !retires || listed.is_some() {
+            Ok(Purse::Common)
+        } else if (self.unlisted_retirements).has_room(sender, UNLISTED_RETIREMENTS) {
+            Ok(Purse::UnlistedRetirement)
+        } else {
+            Err(UploadError::Share("retirements of unlisted keys"))
+        }
+    }
+
+    pub fn charge(&mut self, sender: Sender, descriptor: &SignedDescriptor, purse: Purse) {
+        let profile = descriptor.profile();
+        self.charged.insert(mark(&descriptor.digest()));
+        match purse {
+            Purse::Paid => {}
+            Purse::Reserve => {
+                let retires = profile.standing == Standing::Retired;
+                self.reserved.insert((profile.identity.id(), retires));
+            }
+            Purse::Common => self.common.take(sender, 1),
+            Purse::UnlistedRetirement => {
+                self.common.take(sender, 1);
+                self.unlisted_retirements.take(sender, 1);
+            }
+        }
+    }
+}

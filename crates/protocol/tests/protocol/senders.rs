@@ -1,0 +1,243 @@
+//! Each limit on the way of an upload is divided, so whoever asks for too much loses only their own share.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use lanternway_format::{PublicKey, Seat, SignedDescriptor, Standing};
+use lanternway_protocol::{Message, UploadError};
+
+use crate::rig::*;
+
+/// An address in one of many wide ranges.
+fn address(range: u32, host: u8) -> Option<IpAddr> {
+    Some(Ipv4Addr::from_bits((0x2000 + range) << 16 | u32::from(host)).into())
+}
+
+/// Posts these from one address, and returns how many are not refused at once for its share.
+fn taken(rig: &mut Rig, sender: Option<IpAddr>, uploads: &[SignedDescriptor]) -> usize {
+    rig.sender = sender;
+    let tickets = rig.post(uploads);
+    let is_refused = |it: &&u64| matches!(rig.replies.get(it), Some(Err(UploadError::Share(_))));
+    uploads.len() - tickets.iter().filter(is_refused).count()
+}
+
+fn retirement(rig: &Rig, relay: u32) -> SignedDescriptor {
+    rig.profile(relay, |profile| profile.standing = Standing::Retired)
+}
+
+fn new_key(rig: &Rig, relay: u32, revision: u32) -> SignedDescriptor {
+    rig.profile(relay, |profile| {
+        (profile.revision, profile.onion_key) = (revision, PublicKey([revision as u8; 32]))
+    })
+}
+
+/// Uploads that say again what is listed, sixteen of each relay.
+fn restatements(rig: &Rig, numbers: std::ops::Range<u32>) -> Vec<SignedDescriptor> {
+    let redated = |number: u32| {
+        let early = millis((number % 16).into());
+        rig.descriptor(number / 16, |it| it.published = it.published - early)
+    };
+    numbers.map(redated).collect()
+}
+
+/// An authority whose peers answer no batch, so that uploads stay open.
+fn unanswered(listed: u32) -> Rig {
+    let mut rig = Rig::with(|body| list(body, 0..listed));
+    rig.script(1..=8, |peer| peer.accepts = false);
+    rig
+}
+
+#[test]
+fn an_address_has_64_uploads_open_and_its_range_253_until_they_are_answered() {
+    let mut rig = unanswered(1);
+    let flood = vec![rig.revision(0, 2); 100];
+    let of_hosts = [1, 2, 3, 4, 5].map(|host| taken(&mut rig, address(0, host), &flood));
+    assert_eq!((of_hosts[0], of_hosts.iter().sum()), (64, 253));
+    rig.wait(millis(10_000));
+    assert_eq!(taken(&mut rig, address(0, 1), &flood), 64);
+}
+
+#[test]
+fn an_ipv6_network_counts_as_one_address() {
+    let mut rig = unanswered(1);
+    let upload = [rig.revision(0, 2)];
+    let host = |network, host| Some(Ipv6Addr::new(0x2001, 0xdb8, 0, network, 0, 0, 0, host).into());
+    let open: usize = (0..70)
+        .map(|at| taken(&mut rig, host(0, at), &upload))
+        .sum();
+    assert_eq!((open, taken(&mut rig, host(1, 0), &upload)), (64, 1));
+}
+
+#[test]
+fn two_hundred_ranges_that_keep_uploads_open_leave_room_for_another() {
+    let mut rig = unanswered(1);
+    let flood = vec![rig.revision(0, 2); 64];
+    let mut open = 0;
+    for range in 0..200 {
+        for host in 0..4 {
+            let wanted = (16_384 - open) / 256 + 2;
+            open += taken(&mut rig, address(range, host), &flood[..wanted.min(64)]);
+        }
+    }
+    assert!((15_000..16_384).contains(&open), "{open}");
+    assert_eq!(taken(&mut rig, address(200, 0), &flood[..1]), 1);
+}
+
+#[test]
+fn at_most_16384_uploads_are_open() {
+    let mut rig = unanswered(1);
+    let flood = vec![rig.revision(0, 2); 16_385];
+    assert_eq!(taken(&mut rig, None, &flood), 16_384);
+}
+
+#[test]
+fn fifteen_ranges_of_silent_newcomers_leave_a_probe_for_another_and_listed_relays_need_none() {
+    let mut rig = Rig::with(|body| list(body, [0]));
+    rig.reachable = None;
+    let mut by_host = Vec::new();
+    for at in 0..15 * 4 {
+        let newcomers = rig.relays(100 + 30 * at..130 + 30 * at);
+        by_host.push(taken(&mut rig, address(at / 4, at as u8), &newcomers));
+    }
+    assert_eq!((by_host[0], by_host[..4].iter().sum()), (23, 77));
+    assert!(rig.probes() < 384);
+    assert!(rig.upload(&rig.revision(0, 2)).is_ok());
+    (rig.sender, rig.reachable) = (address(15, 0), Some(true));
+    assert!(rig.upload(&rig.relay(1)).is_ok());
+}
+
+#[test]
+fn a_hundred_ranges_leave_room_in_the_quota_and_an_address_gets_a_256th_of_that() {
+    let mut rig = Rig::with(|body| list(body, 0..8000));
+    let (mut next, mut free) = (0, 16_768);
+    for at in 0..100 * 4 {
+        let flood = restatements(&rig, next..next + (free / 256 + 2).min(64));
+        next += flood.len() as u32;
+        free -= taken(&mut rig, address(at / 4, at as u8), &flood) as u32;
+        rig.wait(millis(20));
+    }
+    assert!((3000..4000).contains(&free), "{free}");
+    let more = restatements(&rig, next..next + 64);
+    assert_eq!(
+        taken(&mut rig, address(100, 0), &more) as u32,
+        free.div_ceil(257)
+    );
+}
+
+#[test]
+fn a_listed_relays_new_key_and_its_retirement_have_a_reserve() {
+    let mut rig = Rig::with(|body| list(body, 0..8000));
+    for first in [0, 8384] {
+        let flood = restatements(&rig, first..first + 8384);
+        assert_eq!(taken(&mut rig, None, &flood), 8384);
+        rig.wait(PING);
+    }
+    let uploads = [
+        rig.revision(7000, 2),
+        new_key(&rig, 7000, 2),
+        new_key(&rig, 7000, 3),
+        retirement(&rig, 7000),
+    ];
+    let is_taken = uploads.map(|upload| rig.upload(&upload).is_ok());
+    assert_eq!(is_taken, [false, true, false, true]);
+}
+
+#[test]
+fn an_upload_that_finds_no_quorum_is_charged_once() {
+    let mut rig = unanswered(8000);
+    let flood = restatements(&rig, 0..64);
+    for _ in 0..3 {
+        assert_eq!(taken(&mut rig, address(0, 1), &flood), 64);
+        rig.wait(millis(11_000));
+    }
+    let more = restatements(&rig, 64..128);
+    assert_eq!(taken(&mut rig, address(0, 1), &more), 2);
+}
+
+#[test]
+fn an_origin_takes_16_retirements_of_unlisted_keys_and_one_of_them_from_an_address() {
+    let mut rig = Rig::new();
+    for document in 0..2 {
+        let all = Vec::from_iter((0..80).map(|relay| retirement(&rig, 80 * document + relay)));
+        assert_eq!(taken(&mut rig, address(0, 1), &all[..40]), 1);
+        assert_eq!(taken(&mut rig, None, &all[40..]), 15);
+        rig.pass(1);
+    }
+}
+
+#[test]
+fn each_peer_has_room_of_its_own_for_32_retirements_of_unlisted_keys() {
+    let mut rig = Rig::new();
+    for seat in 1..=8 {
+        let relays = (0..33).map(|relay| retirement(&rig, 100 * u32::from(seat) + relay));
+        let mut batch = rig.batch(&Vec::from_iter(relays));
+        batch.header.origin = Seat(seat);
+        assert_eq!(rig.offer(&batch).map(u64::count_ones), Ok(32));
+    }
+}
+
+#[test]
+fn ranges_take_turns_in_a_batch() {
+    let mut rig = unanswered(200);
+    rig.wait_for_cut();
+    for relay in 190..193 {
+        rig.post(&[rig.revision(relay, 2)]);
+        rig.wait(millis(100));
+    }
+    for range in 0..20 {
+        let flood = restatements(&rig, 64 * range..64 * range + 64);
+        taken(&mut rig, address(range, 0), &flood);
+    }
+    let honest = new_key(&rig, 199, 2);
+    taken(&mut rig, address(20, 0), std::slice::from_ref(&honest));
+    rig.forget();
+    rig.pass(1);
+    assert!(
+        rig.batches()[0]
+            .header
+            .descriptors
+            .contains(&honest.digest())
+    );
+}
+
+#[test]
+fn a_batch_that_peers_have_turned_down_holds_no_place() {
+    let mut rig = unanswered(4);
+    rig.wait_for_cut();
+    for relay in 0..4 {
+        rig.forget();
+        rig.post(&[rig.revision(relay, 2)]);
+        let batch = rig.batches().pop().expect("it has a place");
+        for seat in 1..=5 {
+            rig.hear(seat, rig.accept(seat, &batch, 0)).unwrap();
+        }
+        rig.wait(millis(100));
+    }
+}
+
+#[test]
+fn one_range_with_the_longest_descriptors_leaves_most_of_an_origins_share() {
+    let mut rig = Rig::with(|body| list(body, 0..300));
+    rig.script([8], |peer| peer.tells = false);
+    rig.wait_until(rig.next_cut() - PING);
+    let ports = Vec::from_iter((0..169).map(|at| (10_000 + 2 * at).to_string()));
+    let policy = format!("accept:{}", ports.join(","));
+    rig.forget();
+    for host in 0..4 {
+        let long = |relay| {
+            rig.profile(relay, |it| {
+                (it.revision, it.policy) = (2, policy.parse().unwrap())
+            })
+        };
+        let flood = Vec::from_iter((64 * host..64 * host + 63).map(long));
+        taken(&mut rig, address(0, host as u8), &flood);
+        rig.wait(millis(100));
+    }
+    let holds = rig
+        .sent(1)
+        .into_iter()
+        .filter(|it| matches!(it, Message::Hold(_)));
+    let bytes: usize = holds.map(|hold| hold.encode().len()).sum();
+    assert!((10_000..6 * 24_000 / 4).contains(&bytes), "{bytes}");
+    rig.sender = address(1, 0);
+    assert!(rig.upload(&new_key(&rig, 299, 2)).is_ok());
+}
