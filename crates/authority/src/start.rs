@@ -176,7 +176,7 @@ async fn serve(
         runtime: threads.runtime("monitor")?,
         allowances: Default::default(),
         refused_uploads: Default::default(),
-        can_be_spared: Default::default(),
+        glance: Default::default(),
     });
     threads.keep(&monitor.runtime, monitoring::vigil::keep(monitor.clone()));
 

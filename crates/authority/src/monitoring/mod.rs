@@ -25,10 +25,7 @@ mod status;
 mod tests;
 pub(crate) mod vigil;
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
-};
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use http::{HeaderValue, Response, StatusCode, Uri, header};
@@ -38,9 +35,9 @@ use lanternway_net::wire::{
     STYLE_PATH,
 };
 use lanternway_protocol::Lane;
-use lanternway_server::{Archive, Metrics, text_reply};
+use lanternway_server::{Archive, Finding, Metrics, text_reply};
 use serde::Serialize;
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, sync::watch};
 
 use crate::{link::Links, state::State};
 use allowance::Allowance;
@@ -68,8 +65,7 @@ pub(crate) struct Monitor {
     pub runtime: Handle,
     pub allowances: Allowances,
     pub refused_uploads: RefusedUploads,
-    /// Whether the network had an authority to spare a moment ago. Working it out is too dear for `/health`.
-    pub can_be_spared: AtomicBool,
+    pub glance: watch::Sender<vigil::Glance>,
 }
 
 /// Apart, so that a flood of one kind of request leaves the others working.
@@ -184,8 +180,10 @@ impl Monitor {
             Err(cause) => (StatusCode::SERVICE_UNAVAILABLE, cause),
         };
         let reboot = Reboot::of(&self.state.record(), newest, now);
-        let reboot = reboot.advice(self.can_be_spared.load(Relaxed));
-        let findings = self.state.port_findings();
+        let glance = self.glance.borrow().clone();
+        let reboot = reboot.advice(glance.can_be_spared);
+        let mut findings = self.state.port_findings();
+        findings.extend(glance.peer_port.map(Finding::bad));
         let port: String = findings.iter().map(|line| format!("\n{line}")).collect();
         text_reply(code, format!("{verdict}\n{reboot}{port}"))
     }

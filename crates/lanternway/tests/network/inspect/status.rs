@@ -6,11 +6,12 @@ use std::time::Duration;
 use lanternway_files::config;
 use lanternway_format::{KeyCertificate, Period, PublicKey, SecretKey, Signer};
 use lanternway_net::system_time;
+use lanternway_testnet::{Ports, Process};
 use serde_json::{Value, json};
 
 use super::{NETWORK, assert_has, await_alert, await_status, get, items, move_authority5};
 use crate::net::{Net, await_some};
-use crate::support::{fail, run, succeed};
+use crate::support::{command, fail, run, succeed};
 
 /// Who was missing in a round, and at which step.
 fn missing(round: &Value) -> Vec<(&str, &str)> {
@@ -239,4 +240,44 @@ fn a_servers_text_cannot_drive_the_terminal() {
         &run(net.dir(), &line).stdout,
         r"warning: a\u{1b}[2J\nb\u{202e}",
     );
+}
+
+#[test]
+fn a_misconfigured_authority_says_so_on_its_page_in_its_health_and_in_its_log() {
+    let mut net = Net::start(0);
+    let all = net.authorities.clone();
+    net.cluster.kill(&all[..2]);
+    let mut ports = Ports::default();
+    let elsewhere = ports.free().unwrap().to_string();
+    all[0]
+        .configure(toml::toml! { peer_listen = elsewhere })
+        .unwrap();
+    let init = "keys init --name stranger --url http://127.0.0.1:1 --peer 127.0.0.1:2";
+    succeed(
+        net.dir(),
+        &format!("{init} --identity stranger.key --keys other-keys"),
+    );
+    let [keys, data] = ["other-keys", "other-data"].map(|name| net.dir().join(name));
+    let (keys, data) = (keys.to_str().unwrap(), data.to_str().unwrap());
+    all[1]
+        .configure(toml::toml! { keys = keys  data_dir = data })
+        .unwrap();
+    net.cluster.start(&all[1..2]).unwrap();
+    // The cluster would wait for its usual peer port to open.
+    let mut moved = command(net.dir(), "authority --config");
+    moved.arg(all[0].config_file());
+    moved.stderr(std::fs::File::create(all[0].log_file()).unwrap());
+    let _moved = Process::spawn(moved).unwrap();
+
+    for (node, words) in all
+        .iter()
+        .zip(["none reaches it at", "has no seat in this network"])
+    {
+        await_some(words, || {
+            let log = std::fs::read_to_string(node.log_file()).unwrap();
+            let texts = [get(node, "/").1, get(node, "/health").1, log];
+            texts.iter().all(|text| text.contains(words)).then_some(())
+        });
+        assert_eq!(get(node, "/health").0, 503);
+    }
 }
