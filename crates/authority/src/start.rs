@@ -94,13 +94,17 @@ async fn serve(
     })
     .await?;
     // The vote matters more than sealed downloads, which few clients ask of an authority.
-    let server = match Keyring::new(&config.keys).sealing_secret() {
-        Ok(secret) => server.with_key(lanternway_net::seal::SealingKey::from_secret(secret)),
-        Err(error) => {
-            tracing::warn!("clients can't seal requests to this authority: {error}");
-            server
-        }
-    };
+    let (server, sealing_key) =
+        match lanternway_server::read_sealing_key(&Keyring::new(&config.keys)) {
+            Ok(key) => {
+                let public = key.public();
+                (server.with_key(key), Some(public))
+            }
+            Err(error) => {
+                tracing::warn!("clients can't seal requests to this authority: {error}");
+                (server, None)
+            }
+        };
     let is_taken = |error: &io::Error| error.kind() == io::ErrorKind::AddrInUse;
     let peer_listener = listen(&config.peer_listen, |address| {
         take_over(|| TcpListener::bind(address), is_taken)
@@ -110,6 +114,7 @@ async fn serve(
 
     let evidence_folder = EvidenceFolder::new(&config.data_dir);
     let state = State::new(network.clone(), signer.clone(), config, clock);
+    state.knowledge.sealing_key.send_replace(sealing_key);
     state
         .list
         .send_replace(newest.as_ref().map(|newest| newest.body().clone()));

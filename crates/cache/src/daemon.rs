@@ -16,7 +16,6 @@ use lanternway_files::config::{FileError, read_or_create_key, set_aside_damaged_
 use lanternway_files::keyring::{Keyring, create_private_dir};
 use lanternway_format::{Network, Role, SecretKey};
 use lanternway_net::accept::listen_address;
-use lanternway_net::seal::SealingKey;
 use lanternway_net::{Clock, Endpoint, wire};
 use lanternway_server::{
     Archive, ArchiveError, Checkup, Finding, Follower, Limits, Metrics, Server, text_reply,
@@ -25,7 +24,7 @@ use lanternway_server::{
 use crate::Config;
 use crate::status::Status;
 
-const KEY_FILE: &str = "identity.key";
+const KEY_FILE: &str = lanternway_files::keyring::CACHE_IDENTITY_FILE;
 const DEFAULT_NICKNAME: &str = "cache";
 
 /// Why a cache can't start.
@@ -62,7 +61,7 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
         }
     }
     let key = read_or_create_key(&config.keys.join(KEY_FILE))?;
-    let sealing_key = SealingKey::from_secret(Keyring::new(&config.keys).sealing_secret()?);
+    let sealing_key = lanternway_server::read_sealing_key(&Keyring::new(&config.keys))?;
     let sealing_public = sealing_key.public();
     let archive = Archive::open(&config.data_dir, &network, Clock::system())?;
     archive.build_ahead();

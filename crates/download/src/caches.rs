@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use lanternway_format::{LeanBody, Network, PublicKey, admission};
+use lanternway_format::{LeanBody, Network, PublicKey, Seat, admission};
 use lanternway_net::Endpoint;
 use lanternway_net::seal::Hint;
 use rand::RngExt;
@@ -49,16 +49,13 @@ impl Caches {
                 };
                 Some((hint, entry.weight))
             });
-        let mut authorities: Vec<_> = network.founders().members().iter().collect();
-        for handover in newest.iter().flat_map(|body| &body.handovers) {
-            if let Some(member) = authorities.get_mut(handover.seat.index()) {
-                *member = &handover.member;
-            }
-        }
+        let fallbacks = network.fallbacks().iter();
         Self {
             listed: Table::default(),
-            fallbacks: Table::of_urls(network, network.fallbacks()),
-            authorities: Table::of_urls(network, authorities.iter().map(|member| &member.url)),
+            fallbacks: Table::of_urls(
+                fallbacks.map(|url| (url, fallback_key(network, newest, url))),
+            ),
+            authorities: Table::of_urls(authorities(network, newest)),
             network: Some(network.clone()),
         }
         .with_listed(listed)
@@ -82,8 +79,8 @@ impl Caches {
         }
     }
 
-    /// The network file's key for a server comes first: a listed cache can't change it. Without one
-    /// the list's will do, since a cache is listed as running only if it answers at its address.
+    /// A fallback's or an authority's key comes first: a cache listed at its address can't change it.
+    /// Without one the list's will do, since a cache is listed as running only if it answers at its address.
     pub(super) fn describe(&self, endpoint: &Endpoint) -> Server {
         let tables = [&self.fallbacks, &self.authorities, &self.listed];
         let known = || tables.iter().filter_map(|table| table.get(endpoint));
@@ -115,6 +112,35 @@ impl Caches {
     }
 }
 
+/// The list's key for a fallback replaces the file's only if the file names its entry. An address is
+/// no such proof: whoever shares the host, or is on the path to it, could list an entry there.
+fn fallback_key(network: &Network, newest: Option<&LeanBody>, url: &str) -> Option<PublicKey> {
+    let listed = || {
+        let id = network.fallback_identity(url)?.id();
+        let entry = newest?.caches().find(|entry| entry.id == id)?;
+        Some(entry.onion_key).filter(|key| *key != PublicKey::default())
+    };
+    listed().or_else(|| network.sealing_key(url))
+}
+
+/// Each authority's URL and key, which the list has from its own vote. In a network that seals, one
+/// that was handed its seat is left out until its key is known, rather than asked in plain text.
+fn authorities<'a>(
+    network: &'a Network,
+    newest: Option<&'a LeanBody>,
+) -> impl Iterator<Item = (&'a String, Option<PublicKey>)> {
+    (network.founders().members().iter().zip(0..)).filter_map(move |(founder, seat)| {
+        let mut handovers = newest.iter().flat_map(|body| &body.handovers);
+        let handover = handovers.rfind(|handover| handover.seat == Seat(seat));
+        let member = handover.map_or(founder, |handover| &handover.member);
+        let founders_key = network.sealing_key(&founder.url);
+        let key = (newest.and_then(|body| body.sealing_keys.get(&Seat(seat)).copied()))
+            .or_else(|| network.sealing_key(&member.url))
+            .or(founders_key.filter(|_| member.identity == founder.identity));
+        (key.is_some() || founders_key.is_none()).then_some((&member.url, key))
+    })
+}
+
 /// Servers, each with the sum of the weights up to and including its own.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Table {
@@ -136,15 +162,15 @@ impl Table {
         }
     }
 
-    fn of_urls<'a>(network: &Network, urls: impl IntoIterator<Item = &'a String>) -> Self {
-        Self::new(urls.into_iter().filter_map(|url| {
+    fn of_urls<'a>(urls: impl Iterator<Item = (&'a String, Option<PublicKey>)>) -> Self {
+        Self::new(urls.filter_map(|(url, key)| {
             let endpoint = url
                 .parse()
                 .inspect_err(|error| tracing::warn!("skipping a server: {error}"));
             let server = Server {
                 endpoint: endpoint.ok()?,
                 second: None,
-                key: network.sealing_key(url),
+                key,
             };
             Some((server, 1))
         }))
@@ -173,5 +199,64 @@ impl Table {
         let rows = draws.chain(start..self.rows.len()).chain(0..start);
         let mut endpoints = rows.map(|row| &self.rows[row].0.endpoint);
         endpoints.find(|endpoint| allowed(endpoint)).cloned()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use lanternway_format::testing::{self, TestNetwork};
+    use lanternway_format::{Epoch, Handover, NetworkFile, Period, Role, Timestamp};
+
+    use super::*;
+
+    const OLD: PublicKey = PublicKey([1; 32]);
+    const NEW: PublicKey = PublicKey([2; 32]);
+
+    fn network(edit: impl FnOnce(&mut NetworkFile)) -> TestNetwork {
+        let hour = std::time::Duration::from_secs(3600);
+        TestNetwork::with(Timestamp::from_secs(1_800_000_000), hour, edit)
+    }
+
+    #[test]
+    fn only_the_entry_that_the_file_names_changes_a_fallbacks_key() {
+        let mut cache = testing::entry(1);
+        (cache.profile.role, cache.profile.onion_key) = (Role::Cache, NEW);
+        let address = cache.profile.address().unwrap();
+        let (own, other) = (cache.profile.identity, testing::entry(2).profile.identity);
+        for (named, expected) in [(None, OLD), (Some(other), OLD), (Some(own), NEW)] {
+            let test = network(|file| {
+                let url = format!("http://{address}");
+                let identity = named.map(|key| (NetworkFile::identity_name(&url), key));
+                file.sealing_keys = identity.into_iter().chain([(url.clone(), OLD)]).collect();
+                file.fallbacks = vec![url];
+            });
+            let list = test.sign(test.body(Period(1), None, vec![cache.clone()]));
+            let caches = Caches::new(&test.network, Some(list.lean().body()));
+            assert_eq!(caches.describe(&address.into()).key, Some(expected));
+        }
+    }
+
+    #[test]
+    fn a_newcomer_is_not_asked_until_the_list_has_its_key() {
+        let test =
+            network(|file| file.sealing_keys = [(file.authorities[0].url.clone(), OLD)].into());
+        let list = test.sign(test.body(Period(1), None, Vec::new()));
+        let mut body = LeanBody::clone(list.lean().body());
+        let mut member = testing::member(9, &testing::key("newcomer", 0));
+        member.url = "http://newcomer.test:80".into();
+        body.handovers = vec![Handover {
+            epoch: Epoch(1),
+            from: Period(1),
+            seat: Seat(0),
+            member: member.clone(),
+            approvals: Vec::new(),
+        }];
+        let newcomer = |body: &LeanBody| {
+            let found = authorities(&test.network, Some(body)).find(|(url, _)| **url == member.url);
+            found.map(|(_, key)| key)
+        };
+        assert_eq!(newcomer(&body), None);
+        body.sealing_keys.insert(Seat(0), NEW);
+        assert_eq!(newcomer(&body), Some(Some(NEW)));
     }
 }

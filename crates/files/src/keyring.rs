@@ -21,7 +21,14 @@ const FORMAT: u32 = 1;
 /// Holds the [sealing secret](Keyring::sealing_secret).
 pub const SEALING_KEY_FILE: &str = "sealing.key";
 
-/// A folder of `signing-SERIAL.key`, `revocation-SERIAL.toml`, `handover-EPOCH.toml` and `sealing.key` files. Others are ignored.
+/// A cache's identity key, which it keeps beside its sealing key.
+pub const CACHE_IDENTITY_FILE: &str = "identity.key";
+/// Each costs a server one more key agreement for every question that it can't open.
+const MAX_RETIRED_SEALING_KEYS: usize = 3;
+const RETIRED_SEALING_PREFIX: &str = "sealing-retired-";
+
+/// A folder of `signing-SERIAL.key`, `revocation-SERIAL.toml`, `handover-EPOCH.toml`, `sealing.key`
+/// and `sealing-retired-N.key` files. Others are ignored.
 #[derive(Clone, Debug)]
 pub struct Keyring {
     dir: PathBuf,
@@ -71,6 +78,35 @@ impl Keyring {
     pub fn sealing_secret(&self) -> Result<[u8; 32], FileError> {
         create_private_dir(&self.dir)?;
         Ok(config::read_or_create_key(&self.dir.join(SEALING_KEY_FILE))?.expose_seed())
+    }
+
+    /// Each secret that was replaced, or why it can't be read, newest first.
+    pub fn retired_sealing_secrets(&self) -> Result<Vec<Result<[u8; 32], FileError>>, FileError> {
+        let paths = self.numbered(RETIRED_SEALING_PREFIX, ".key")?;
+        let read = |path: &PathBuf| Ok(config::read_key(path)?.expose_seed());
+        Ok(paths.iter().rev().map(read).collect())
+    }
+
+    /// Retires the sealing secret, so that the next call for one makes another. Returns its new file.
+    pub fn retire_sealing_secret(&self) -> Result<PathBuf, FileError> {
+        let retired = self.numbered(RETIRED_SEALING_PREFIX, ".key")?;
+        if retired.len() >= MAX_RETIRED_SEALING_KEYS {
+            let cause = format!(
+                "holds {} retired sealing keys, and each slows the server; delete one that no network file in use names",
+                retired.len()
+            );
+            return Err(FileError::new(&self.dir, cause));
+        }
+        let last = retired
+            .last()
+            .and_then(|path| number(path, RETIRED_SEALING_PREFIX, ".key"));
+        let name = format!(
+            "{RETIRED_SEALING_PREFIX}{}.key",
+            u64::from(last.unwrap_or(0)) + 1
+        );
+        let (current, path) = (self.dir.join(SEALING_KEY_FILE), self.dir.join(name));
+        fs::rename(&current, &path).map_err(|error| FileError::new(&current, error))?;
+        Ok(path)
     }
 
     /// Adds a signing key, and returns its file.
@@ -141,14 +177,7 @@ impl Keyring {
         {
             return Ok(Vec::new());
         }
-        let number = |path: &Path| -> Option<u32> {
-            path.file_name()?
-                .to_str()?
-                .strip_prefix(prefix)?
-                .strip_suffix(suffix)?
-                .parse()
-                .ok()
-        };
+        let number = |path: &Path| number(path, prefix, suffix);
         let mut paths: Vec<PathBuf> = fs::read_dir(&self.dir)
             .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect())
             .map_err(|error| FileError::new(&self.dir, error))?;
@@ -156,6 +185,14 @@ impl Keyring {
         paths.sort_by_key(|path| number(path));
         Ok(paths)
     }
+}
+
+fn number(path: &Path, prefix: &str, suffix: &str) -> Option<u32> {
+    let name = path.file_name()?.to_str()?;
+    name.strip_prefix(prefix)?
+        .strip_suffix(suffix)?
+        .parse()
+        .ok()
 }
 
 /// Makes a folder, and any above it that are missing, that only its owner can enter.

@@ -60,6 +60,8 @@ pub struct Body<E = Entry> {
     pub recommended_versions: BTreeSet<Word>,
     /// The versions of relay software that they recommend.
     pub recommended_relay_versions: BTreeSet<Word>,
+    /// What clients seal their requests to, for each authority that has voted with such a key.
+    pub sealing_keys: BTreeMap<Seat, crate::PublicKey>,
     /// The oldest release that the authorities will go on supporting.
     pub required_version: Option<RequiredVersion>,
     /// How relays' weights are shared between positions in a path.
@@ -100,6 +102,7 @@ impl Default for Body {
             params: Default::default(),
             recommended_versions: Default::default(),
             recommended_relay_versions: Default::default(),
+            sealing_keys: Default::default(),
             required_version: None,
             position_weights: Default::default(),
             handovers: Default::default(),
@@ -167,6 +170,7 @@ impl<E> Body<E> {
             params: self.params.clone(),
             recommended_versions: self.recommended_versions.clone(),
             recommended_relay_versions: self.recommended_relay_versions.clone(),
+            sealing_keys: self.sealing_keys.clone(),
             required_version: self.required_version.clone(),
             position_weights: self.position_weights,
             handovers: self.handovers.clone(),

@@ -148,6 +148,15 @@ impl Network {
         keys.find_map(|(server, key)| same_url(server, url).then_some(*key))
     }
 
+    /// The identity of the cache that is the fallback at `url`, if the file names it. Only the listed
+    /// entry with that identity can give the fallback another sealing key.
+    pub fn fallback_identity(&self, url: &str) -> Option<PublicKey> {
+        let mut keys = self.file.sealing_keys.iter();
+        keys.find_map(|(name, key)| {
+            same_url(name.strip_suffix(IDENTITY_SUFFIX)?, url).then_some(*key)
+        })
+    }
+
     /// Whether the period has no document, whatever was signed for it. Operators declare so of
     /// periods that authorities with wrong clocks used up ahead of time.
     pub fn is_void(&self, period: Period) -> bool {
@@ -165,6 +174,9 @@ impl Network {
         &self.file
     }
 }
+
+/// Release 0.2 refuses a file with a table that it doesn't know, so identities share the keys' table.
+const IDENTITY_SUFFIX: &str = " identity";
 
 fn same_url(a: &str, b: &str) -> bool {
     plain_spelling(a) == plain_spelling(b)
@@ -211,7 +223,7 @@ pub struct NetworkFile {
     /// See [`Network::fallbacks`].
     #[serde(default)]
     pub fallbacks: Vec<String>,
-    /// See [`Network::sealing_key`].
+    /// See [`Network::sealing_key`] and [`Network::fallback_identity`].
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub sealing_keys: BTreeMap<String, PublicKey>,
     /// The founders, by seat.
@@ -233,6 +245,11 @@ pub struct VoidPeriods {
 }
 
 impl NetworkFile {
+    /// The name in [`sealing_keys`](Self::sealing_keys) for the identity of the fallback at `url`.
+    pub fn identity_name(url: &str) -> String {
+        format!("{url}{IDENTITY_SUFFIX}")
+    }
+
     /// The format version that this release reads and writes.
     pub const FORMAT: u32 = 1;
 

@@ -62,6 +62,7 @@ fn every_kind_of_line_reads_back() {
     body.params = [("name".parse().unwrap(), 5)].into();
     body.recommended_versions = ["0.2.0".parse().unwrap()].into();
     body.recommended_relay_versions = ["0.2.0".parse().unwrap()].into();
+    body.sealing_keys = [(Seat(2), lanternway_format::PublicKey([7; 32]))].into();
     body.handovers = vec![handover.clone()];
     body.next_handover = Some(NextHandover {
         named_in: Period(1),

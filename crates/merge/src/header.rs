@@ -41,6 +41,7 @@ pub(crate) fn merge(network: &Network, period: Period, old: &Body, ballots: &[Ba
         handovers: old.handovers.iter().chain(handover).cloned().collect(),
         keys,
         earlier_revocations,
+        sealing_keys: crate::keys::sealing_keys(network, old, handover, ballots),
         next_handover: next_handover(period, named, ballots),
         ..Body::default()
     }

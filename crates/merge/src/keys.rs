@@ -1,8 +1,10 @@
-//! Merges what a document says of the authorities' signing keys.
+//! Merges what a document says of the authorities' signing and sealing keys.
 
 use std::collections::BTreeMap;
 
-use lanternway_format::{Body, Handover, Height, KeyRecord, MAX_BATCH_LEAD, Network, Revocation};
+use lanternway_format::{
+    Body, Handover, Height, KeyRecord, MAX_BATCH_LEAD, Network, PublicKey, Revocation, Seat,
+};
 
 use crate::{Ballot, is_expired};
 
@@ -55,6 +57,22 @@ pub(crate) fn merge(
     };
     let earlier = all.windows(2).filter(matters).map(|pair| pair[0]).collect();
     (records.into_values().collect(), earlier)
+}
+
+/// The `sealing-key` lines. A seat keeps its key while its authority is away, but not for a newcomer.
+pub(crate) fn sealing_keys(
+    network: &Network,
+    old: &Body,
+    handover: Option<&Handover>,
+    ballots: &[Ballot<'_>],
+) -> BTreeMap<Seat, PublicKey> {
+    let mut keys = old.sealing_keys.clone();
+    if let Some(vacated) = handover.filter(|handover| changes_identity(network, old, handover)) {
+        keys.remove(&vacated.seat);
+    }
+    let stated = |ballot: &Ballot<'_>| Some((ballot.seat, ballot.vote.settings.sealing_key?));
+    keys.extend(ballots.iter().filter_map(stated));
+    keys
 }
 
 /// Whether the seat goes to another authority, and not just to another address.

@@ -90,6 +90,8 @@ pub struct Settings {
     pub required_version: Option<RequiredVersion>,
     /// On the version of the merge itself.
     pub merge: MergeOffer,
+    /// The key that clients seal their requests to the voter with. Its word alone decides.
+    pub sealing_key: Option<PublicKey>,
 }
 
 impl Settings {
@@ -122,6 +124,7 @@ struct Wire {
     /// With its time in seconds, so that every value has a spelling in a document.
     required_version: Option<(Word, u32)>,
     merge: MergeOffer,
+    sealing_key: Option<PublicKey>,
     next_handover: Option<Handover>,
     revocations: Vec<(Seat, KeyCertificate)>,
     /// One compressed column each, over the listed entries and then the newcomers.
@@ -251,6 +254,7 @@ impl Vote {
                     u32::try_from(required.from.as_secs()).unwrap_or(u32::MAX),
                 )
             }),
+            sealing_key: self.settings.sealing_key,
             merge: self.settings.merge.clone(),
             known: compress(&known),
             flipped: compress(&flipped),
@@ -278,6 +282,7 @@ impl Vote {
                     version,
                     from: Timestamp::from_secs(seconds.into()),
                 }),
+            sealing_key: wire.sealing_key,
             merge: wire.merge,
         };
         if settings.merge.versions.len() > MergeOffer::MAX_VERSIONS {

@@ -92,3 +92,26 @@ fn a_majority_names_the_next_hand_over_and_nothing_renames_it() {
         (None, vec![first])
     );
 }
+
+#[test]
+fn a_sealing_key_stays_while_its_authority_is_away_but_not_for_a_newcomer() {
+    let mut world = World::new([]);
+    let key = lanternway_format::PublicKey([7; 32]);
+    let body = world.step(1, |vote| vote.settings.sealing_key = Some(key));
+    assert_eq!(body.sealing_keys, [(Seat(0), key)].into());
+    assert_eq!(world.step(0, |_| {}).sealing_keys, body.sealing_keys);
+
+    let mut member = world.test.network.founders().members()[0].clone();
+    for (epoch, is_kept) in [(1, true), (2, false)] {
+        let handover = Handover {
+            epoch: Epoch(epoch),
+            from: Period(epoch.into()),
+            seat: Seat(0),
+            member: member.clone(),
+            approvals: Vec::new(),
+        };
+        let body = world.step(1, |vote| vote.handover = Some(handover.clone()));
+        assert_eq!(body.sealing_keys.contains_key(&Seat(0)), is_kept);
+        member.identity = key;
+    }
+}

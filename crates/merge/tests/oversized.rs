@@ -14,6 +14,7 @@ fn vote(params: usize, versions: usize) -> Vote {
         listed: Vec::new(),
         newcomers: Vec::new(),
         settings: Settings {
+            sealing_key: None,
             merge: Default::default(),
             required_version: None,
             params: words(params).zip(1..).collect(),
@@ -35,6 +36,6 @@ fn a_vote_has_at_most_64_parameters_and_64_versions() {
 fn names_are_counted_as_they_come_and_not_once_sorted() {
     let (no_handover, empty) = (0_u8, 0_u8);
     let head = (vote(0, 0).certificate, no_handover, [empty; 2]);
-    let bytes = binary::seal(&(head, vec![("same", 1_u32); 65], [empty; 11]));
+    let bytes = binary::seal(&(head, vec![("same", 1_u32); 65], [empty; 12]));
     assert_eq!(Vote::decode(&bytes, &[]), Err(VoteError::TooMany));
 }

@@ -6,8 +6,9 @@ use lanternway_format::PublicKey;
 use lanternway_net::datagram::{
     self, DATAGRAM_BYTES, Exchange, Incoming, MAX_PARTS, MAX_REPLY_BYTES, Progress,
 };
+use lanternway_net::pull::{Pull, Status, Verdict};
 use lanternway_net::seal::{
-    Answer, AnswerKind, Ask, Outline, Question, RECORD_BYTES, SealError, SealingKey,
+    Answer, AnswerKind, Ask, Blocks, Outline, Question, RECORD_BYTES, SealError, SealingKey, lags,
 };
 
 const HELD: u64 = 0x0102_0304;
@@ -206,18 +207,85 @@ fn an_outline_tells_a_false_range_from_a_true_one() {
     }
 }
 
-/// Its bytes were worked out from the page and the RFCs, by other code than this crate's.
+/// The bytes that the format page shows under this name. They were worked out from the page and
+/// the RFCs, by other code than this crate's.
+fn example(name: &str) -> Vec<u8> {
+    let page = include_str!("../../../docs/formats/sealed.md");
+    let examples = page.split_once("## Examples").unwrap().1;
+    let words = examples
+        .split_once(&format!("\n{name} "))
+        .unwrap()
+        .1
+        .split_whitespace();
+    words
+        .map_while(|word| hex::decode(word).ok())
+        .flatten()
+        .collect()
+}
+
+#[test]
+fn the_example_of_a_pull_on_the_format_page_is_right() {
+    let (key, ask) = (
+        SealingKey::from_secret([1; 32]),
+        Ask::update(7).padded(9, 1, 0..3),
+    );
+    let question = Question::with_ephemeral_secret(&key.public(), &ask, [2; 32]).unwrap();
+    assert_eq!(question.bytes()[..], example("asked"));
+    let mut reader = question.reader();
+    reader.push(&example("answered")).unwrap();
+    let blocks = Blocks {
+        outline: Outline::of_parts(9, b"delta\0\0", 2, b"!"),
+        wait_ms: 0,
+        token: [4; 8],
+        range: 0..3,
+    };
+    assert_eq!(
+        reader.answer().unwrap().kind,
+        AnswerKind::Blocks(blocks.clone())
+    );
+    assert_eq!(reader.take_body(), "del");
+
+    let pull = Pull::parse(&example("pull")).unwrap();
+    assert_eq!((pull.to_bytes(), pull.bytes_per_s), (example("pull"), 1207));
+    let piece_key = key.open(&pull.question).unwrap().piece_key(&blocks.outline);
+    let piece = pull.runs[0].datagrams(pull.id, b"delta\0\0", Some(&piece_key));
+    assert_eq!(piece, example("piece"));
+    let status = Status {
+        id: pull.id,
+        token: pull.token,
+        sent_below: 1,
+        verdict: Verdict::Wait(0),
+    };
+    assert_eq!(status.to_bytes(), example("status"));
+}
+
+#[test]
+fn each_bucket_of_lags_is_about_twice_the_last() {
+    let mut buckets: Vec<_> = (1..=168).map(lags).collect();
+    buckets.dedup();
+    assert_eq!(
+        buckets,
+        [
+            1..=1,
+            2..=3,
+            4..=6,
+            7..=12,
+            13..=24,
+            25..=48,
+            49..=96,
+            97..=192
+        ]
+    );
+    assert_eq!(Ask::update(95).padded(100, 0, 0..0).bases(), 94..=96);
+}
+
 #[test]
 fn the_example_on_the_format_page_is_right() {
-    let page = include_str!("../../../docs/formats/sealed.md");
-    let example = page.rsplit_once("\nquestion").unwrap().1.replace("```", "");
-    let bytes = |hex: &str| hex::decode(hex.split_whitespace().collect::<String>()).unwrap();
-    let (asked, reply) = example.split_once("reply").unwrap();
     let key = SealingKey::from_secret([1; 32]).public();
     let question = Question::with_ephemeral_secret(&key, &Ask::update(7), [2; 32]).unwrap();
-    assert_eq!(question.bytes()[..], bytes(asked));
+    assert_eq!(question.bytes()[..], example("question"));
     let mut reader = question.reader();
-    reader.push(&bytes(reply)).unwrap();
+    reader.push(&example("reply")).unwrap();
     assert_eq!(reader.take_body(), "delta");
     assert_eq!(
         [3519, 3520, 14_364, 14_365].map(datagram::parts_for),

@@ -11,6 +11,7 @@ mod checkup;
 mod follow;
 mod metrics;
 mod open_files;
+mod sealing_key;
 mod server;
 
 pub use archive::{Archive, ArchiveError, HISTORY_DOCUMENTS, Worker};
@@ -20,4 +21,5 @@ pub use follow::sources::{FOLLOWERS_PER_AUTHORITY, Kind, Sources, search_step};
 pub use follow::{Follower, fill_history};
 pub use metrics::Metrics;
 pub use open_files::raise_open_files_limit;
+pub use sealing_key::read_sealing_key;
 pub use server::{Carrier, Gate, Limits, MAX_HEAD_BYTES, Server, text_reply};

@@ -3,6 +3,7 @@
 //! It holds `network.toml`, `testnet.toml` (the list of nodes), and a folder for each node with
 //! `config.toml`, `keys/`, `data/` and `log`. An authority's also has `identity.key`.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -10,7 +11,7 @@ use std::sync::Arc;
 
 use lanternway_files::config::{self, FileError};
 use lanternway_files::founding::usual_thresholds;
-use lanternway_files::keyring::{Keyring, check_format, create_private_dir};
+use lanternway_files::keyring::{CACHE_IDENTITY_FILE, Keyring, check_format, create_private_dir};
 use lanternway_format::{
     KeyCertificate, Member, Network, NetworkFile, SecretKey, Signer, Timestamp,
 };
@@ -56,11 +57,15 @@ impl Testnet {
         }
         let (quorum, liars) = usual_thresholds(members.len());
         let caches = nodes.iter().filter(|node| node.role == Role::Cache);
-        let sealing_keys = nodes
+        let mut sealing_keys: BTreeMap<_, _> = nodes
             .iter()
             .take(members.len() + plan.fallbacks)
             .map(|node| Ok((node.url.clone(), node.sealing_key()?.public())))
             .collect::<Result<_, FileError>>()?;
+        for cache in caches.clone().take(plan.fallbacks) {
+            let identity = config::read_or_create_key(&cache.keys_dir().join(CACHE_IDENTITY_FILE))?;
+            sealing_keys.insert(NetworkFile::identity_name(&cache.url), identity.public());
+        }
         let network = Network::new(NetworkFile {
             format: NetworkFile::FORMAT,
             name: "test".parse().expect("a word"),

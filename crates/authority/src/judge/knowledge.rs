@@ -25,6 +25,8 @@ pub(crate) struct Knowledge {
     pub thresholds: watch::Sender<Thresholds>,
     /// Why that vote gave an entry less weight than its age allows.
     pub held_back: watch::Sender<HashMap<PublicKey, &'static str>>,
+    /// What this authority's port opens questions with.
+    pub sealing_key: watch::Sender<Option<PublicKey>>,
     history: Mutex<History>,
 }
 
@@ -42,6 +44,7 @@ impl Knowledge {
             unlisted: Arc::default(),
             thresholds: watch::Sender::new(Thresholds::ENOUGH),
             held_back: watch::Sender::default(),
+            sealing_key: watch::Sender::default(),
             history: Mutex::default(),
         })
     }

@@ -214,7 +214,10 @@ impl lanternway_protocol::Judge for Judge {
     }
 
     fn settings(&mut self) -> Settings {
-        self.knowledge.policy.borrow().config.settings()
+        Settings {
+            sealing_key: *self.knowledge.sealing_key.borrow(),
+            ..self.knowledge.policy.borrow().config.settings()
+        }
     }
 
     fn rejects(&mut self, profile: &Profile) -> bool {

@@ -68,6 +68,9 @@ pub(crate) fn render_header<E>(body: &Body<E>, annex: Option<Digest>) -> Vec<u8>
     for handover in &body.handovers {
         line!(out, "handover {handover}");
     }
+    for (seat, key) in &body.sealing_keys {
+        line!(out, "sealing-key {seat} {key}");
+    }
     for KeyRecord {
         seat,
         revoked_below,
@@ -164,6 +167,10 @@ pub(super) fn read_header_line<E>(
             };
         }
         "handover" => body.handovers.push(Handover::read(fields)?),
+        "sealing-key" => {
+            body.sealing_keys
+                .insert(Seat(fields.next("a seat")?), fields.next("a key")?);
+        }
         "key" => body.keys.push(KeyRecord {
             seat: Seat(fields.next("a seat")?),
             revoked_below: fields.next("a serial number")?,

@@ -3,6 +3,7 @@
 mod audit;
 mod explain;
 mod merged;
+mod sealing;
 mod source;
 mod status;
 mod table;

@@ -30,6 +30,8 @@ struct Report<'a> {
     #[serde(flatten)]
     status: &'a Status,
     answers: Vec<Answer<'a>>,
+    /// The servers that can't open the network file's sealing key for them.
+    wrong_sealing_keys: Vec<String>,
 }
 
 /// What one authority said of itself.
@@ -83,7 +85,12 @@ pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
             alerts: alerts.filter(|alert| alert.own).collect(),
         }
     });
+    let wrong_sealing_keys = match options.servers.from {
+        Some(_) => Vec::new(),
+        None => super::sealing::locked_out(trust.network(), trust.committee()).await,
+    };
     let report = Report {
+        wrong_sealing_keys,
         source,
         status,
         answers: answers.collect(),
@@ -230,6 +237,12 @@ impl Report<'_> {
                 .into_iter()
                 .map(|((level, news), who)| (level, format!("{} {news}", joined(who)))),
         );
+        alerts.extend(self.wrong_sealing_keys.iter().map(|url| {
+            let text = format!(
+                "{url} can't open the sealing key that this network file has for it, so new clients can't use it; put that key back in its key folder as sealing-retired-N.key, or ship a new file"
+            );
+            (Level::Warning, text)
+        }));
         alerts.sort_by_key(|(level, _)| *level);
         if alerts.is_empty() && self.status.outlook.level().is_none() {
             writeln!(f, "Nothing needs attention")?;

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
-use lanternway_files::keyring::{CertificateFile, Keyring, create_private_dir};
+use lanternway_files::keyring::{
+    CACHE_IDENTITY_FILE, CertificateFile, Keyring, create_private_dir,
+};
 use lanternway_files::{config, founding};
 use lanternway_format::{
     Committee, KeyCertificate, Member, PublicKey, SecretKey, Signer, Timestamp, Word,
@@ -45,6 +47,16 @@ pub enum Command {
     #[command(after_help = "Example:\n  lanternway keys sealing --keys keys")]
     Sealing {
         /// The key folder of a cache or an authority
+        #[arg(long, value_name = "DIR")]
+        keys: PathBuf,
+        /// Make a new key, which the server takes up when it restarts. It goes on opening the old one
+        #[arg(long)]
+        replace: bool,
+    },
+    /// Print a cache's sealing key and identity for `network assemble --fallback`, first making any that is missing
+    #[command(after_help = "Example:\n  lanternway keys fallback --keys keys")]
+    Fallback {
+        /// The cache's key folder
         #[arg(long, value_name = "DIR")]
         keys: PathBuf,
     },
@@ -96,7 +108,20 @@ pub struct Renew {
 pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     match command {
         Command::Init(init) => init.run(output),
-        Command::Sealing { keys } => {
+        Command::Fallback { keys } => {
+            let key = sealing_key(&keys)?;
+            let identity = config::read_or_create_key(&keys.join(CACHE_IDENTITY_FILE))?.public();
+            let object = json!({ "sealing_key": key, "identity": identity });
+            output.report(&object, format_args!("{key},{identity}"))
+        }
+        Command::Sealing { keys, replace } => {
+            if replace {
+                let retired = Keyring::new(&keys).retire_sealing_secret()?;
+                eprintln!(
+                    "Restart the server to use the new key. Keep {} for as long as any network file in use names the old one.",
+                    retired.display()
+                );
+            }
             let key = sealing_key(&keys)?;
             output.report(&json!({ "sealing_key": key }), key)
         }

@@ -71,10 +71,10 @@ pub struct Assemble {
     /// The length of a period
     #[arg(long, value_name = "TIME", default_value = "1h", value_parser = values::period)]
     period: Duration,
-    /// A cache that new clients start from; repeat it for each. KEY is what `keys sealing` prints
+    /// A cache that new clients start from; repeat it for each. KEYS is what `keys fallback` prints
     /// for it, without which new clients ask it in plain text
-    #[arg(long = "fallback", value_name = "URL[=KEY]", value_parser = fallback)]
-    fallbacks: Vec<(Endpoint, Option<PublicKey>)>,
+    #[arg(long = "fallback", value_name = "URL[=KEYS]", value_parser = fallback)]
+    fallbacks: Vec<Fallback>,
     /// Accept relays at private addresses, and any number at one address
     #[arg(long)]
     test_network: bool,
@@ -86,10 +86,25 @@ pub struct Assemble {
     founders: Vec<PathBuf>,
 }
 
-fn fallback(text: &str) -> anyhow::Result<(Endpoint, Option<PublicKey>)> {
-    Ok(match text.split_once('=') {
-        Some((url, key)) => (url.parse()?, Some(key.parse()?)),
-        None => (text.parse()?, None),
+#[derive(Clone)]
+struct Fallback {
+    url: String,
+    sealing_key: Option<PublicKey>,
+    identity: Option<PublicKey>,
+}
+
+fn fallback(text: &str) -> anyhow::Result<Fallback> {
+    let (url, keys) = text
+        .split_once('=')
+        .map_or((text, None), |(url, keys)| (url, Some(keys)));
+    let mut keys = keys
+        .into_iter()
+        .flat_map(|keys| keys.splitn(2, ','))
+        .map(str::parse);
+    Ok(Fallback {
+        url: format!("http://{}", url.parse::<Endpoint>()?),
+        sealing_key: keys.next().transpose()?,
+        identity: keys.next().transpose()?,
     })
 }
 
@@ -221,10 +236,10 @@ impl Assemble {
         let of_founders = founders
             .iter()
             .map(|(member, key)| (member.url.clone(), key));
-        let of_caches = self
-            .fallbacks
-            .iter()
-            .map(|(cache, key)| (format!("http://{cache}"), key));
+        let of_caches = self.fallbacks.iter().flat_map(|cache| {
+            let identity = (NetworkFile::identity_name(&cache.url), &cache.identity);
+            [(cache.url.clone(), &cache.sealing_key), identity]
+        });
         let mut sealing_keys = BTreeMap::new();
         for (url, key) in of_founders.chain(of_caches) {
             if let Some(key) = *key {
@@ -238,7 +253,7 @@ impl Assemble {
         let mut fallbacks: Vec<_> = self
             .fallbacks
             .iter()
-            .map(|(cache, _)| format!("http://{cache}"))
+            .map(|cache| cache.url.clone())
             .collect();
         fallbacks.sort();
         fallbacks.dedup();

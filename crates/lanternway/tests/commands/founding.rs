@@ -286,10 +286,13 @@ fn the_network_file_gets_each_sealing_key_and_names_the_servers_without() {
     };
     let (cache, with_key) = (key("cache-keys"), "http://c1.example.org:80");
     assert_eq!(key("cache-keys"), cache);
-    let options = format!("--fallback {with_key}={cache} --fallback c2.example.org:80");
+    let both = run(dir.path(), "keys fallback --keys cache-keys").stdout;
+    let options = format!("--fallback {with_key}={both} --fallback c2.example.org:80");
     let printed = succeed(dir.path(), &format!("{ASSEMBLE} {options} a.toml"));
     let network = lanternway_files::read_network(&dir.path().join("network.toml")).unwrap();
     assert_eq!(network.sealing_key(with_key).unwrap().to_string(), cache);
+    let identity = network.fallback_identity(with_key).unwrap();
+    assert_eq!(both.trim(), format!("{cache},{identity}"));
     let of_founder = network.sealing_key("http://a.example.org:9030");
     assert_eq!(of_founder.unwrap().to_string(), key("a/keys"));
     let plain = printed["without_sealing_key"].as_array().unwrap();

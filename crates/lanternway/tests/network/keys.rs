@@ -199,6 +199,17 @@ fn a_client_with_the_first_network_file_follows_when_most_authorities_are_new() 
         succeed(net.dir(), &FETCH.replace("client", "cold"))["via"],
         "snapshot"
     );
+    // The file has no sealing key for a newcomer, but the list does.
+    sleep_until(net.await_everyone(&cache).body().valid_after);
+    let from_newcomer = succeed(
+        net.dir(),
+        &format!("{FETCH} --from {}", net.authorities[0].url),
+    );
+    assert!(
+        ["datagram", "stream"]
+            .map(Into::<serde_json::Value>::into)
+            .contains(&from_newcomer["transport"])
+    );
     let (relay, _) = net.upload_once("relay", "--authority newcomer0");
     net.await_document(&cache, "the relay", |document| {
         document.body().entry(&relay).is_some()

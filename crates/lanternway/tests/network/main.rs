@@ -11,9 +11,11 @@ mod first_release;
 mod inspect;
 mod keys;
 mod merge_order;
+mod names;
 mod net;
 mod real_relay;
 mod relays;
+mod sealing_keys;
 #[path = "../support/mod.rs"]
 mod support;
 mod up;

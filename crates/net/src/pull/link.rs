@@ -125,7 +125,7 @@ impl Link {
 
     /// The datagram that cancels all, if the server may be sending.
     pub fn close(mut self) -> Option<Vec<u8>> {
-        let is_open = self.is_proved() && (self.is_changed || !self.runs().is_empty());
+        let is_open = self.is_proved() && (self.is_changed || !self.is_idle());
         self.pull.runs.clear();
         self.pull.serial += 1;
         self.pull.status_now = false;
@@ -166,7 +166,7 @@ impl Link {
         }
         self.handle_sent_below(now, sent_below);
         // A pull with another token may have been ignored.
-        self.is_changed |= self.pull.token != status.token && !self.runs().is_empty();
+        self.is_changed |= self.pull.token != status.token && !self.is_idle();
         self.pull.token = status.token;
         match status.verdict {
             Verdict::Wait(wait_ms) => {
@@ -206,12 +206,18 @@ impl Link {
 
     /// The pull to send now, if any. No more than `most_bytes` are asked for ahead.
     pub fn poll_transmit(&mut self, now: Duration, line: Line, most_bytes: f64) -> Option<Vec<u8>> {
-        let is_repeat = self.repeat_at().is_some_and(|due| due <= now);
-        let was_idle = self.asked.is_empty();
+        let was_idle = self.is_idle();
         if self.is_proved() {
+            if was_idle {
+                self.expected_from = self.expected_from.max(now);
+            }
             self.ask_at_pace(now, line, most_bytes);
-        } else if !self.awaits_answer && (self.last_sent.is_none() || is_repeat) {
-            if let Some(first) = self.wanted.front().filter(|_| was_idle) {
+        }
+        let is_repeat =
+            self.repeat_at().is_some_and(|due| due <= now) && !(was_idle && self.is_changed);
+        let is_first = !self.awaits_answer && self.last_sent.is_none();
+        if !self.is_proved() && (is_first || is_repeat) {
+            if let Some(first) = self.wanted.front().filter(|_| self.asked.is_empty()) {
                 self.ask(FIRST_BYTES.min(first.len() as u32), FIRST_BYTES);
             }
             self.is_changed = true;
@@ -252,7 +258,7 @@ impl Link {
         let told = f64::from(self.pull.bytes_per_s);
         let has_unsent = f64::from(self.asked_bytes) > told * round_trip_s || self.is_waiting(now);
         let is_notable = told > rate * NOTABLE_CHANGE || has_unsent && rate > told * NOTABLE_CHANGE;
-        self.is_changed |= is_notable && !self.runs().is_empty();
+        self.is_changed |= is_notable && !self.is_idle();
         if self.is_changed && !self.asked.is_empty() {
             self.pull.bytes_per_s = rate as u32;
         }
@@ -307,7 +313,7 @@ impl Link {
     fn repeat_at(&self) -> Option<Duration> {
         let last_sent = self.last_sent?;
         match self.is_proved() {
-            true if self.asked.range(self.sent_below..).next().is_none() => None,
+            true if self.is_idle() => None,
             true => Some(self.silence_ends().min(last_sent + LEASE / 3)),
             false => Some(self.silence_ends()),
         }
@@ -343,6 +349,11 @@ impl Link {
     pub fn is_sending(&self, now: Duration) -> bool {
         let has_work = !self.asked.is_empty() || !self.wanted.is_empty();
         has_work && self.is_proved() && !self.is_waiting(now)
+    }
+
+    /// Whether the server has sent all that it was asked for.
+    fn is_idle(&self) -> bool {
+        self.asked.range(self.sent_below..).next().is_none()
     }
 
     fn is_waiting(&self, now: Duration) -> bool {

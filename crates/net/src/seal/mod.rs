@@ -55,6 +55,8 @@ pub struct SealingKey {
     secret: [u8; KEY_BYTES],
     public: PublicKey,
     open: Open,
+    /// Tried in turn when this one doesn't open a question.
+    retired: Vec<SealingKey>,
 }
 
 /// Gives the ask of a question, and the secret for its reply.
@@ -68,7 +70,20 @@ impl SealingKey {
             secret,
             public,
             open: |key, question| suite::open_question(&key.secret, question),
+            retired: Vec::new(),
         }
+    }
+
+    /// The same key, which also opens what was sealed to the keys with these secrets.
+    #[must_use]
+    pub fn with_retired(self, secrets: impl IntoIterator<Item = [u8; KEY_BYTES]>) -> Self {
+        let retired = secrets.into_iter().map(Self::from_secret).collect();
+        Self { retired, ..self }
+    }
+
+    /// How many key agreements a question costs if it can't be opened.
+    pub fn tries(&self) -> usize {
+        1 + self.retired.len()
     }
 
     /// A new key from the operating system's randomness.
@@ -84,7 +99,8 @@ impl SealingKey {
     /// Reads a question. This is the key agreement, and most of what a sealed reply costs.
     pub fn open(&self, question: &[u8]) -> Result<Opened, SealError> {
         let question = question.try_into().map_err(|_| SealError::Unreadable)?;
-        let opened = (self.open)(self, question);
+        let mut keys = std::iter::once(self).chain(&self.retired);
+        let opened = keys.find_map(|key| (key.open)(key, question));
         let (ask, exported) = opened.ok_or(SealError::Unreadable)?;
         Ok(Opened {
             ask: Ask::from_bytes(&ask),

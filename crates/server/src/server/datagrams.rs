@@ -175,12 +175,13 @@ impl<'a> Datagrams<'a> {
                 false => Refusal::Busy,
             });
         }
-        run.tried += 1;
         let Ok(opened) = self.key.open(&asked.0) else {
-            run.failed += 1;
+            run.tried += self.key.tries();
+            run.failed += self.key.tries();
             metrics.datagrams_unreadable.inc();
             return Err(Refusal::UseStream);
         };
+        run.tried += 1;
         metrics.datagrams_opened.inc();
         Ok(memory.remember(*asked, opened))
     }
