@@ -11,7 +11,7 @@ use std::{
 };
 
 use lanternway_format::Document;
-use lanternway_protocol::{Action, StoragePlace};
+use lanternway_protocol::{Action, Event, StoragePlace, Work};
 use lanternway_server::Archive;
 use tokio_util::sync::CancellationToken;
 use tracing::{debug, warn};
@@ -105,9 +105,13 @@ impl Committer {
         self.state
             .record()
             .add_publication(document, self.state.clock.now());
+        let started = Instant::now();
         persist(&self.state, &self.stop, || {
             self.archive.insert(document.clone()).map(drop)
         })?;
+        let (period, work, time) = (document.period(), Work::Store, started.elapsed());
+        let took = Event::Took { period, work, time };
+        self.state.record().add_event(took, self.state.clock.now());
         self.state.list.send_replace(Some(document.body().clone()));
         let [round, uploads, bulk] = LANES.map(|lane| self.links.sent_bytes(lane));
         debug!(round, uploads, bulk, "bytes sent to peers since the start");

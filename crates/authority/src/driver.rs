@@ -62,7 +62,7 @@ impl MachineClocks {
 }
 
 /// Unlike [`std::time::Instant`], it goes on while the machine is suspended.
-fn since_boot() -> Duration {
+pub fn since_boot() -> Duration {
     let time = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
     time.try_into().expect("a time that isn't negative")
 }

@@ -10,7 +10,7 @@ use std::{
 use lanternway_format::{
     Digest, Document, Epoch, Network, Period, PublicKey, Seat, Span, Timestamp, Trust,
 };
-use lanternway_protocol::{Equivocation, Event, Evidence};
+use lanternway_protocol::{Equivocation, Event, Evidence, Work};
 use tracing::{debug, error, info, warn};
 
 use crate::cache_reading::CacheReading;
@@ -71,6 +71,8 @@ pub struct PeriodRecord {
     pub events: Vec<(Timestamp, Event)>,
     /// The peers that told their time while it was the latest.
     pub heard: BTreeSet<PublicKey>,
+    /// The time that each part of its work has taken here.
+    pub work: BTreeMap<Work, Duration>,
     /// Its document, once served.
     pub published: Option<Publication>,
 }
@@ -191,6 +193,9 @@ impl Record {
             | Event::Signed { period, .. } => {
                 debug!(?event);
                 self.add_to_round(period, event, at);
+            }
+            Event::Took { period, work, time } => {
+                *self.period(period).work.entry(work).or_default() += time;
             }
             Event::MergeVersions { seat, versions } => {
                 self.merge_versions.insert(seat, versions);

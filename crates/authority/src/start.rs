@@ -19,7 +19,7 @@ use tracing::info;
 use crate::{
     Config, Error,
     committer::{Committer, MAX_WAITING_TURNS},
-    driver::{Driver, MachineClocks},
+    driver::{Driver, MachineClocks, since_boot},
     files::Files,
     inbox::Source,
     judge::Judge,
@@ -206,7 +206,8 @@ async fn serve(
         document: newest.map(|newest| (*newest).clone()),
         seed: rand::random(),
         now: clock.now(),
-    })?;
+    })?
+    .with_stopwatch(since_boot);
     let driver = Driver {
         node: wrap(authority, &Context { network, signer }),
         clock,

@@ -298,6 +298,13 @@ pub enum Event {
     },
     /// What anyone needs to recompute the document just published, if this authority has it.
     Evidence(Arc<Evidence>),
+    /// A piece of this period's work took this long. Given only to a driver that has lent a
+    /// [stopwatch](crate::Authority::with_stopwatch).
+    Took {
+        period: Period,
+        work: Work,
+        time: Duration,
+    },
     /// An authority signed two conflicting messages. Given again at each start.
     Equivocation(Arc<Equivocation>),
     /// It has taken up a hand-over, in place of any of a lower rank.
@@ -322,6 +329,29 @@ pub enum Step {
     Commit,
     ViewChange,
     Sign,
+}
+
+/// The costly parts of making a document, in order.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display,
+)]
+#[serde(rename_all = "lowercase")]
+#[strum(serialize_all = "lowercase")]
+pub enum Work {
+    /// Forming its own opinions, and coding them.
+    Vote,
+    /// Reading the others' votes, and finding the uploads that they name.
+    Check,
+    /// Merging them.
+    Merge,
+    /// Hashing the texts of the result.
+    Digest,
+    /// Coding it for the journal.
+    Encode,
+    /// Counting what is held and admitted against the signed document.
+    Adopt,
+    /// Coding it for the archive, and writing it. The driver does this.
+    Store,
 }
 
 /// Why an authority isn't voting.

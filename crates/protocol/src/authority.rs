@@ -12,7 +12,8 @@ use lanternway_format::{
 };
 
 use crate::{
-    Action, Event, Input, Message, Node, Now, Start, Stored, Waiting,
+    Action, Event, Input, Message, Node, Now, Start, Stored, Waiting, Work,
+    bodies::Coded,
     catch_up::CatchUp,
     clock::Clocks,
     context::Context,
@@ -60,6 +61,8 @@ pub struct Authority {
     stamper: Stamper,
     spreader: Spreader,
     fetcher: Fetcher,
+    /// Documents that peers have fetched, as they were sent.
+    coded: Coded,
     proofs: Proofs,
     peers: BTreeMap<PublicKey, Peer>,
 }
@@ -142,6 +145,7 @@ impl Authority {
             stamper: Stamper::default(),
             spreader: Spreader::default(),
             fetcher: Fetcher::default(),
+            coded: Coded::default(),
             proofs: Proofs::restore(&mut effects, &stored)?,
             peers: BTreeMap::new(),
             nonces,
@@ -157,6 +161,13 @@ impl Authority {
         self
     }
 
+    /// The same authority, which times its work by this clock and reports it in [`Event::Took`].
+    #[must_use]
+    pub fn with_stopwatch(mut self, read: fn() -> Duration) -> Self {
+        self.effects.stopwatch = Some(read);
+        self
+    }
+
     fn tick(&mut self) {
         self.effects.begin_tick(self.cx.after(self.cx.timing.ping));
         self.greet_reconnected();
@@ -165,7 +176,7 @@ impl Authority {
             self.follow_clocks();
             self.advance();
             self.fetcher.flush(&self.cx, &mut self.effects);
-            if !self.effects.has_loopback() {
+            if !self.effects.goes_on() {
                 return;
             }
             while let Some(message) = self.effects.poll_loopback() {
@@ -253,6 +264,7 @@ impl Authority {
             return;
         }
         mem::replace(&mut self.round, Round::new(period, epoch)).close(&mut self.effects);
+        self.coded = Coded::default();
         // Peers whose clocks are a little ahead of ours have sent this round's messages already.
         let early: Vec<_> = self
             .peers
@@ -413,6 +425,7 @@ impl Authority {
         let (cx, effects) = (&mut self.cx, &mut self.effects);
         effects.act(Action::Publish(document.clone()));
         cx.push_document(document.clone());
+        self.coded = Coded::default();
         if document.period() == self.round.period() {
             self.round.handle_published(cx, effects, &document);
         }
@@ -421,9 +434,11 @@ impl Authority {
         self.round.forget_revoked(cx);
         // The document may have expired certificates or revoked their keys. Our next vote must name
         // none that a peer with this document would refuse.
-        self.held.prune(cx, effects);
-        self.spreader.tell_anew(effects, &self.held, &cx.peers());
-        self.ledger.handle_document(cx, effects, &self.held);
+        effects.timed(document.period(), Work::Adopt, |effects| {
+            self.held.prune(cx, effects);
+            self.spreader.tell_anew(effects, &self.held, &cx.peers());
+            self.ledger.handle_document(cx, effects, &self.held);
+        });
         self.origin.handle_document();
         self.acceptor.handle_document();
         // The vote, the committee and what is worth fetching may all have changed.

@@ -1,10 +1,26 @@
 //! Documents between peers and in the journal, as deltas from a recent one where possible.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use lanternway_codec::DecodeError;
-use lanternway_format::{Document, UnverifiedDocument};
+use lanternway_format::{Digest, Document, UnverifiedDocument};
 
 use crate::context::Context;
+
+/// Coded documents, by their digest and their base's. We hold few documents, so however often peers
+/// ask, there are few to code.
+#[derive(Default)]
+pub(crate) struct Coded(BTreeMap<(Digest, Option<Digest>), Bytes>);
+
+impl Coded {
+    pub fn get(&mut self, base: Option<&Document>, target: &UnverifiedDocument) -> Bytes {
+        let base = base.filter(|base| base.period() < target.period());
+        let key = (target.digest(), base.map(|base| base.digest()));
+        let coded = self.0.entry(key).or_insert_with(|| encode(base, target));
+        coded.clone()
+    }
+}
 
 pub(crate) fn encode(base: Option<&Document>, target: &UnverifiedDocument) -> Bytes {
     let base = base.filter(|base| base.period() < target.period());

@@ -4,13 +4,13 @@
 //! Actions reach the driver in the order in which they are added here, and the driver makes each
 //! store durable before any later send. So a `store` followed by a `send` is safe across a crash.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, mem, time::Duration};
 
 use bytes::Bytes;
-use lanternway_format::{Committee, PublicKey, binary};
+use lanternway_format::{Committee, Period, PublicKey, binary};
 use serde::Serialize;
 
-use crate::{Action, Event, Judge, Message, Offence, records::Record};
+use crate::{Action, Event, Judge, Message, Offence, Work, records::Record};
 
 pub(crate) struct Effects {
     pub judge: Box<dyn Judge>,
@@ -21,6 +21,9 @@ pub(crate) struct Effects {
     actions: VecDeque<Action>,
     /// This authority's messages to itself, so that it needs no special case among its peers.
     loopback: VecDeque<Message>,
+    /// Whether this tick is to end before its next step.
+    is_cut_short: bool,
+    pub stopwatch: Option<fn() -> Duration>,
 }
 
 impl Effects {
@@ -32,6 +35,8 @@ impl Effects {
             wakeup: now,
             actions: VecDeque::new(),
             loopback: VecDeque::new(),
+            is_cut_short: false,
+            stopwatch: None,
         }
     }
 
@@ -57,8 +62,27 @@ impl Effects {
         self.loopback.pop_front()
     }
 
-    pub fn has_loopback(&self) -> bool {
-        !self.loopback.is_empty()
+    /// Lets the driver send what has been said, before a step that will take long. The driver ticks
+    /// again at once.
+    pub fn send_first(&mut self) {
+        self.is_cut_short = true;
+        self.wake_at_once();
+    }
+
+    /// Whether this tick has another step to take.
+    pub fn goes_on(&mut self) -> bool {
+        !mem::take(&mut self.is_cut_short) && !self.loopback.is_empty()
+    }
+
+    /// Does a piece of a period's work, and reports how long it took. Nothing depends on that.
+    pub fn timed<T>(&mut self, period: Period, work: Work, run: impl FnOnce(&mut Self) -> T) -> T {
+        let started = self.stopwatch.map(|read| (read, read()));
+        let outcome = run(self);
+        if let Some((read, started)) = started {
+            let time = read().saturating_sub(started);
+            self.emit(Event::Took { period, work, time });
+        }
+        outcome
     }
 
     pub fn wake_at_once(&mut self) {

@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 
 use lanternway_format::{
-    Committee, Digest, EndorsementError, Epoch, Handover, HandoverError, Height, Period, Revoked,
-    Seat, SignedDescriptor, Trust, UnverifiedDocument,
+    Body, Committee, Digest, EndorsementError, Epoch, Handover, HandoverError, Height, Period,
+    Revoked, Seat, SignedDescriptor, Trust, UnverifiedDocument,
 };
 use lanternway_merge::{Ballot, Merges, UnknownVersion, Vote, VoteError};
 use serde::{Deserialize, Serialize};
@@ -109,7 +109,13 @@ impl Evidence {
                 .or_insert_with(|| (*descriptor).clone());
         }
         let named: Vec<_> = uploads.values().collect();
-        let document = merge_votes(&Merges::default(), trust, parent, &opened, &named)?;
+        let document = finish(merge_votes(
+            &Merges::default(),
+            trust,
+            parent,
+            &opened,
+            &named,
+        )?)?;
         Ok(Recomputed {
             document,
             votes,
@@ -219,7 +225,7 @@ pub(crate) fn merge_votes(
     parent: Option<&UnverifiedDocument>,
     votes: &[(&SignedVote, &Vote)],
     uploads: &[&SignedDescriptor],
-) -> Result<UnverifiedDocument, EvidenceError> {
+) -> Result<Body, EvidenceError> {
     let claim = votes
         .first()
         .ok_or(EndorsementError::NoQuorum(trust.committee().quorum()))?
@@ -234,7 +240,11 @@ pub(crate) fn merge_votes(
             vote: opened,
         })
         .collect();
-    let body = merges.merge(trust.network(), claim.period, parent, &ballots, uploads)?;
+    Ok(merges.merge(trust.network(), claim.period, parent, &ballots, uploads)?)
+}
+
+/// Hashes what a merge made, if every reader can take it.
+pub(crate) fn finish(body: Body) -> Result<UnverifiedDocument, EvidenceError> {
     let document = UnverifiedDocument::new(body, Vec::new());
     // This release's merge can't fail here, but another version's might. A signed list that nobody
     // can read is the parent of every later one, whereas without it operators can order a way back.

@@ -125,6 +125,12 @@ impl Fetcher {
             .fold(false, |any, item| self.accept_answer(item, from) | any)
     }
 
+    /// Asks a peer for no document until four views have passed, since it sent one that was of no
+    /// use. A few kilobytes can take a large part of a view to decode.
+    pub fn shun(&mut self, cx: &Context, peer: PublicKey) {
+        self.next_body.insert(peer, cx.after(4 * cx.timing.view));
+    }
+
     /// Requests to this peer may have been lost.
     pub fn retry(&mut self, peer: PublicKey) {
         let wants = self.wants.values_mut();

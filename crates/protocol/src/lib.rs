@@ -46,7 +46,7 @@ mod uploads;
 
 pub use api::{
     Action, Event, Input, Judge, Lane, Node, Now, Start, Step, StoragePlace, Stored, Subject,
-    UploadError, Waiting,
+    UploadError, Waiting, Work,
 };
 pub use authority::Authority;
 pub use certified::{CertificateError, Certified};

@@ -158,6 +158,17 @@ impl Message {
     }
 }
 
+impl Lane {
+    /// The longest message that takes this lane. A link reads no longer one into memory.
+    pub fn max_bytes(self) -> usize {
+        match self {
+            Self::Round => MessageKind::Vote.max_bytes(),
+            Self::Uploads => MAX_SMALL_MESSAGE_BYTES,
+            Self::Bulk => MAX_MESSAGE_BYTES,
+        }
+    }
+}
+
 impl MessageKind {
     /// The largest message of this kind.
     pub fn max_bytes(self) -> usize {

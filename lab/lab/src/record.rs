@@ -11,7 +11,7 @@ use lanternway_files::config;
 use lanternway_format::{Digest, Nickname, Period, PublicKey, Timestamp};
 use lanternway_herd::{Histogram, Via, WaveRecord};
 use lanternway_net::system_time;
-use lanternway_protocol::View;
+use lanternway_protocol::{View, Work};
 use serde::{Deserialize, Serialize};
 
 use crate::scenario::Servers;
@@ -44,6 +44,10 @@ pub enum Event {
     Decided {
         period: Period,
         view: View,
+    },
+    Work {
+        period: Period,
+        seconds: BTreeMap<Work, f64>,
     },
     Accused {
         authority: String,

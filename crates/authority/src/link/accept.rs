@@ -9,7 +9,7 @@ use std::{
 };
 
 use lanternway_net::accept::{self, Room};
-use lanternway_protocol::{Input, MAX_MESSAGE_BYTES};
+use lanternway_protocol::Input;
 use tokio::{
     io::{AsyncRead, AsyncReadExt as _, AsyncWrite, AsyncWriteExt as _},
     net::{TcpListener, TcpStream},
@@ -119,9 +119,10 @@ async fn read_frames(
         // TLS reads come from a buffer, so nothing else here would let other peers have a turn.
         tokio::task::coop::consume_budget().await;
         let length = reader.read_u32().await? as usize;
-        if length > MAX_MESSAGE_BYTES {
+        let limit = channel.lane.max_bytes();
+        if length > limit {
             return Err(io::Error::other(format!(
-                "it announced a message of {length} bytes, above the limit of {MAX_MESSAGE_BYTES}"
+                "it announced a message of {length} bytes, above the limit of {limit}"
             )));
         }
         count(FRAME_HEADER_BYTES);

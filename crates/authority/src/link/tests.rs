@@ -75,7 +75,11 @@ impl End {
     }
 
     /// A connection that has named the round lane, for a test to write frames on.
-    async fn raw_connection(&self, to: &End) -> tokio_rustls::client::TlsStream<TcpStream> {
+    async fn raw_connection(
+        &self,
+        to: &End,
+        lane: u8,
+    ) -> tokio_rustls::client::TlsStream<TcpStream> {
         let socket = TcpStream::connect(to.address).await.unwrap();
         let connecting = self
             .links
@@ -83,13 +87,13 @@ impl End {
             .connector
             .connect(to.address.ip().into(), socket);
         let mut connection = connecting.await.unwrap();
-        let _ = connection.write_u8(0).await;
+        let _ = connection.write_u8(lane).await;
         connection
     }
 
     /// Whether `to` acknowledges a frame from this end.
     async fn is_heard_by(&self, to: &End) -> bool {
-        let mut connection = self.raw_connection(to).await;
+        let mut connection = self.raw_connection(to, 0).await;
         let _ = connection.write_u32(0).await;
         timeout(PATIENCE, connection.read_u64())
             .await
@@ -154,7 +158,7 @@ async fn a_message_arrives_with_its_senders_identity() {
     let (a, b) = pair(&network());
     a.dial(1, b.address);
     for lane in LANES {
-        let message = Bytes::from(format!("{lane:?}").repeat(200_000));
+        let message = Bytes::from(format!("{lane:?}").repeat(lane.max_bytes().min(1 << 21) / 8));
         a.links.send(b.identity, lane, message.clone());
         assert_eq!(b.receive().await, (a.identity, message));
     }
@@ -208,7 +212,7 @@ async fn only_a_members_certified_and_current_key_is_heard() {
 async fn a_revocation_closes_the_keys_links_and_lets_its_successor_in() {
     let net = network();
     let (a, b) = pair(&net);
-    let mut open = a.raw_connection(&b).await;
+    let mut open = a.raw_connection(&b, 0).await;
     open.write_u32(0).await.unwrap();
     assert_eq!(open.read_u64().await.unwrap(), 4);
 
@@ -241,8 +245,10 @@ async fn a_thief_cannot_displace_the_link_of_the_key_that_revokes_his() {
 #[tokio::test]
 async fn a_message_past_the_limit_closes_the_link_before_it_is_read() {
     let (a, b) = pair(&network());
-    for (length, accepted) in [(MAX_MESSAGE_BYTES, true), (MAX_MESSAGE_BYTES + 1, false)] {
-        let mut connection = a.raw_connection(&b).await;
+    let limits = (0..).zip([97 << 18, 256 << 10, MAX_MESSAGE_BYTES]);
+    let cases = limits.flat_map(|(lane, limit)| [(lane, limit, true), (lane, limit + 1, false)]);
+    for (lane, length, accepted) in cases {
+        let mut connection = a.raw_connection(&b, lane).await;
         connection.write_u32(length as u32).await.unwrap();
         assert_eq!(
             timeout(PATIENCE, connection.read_u64())

@@ -5,12 +5,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use prometheus::{GaugeVec, IntCounterVec, Opts, Registry, TextEncoder, core::Collector};
 
 use super::{Level, Outcome, Peer, Reboot, Status};
-use crate::link::Links;
+use crate::{link::Links, state::State};
 
-pub fn render(status: &Status, links: &Links) -> String {
+pub fn render(status: &Status, state: &State, links: &Links) -> String {
     let families = Families(Registry::new());
     families.of_network(status);
     families.of_peers(status);
+    families.of_work(state);
     families.of_links(links);
     TextEncoder::new()
         .encode_to_string(&families.0.gather())
@@ -178,6 +179,22 @@ impl Families {
         gauge("peer_equivocations", "Proofs held against it.", &|peer| {
             Some(proofs(peer) as f64)
         });
+    }
+
+    fn of_work(&self, state: &State) {
+        let help = "Time spent here on each step of making the newest document.";
+        let family = self.gauges("round_work_seconds", help, &["step"]);
+        let newest = state.newest_period();
+        let work = state
+            .record()
+            .periods
+            .get(&newest)
+            .map(|period| period.work.clone());
+        for (step, time) in work.unwrap_or_default() {
+            family
+                .with_label_values(&[step.to_string()])
+                .set(time.as_secs_f64());
+        }
     }
 
     fn of_links(&self, links: &Links) {

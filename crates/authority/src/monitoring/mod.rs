@@ -126,7 +126,8 @@ impl Monitor {
             Route::Status => json(&self.status()),
             Route::Metrics => reply(
                 prometheus::TEXT_FORMAT,
-                metrics::render(&self.status(), &self.links) + &self.downloads.render(),
+                metrics::render(&self.status(), &self.state, &self.links)
+                    + &self.downloads.render(),
             ),
             Route::Evidence(period) => match self.evidence_folder.get(&self.state, *period) {
                 Some(evidence) => reply(BINARY, evidence),

@@ -3,6 +3,7 @@
 use std::{mem, time::Duration};
 
 use bytes::Bytes;
+use lanternway_codec::DecodeError;
 use lanternway_format::{Digest, DocumentId, Endorsement, PublicKey, Purpose};
 
 use super::Authority;
@@ -13,6 +14,10 @@ use crate::{
     message::{Item, MessageError},
     offence::{Offence, require},
 };
+
+/// Once the votes that answer one request are this large, the peer must ask again for the rest. A
+/// liar could otherwise have us copy its own huge vote eighteen times for each request.
+const ENOUGH_VOTE_BYTES: usize = 2 << 20;
 
 impl Authority {
     pub(super) fn receive(&mut self, from: PublicKey, message: Result<Message, MessageError>) {
@@ -189,10 +194,17 @@ impl Authority {
         )?;
         let (cx, effects) = (&self.cx, &mut self.effects);
         let peer = self.peers.entry(from).or_default();
-        let mut descriptors = Vec::new();
+        let (mut descriptors, mut vote_bytes) = (Vec::new(), 0);
         for item in items {
             let answer = match item {
-                Item::Vote(digest) => self.round.vote(digest).cloned().map(Message::Vote),
+                Item::Vote(digest) => {
+                    let vote = self
+                        .round
+                        .vote(digest)
+                        .filter(|_| vote_bytes < ENOUGH_VOTE_BYTES);
+                    vote_bytes += vote.map_or(0, |vote| vote.content.len());
+                    vote.cloned().map(Message::Vote)
+                }
                 Item::Descriptor(wanted) => {
                     descriptors.push(*wanted);
                     None
@@ -205,7 +217,9 @@ impl Authority {
                     body.filter(|_| may_answer(cx, &mut peer.next_body))
                         .map(|body| Message::Body {
                             digest: *digest,
-                            encoded: bodies::encode(base.and_then(|base| cx.document(base)), body),
+                            encoded: self
+                                .coded
+                                .get(base.and_then(|base| cx.document(base)), body),
                         })
                 }
             };
@@ -227,22 +241,32 @@ impl Authority {
         if !self.fetcher.accept_answer(Item::Body(digest), from) {
             return Ok(());
         }
+        let is_useful = self.take_body(digest, encoded);
+        // Our base may have moved on since we asked, and finding that out costs nothing.
+        if !matches!(
+            is_useful,
+            Ok(true) | Err(Offence::Delta(DecodeError::WrongBase { .. }))
+        ) {
+            self.fetcher.shun(&self.cx, from);
+        }
+        is_useful.map(drop)
+    }
+
+    /// Returns whether we had any use for it.
+    fn take_body(&mut self, asked: Digest, encoded: &[u8]) -> Result<bool, Offence> {
         let body = bodies::decode(&self.cx, encoded)?;
-        require(
-            body.digest() == digest,
-            Offence::OtherBody {
-                asked: digest,
-                got: body.digest(),
-            },
-        )?;
-        if self.round.awaits_body(digest) {
+        let got = body.digest();
+        require(got == asked, Offence::OtherBody { asked, got })?;
+        let is_awaited = self.round.awaits_body(asked);
+        if is_awaited {
             self.round.handle_body(body.clone());
         }
         // A body without signatures is a proposal that we fetched, and is not to be published.
-        if !body.signatures().is_empty() {
+        let is_news = !body.signatures().is_empty() && body.period() > self.cx.newest_period();
+        if is_news {
             self.adopt(body)?;
         }
-        Ok(())
+        Ok(is_awaited || is_news)
     }
 
     fn handle_published(

@@ -1,17 +1,16 @@
 //! Within one view: propose, prepare, commit.
 
-use bytes::Bytes;
-use lanternway_format::{Digest, PublicKey};
+use lanternway_format::PublicKey;
 
 use super::Round;
 use crate::{
-    Checked, Claim, Event, Message, Quorum, Signed, Step, Topic, View, bodies,
+    Checked, Claim, Event, Message, Quorum, Signed, Step, Topic, View,
     context::Context,
     effects::Effects,
     fetch::Fetcher,
     message::{Item, NewView, Proposal},
     offence::{Offence, require},
-    records::{BODY, ROUND},
+    records::ROUND,
 };
 
 impl Round {
@@ -35,7 +34,7 @@ impl Round {
         // and signed it. Proposing any other could give the period two documents (promise 1).
         let choice = match justification.as_ref().and_then(NewView::locked) {
             Some(digest) => Some((digest, Vec::new())),
-            None => self.choose_votes(cx, effects),
+            None => self.choose_document(cx, effects),
         };
         if let Some((digest, votes)) = choice
             && let Some(signed) = self.claim(cx, Topic::Proposal(view), digest)
@@ -47,49 +46,8 @@ impl Round {
             };
             self.progress.proposal = Some(proposal.clone());
             self.say(cx, effects, Message::Propose(proposal));
+            effects.send_first();
         }
-    }
-
-    fn choose_votes(
-        &mut self,
-        cx: &Context,
-        effects: &mut Effects,
-    ) -> Option<(Digest, Vec<Signed>)> {
-        let mut votes = self.usable_votes(cx);
-        // One vote with an order that too few can follow must not stop every view.
-        votes.retain(|vote| !self.votes.orders_unknown_merge(cx, vote));
-        // Three authorities may be down, so we wait only a grace for more than six votes (promise
-        // 2).
-        let is_time = votes.len() == cx.committee.members().len()
-            || effects.wait_until(self.votes_held_since? + cx.timing.grace);
-        if votes.len() < cx.committee.quorum() || !is_time {
-            return None;
-        }
-        let merged = self.votes.merge(cx, &votes, |_| None)?;
-        if let Err(error @ crate::EvidenceError::Unreadable(_)) = merged {
-            effects.refuse(None, error);
-            self.request_view(cx, effects, self.progress.view.next());
-            return None;
-        }
-        let (body, set) = merged.ok()?;
-        let digest = body.digest();
-        self.bodies.insert(digest, (body, Some(set)));
-        Some((digest, votes))
-    }
-
-    /// The votes on our newest document for which we hold all that they name. We must be able to
-    /// give the followers whatever we propose, so a liar's dangling reference only keeps its own
-    /// vote out.
-    pub(super) fn usable_votes(&self, cx: &Context) -> Vec<Signed> {
-        let parent = cx.newest().map(|document| document.id());
-        let on_parent = |signed: &Signed| {
-            self.votes
-                .signed(&signed.claim.subject)
-                .is_some_and(|vote| vote.parent == parent)
-        };
-        let votes = self.claims.of(Step::Vote);
-        let complete = votes.filter(|signed| self.votes.is_complete(signed) && on_parent(signed));
-        self.votes.without_heavy(cx, complete.copied().collect())
     }
 
     pub(super) fn handle_proposal(
@@ -196,25 +154,20 @@ impl Round {
             if !self.has_body(cx, effects, fetcher, prepared) {
                 return;
             }
-        } else if !matches!(self.bodies.get(&digest), Some((_, Some(_)))) {
+        } else {
             // We prepare a fresh document only if our own merge of the votes gives it. So a leader
             // can put nothing in the list that the votes don't.
-            match self
-                .votes
-                .merge(cx, &proposal.votes, |digest| self.body(&digest))
-            {
+            match self.merge(cx, effects, &proposal.votes.clone()) {
                 // Something is still being fetched, or we can't run the merge version that is due.
                 // Then we count as down. Asking for the next view at once would be worse: three
                 // such requests would pull along the six who could finish.
                 None | Some(Err(crate::EvidenceError::MergeVersion(_))) => return,
-                Some(Ok((body, set))) if body.digest() == digest => {
-                    self.bodies.insert(digest, (body, Some(set)))
-                }
+                Some(Ok(merged)) if merged == digest => {}
                 Some(merged) => {
-                    let cause = merged.map_or_else(Offence::from, |(body, _)| {
+                    let cause = merged.map_or_else(Offence::from, |merged| {
                         Offence::ProposalIsNotTheMerge {
                             proposed: digest,
-                            merged: body.digest(),
+                            merged,
                         }
                     });
                     effects.refuse(Some(leader), cause);
@@ -228,16 +181,6 @@ impl Round {
             self.journal_body(cx, effects, digest);
             self.progress.prepare = Some(prepare);
             self.say(cx, effects, Message::Claim(prepare));
-        }
-    }
-
-    /// A later view may need this body from those who prepared it, even after they all restart.
-    fn journal_body(&mut self, cx: &Context, effects: &mut Effects, digest: Digest) {
-        let record = BODY.of(digest);
-        if !self.journaled_bodies.contains(&record) {
-            let encoded: Bytes = bodies::encode(cx.newest(), &self.bodies[&digest].0);
-            effects.store(record.clone(), &encoded);
-            self.journaled_bodies.push(record);
         }
     }
 

@@ -14,6 +14,7 @@
 
 mod agreement;
 mod claims;
+mod merging;
 mod signing;
 mod tally;
 mod views;
@@ -28,7 +29,7 @@ use lanternway_format::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Checked, Claim, Message, Quorum, Signed, Step, Stored, Topic, View, bodies,
+    Checked, Claim, Message, Quorum, Signed, Step, Stored, Topic, View, Work, bodies,
     context::Context,
     effects::Effects,
     fetch::Fetcher,
@@ -54,6 +55,7 @@ pub(crate) struct Round {
     /// Bodies that we merged or fetched, with the votes behind those we merged.
     bodies: BTreeMap<Digest, (UnverifiedDocument, Option<tally::Set>)>,
     journaled_bodies: Vec<Record>,
+    has_merged: bool,
     votes_held_since: Option<Duration>,
     view_since: Option<Duration>,
     signatures_since: Option<Duration>,
@@ -94,6 +96,7 @@ impl Round {
             requests: BTreeMap::new(),
             bodies: BTreeMap::new(),
             journaled_bodies: Vec::new(),
+            has_merged: false,
             votes_held_since: None,
             view_since: None,
             signatures_since: None,
@@ -210,16 +213,17 @@ impl Round {
         }
         if self.progress.decided.is_none() {
             let (wanted, bodies) = (self.wanted_votes(), &self.bodies);
-            self.votes
-                .tick(cx, effects, held, fetcher, &wanted, |digest| {
-                    bodies.get(&digest).map(|(body, _)| body)
-                });
+            let body = |digest| bodies.get(&digest).map(|(body, _)| body);
+            effects.timed(self.progress.period, Work::Check, |effects| {
+                self.votes.tick(cx, effects, held, fetcher, &wanted, body)
+            });
             self.follow_views(cx, effects);
             if self.has_voted() {
                 // Voting is what records on disk that we entered the round. A prepare or a commit
                 // before it could be forgotten in a reboot, and then contradicted.
                 self.time_view(cx, effects);
                 self.propose(cx, effects);
+                self.merge_ahead(cx, effects);
                 self.prepare(cx, effects, fetcher);
                 self.commit(cx, effects);
             }

@@ -12,7 +12,7 @@ use lanternway_merge::Vote;
 
 use super::votes::is_on_older_parent;
 use crate::{
-    Evidence, EvidenceError, Signed,
+    Evidence, EvidenceError, Signed, Work,
     context::Context,
     effects::Effects,
     evidence,
@@ -139,6 +139,10 @@ pub(super) struct Set {
 }
 
 impl Set {
+    pub fn claims(&self) -> impl Iterator<Item = Signed> {
+        self.votes.iter().map(|vote| vote.signed)
+    }
+
     pub fn evidence(&self, period: Period) -> Evidence {
         Evidence {
             period,
@@ -300,6 +304,7 @@ impl Votes {
     pub fn merge<'a>(
         &self,
         cx: &Context,
+        effects: &mut Effects,
         claims: &[Signed],
         body: impl Fn(Digest) -> Option<&'a UnverifiedDocument>,
     ) -> Option<Result<(UnverifiedDocument, Set), EvidenceError>> {
@@ -314,20 +319,26 @@ impl Votes {
             return Some(Err(EvidenceError::Parent(other.signed.seat())));
         }
         let parent = find_parent(cx, parent, body).ok()?;
-        let date = votes[0].1.date;
+        let (date, period) = (votes[0].1.date, votes[0].0.signed.claim.period);
         let votes: Vec<_> =
             (votes.into_iter().map(|(signed, open)| (signed, &open.vote))).collect();
-        let proven = |&descriptor| (descriptor, &self.proofs[&Dated { descriptor, date }]);
-        let named: BTreeSet<_> = votes.iter().flat_map(|(_, vote)| &vote.uploads).collect();
-        let set = Set {
-            votes: votes.iter().map(|(signed, _)| (*signed).clone()).collect(),
-            uploads: named.into_iter().map(proven).collect(),
-        };
-        let uploads: Vec<_> = set.uploads.descriptors(cx).map(|(_, each)| each).collect();
-        let uploads: Vec<_> = uploads.iter().collect();
-        let merges = &cx.merge_versions.merges;
-        let merged = evidence::merge_votes(merges, &cx.trust, parent.as_ref(), &votes, &uploads);
-        Some(merged.map(|merged| (merged, set)))
+        let (merged, set) = effects.timed(period, Work::Merge, |_| {
+            let proven = |&descriptor| (descriptor, &self.proofs[&Dated { descriptor, date }]);
+            let named: BTreeSet<_> = votes.iter().flat_map(|(_, vote)| &vote.uploads).collect();
+            let set = Set {
+                votes: votes.iter().map(|(signed, _)| (*signed).clone()).collect(),
+                uploads: named.into_iter().map(proven).collect(),
+            };
+            let uploads: Vec<_> = set.uploads.descriptors(cx).map(|(_, each)| each).collect();
+            let uploads: Vec<_> = uploads.iter().collect();
+            let merges = &cx.merge_versions.merges;
+            (
+                evidence::merge_votes(merges, &cx.trust, parent.as_ref(), &votes, &uploads),
+                set,
+            )
+        });
+        let document = effects.timed(period, Work::Digest, |_| evidence::finish(merged?));
+        Some(document.map(|document| (document, set)))
     }
 
     pub fn signed(&self, digest: &Digest) -> Option<&SignedVote> {

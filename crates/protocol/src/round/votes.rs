@@ -5,7 +5,7 @@ use lanternway_merge::{Newcomer, Opinion, Settings, Vote, continues};
 
 use super::{Round, tally::Wanted};
 use crate::{
-    Message, Signed, Step, Subject, Topic,
+    Message, Signed, Step, Subject, Topic, Work,
     context::Context,
     effects::Effects,
     message::SignedVote,
@@ -38,7 +38,8 @@ impl Round {
         held: &Holdings,
         carried: Carried,
     ) {
-        let Some(vote) = self.make_vote(cx, effects, held, carried) else {
+        let make = |effects: &mut Effects| self.make_vote(cx, effects, held, carried);
+        let Some(vote) = effects.timed(self.period(), Work::Vote, make) else {
             return;
         };
         // All three are durable before the vote leaves. After a reboot, which loses the journal,
@@ -50,10 +51,11 @@ impl Round {
         self.vote = Some(vote.clone());
         self.resend = cx.after(cx.timing.resend);
         effects.broadcast(&cx.committee, Message::Vote(vote));
+        effects.send_first();
     }
 
     fn make_vote(
-        &mut self,
+        &self,
         cx: &Context,
         effects: &mut Effects,
         held: &Holdings,

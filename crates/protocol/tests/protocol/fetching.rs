@@ -116,7 +116,7 @@ pub fn a_fetched_document_must_decode_and_have_six_signatures() {
         rig.hear(1, Message::Body { digest, encoded }),
         Err(DecodeError::Truncated.into())
     );
-    rig.wait(RESEND);
+    rig.wait(4 * VIEW);
     let short = document.with_signatures(document.signatures()[..5].to_vec());
     let too_few = VerifyError::TooFewSignatures {
         got: 5,

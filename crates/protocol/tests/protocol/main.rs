@@ -5,6 +5,7 @@
 mod acceptances;
 mod admission;
 mod agreement;
+mod bounds;
 mod carried;
 mod catch_up;
 mod certificates;

@@ -5,6 +5,7 @@ use std::fmt;
 use std::ops::Range;
 
 use lanternway_format::Timestamp;
+use lanternway_protocol::Work;
 use serde::Serialize;
 
 use super::history::History;
@@ -45,6 +46,21 @@ impl fmt::Display for Spread {
             self.p50, self.p99, self.max, self.count
         )
     }
+}
+
+pub fn work(history: &History) -> BTreeMap<Work, Spread> {
+    let mut all = BTreeMap::<Work, Vec<f64>>::new();
+    for line in &history.lines {
+        if let Event::Work { seconds, .. } = &line.event
+            && !history.liars.contains(&line.node)
+        {
+            for (step, seconds) in seconds {
+                all.entry(*step).or_default().push(*seconds);
+            }
+        }
+    }
+    let spread = |(step, seconds)| Some((step, Spread::of(seconds)?));
+    all.into_iter().filter_map(spread).collect()
 }
 
 #[derive(Serialize)]

@@ -16,6 +16,7 @@ use std::process::Command;
 use anyhow::Context;
 use lanternway_format::Timestamp;
 use lanternway_herd::WaveRecord;
+use lanternway_protocol::Work;
 use serde::{Deserialize, Serialize};
 
 use self::clients::Waits;
@@ -39,6 +40,8 @@ pub struct Report {
     cut_to_signed_s: Option<Spread>,
     cut_to_served_s: Option<Spread>,
     fan_out_s: Option<Spread>,
+    /// What each step of a round took, over the honest authorities and the periods.
+    work_s: BTreeMap<Work, Spread>,
     waits: BTreeMap<&'static str, Waits>,
     /// On shaped links.
     link: Option<LinkFigures>,
@@ -159,6 +162,7 @@ impl Report {
             cut_to_signed_s: Spread::of(periods.iter().filter_map(|round| round.signed_s)),
             cut_to_served_s: Spread::of(periods.iter().filter_map(|round| round.last_served_s)),
             fan_out_s: Spread::of(periods.iter().filter_map(|round| round.fan_out_s)),
+            work_s: figures::work(&history),
             waits: Waits::by_class(&wave, None),
             link,
             wave,

@@ -29,6 +29,9 @@ impl Display for Report {
                 .iter()
                 .try_for_each(|spread| writeln!(f, "{what:<30} {spread}"))?;
         }
+        for (step, spread) in &self.work_s {
+            writeln!(f, "{:<30} {spread}", format!("work in a round: {step}"))?;
+        }
         writeln!(
             f,
             "at most {} receipts in a second; {} uploads failed at first; {} were bad on purpose\n",

@@ -349,7 +349,7 @@ impl Tap {
     fn event(&mut self, event: &protocol::Event) {
         use protocol::Event::{Clock, Decided, Equivocation, Evidence, Refused, Signed, Step};
         let what = match event {
-            Clock { .. } | Evidence(_) | Signed { .. } => return,
+            Clock { .. } | Evidence(_) | Signed { .. } | protocol::Event::Took { .. } => return,
             Step { seat, .. } if *seat != self.seat => return,
             Equivocation(proof) => {
                 return self.supervisor.record(Event::Accused {

@@ -114,6 +114,9 @@ impl Observer {
                 (time, text) = reply;
                 self.record(time, period, &text)?;
             }
+            if self.bodies.is_some() && again == schedule.deadline(period) {
+                self.record_work(period).await;
+            }
             if self.measures_sizes && again == schedule.deadline(period) {
                 let relays = text
                     .split(|byte| *byte == b'\n')
@@ -130,6 +133,23 @@ impl Observer {
             }
         }
         Ok(())
+    }
+
+    /// Records what an authority's metrics say of the time by step.
+    async fn record_work(&self, period: Period) {
+        let Ok(Some((_, metrics))) = self.get("/metrics").await else {
+            return;
+        };
+        let step = |line: &str| {
+            let line = line.strip_prefix("lanternway_round_work_seconds{step=")?;
+            let (step, seconds) = line.split_once("} ")?;
+            Some((serde_json::from_str(step).ok()?, seconds.parse().ok()?))
+        };
+        let seconds = String::from_utf8_lossy(&metrics)
+            .lines()
+            .filter_map(step)
+            .collect();
+        self.recorder.record(Event::Work { period, seconds });
     }
 
     /// A node that lost its disk fetches the document anew, and may then serve other signatures.

@@ -279,8 +279,9 @@ impl Rig {
                 node.handle(input, now);
             }
             let actions: Vec<_> = std::iter::from_fn(|| node.poll_action()).collect();
+            let is_busy = node.wakeup() <= now.monotonic;
             actions.into_iter().for_each(|action| self.perform(action));
-            if self.answers.is_empty() {
+            if self.answers.is_empty() && !is_busy {
                 return;
             }
         }

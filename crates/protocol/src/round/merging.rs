@@ -1,0 +1,116 @@
+//! Which votes to merge, and when. A merge is the costliest step of a round, so it is done as soon
+//! as the votes are in, and not again for a later view.
+
+use lanternway_format::Digest;
+
+use super::{Round, tally::Set};
+use crate::{
+    EvidenceError, Signed, Step, Work, bodies, context::Context, effects::Effects, records::BODY,
+};
+
+impl Round {
+    /// What we propose when no earlier view binds us: a document's digest, and its votes.
+    pub(super) fn choose_document(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+    ) -> Option<(Digest, Vec<Signed>)> {
+        let mut votes = self.usable_votes(cx);
+        // One vote with an order that too few can follow must not stop every view.
+        votes.retain(|vote| !self.votes.orders_unknown_merge(cx, vote));
+        // Our followers have most likely made the same merge as we have.
+        let earlier = self.bodies.iter().filter_map(|(digest, (_, set))| {
+            let merged = Vec::from_iter(set.as_ref()?.claims());
+            merged
+                .iter()
+                .all(|vote| votes.contains(vote))
+                .then_some((*digest, merged))
+        });
+        if let Some(earlier) = earlier.max_by_key(|(_, merged)| merged.len()) {
+            return Some(earlier);
+        }
+        // Three authorities may be down, so we wait only a grace for more than six votes (promise
+        // 2).
+        let is_time = votes.len() == cx.committee.members().len()
+            || effects.wait_until(self.votes_held_since? + cx.timing.grace);
+        if votes.len() < cx.committee.quorum() || !is_time {
+            return None;
+        }
+        match self.merge(cx, effects, &votes)? {
+            Ok(digest) => Some((digest, votes)),
+            Err(error @ EvidenceError::Unreadable(_)) => {
+                effects.refuse(None, error);
+                self.request_view(cx, effects, self.progress.view.next());
+                None
+            }
+            Err(_) => None,
+        }
+    }
+
+    /// While the leader merges, we merge what we would propose in its place. That is nearly always
+    /// the same, and we can then prepare at once.
+    pub(super) fn merge_ahead(&mut self, cx: &Context, effects: &mut Effects) {
+        let is_following = cx.seat() != Some(self.leader(cx, self.progress.view));
+        if is_following
+            && !self.has_merged
+            && self.proposal.is_none()
+            && let Some((digest, _)) = self.choose_document(cx, effects)
+        {
+            self.journal_body(cx, effects, digest);
+        }
+    }
+
+    /// The digest of these votes' merge, once all are complete. We then hold its body.
+    pub(super) fn merge(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        votes: &[Signed],
+    ) -> Option<Result<Digest, EvidenceError>> {
+        let subject = |vote: &Signed| vote.claim.subject;
+        let is_same = |set: &Set| {
+            set.claims()
+                .map(|vote| subject(&vote))
+                .eq(votes.iter().map(subject))
+        };
+        let mut bodies = self.bodies.iter();
+        if let Some((digest, _)) = bodies.find(|(_, (_, set))| set.as_ref().is_some_and(is_same)) {
+            return Some(Ok(*digest));
+        }
+        let merged = self
+            .votes
+            .merge(cx, effects, votes, |digest| self.body(&digest))?;
+        self.has_merged = true;
+        Some(merged.map(|(body, set)| {
+            let digest = body.digest();
+            self.bodies.insert(digest, (body, Some(set)));
+            digest
+        }))
+    }
+
+    /// The votes on our newest document for which we hold all that they name. We must be able to
+    /// give the followers whatever we propose, so a liar's dangling reference only keeps its own
+    /// vote out.
+    pub(super) fn usable_votes(&self, cx: &Context) -> Vec<Signed> {
+        let parent = cx.newest().map(|document| document.id());
+        let on_parent = |signed: &Signed| {
+            self.votes
+                .signed(&signed.claim.subject)
+                .is_some_and(|vote| vote.parent == parent)
+        };
+        let votes = self.claims.of(Step::Vote);
+        let complete = votes.filter(|signed| self.votes.is_complete(signed) && on_parent(signed));
+        self.votes.without_heavy(cx, complete.copied().collect())
+    }
+
+    /// A later view may need this body from those who prepared it, even after they all restart.
+    pub(super) fn journal_body(&mut self, cx: &Context, effects: &mut Effects, digest: Digest) {
+        let record = BODY.of(digest);
+        if !self.journaled_bodies.contains(&record) {
+            let encode = |_: &mut Effects| bodies::encode(cx.newest(), &self.bodies[&digest].0);
+            let encoded = effects.timed(self.period(), Work::Encode, encode);
+            effects.store(record.clone(), &encoded);
+            self.journaled_bodies.push(record);
+        }
+    }
+}

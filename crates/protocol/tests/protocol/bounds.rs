@@ -1,0 +1,97 @@
+//! What a liar can make a round cost: merges, decoded documents and answers.
+
+use std::time::Duration;
+
+use lanternway_format::{Period, UnverifiedDocument};
+use lanternway_protocol::{Event, Message, Topic, View, Work, message::Item};
+
+use crate::rig::*;
+
+/// An authority that has just voted in this period's round, and reports its work.
+fn voting_in(period: u64) -> Rig {
+    let mut rig = Rig::stopped(period - 1, |_| {}).started();
+    rig.rebuild(|authority| authority.with_stopwatch(|| Duration::ZERO));
+    rig.wait_for_cut();
+    rig
+}
+
+/// How often it has merged, and coded a document for its journal.
+fn work_done(rig: &Rig) -> [usize; 2] {
+    [Work::Merge, Work::Encode]
+        .map(|step| count!(rig.events(), Event::Took { work, .. } if *work == step))
+}
+
+#[test]
+fn a_follower_has_merged_by_the_time_that_the_proposal_comes() {
+    let mut rig = voting_in(START + 1);
+    let votes = [vec![rig.own_vote().unwrap()], rig.hear_votes(1..=8)].concat();
+    assert_eq!(work_done(&rig), [1, 1]);
+    let merged = rig.merge(&votes).digest();
+    rig.hear_proposal(&rig.proposal(0, merged, &votes)).unwrap();
+    assert_eq!((rig.said(PREPARE), work_done(&rig)), (Some(merged), [1, 1]));
+}
+
+#[test]
+fn three_view_changes_repeat_no_merge() {
+    let mut rig = voting_in(24);
+    assert_eq!(rig.leader(3), 0);
+    let votes = [vec![rig.own_vote().unwrap()], rig.hear_votes(1..=7)].concat();
+    let merged = rig.merge(&votes).digest();
+    // The first leader lies, the second never gets its prepares, and the third is silent.
+    assert!(
+        rig.hear_proposal(&rig.proposal(0, digest(1), &votes))
+            .is_err()
+    );
+    let mut second = rig.proposal(1, merged, &votes);
+    second.justification = Some(rig.new_view(1, None));
+    rig.hear_proposal(&second).unwrap();
+    rig.hear_requests(1..=6, 2);
+    rig.hear_votes(8..=8);
+    rig.hear_requests(1..=6, 3);
+    assert_eq!(rig.said(Topic::Prepare(View(3))), Some(merged));
+    assert_eq!(work_done(&rig), [1, 1]);
+}
+
+#[test]
+fn a_lying_leader_causes_one_merge_however_many_proposals_it_sends() {
+    let mut rig = voting_in(START + 1);
+    let votes = rig.hear_votes(1..=8);
+    for first in 0..3 {
+        let _ = rig.hear_proposal(&rig.proposal(0, digest(1), &votes[first..]));
+        rig.wait(GRACE);
+    }
+    assert_eq!(work_done(&rig), [2, 1]);
+}
+
+#[test]
+fn a_peer_that_sends_a_useless_document_is_asked_for_no_other_in_four_views() {
+    let mut rig = Rig::new();
+    rig.script(1..=8, |peer| peer.tells_time = false);
+    let unsigned = |period| UnverifiedDocument::new(rig.child(Period(period)), Vec::new());
+    let [first, second] = [START + 1, START + 2].map(unsigned);
+    let claim = |document: &UnverifiedDocument| Message::Published {
+        id: document.id(),
+        signatures: Vec::new(),
+    };
+    rig.hear(1, claim(&first)).unwrap();
+    rig.hear(1, body_message(&first)).unwrap();
+    rig.forget();
+    for seat in [1, 2] {
+        rig.hear(seat, claim(&second)).unwrap();
+    }
+    rig.assert_after(4 * VIEW, |rig| !rig.fetched(1).is_empty());
+    assert!(rig.fetched(2).contains(&Item::Body(second.digest())));
+}
+
+#[test]
+fn one_request_draws_one_copy_of_a_huge_vote() {
+    let mut rig = Rig::voting();
+    let huge = rig.envelope(
+        rig.newest.as_ref(),
+        1,
+        vec![0; lanternway_merge::Vote::MAX_BYTES],
+    );
+    let item = Item::Vote(huge.signed.claim.subject);
+    assert!(rig.hear(1, Message::Vote(huge)).is_err());
+    assert_eq!(rig.fetch([item; 18]).unwrap().len(), 1);
+}
