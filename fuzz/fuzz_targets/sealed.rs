@@ -8,7 +8,9 @@ use std::sync::LazyLock;
 
 use lanternway_format::binary;
 use lanternway_net::datagram::{self, DATAGRAM_BYTES, Exchange, Incoming, Progress};
-use lanternway_net::seal::{Answer, AnswerKind, Ask, Opened, Outline, Question, SealingKey};
+use lanternway_net::seal::{
+    Answer, AnswerKind, Ask, Blocks, Opened, Outline, Question, SealingKey,
+};
 
 static KEY: LazyLock<SealingKey> = LazyLock::new(|| SealingKey::from_secret([1; 32]));
 static QUESTION: LazyLock<Question> = LazyLock::new(|| {
@@ -27,7 +29,18 @@ fn run(input: &[u8]) {
         [2, datagrams @ ..] => receive(datagrams),
         [3, body_kb, answer @ ..] => read_lie(answer, &vec![7; usize::from(*body_kb) << 10]),
         [4, outline @ ..] => Outline::from_bytes(outline).iter().for_each(use_outline),
+        [5, ask @ ..] => read_ask(ask),
         _ => {}
+    }
+}
+
+/// Any ask that a client could seal.
+fn read_ask(fields: &[u8]) {
+    if let Ok((held, wanted, parts, range)) = binary::decode(fields) {
+        let ask = Ask::update(held).padded(wanted, parts, range);
+        let question = Question::with_ephemeral_secret(&KEY.public(), &ask, [2; 32]).unwrap();
+        assert_eq!(KEY.open(question.bytes()).unwrap().ask, ask);
+        assert!(ask.bases().contains(&held));
     }
 }
 
@@ -66,8 +79,13 @@ fn read_lie(answer: &[u8], body: &[u8]) {
     if is_whole {
         assert_eq!(reader.answer(), Some(&answer));
         assert_eq!(reader.take_body(), body);
-        if let AnswerKind::Outline(outline) = &answer.kind {
-            use_outline(outline);
+        match &answer.kind {
+            AnswerKind::Outline(outline) => use_outline(outline),
+            AnswerKind::Blocks(blocks) => {
+                use_outline(&blocks.outline);
+                assert_eq!(blocks.whole(body).is_some(), blocks.is_whole());
+            }
+            _ => {}
         }
     }
     let (mut exchange, mut is_done) = (Exchange::new(QUESTION.clone()), false);
@@ -94,6 +112,12 @@ fn seeds() -> Vec<Vec<u8>> {
         length: 5 << 10,
         wait_ms: 0,
     };
+    let blocks = AnswerKind::Blocks(Blocks {
+        outline: Outline::of_parts(8, &[0; 5 << 10], 9, b"tail"),
+        wait_ms: 0,
+        token: [1; 8],
+        range: 0..5 << 10,
+    });
     let answer = |kind| binary::encode(&Answer { now_s: 1, kind });
     vec![
         [&[0][..], &Exchange::new(QUESTION.clone()).request(0)].concat(),
@@ -101,6 +125,8 @@ fn seeds() -> Vec<Vec<u8>> {
         [[1; 33].to_vec(), vec![0, 4], vec![9; 40]].concat(),
         vec![2, 1, 0x81, 0x02, 7, 1, 2, 3, 1, 0x81, 0x12, 7, 4, 5, 6],
         [vec![3, 5], answer(body)].concat(),
+        [vec![3, 5], answer(blocks)].concat(),
+        vec![5, 7, 9, 1, 0, 3],
         [vec![3, 0], answer(AnswerKind::Outline(outline.clone()))].concat(),
         [vec![4], outline.to_bytes()].concat(),
     ]

@@ -123,7 +123,8 @@ impl<'a> World<'a> {
                     let bytes = descriptor(&self.network, number as u8).bytes().clone();
                     self.inputs.push_back((
                         host,
-                        Input::Upload { sender: None,
+                        Input::Upload {
+                            sender: None,
                             ticket: number,
                             bytes,
                         },

@@ -22,6 +22,8 @@ const MAX_GROWTH: f64 = 1.125;
 pub(super) struct Line {
     /// In bytes a second, as the first flights measured it.
     pub speed: f64,
+    /// By what factor a rate that arrives in full is raised, until the first loss.
+    pub gain: f64,
     /// How many servers are sending, this one included.
     pub senders: f64,
 }
@@ -66,11 +68,11 @@ impl Pace {
             let arriving = sample.arrived_bytes / elapsed_s * line.senders;
             let speed = self.bytes_per_s(line) * line.senders;
             let allowed = match self.has_lost {
-                false => 2.0 * speed,
+                false => line.gain * speed,
                 true => (speed + growth(line, round_trip_s) * elapsed_s).min(speed * MAX_GROWTH),
             };
             // A rate that doesn't arrive has only been filling a queue.
-            self.speed = Some(allowed.min(2.0 * arriving).max(speed));
+            self.speed = Some(allowed.min(line.gain * arriving).max(speed));
             self.begin(now, line);
         }
     }

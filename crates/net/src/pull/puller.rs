@@ -199,14 +199,16 @@ impl<K: Copy + Ord> Puller<K> {
         speeds.sort_by(f64::total_cmp);
         // Neither one slow server nor a few lucky readings decide.
         let measured = speeds.get(speeds.len().saturating_sub(1) / 3);
-        // Without a measurement, it is what TCP would start with.
-        let unmeasured = MAX_REPLY_BYTES as f64 / round_trip.as_secs_f64();
+        let (speed, gain) = match measured.filter(|speed| **speed > 0.0) {
+            // Doubling a true measurement would only overflow the line's queue.
+            Some(&speed) => (speed, 1.25),
+            // This is how TCP starts.
+            None => (MAX_REPLY_BYTES as f64 / round_trip.as_secs_f64(), 2.0),
+        };
         let others = self.links.iter().filter(|(other, _)| **other != name);
         Some(Line {
-            speed: measured
-                .copied()
-                .filter(|speed| *speed > 0.0)
-                .unwrap_or(unmeasured),
+            speed,
+            gain,
             senders: 1.0 + others.filter(|(_, link)| link.is_sending(now)).count() as f64,
         })
     }

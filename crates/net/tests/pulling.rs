@@ -1,0 +1,351 @@
+//! Both ends of a pull, over one line in virtual time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use lanternway_net::datagram::DATAGRAM_BYTES;
+use lanternway_net::pull::{
+    FIRST_BYTES, LEASE, News, Pull, Puller, Sender, Status, Tokens, Verdict,
+};
+
+const BODY_BYTES: u32 = 480_000;
+const SERVERS: u32 = 6;
+const FRAMING_BYTES: usize = 42;
+const STEP: Duration = Duration::from_micros(100);
+
+/// The client's line, which all servers share.
+#[derive(Clone, Copy)]
+struct Line {
+    bytes_per_s: f64,
+    round_trip: Duration,
+    /// The length of its queue, or with `is_policed` of the burst that it lets through at once.
+    room_bytes: f64,
+    is_policed: bool,
+    /// One datagram in this many is lost, each way.
+    lost_one_in: u64,
+    /// The same for what server 0 sends.
+    first_server_loses_one_in: u64,
+}
+
+const FAST: Line = Line {
+    bytes_per_s: 12_500_000.0,
+    round_trip: Duration::from_millis(250),
+    room_bytes: 250_000.0,
+    is_policed: false,
+    lost_one_in: u64::MAX,
+    first_server_loses_one_in: u64::MAX,
+};
+
+struct Run {
+    line: Line,
+    now: Duration,
+    random: u64,
+    /// Until when the line is busy with what it has taken.
+    busy_until_s: f64,
+    /// By arrival and then order of sending: the server, whether it is for the client, and the bytes.
+    flying: BTreeMap<(Duration, usize), (u32, bool, Vec<u8>)>,
+    datagrams: usize,
+    sent_bytes: usize,
+    /// When each server's last byte came.
+    finished: BTreeMap<u32, Duration>,
+}
+
+impl Run {
+    /// Pulls an equal range from each server, and checks that each byte comes once.
+    fn new(line: Line) -> Self {
+        let mut run = Self {
+            line,
+            now: Duration::ZERO,
+            random: 1,
+            busy_until_s: 0.0,
+            flying: BTreeMap::new(),
+            datagrams: 0,
+            sent_bytes: 0,
+            finished: BTreeMap::new(),
+        };
+        let body: Vec<u8> = (0..BODY_BYTES)
+            .map(|index| (index % 251 + 1) as u8)
+            .collect();
+        let (mut puller, mut senders) = (Puller::default(), BTreeMap::new());
+        for server in 0..SERVERS {
+            let share = BODY_BYTES / SERVERS;
+            puller.open(server, [1; 4], 1);
+            puller.want(server, server * share..(server + 1) * share);
+        }
+        let (mut copy, mut left_bytes) = (vec![0; body.len()], body.len());
+        let mut wake = Some(Duration::ZERO);
+        while left_bytes > 0 {
+            assert!(
+                run.now < Duration::from_secs(120),
+                "{left_bytes} never came"
+            );
+            while let Some(next) = run
+                .flying
+                .first_entry()
+                .filter(|next| next.key().0 <= run.now)
+            {
+                let (server, is_for_client, datagram) = next.remove();
+                if !is_for_client {
+                    run.hear(server, &datagram, &body, &mut senders);
+                    continue;
+                }
+                wake = Some(run.now);
+                if let Some(News::Bytes { offset, bytes }) =
+                    puller.handle_datagram(run.now, server, &datagram)
+                {
+                    assert_eq!(copy[offset as usize], 0);
+                    copy[offset as usize..][..bytes.len()].copy_from_slice(&bytes);
+                    left_bytes -= bytes.len();
+                    run.finished.insert(server, run.now);
+                }
+            }
+            if wake.is_some_and(|wake| wake <= run.now) {
+                for (server, pull) in puller.poll_transmit(run.now) {
+                    run.fly(server, false, pull, Duration::ZERO);
+                }
+                wake = puller.poll_timeout();
+                assert!(wake.is_none_or(|wake| wake > run.now), "it would spin");
+            }
+            run.serve(&body, &mut senders);
+            run.now += STEP;
+        }
+        assert!(copy == body);
+        run
+    }
+
+    fn hear(
+        &mut self,
+        server: u32,
+        datagram: &[u8],
+        body: &[u8],
+        senders: &mut BTreeMap<u32, Sender>,
+    ) {
+        let pull = Pull::parse(datagram).unwrap();
+        if pull.token == [0; 8] {
+            let first = pull.unproved_run(datagram.len());
+            first.inspect(|run| self.send(server, &run.datagrams(pull.id, body, None)));
+            return self.send_status(server, first.map_or(0, |run| run.next_number()));
+        }
+        let sender = senders
+            .entry(server)
+            .or_insert(Sender::new(self.now, &pull));
+        sender.handle(self.now, &pull);
+        if pull.status_now {
+            self.send_status(server, sender.sent_below());
+        }
+    }
+
+    fn serve(&mut self, body: &[u8], senders: &mut BTreeMap<u32, Sender>) {
+        senders.retain(|_, sender| self.now < sender.expiry());
+        for (&server, sender) in senders {
+            if sender.due().is_some_and(|due| due <= self.now) {
+                let run = sender.take(self.now).unwrap();
+                self.send(server, &run.datagrams([1; 4], body, None));
+                if sender.owes_status() {
+                    self.send_status(server, sender.sent_below());
+                }
+            }
+        }
+    }
+
+    fn send_status(&mut self, server: u32, sent_below: u32) {
+        let status = Status {
+            id: [1; 4],
+            token: [1; 8],
+            sent_below,
+            verdict: Verdict::Wait(0),
+        };
+        self.send(server, &status.to_bytes());
+    }
+
+    fn send(&mut self, server: u32, datagrams: &[u8]) {
+        let (line, now_s) = (self.line, self.now.as_secs_f64());
+        for datagram in datagrams.chunks(DATAGRAM_BYTES) {
+            self.sent_bytes += datagram.len();
+            let takes_s = (datagram.len() + FRAMING_BYTES) as f64 / line.bytes_per_s;
+            let leaves_s = self.busy_until_s.max(now_s) + takes_s;
+            let is_lost = server == 0 && self.draws(line.first_server_loses_one_in);
+            if !is_lost && (leaves_s - now_s) * line.bytes_per_s <= line.room_bytes {
+                self.busy_until_s = leaves_s;
+                let queued_s = if line.is_policed {
+                    0.0
+                } else {
+                    leaves_s - now_s
+                };
+                self.fly(
+                    server,
+                    true,
+                    datagram.to_vec(),
+                    Duration::from_secs_f64(queued_s),
+                );
+            }
+        }
+    }
+
+    fn fly(&mut self, server: u32, is_for_client: bool, datagram: Vec<u8>, queued: Duration) {
+        self.datagrams += 1;
+        if !self.draws(self.line.lost_one_in) {
+            let arrives = self.now + queued + self.line.round_trip / 2;
+            self.flying
+                .insert((arrives, self.datagrams), (server, is_for_client, datagram));
+        }
+    }
+
+    fn draws(&mut self, one_in: u64) -> bool {
+        self.random = self
+            .random
+            .wrapping_mul(6_364_136_223_846_793_005)
+            .wrapping_add(1);
+        (self.random >> 32) % one_in == one_in - 1
+    }
+
+    /// The time taken, as a multiple of two round trips and the body's time on the line.
+    fn slowness(&self) -> f64 {
+        let least_s = f64::from(BODY_BYTES) / self.line.bytes_per_s
+            + 2.0 * self.line.round_trip.as_secs_f64();
+        self.now.as_secs_f64() / least_s
+    }
+
+    /// What the servers sent, as a multiple of the body.
+    fn waste(&self) -> f64 {
+        self.sent_bytes as f64 / f64::from(BODY_BYTES)
+    }
+
+    #[track_caller]
+    fn assert_within(&self, slowness: f64, waste: f64) {
+        let got = (self.slowness(), self.waste());
+        assert!(got.0 <= slowness && got.1 <= waste, "{got:?}");
+    }
+}
+
+fn at_each_round_trip(line: Line) -> [Run; 3] {
+    let round_trips = [30, 100, 250].map(Duration::from_millis);
+    round_trips.map(|round_trip| Run::new(Line { round_trip, ..line }))
+}
+
+#[test]
+fn on_a_fast_line_the_body_takes_two_round_trips() {
+    Run::new(FAST).assert_within(1.05, 1.01);
+}
+
+#[test]
+fn a_slow_line_is_kept_full_and_not_flooded() {
+    for (bytes_per_s, room_bytes) in [
+        (16_000.0, 8_000.0),
+        (125_000.0, 30_000.0),
+        (1_250_000.0, 60_000.0),
+    ] {
+        let line = Line {
+            bytes_per_s,
+            room_bytes,
+            ..FAST
+        };
+        at_each_round_trip(line)
+            .iter()
+            .for_each(|run| run.assert_within(1.2, 1.15));
+    }
+}
+
+/// One whose burst holds all the first flights looks like a fast line, and drops the body once.
+#[test]
+fn a_policer_is_found_though_it_delays_nothing() {
+    for (room_bytes, waste) in [(10_000.0, 1.25), (32_000.0, 2.5)] {
+        let line = Line {
+            bytes_per_s: 32_000.0,
+            room_bytes,
+            is_policed: true,
+            ..FAST
+        };
+        at_each_round_trip(line)
+            .iter()
+            .for_each(|run| run.assert_within(1.3, waste));
+    }
+}
+
+#[test]
+fn what_is_lost_either_way_is_fetched_again() {
+    for (lost_one_in, slowness) in [(100, 2.0), (20, 5.0), (5, 120.0)] {
+        let run = Run::new(Line {
+            lost_one_in,
+            ..FAST
+        });
+        run.assert_within(slowness, 1.02 + 1.5 / lost_one_in as f64);
+    }
+}
+
+#[test]
+fn one_servers_losses_slow_no_other() {
+    let run = Run::new(Line {
+        first_server_loses_one_in: 2,
+        ..FAST
+    });
+    let mut others = run.finished.range(1..).map(|(_, finished)| *finished);
+    assert!(
+        others.all(|finished| finished < FAST.round_trip * 9 / 4),
+        "{:?}",
+        run.finished
+    );
+}
+
+/// A puller that has had the first flight of one server, and has asked it for more.
+fn proved(wait_ms: u16) -> (Puller<u8>, Pull) {
+    let (mut puller, now) = (Puller::default(), Duration::from_millis(100));
+    puller.open(0, [1; 4], 1);
+    puller.want(0, 0..BODY_BYTES);
+    let first = Pull::parse(&puller.poll_transmit(Duration::ZERO)[0].1).unwrap();
+    assert_eq!(first.runs[0].length, FIRST_BYTES);
+    let status = Status {
+        id: first.id,
+        token: [1; 8],
+        sent_below: 3,
+        verdict: Verdict::Wait(wait_ms),
+    };
+    let pieces = first.runs[0].datagrams(first.id, &[0; FIRST_BYTES as usize], None);
+    for datagram in pieces
+        .chunks(DATAGRAM_BYTES)
+        .chain([&status.to_bytes()[..]])
+    {
+        assert!(puller.handle_datagram(now, 0, datagram).is_some());
+    }
+    let pull = Pull::parse(&puller.poll_transmit(now)[0].1).unwrap();
+    (puller, pull)
+}
+
+#[test]
+fn one_first_flight_earns_only_a_part_of_the_body() {
+    let asked: u32 = proved(0).1.runs.iter().map(|run| run.length).sum();
+    assert!((100_000..120_000).contains(&asked), "{asked}");
+}
+
+#[test]
+fn a_client_that_waits_keeps_its_lease_and_cancels_when_it_leaves() {
+    let (mut puller, pull) = proved(10_000);
+    let mut sender = Sender::new(Duration::from_millis(100), &pull);
+    for _ in 0..10 {
+        let now = puller.poll_timeout().unwrap();
+        assert!(now + LEASE / 2 < sender.expiry());
+        sender.handle(now, &Pull::parse(&puller.poll_transmit(now)[0].1).unwrap());
+    }
+    sender.handle(LEASE * 9, &Pull::parse(&puller.close(0).unwrap()).unwrap());
+    // A pull that the cancellation overtook doesn't start it again.
+    sender.handle(LEASE * 9, &pull);
+    assert_eq!(sender.due(), None);
+}
+
+#[test]
+fn what_is_withdrawn_is_asked_for_no_more() {
+    let (mut puller, _) = proved(0);
+    puller.withdraw(0, 50_000..BODY_BYTES);
+    let pull = Pull::parse(&puller.poll_transmit(Duration::from_millis(101))[0].1).unwrap();
+    assert!(pull.fits(50_000 + DATAGRAM_BYTES) && !pull.fits(49_999));
+}
+
+#[test]
+fn a_token_proves_one_address_for_a_minute_or_two() {
+    let (tokens, at) = (Tokens::generate(), Duration::from_secs);
+    let [own, other_port] = ["192.0.2.1:1", "192.0.2.1:2"].map(|each| each.parse().unwrap());
+    let token = tokens.issue(own, at(59));
+    assert!(tokens.proves(token, own, at(119)) && !tokens.proves(token, own, at(120)));
+    assert!(!tokens.proves(token, other_port, at(59)));
+    assert!(!Tokens::generate().proves(token, own, at(59)));
+}
