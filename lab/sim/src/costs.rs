@@ -12,17 +12,17 @@ use std::{
 use lanternway_format::work::Work;
 use rustix::time::{ClockId, clock_gettime};
 
-/// What is counted, and the price of one in nanoseconds.
+/// What is counted, and the price of one in nanoseconds, as fitted on one core of a busy AMD EPYC. A
+/// hashed byte also pays for being encoded first, and an allocated one for what is then done with it.
 const PRICES: [(&str, f64); KINDS] = [
-    ("signature made", 20_000.0),
-    ("signature checked alone", 50_000.0),
-    ("signature checked in a batch", 25_000.0),
-    ("byte hashed", 2.0),
-    ("allocation", 100.0),
-    ("byte allocated", 0.5),
-    ("input", 1000.0),
+    ("signature made", 30_000.0),
+    ("signature checked alone", 45_000.0),
+    ("signature checked in a batch", 13_000.0),
+    ("byte hashed", 11.0),
+    ("byte allocated", 1.3),
+    ("input", 3000.0),
 ];
-const KINDS: usize = 7;
+const KINDS: usize = 6;
 /// The first of [`PRICES`] are for signatures.
 const SIGNATURE_KINDS: usize = 3;
 
@@ -64,15 +64,7 @@ impl Bill {
         let [signed, checked, batched, hashed] =
             std::array::from_fn(|kind| after[kind] - before[kind]);
         let bill = Self {
-            counts: [
-                signed,
-                checked,
-                batched,
-                hashed,
-                heap.count_total,
-                heap.bytes_total,
-                1,
-            ],
+            counts: [signed, checked, batched, hashed, heap.bytes_total, 1],
             kept_bytes: heap.bytes_current,
             peak_bytes: heap.bytes_max,
         };

@@ -72,6 +72,8 @@ pub struct Plan {
     pub crowd: Option<Crowd>,
     /// The script that it was made from. It has the liars' rules, the uploaders and the first list.
     pub script: Option<Script>,
+    /// The run is given up past this [effort](crate::Outcome::effort).
+    pub most_effort: Option<Duration>,
 }
 
 impl Plan {

@@ -16,7 +16,7 @@ pub struct Outcome {
     pub vocabulary: Vocabulary,
     /// Roughly the processor time that it takes to play with fast signatures.
     pub effort: Duration,
-    /// Whether a script was given up for the effort that it took.
+    /// Whether it was given up for the effort that it took.
     pub is_cut_short: bool,
 }
 

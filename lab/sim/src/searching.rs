@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::Context as _;
 use lanternway_sim::{
-    Calibration, GOALS,
+    Calibration, GOALS, Plan,
     search::{Script, Search},
 };
 use rayon::iter::{ParallelBridge as _, ParallelIterator as _};
@@ -112,10 +112,11 @@ impl Searches {
         self.write(&name, &failure.to_string(), &script)?;
         let mut left = self.effort / 2;
         let script = script.reduce(|shorter| {
-            let play = || shorter.plan().play(false, search.calibration.as_mut());
-            let Some(outcome) = (!left.is_zero()).then(play) else {
-                return false;
+            let plan = Plan {
+                most_effort: Some(left),
+                ..shorter.plan()
             };
+            let outcome = plan.play(false, search.calibration.as_mut());
             left = left.saturating_sub(outcome.effort);
             let same = outcome
                 .result
@@ -148,9 +149,6 @@ impl Replays {
             }
             match &outcome.result {
                 Err(failure) => println!("FAILED {}: {failure}", path.display()),
-                Ok(_) if outcome.is_cut_short => {
-                    println!("{} was too long to play", path.display())
-                }
                 Ok(_) => println!(
                     "{} passed, with an effort of {:.2?}",
                     path.display(),

@@ -42,9 +42,6 @@ const GATHERING: Duration = Duration::from_millis(3);
 /// the longest kind, and a stalled round is slow to play.
 const LONGEST_ROUND: Duration = Duration::from_secs(120);
 
-/// A script is given up when it has taken this much.
-const MAX_EFFORT: Duration = Duration::from_secs(30);
-
 impl Plan {
     /// Plays the plan. With `trace`, prints every fault, message and event.
     pub fn run(&self, trace: bool) -> Result<Report, Failure> {
@@ -223,7 +220,7 @@ impl<'a> World<'a> {
     }
 
     fn is_too_long(&self) -> bool {
-        self.gauges.effort > MAX_EFFORT && self.facts.plan.script.is_some()
+        (self.facts.plan.most_effort).is_some_and(|most| self.gauges.effort > most)
     }
 
     /// Whether all that a script's run is owed has come.

@@ -13,7 +13,6 @@ fn script(moves: &str) -> Script {
 
 fn play(script: &Script) -> Outcome {
     let outcome = script.plan().play(false, None);
-    assert!(!outcome.is_cut_short, "{script}");
     if let Err(failure) = &outcome.result {
         panic!("{failure}\n{script}");
     }

@@ -40,6 +40,8 @@ pub(super) struct Dice {
     period_s: u64,
     /// The most uploads that an uploader starts with.
     most_open: u32,
+    /// The liars of the script that is being changed.
+    liars: Vec<usize>,
 }
 
 impl Dice {
@@ -57,9 +59,10 @@ impl Dice {
             moves,
             period_s: 0,
             most_open: 0,
+            liars: Vec::new(),
         };
         dice.period_s = dice.pick(&[60, 60, 60, 120, 120, 300, 3600]);
-        dice.most_open = dice.pick(&[64, 512, 4096]);
+        dice.most_open = dice.pick(&[64, 256, 1024]);
         dice
     }
 
@@ -76,7 +79,11 @@ impl Dice {
             } else {
                 self.pick(&[1, 1, 2])
             },
-            relays: self.pick(&[100, 100, 100, 100, 100, 2000, 8000]),
+            // A long list is slow to play, so a search starts on a short one.
+            relays: match self.vocabulary.is_empty() {
+                true => 100,
+                false => self.pick(&[100, 500, 2000, 8000]),
+            },
             latency_ms: self.pick(&[10, 40, 140]),
             liars: seats[..liars].to_vec(),
             down: seats[liars..liars + down].to_vec(),
@@ -88,6 +95,7 @@ impl Dice {
     /// A script that differs in a few ways. It may take moves from `other`.
     pub fn mutate(&mut self, script: &Script, other: &Script) -> Script {
         let mut script = script.clone();
+        self.liars.clone_from(&script.liars);
         for _ in 0..self.pick(&[1, 1, 1, 2, 2, 3, 5]) {
             let (moves, choice) = (&mut script.moves, self.rng.random_range(0..20));
             let (place, gap) = (
@@ -123,7 +131,15 @@ impl Dice {
                 } else {
                     &rule.recalls
                 };
-                let (mut rule, edit) = (rule.clone(), self.edit(kind));
+                let (mut rule, mut edit) = (rule.clone(), self.edit(kind));
+                // One field often says which items of another matter.
+                if let Some(earlier) = rule
+                    .edits
+                    .choose(&mut self.rng)
+                    .filter(|_| self.rng.random())
+                {
+                    edit.place = earlier.by;
+                }
                 match (
                     self.rng.random_range(0..4),
                     rule.edits.iter_mut().choose(&mut self.rng),
@@ -265,6 +281,7 @@ impl Dice {
             }
             _ => self.pick(&[0, 0, 1, 1, 2, 3, 4, 8, -1, -3]),
         };
+        let place = self.pick(&[0, 0, 1, 4, 8]);
         Edit {
             path,
             pick: self.pick(&[
@@ -275,7 +292,7 @@ impl Dice {
                 Pick::Except,
                 Pick::From,
             ]),
-            place: self.amount(0),
+            place: self.amount(place),
             change,
             by: self.amount(base),
         }
@@ -287,9 +304,11 @@ impl Dice {
     }
 
     fn uploader(&mut self) -> Uploader {
+        let honest = (0..SEATS as u8).filter(|seat| !self.liars.contains(&(*seat).into()));
+        let spares = [honest.collect(), self.spares(), self.spares()];
         Uploader {
             span: self.span(),
-            spares: self.spares(),
+            spares: spares[self.rng.random_range(0..spares.len())].clone(),
             open: self.size(self.most_open / 64, self.most_open),
             pace_ms: self.maybe(3, 1, 200),
             again_ms: self.maybe(2, 200, 20_000),
@@ -370,11 +389,13 @@ impl Dice {
         i64::from(self.size(100, self.period_s as u32 * 600)) * self.pick(&[-1, -1, -1, 1])
     }
 
-    /// Nobody, or any number of seats. Sparing all that are honest leaves the liars.
+    /// Nobody, or any number of seats.
     fn spares(&mut self) -> Vec<u8> {
-        let count = self.rng.random_range(1..SEATS);
-        let spares = (0..SEATS as u8).choose_multiple(&mut self.rng, count);
-        self.rarely(3, spares)
+        let (seats, count) = (0..SEATS as u8, self.rng.random_range(1..SEATS));
+        match self.rng.random_range(0..3) {
+            0 => seats.choose_multiple(&mut self.rng, count),
+            _ => Vec::new(),
+        }
     }
 
     /// Each order of magnitude is as likely as another.
