@@ -11,9 +11,9 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
-from scratch import ROOT, MisfitError, Scratch, read_patches
+from scratch import HERE, ROOT, MisfitError, Patch, Scratch, read_patches
 
-STEPS = ("edits", "model", "placements", "soak", "mutants")
+STEPS = ("edits", "model", "placements", "soak", "search", "mutants")
 
 # A family, and the seeds that cover each of its placements or lies once.
 PLACEMENTS = {
@@ -70,32 +70,40 @@ def soak(folder: Path, first: int, seeds: int) -> bool:
     return subprocess.run([simulator, f"--first={first}", f"--seeds={seeds}"], check=False).returncode == 0
 
 
-def mutants(folder: Path, only: list[str]) -> bool:
+def search(folder: Path, only: list[str], first: int, time: str) -> bool:
+    """Searches the sources as they are, or with all of the named mutants at once."""
+    simulator = Scratch(folder).build(read_patches("fast-signatures.toml") + named_mutants(only))
+    command = [str(simulator), "search", f"--first={first}", f"--time={time}"]
+    return subprocess.run(command, cwd=ROOT, check=False).returncode == 0
+
+
+def named_mutants(names: list[str]) -> list[Patch]:
     patches = read_patches("mutants.toml")
-    if unknown := set(only) - {patch.name for patch in patches}:
+    if unknown := set(names) - {patch.name for patch in patches}:
         raise SystemExit(f"mutants.toml has no {', '.join(sorted(unknown))}")
+    return [patch for patch in patches if patch.name in names]
+
+
+def first_failure(simulator: Path, patch: Patch) -> str | None:
+    """The check that catches a mutant, and the run in which it does."""
+    if patch.script:
+        arguments = ["replay", str(HERE / "scripts" / f"{patch.script}.toml")]
+    else:
+        arguments = [*patch.families, f"--seeds={MUTANT_SEEDS}", "--max-failures=1"]
+    output = subprocess.run([simulator, *arguments], check=False, capture_output=True, text=True).stdout
+    failures = re.findall(r"^FAILED (\S+)(?: --first (\d+))?: (\w+)", output, re.MULTILINE)
+    if not failures:
+        return None
+    family, seed, check = min(failures, key=lambda failure: (int(failure[1] or 0), failure[0]))
+    return f"{check} | {patch.script or f'{family} {seed}'}"
+
+
+def mutants(folder: Path, only: list[str]) -> bool:
     scratch, all_caught = Scratch(folder), True
-    for patch in patches:
-        if only and patch.name not in only:
-            continue
-        simulator = scratch.build([*read_patches("fast-signatures.toml"), patch])
-        command = [
-            str(simulator),
-            *patch.families,
-            f"--seeds={MUTANT_SEEDS}",
-            "--max-failures=1",
-        ]
-        output = subprocess.run(command, check=False, capture_output=True, text=True).stdout
-        failures = re.findall(r"^FAILED (\S+) --first (\d+): (\w+)", output, re.MULTILINE)
-        if failures:
-            family, seed, check = min(failures, key=lambda failure: (int(failure[1]), failure[0]))
-            print(
-                f"| {patch.rule} | `{patch.name}` | {check} | {family} {seed} |",
-                flush=True,
-            )
-        else:
-            print(f"| {patch.rule} | `{patch.name}` | SURVIVED | |", flush=True)
-            all_caught = False
+    for patch in named_mutants(only) or read_patches("mutants.toml"):
+        failure = first_failure(scratch.build([*read_patches("fast-signatures.toml"), patch]), patch)
+        print(f"| {patch.rule} | `{patch.name}` | {failure or 'SURVIVED |'} |", flush=True)
+        all_caught &= failure is not None
     return all_caught
 
 
@@ -104,7 +112,8 @@ def main() -> int:
     parser.add_argument("steps", nargs="*", metavar="STEP", help=f"any of: {', '.join(STEPS)}")
     parser.add_argument("--only", nargs="+", default=[], metavar="MUTANT", help="mutants to try")
     parser.add_argument("--seeds", type=int, default=SOAK_SEEDS, help="seeds for the soak")
-    parser.add_argument("--first", type=int, default=0, help="the soak's first seed")
+    parser.add_argument("--first", type=int, default=0, help="the first seed of the soak or the search")
+    parser.add_argument("--time", default="1h", help="how long to search")
     parser.add_argument(
         "--scratch",
         type=Path,
@@ -120,6 +129,7 @@ def main() -> int:
         "model": model,
         "placements": placements,
         "soak": lambda: soak(folder, arguments.first, arguments.seeds),
+        "search": lambda: search(folder, arguments.only, arguments.first, arguments.time),
         "mutants": lambda: mutants(folder, arguments.only),
     }
     failed = []

@@ -38,6 +38,7 @@ class Patch:
     edits: list[Edit]
     rule: str = ""
     families: tuple[str, ...] = ()
+    script: str = ""
 
 
 def read_patches(name: str) -> list[Patch]:
@@ -48,6 +49,7 @@ def read_patches(name: str) -> list[Patch]:
             [Edit(**edit) for edit in table["edits"]],
             table.get("rule", ""),
             tuple(table.get("families", ())),
+            table.get("script", ""),
         )
         for key, table in tables.items()
     ]
