@@ -16,9 +16,17 @@ use crate::{
 pub type Readings = BTreeMap<String, u64>;
 
 /// The names of those that the search is after. The others are steps on the way.
-pub const GOALS: [&str; 5] = [SIXTH_SIGNATURE, ROUND_BYTES, MEMORY, REFUSALS, RECEIPT];
+pub const GOALS: [&str; 6] = [
+    SIXTH_SIGNATURE,
+    ROUND_BYTES,
+    UPLOAD_BYTES,
+    MEMORY,
+    REFUSALS,
+    RECEIPT,
+];
 const SIXTH_SIGNATURE: &str = "ms from the cut to the sixth honest signature";
-const ROUND_BYTES: &str = "bytes between honest authorities in rounds";
+const ROUND_BYTES: &str = "bytes among honest authorities in rounds";
+const UPLOAD_BYTES: &str = "bytes among honest authorities between rounds";
 pub(crate) const MEMORY: &str = "bytes of memory at one authority";
 pub(crate) const REFUSALS: &str = "honest uploads refused";
 pub(crate) const RECEIPT: &str = "ms to an honest relay's receipt";
@@ -130,8 +138,13 @@ impl Gauges {
             let whom = if *is_to_liar { "liars" } else { "honest peers" };
             let when = if *is_in_round { "in" } else { "between" };
             readings.insert(format!("bytes of {kind:?} to {whom} {when} rounds"), *bytes);
-            if *is_in_round && !is_to_liar {
-                *readings.entry(ROUND_BYTES.into()).or_default() += bytes;
+            if !is_to_liar {
+                let total = if *is_in_round {
+                    ROUND_BYTES
+                } else {
+                    UPLOAD_BYTES
+                };
+                *readings.entry(total.into()).or_default() += bytes;
             }
         }
         for offence in &self.offences {

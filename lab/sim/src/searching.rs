@@ -105,7 +105,13 @@ impl Searches {
             }
         }
         let Some((script, mut failure)) = found else {
-            println!("{summary}");
+            let goal = Search::goal(seed);
+            if let Some((value, script)) = search.records.get(goal) {
+                println!(
+                    "{summary}: {value} {goal}, in periods of {} s",
+                    script.period_s
+                );
+            }
             return Ok((runs, false));
         };
         let name = format!("failure-{seed}");

@@ -3,7 +3,7 @@
 //! Nothing here knows a trick, or any message by name: those come from what the liars have heard.
 //! A script is changed as a tree of values, so a new field of a move needs only a way to draw it.
 
-use lanternway_format::Standing;
+use lanternway_format::{Digest, Standing};
 use lanternway_liars::{
     Lie,
     script::{Amount, Change, Edit, Pick, Rule, Shape, Span, Trigger, Vocabulary},
@@ -18,7 +18,7 @@ use serde_json::Value;
 use super::{Answers, Keys, Links, Move, Renewal, Script, Uploader};
 use crate::plan::SEATS;
 
-const MAX_MOVES: usize = 8;
+const MAX_MOVES: usize = 6;
 
 /// The kinds of move, each with how often it is drawn.
 const MOVES: [(Draw, u32); 6] = [
@@ -37,6 +37,8 @@ pub(super) struct Dice {
     pub vocabulary: Vocabulary,
     /// Each search leaves out some kinds of move, so that the easiest don't hide the others.
     moves: Vec<(Draw, u32)>,
+    /// Likewise it favours a few kinds of message, which follow from this.
+    taste: u64,
     period_s: u64,
     /// The most uploads that an uploader starts with.
     most_open: u32,
@@ -54,6 +56,7 @@ impl Dice {
                 .collect();
         }
         let mut dice = Self {
+            taste: rng.random(),
             rng,
             vocabulary: Vocabulary::new(),
             moves,
@@ -96,7 +99,7 @@ impl Dice {
     pub fn mutate(&mut self, script: &Script, other: &Script) -> Script {
         let mut script = script.clone();
         self.liars.clone_from(&script.liars);
-        for _ in 0..self.pick(&[1, 1, 1, 2, 2, 3, 5]) {
+        for _ in 0..self.pick(&[1, 1, 1, 1, 2, 2, 3]) {
             let (moves, choice) = (&mut script.moves, self.rng.random_range(0..20));
             let (place, gap) = (
                 self.rng.random_range(0..moves.len().max(1)),
@@ -104,8 +107,7 @@ impl Dice {
             );
             match choice {
                 _ if moves.is_empty() => moves.push(self.any_move()),
-                0..=4 => moves.insert(gap, self.any_move()),
-                5 => drop(moves.remove(place)),
+                0..=5 => moves.insert(gap, self.any_move()),
                 6 => moves.extend(other.moves.choose(&mut self.rng).cloned()),
                 7 => moves.extend_from_slice(&other.moves),
                 8 => {
@@ -238,8 +240,13 @@ impl Dice {
 
     /// The name of a kind of message, or now and then a start that several share.
     fn kind(&mut self) -> String {
-        let name = self.vocabulary.keys().choose(&mut self.rng);
-        let mut name = name.cloned().unwrap_or_default();
+        let names: Vec<_> = self.vocabulary.keys().collect();
+        let weight = |name: &&String| match Digest::of_value(&(self.taste, name)).0[0] {
+            0..40 => 12,
+            _ => 1,
+        };
+        let name = names.choose_weighted(&mut self.rng, weight);
+        let mut name = name.map_or(String::new(), |name| name.to_string());
         if self.rng.random_ratio(1, 8) {
             name.truncate(self.rng.random_range(0..3));
         }

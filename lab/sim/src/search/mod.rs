@@ -20,7 +20,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value;
 
-use crate::{Calibration, Failure, Plan};
+use crate::{Calibration, Failure, GOALS, Plan};
 use draw::Dice;
 use pool::Pool;
 pub(crate) use script::PREBUILT;
@@ -53,7 +53,7 @@ impl Search {
     pub fn new(seed: u64) -> Self {
         Self {
             dice: Dice::new(ChaCha8Rng::from_seed(Digest::of_value(&("search", seed)).0)),
-            pool: Pool::default(),
+            pool: Pool::new(seed),
             calibration: None,
             records: BTreeMap::new(),
             runs: 0,
@@ -61,11 +61,17 @@ impl Search {
         }
     }
 
+    /// The reading that a seed's search cares most about.
+    pub fn goal(seed: u64) -> &'static str {
+        GOALS[seed as usize % GOALS.len()]
+    }
+
     /// Plays one more script. Returns it if it fails a check.
     pub fn step(&mut self) -> Option<(Script, Failure)> {
         let parents = self.pool.parents(&mut self.dice.rng);
         let script = match &parents {
-            Some([parent, other]) => self.dice.mutate(&parent.script, &other.script),
+            Some([parent, other]) => (parent.trimmed())
+                .unwrap_or_else(|| self.dice.mutate(&parent.script, &other.script)),
             None => self.dice.setting(),
         };
         let most_effort =

@@ -2,16 +2,18 @@
 
 use std::{cell::Cell, collections::BTreeMap, rc::Rc, time::Duration};
 
+use lanternway_format::Digest;
 use rand::{Rng, seq::IndexedRandom as _};
 
-use super::Script;
+use super::{Script, Search};
 use crate::{GOALS, Readings};
 
 /// How many of a reading's highest levels are bred from. Each counts half as much as the one above.
 const LEVELS: usize = 3;
 
-#[derive(Default)]
 pub(super) struct Pool {
+    /// Decides which readings this search cares most about.
+    seed: u64,
     /// By reading and level, the simplest script that reached it.
     kept: BTreeMap<String, BTreeMap<u32, Rc<Kept>>>,
     /// The script in which nothing happens, and its readings.
@@ -23,6 +25,8 @@ pub(super) struct Kept {
     pub effort: Duration,
     /// What it and its children have taken to play.
     spent: Cell<Duration>,
+    /// How many of its moves it has yet to be tried without.
+    untried: Cell<usize>,
 }
 
 impl Kept {
@@ -30,16 +34,35 @@ impl Kept {
         self.spent.update(|spent| spent + effort);
     }
 
+    /// The script without another of its moves. These are its first children, since a move that does
+    /// nothing would take its share of every later change.
+    pub fn trimmed(&self) -> Option<Script> {
+        let place = self.untried.get().checked_sub(1)?;
+        self.untried.set(place);
+        let mut script = self.script.clone();
+        script.moves.remove(place);
+        Some(script).filter(|script| !script.moves.is_empty())
+    }
+
     /// A script that is quick to play and has few moves is the better parent.
     fn burden(&self) -> f64 {
-        self.effort.as_secs_f64() * (2.0 + self.script.moves.len() as f64)
+        self.effort.as_secs_f64() * (1.0 + self.script.moves.len() as f64)
     }
 }
 
 impl Pool {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            seed,
+            kept: BTreeMap::new(),
+            calm: None,
+        }
+    }
+
     /// Takes a script that has been played. The first must be the calm one.
     pub fn offer(&mut self, script: Script, effort: Duration, readings: Readings) {
         let new = Rc::new(Kept {
+            untried: script.moves.len().into(),
             script,
             effort,
             spent: effort.into(),
@@ -77,11 +100,7 @@ impl Pool {
     pub fn parents(&self, rng: &mut impl Rng) -> Option<[Rc<Kept>; 2]> {
         let mut worths = vec![(&self.calm.as_ref()?.0, 8.0)];
         for (name, levels) in &self.kept {
-            let mut worth = match name {
-                _ if GOALS.contains(&name.as_str()) => 8.0,
-                _ if name.starts_with("ms from") || name.ends_with("honest peers in rounds") => 3.0,
-                _ => 0.5,
-            };
+            let mut worth = self.worth(name);
             for kept in levels.values().rev().take(LEVELS) {
                 match worths.iter_mut().find(|(other, _)| Rc::ptr_eq(kept, other)) {
                     Some((_, sum)) => *sum += worth,
@@ -94,5 +113,16 @@ impl Pool {
         let parent = worths.iter().min_by_key(|each| used(each))?;
         let other = worths.choose_weighted(rng, |(_, worth)| *worth).ok()?;
         Some([parent.0.clone(), other.0.clone()])
+    }
+
+    /// A search that chased every reading would get far with none. So each has one goal, and a few
+    /// other readings that it cares about.
+    fn worth(&self, reading: &str) -> f64 {
+        match Digest::of_value(&(self.seed, reading)).0[0] {
+            _ if Search::goal(self.seed) == reading => 32.0,
+            _ if GOALS.contains(&reading) => 4.0,
+            0..32 => 4.0,
+            _ => 0.25,
+        }
     }
 }

@@ -163,6 +163,7 @@ impl<'a> World<'a> {
                 );
             }
         }
+        self.gauges.add(REFUSALS, 0);
         let mut relays = 0..population::HONEST;
         for period in (PREBUILT.0 + 1..=plan.periods).map(Period) {
             let (begin, cut) = (plan.cut(period.previous()), plan.cut(period));
