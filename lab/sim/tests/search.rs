@@ -25,6 +25,18 @@ fn refusals(outcome: &Outcome) -> Vec<&String> {
 }
 
 #[test]
+fn no_script_that_once_failed_a_check_still_does() {
+    let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/scripts")).unwrap();
+    let texts: Vec<_> = files
+        .map(|file| std::fs::read_to_string(file.unwrap().path()).unwrap())
+        .collect();
+    assert!(texts.len() >= 2);
+    for text in texts {
+        play(&toml::from_str(&text).unwrap());
+    }
+}
+
+#[test]
 fn junk_on_a_line_delays_what_comes_after_it() {
     let flood = script(
         r#"[[moves]]
