@@ -9,6 +9,7 @@ use lanternway_format::{Document, Period};
 use lanternway_herd::bad_cache::{self, BadCache, Misconduct};
 use lanternway_net::datagram::{DATAGRAM_BYTES, Exchange, MAX_PARTS, Progress};
 use lanternway_net::http::{self, Request, StatusCode, header};
+use lanternway_net::pull::{Pull, Run, Status, Verdict};
 use lanternway_net::seal::{AnswerKind, Ask, Hint, Outline, Question, SealingKey};
 use lanternway_net::{Clock, Tcp, system_time, wire};
 use lanternway_server::{Archive, Limits, Server, text_reply};
@@ -24,6 +25,7 @@ const OLD: u64 = 2;
 const PATIENCE: Duration = Duration::from_secs(20);
 /// For what should not.
 const SILENCE: Duration = Duration::from_millis(700);
+const PIECE_HEAD_BYTES: usize = 9;
 
 struct Rig {
     bad: SocketAddr,
@@ -225,4 +227,62 @@ async fn truncated_and_silent_caches_complete_no_reply() {
         assert_eq!(by_datagram(rig.bad, 3, SILENCE).await, None, "{how:?}");
         assert_eq!(by_stream(rig.bad, 3, SILENCE).await, None, "{how:?}");
     }
+}
+
+/// What comes of pulling the snapshot's first `length` bytes: the first status's verdict, and the
+/// bytes of the pieces until they stop.
+async fn pull(server: SocketAddr, period: u64, length: u32) -> (Verdict, Vec<u8>) {
+    let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let mut pull = Pull {
+        id: [1; 4],
+        serial: 1,
+        token: [0; 8],
+        period,
+        question: Vec::new(),
+        bytes_per_s: 1_000_000,
+        status_now: false,
+        status_after: false,
+        runs: vec![Run {
+            number: 0,
+            start: 0,
+            length,
+        }],
+    };
+    let (mut buffer, mut bytes) = ([0; DATAGRAM_BYTES], Vec::new());
+    socket.send_to(&pull.to_bytes(), server).await.unwrap();
+    let first = timeout(PATIENCE, socket.recv(&mut buffer)).await;
+    let status = Status::parse(&buffer[..first.unwrap().unwrap()]).unwrap();
+    pull.token = status.token;
+    socket.send_to(&pull.to_bytes(), server).await.unwrap();
+    let mut patience = PATIENCE;
+    while let Ok(length) = timeout(patience, socket.recv(&mut buffer)).await {
+        let datagram = &buffer[..length.unwrap()];
+        if Status::parse(datagram).is_none() {
+            bytes.extend(&datagram[PIECE_HEAD_BYTES..]);
+        }
+        patience = SILENCE;
+    }
+    (status.verdict, bytes)
+}
+
+#[tokio::test]
+async fn bad_caches_lie_in_pulls_too() {
+    const LENGTH: u32 = 14_336;
+    let of = |how| async move {
+        let rig = rig(how).await;
+        let (true_one, false_one) =
+            tokio::join!(pull(rig.real, NOW, LENGTH), pull(rig.bad, NOW, LENGTH));
+        assert_eq!(true_one.1.len(), LENGTH as usize);
+        let differences = true_one.1.iter().zip(&false_one.1).filter(|(a, b)| a != b);
+        (false_one.0, false_one.1.len(), differences.count())
+    };
+    let at_once = Verdict::Wait(0);
+    assert_eq!(of(BadCache::InflatedCapacity).await, (at_once, 14_336, 0));
+    assert_eq!(of(BadCache::FalseRange).await, (at_once, 14_336, 1));
+    assert_eq!(of(BadCache::Corrupt).await, (at_once, 14_336, 14));
+    assert_eq!(of(BadCache::Expanding).await.1, 4 * 14_336);
+    assert_eq!(of(BadCache::Trickling).await, (at_once, 1207, 0));
+    assert!((1..14_336).contains(&of(BadCache::Truncated).await.1));
+    assert_eq!(of(BadCache::AlwaysBusy).await, (Verdict::Busy, 0, 0));
+    assert_eq!(of(BadCache::Stale).await, (Verdict::Lacks, 0, 0));
 }

@@ -12,8 +12,8 @@ use super::kind::BadCache;
 
 /// The interval between the pieces of a slow body.
 const PAUSE: Duration = Duration::from_millis(200);
-const TRICKLE_BYTES: usize = 16;
-const DAWDLE_BYTES: usize = 26 * 1024 / 5;
+/// A corrupt body has a false bit this often, so that no range of it is true.
+const FALSE_BIT_EVERY_BYTES: usize = 1000;
 
 /// What a dawdling cache announces.
 pub(super) static FILLER: [u8; 2 << 20] = [0; 2 << 20];
@@ -26,10 +26,8 @@ pub(super) fn deliver(bytes: Bytes, how: BadCache) -> Body {
     match how {
         // Hyper closes a connection whose body ends short of its stated length.
         BadCache::Truncated => slowly(stream::iter([bytes.slice(..half)]), half.max(1)),
-        BadCache::Trickling => slowly(stream::iter([bytes]), TRICKLE_BYTES),
-        BadCache::Dawdling => dawdle(stream::iter([bytes])),
         BadCache::Expanding => of(stream::repeat(bytes)),
-        _ => whole(bytes),
+        _ => paced(stream::iter([bytes]), how),
     }
 }
 
@@ -37,8 +35,12 @@ pub(super) fn whole(bytes: Bytes) -> Body {
     of(stream::iter([bytes]))
 }
 
-pub(super) fn dawdle(bytes: impl Stream<Item = Bytes> + Send + 'static) -> Body {
-    slowly(bytes, DAWDLE_BYTES)
+/// At the pace of a cache that is bad in this way, if it has one.
+pub(super) fn paced(bytes: impl Stream<Item = Bytes> + Send + 'static, how: BadCache) -> Body {
+    match how.bytes_per_s() {
+        Some(rate) => slowly(bytes, (f64::from(rate) * PAUSE.as_secs_f64()) as usize),
+        None => of(bytes),
+    }
 }
 
 /// `bytes` with a false bit in the middle.
@@ -48,6 +50,14 @@ pub(super) fn corrupt(bytes: &[u8]) -> Bytes {
         *middle ^= 1;
     }
     copy.into()
+}
+
+/// `bytes` with a false bit in every part.
+pub(super) fn corrupt_throughout(bytes: &[u8]) -> Bytes {
+    bytes
+        .chunks(FALSE_BIT_EVERY_BYTES)
+        .flat_map(corrupt)
+        .collect()
 }
 
 /// Sends `piece_bytes` at a time, with a pause after each piece.

@@ -3,123 +3,200 @@
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::future::poll_fn;
-use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use lanternway_net::Transport as _;
-use lanternway_net::datagram::{self, DATAGRAM_BYTES, Id, Incoming, MAX_PARTS};
-use lanternway_net::seal::{Answer, AnswerKind, QUESTION_BYTES};
+use lanternway_net::datagram::{self, DATAGRAM_BYTES, Incoming, MAX_PARTS, PART_BYTES};
+use lanternway_net::pull::{LEASE, Pull};
+use lanternway_net::seal::{AnswerKind, QUESTION_BYTES, ReplyWriter};
 use lanternway_server::Carrier;
-use tokio::sync::OnceCell;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
 
 use super::kind::{BadCache, Misconduct};
-use super::sealed;
+use super::pulls::{self, Transfer};
 use super::upstream::Upstream;
+use super::{Conduct, sealed};
 
-/// Exchanges are forgotten once twice this many have come after them.
-const REMEMBERED: usize = 16_384;
+/// A client's port is forgotten after this much silence both ways.
+const IDLE: Duration = LEASE.saturating_mul(2);
+/// Which of the full datagrams to a client that pulls a snapshot is false. It is past the first flight.
+const FALSE_PIECE: usize = 8;
 
-/// Who asked, and the sealed reply, which every part of an exchange must come from.
-struct Exchange {
-    client: SocketAddr,
-    reply: OnceCell<Vec<u8>>,
+/// All that passes between the cache and one port of one client.
+pub(super) struct Session {
+    public: Arc<dyn Carrier>,
+    pub upstream: Arc<Upstream>,
+    pub client: SocketAddr,
+    requests: mpsc::UnboundedReceiver<Vec<u8>>,
 }
 
 pub(super) async fn serve(
     public: Arc<dyn Carrier>,
     upstream: Arc<Upstream>,
-    conduct: super::Conduct,
-) -> io::Result<Infallible> {
-    let inner = upstream.path.datagrams(&upstream.cache.into()).await?;
-    let (mut recent, mut older) = (HashMap::<Id, Arc<Exchange>>::new(), HashMap::new());
-    let (mut request, mut reply) = ([0; DATAGRAM_BYTES], [0; DATAGRAM_BYTES]);
-    // A datagram that can't be sent is one more that was lost.
+    conduct: Conduct,
+) -> Infallible {
+    let (mut sessions, mut tasks) = (
+        HashMap::<_, mpsc::UnboundedSender<_>>::new(),
+        JoinSet::new(),
+    );
+    let mut buffer = [0; DATAGRAM_BYTES];
     loop {
-        let (length, client) = tokio::select! {
-            biased;
-            received = inner.recv(&mut reply) => {
-                // An error says that the real cache is down for now.
-                let reply = &reply[..received.unwrap_or(0)];
-                if let Some(id) = datagram::reply_id(reply)
-                    && let Some(exchange) = recent.get(&id).or(older.get(&id))
-                {
-                    public.send(exchange.client, reply);
-                }
-                continue;
-            }
-            received = poll_fn(|context| public.poll_receive(context, &mut request)) => received,
-        };
-        let Some(incoming) = Incoming::parse(&request[..length]) else {
-            continue;
-        };
-        let id = match incoming {
-            Incoming::Question { question, .. } => question.as_chunks().0[0],
-            Incoming::Probe(id) => id,
-        };
-        if recent.len() >= REMEMBERED {
-            older = std::mem::take(&mut recent);
+        let (length, client) = poll_fn(|context| public.poll_receive(context, &mut buffer)).await;
+        while let Some(Ok(ended)) = tasks.try_join_next() {
+            sessions.remove(&ended);
         }
-        let new = || {
-            Arc::new(Exchange {
+        let open = || {
+            let (sender, requests) = mpsc::unbounded_channel();
+            let session = Session {
+                public: public.clone(),
+                upstream: upstream.clone(),
                 client,
-                reply: OnceCell::new(),
-            })
+                requests,
+            };
+            tasks.spawn(session.run(conduct.borrow().clone()));
+            sender
         };
-        let exchange = recent.entry(id).or_insert_with(new).clone();
-        let conduct = conduct.borrow().clone();
-        let lies = |conduct: &Arc<Misconduct>| !conduct.how.serves_deltas();
-        match (conduct.filter(lies), incoming) {
-            (None, _) => drop(inner.send(&request[..length]).await),
-            (Some(conduct), _) if conduct.how == BadCache::Silent => {}
-            // An empty queue draws clients.
-            (Some(_), Incoming::Probe(id)) => {
-                public.send(client, &datagram::wait(id, Duration::ZERO))
-            }
-            (Some(conduct), Incoming::Question { question, part }) => {
-                let (public, upstream, question) = (public.clone(), upstream.clone(), *question);
-                tokio::spawn(async move {
-                    let seal = || seal(&upstream, &conduct, &question);
-                    let reply = exchange.reply.get_or_try_init(seal).await?;
-                    for fragment in
-                        datagram::reply_part(&question, reply, part).chunks(DATAGRAM_BYTES)
-                    {
-                        public.send(client, fragment);
-                    }
-                    anyhow::Ok(())
-                });
-            }
-        }
+        let _lost = (sessions.entry(client).or_insert_with(open)).send(buffer[..length].to_vec());
+        tokio::task::coop::consume_budget().await;
     }
 }
 
-async fn seal(
-    upstream: &Upstream,
-    conduct: &Misconduct,
-    question: &[u8; QUESTION_BYTES],
-) -> anyhow::Result<Vec<u8>> {
-    let opened = upstream.key.open(question)?;
-    let (answer, bytes) = sealed::answer(upstream, conduct, &opened.ask).await?;
-    // Only a stream can be slow or endless, so such a cache sends its clients to one.
-    let wants_stream = matches!(conduct.how, BadCache::Trickling | BadCache::Expanding);
-    if let AnswerKind::Body {
-        period,
-        length,
-        wait_ms,
-    } = answer.kind
-        && (wants_stream || datagram::parts_for(bytes.len()) > MAX_PARTS)
-    {
-        let kind = AnswerKind::TooLarge {
-            period,
-            length,
-            wait_ms,
+impl Session {
+    /// Returns the client's address, once it has gone.
+    async fn run(mut self, conduct: Option<Arc<Misconduct>>) -> SocketAddr {
+        // After an error the client hears nothing, as if its datagrams were lost.
+        let _ = match conduct {
+            Some(conduct) if conduct.how == BadCache::Silent => Ok(()),
+            Some(conduct) if !conduct.how.serves_deltas() => self.lie(&conduct).await,
+            conduct => {
+                (self.pass_on(conduct.is_some_and(|it| it.how == BadCache::FalseRange))).await
+            }
         };
-        return Ok(opened.reply(&Answer { kind, ..answer }, &[]));
+        self.client
     }
-    let mut reply = opened.reply(&answer, &bytes);
-    if conduct.how == BadCache::Truncated {
-        reply.truncate(reply.len() / 2);
+
+    /// Sends datagrams that lie end to end.
+    pub fn send(&self, datagrams: &[u8]) {
+        for datagram in datagrams.chunks(DATAGRAM_BYTES) {
+            self.public.send(self.client, datagram);
+        }
     }
-    Ok(reply)
+
+    /// The real cache tells clients apart by address and port, so each gets a socket of its own.
+    async fn pass_on(&mut self, spoils_snapshot: bool) -> anyhow::Result<()> {
+        let path = (self.upstream.medium).from(Some(stand_in(self.client.ip())));
+        let inner = path.datagrams(&self.upstream.cache.into()).await?;
+        let (mut reply, mut is_spoiling, mut full_count) = ([0; DATAGRAM_BYTES], false, 0);
+        loop {
+            tokio::select! {
+                biased;
+                Some(request) = self.requests.recv() => {
+                    is_spoiling |= spoils_snapshot && Pull::parse(&request).is_some_and(|pull| pull.question.is_empty());
+                    inner.send(&request).await?;
+                }
+                length = inner.recv(&mut reply) => {
+                    let length = length?;
+                    if is_spoiling && length == DATAGRAM_BYTES {
+                        full_count += 1;
+                        reply[length - 1] ^= u8::from(full_count == FALSE_PIECE);
+                    }
+                    self.send(&reply[..length]);
+                }
+                () = tokio::time::sleep(IDLE) => return Ok(()),
+            }
+        }
+    }
+
+    async fn lie(&mut self, conduct: &Misconduct) -> anyhow::Result<()> {
+        // Every part of a question must come from one sealed reply.
+        let mut last: Option<([u8; QUESTION_BYTES], Vec<u8>)> = None;
+        let (mut transfer, mut heard) = (None::<Transfer>, Instant::now());
+        loop {
+            let due = transfer.as_ref().and_then(Transfer::due);
+            let request = tokio::select! {
+                biased;
+                Some(request) = self.requests.recv() => request,
+                () = sleep_until(heard + IDLE) => return Ok(()),
+                () = sleep_until(due.unwrap_or(heard)), if due.is_some() => {
+                    transfer.iter_mut().for_each(|transfer| transfer.send_next(self));
+                    continue;
+                }
+            };
+            heard = Instant::now();
+            match (Incoming::parse(&request), Pull::parse(&request)) {
+                // An empty queue draws clients.
+                (Some(Incoming::Probe(id)), _) => self.send(&datagram::wait(id, Duration::ZERO)),
+                (Some(Incoming::Question { question, part }), _) => {
+                    let reply = match last.take() {
+                        Some((known, reply)) if known == *question => reply,
+                        _ => self.seal(conduct, question).await?,
+                    };
+                    self.send(&datagram::reply_part(question, &reply, part));
+                    last = Some((*question, reply));
+                }
+                (None, Some(pull)) => {
+                    pulls::handle(self, conduct, &mut transfer, pull, request.len()).await?
+                }
+                (None, None) => {}
+            }
+        }
+    }
+
+    async fn seal(
+        &self,
+        conduct: &Misconduct,
+        question: &[u8; QUESTION_BYTES],
+    ) -> anyhow::Result<Vec<u8>> {
+        let opened = self.upstream.key.open(question)?;
+        let (mut answer, mut bytes) = sealed::answer(&self.upstream, conduct, &opened.ask).await?;
+        let parts = (opened.ask.extent.as_ref())
+            .map_or(MAX_PARTS, |extent| extent.parts.clamp(1, MAX_PARTS));
+        if let AnswerKind::Blocks(blocks) = &mut answer.kind {
+            blocks.token = pulls::TOKEN;
+        }
+        let room_bytes = match conduct.how.is_slow_or_endless() {
+            true => 0,
+            false => ReplyWriter::room_after(&answer, usize::from(parts) * PART_BYTES),
+        };
+        match answer.kind {
+            AnswerKind::Blocks(ref mut blocks) => {
+                bytes.truncate(room_bytes);
+                blocks.range.end = blocks.range.start + bytes.len() as u32;
+            }
+            // Such a client can't pull, so it is sent to a stream.
+            AnswerKind::Body {
+                period,
+                length,
+                wait_ms,
+            } if bytes.len() > room_bytes => {
+                answer.kind = AnswerKind::TooLarge {
+                    period,
+                    length,
+                    wait_ms,
+                };
+                bytes.clear();
+            }
+            _ => {}
+        }
+        let mut reply = opened.reply(&answer, &bytes);
+        if conduct.how == BadCache::Truncated {
+            reply.truncate(reply.len() / 2);
+        }
+        Ok(reply)
+    }
+}
+
+/// A loopback address that isn't shaped, and keeps clients of different ranges apart.
+pub(super) fn stand_in(client: IpAddr) -> Ipv4Addr {
+    match client {
+        IpAddr::V4(client) => {
+            let [_, wide, narrow, host] = client.octets();
+            Ipv4Addr::new(127, 1 + wide % 63, narrow, host)
+        }
+        IpAddr::V6(_) => Ipv4Addr::LOCALHOST,
+    }
 }

@@ -11,7 +11,7 @@ const INFLATION: u32 = 1000;
 pub enum BadCache {
     /// Serves the document that was in use when it turned bad, for ever.
     Stale,
-    /// Flips a bit in each body, before any sealing.
+    /// Flips a bit in each kB of each body, before any sealing.
     Corrupt,
     /// Stops in the middle of each reply.
     Truncated,
@@ -19,7 +19,7 @@ pub enum BadCache {
     Trickling,
     /// Serves the document in use with only five of its signatures.
     FiveSignatures,
-    /// Follows a true update with bytes that never end.
+    /// Follows a true update with bytes that never end, and sends each piece of a pull four times.
     Expanding,
     /// Serves well, but advertises a thousand times its capacity: see [`BadCache::advertised`].
     InflatedCapacity,
@@ -38,7 +38,21 @@ pub enum BadCache {
 }
 
 impl BadCache {
-    /// Whether every delta and every datagram that it sends is still true.
+    /// The pace of one that is slow on purpose.
+    pub(super) fn bytes_per_s(self) -> Option<u32> {
+        match self {
+            Self::Trickling => Some(80),
+            Self::Dawdling => Some(26 * 1024),
+            _ => None,
+        }
+    }
+
+    /// Whether its trick needs a long exchange, so that it puts no bytes in its first reply.
+    pub(super) fn is_slow_or_endless(self) -> bool {
+        self.bytes_per_s().is_some() || self == Self::Expanding
+    }
+
+    /// Whether every delta that it sends is still true.
     pub fn serves_deltas(self) -> bool {
         matches!(self, Self::InflatedCapacity | Self::FalseRange)
     }

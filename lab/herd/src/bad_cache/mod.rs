@@ -8,6 +8,7 @@ mod datagrams;
 mod front;
 mod kind;
 mod plain;
+mod pulls;
 mod sealed;
 mod upstream;
 
@@ -89,7 +90,7 @@ async fn run(
     };
     tokio::select! {
         biased;
-        ended = datagrams => ended,
+        never = datagrams => Ok(never),
         ended = streams => ended,
     }
 }
@@ -102,7 +103,8 @@ async fn answer(
 ) -> anyhow::Result<()> {
     match conduct.filter(|conduct| conduct.how != BadCache::InflatedCapacity) {
         None => {
-            let mut cache = upstream.path.connect(&upstream.cache.into()).await?;
+            let path = upstream.medium.from(Some(datagrams::stand_in(peer.ip())));
+            let mut cache = path.connect(&upstream.cache.into()).await?;
             tokio::io::copy_bidirectional(&mut client, &mut cache).await?;
         }
         Some(conduct) if conduct.how == BadCache::Silent => {

@@ -54,7 +54,7 @@ pub(super) async fn reply(
     let is_long_range =
         held == Some(0) && range.is_some() && bytes.len() > wire::MAX_SMALL_RANGE_BYTES;
     match how {
-        BadCache::Corrupt => bytes = body::corrupt(&bytes),
+        BadCache::Corrupt => bytes = body::corrupt_throughout(&bytes),
         BadCache::FalseRange if is_long_range && upstream.takes_false_range(client).await => {
             bytes = body::corrupt(&bytes)
         }

@@ -1,25 +1,33 @@
 //! What a bad cache says to a sealed question, and how it sends that on a stream.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use futures_util::stream;
 use http_body_util::{BodyExt, Limited};
 use hyper::body::Incoming;
 use lanternway_net::http::header::CONTENT_LENGTH;
 use lanternway_net::http::{Request, Response};
-use lanternway_net::seal::{Answer, AnswerKind, Ask, Outline, QUESTION_BYTES, RECORD_BYTES};
+use lanternway_net::pull::Token;
+use lanternway_net::seal::{
+    Answer, AnswerKind, Ask, Blocks, Extent, Outline, QUESTION_BYTES, RECORD_BYTES,
+};
 
 use super::body::{self, Body};
 use super::kind::{BadCache, Misconduct};
 use super::upstream::Upstream;
 
-/// The answer and its body.
+/// A range that has every byte and isn't [`Extent::ALL`], so that even a short delta comes as blocks.
+pub(super) const ALL_AS_BLOCKS: Range<u32> = Extent::ALL.start..Extent::ALL.end - 1;
+
+/// The answer and its body, as they would go on a stream.
 pub(super) async fn answer(
     upstream: &Upstream,
     conduct: &Misconduct,
     ask: &Ask,
 ) -> anyhow::Result<(Answer, Bytes)> {
     let hints = upstream.hints(conduct);
-    let (kind, bytes) = match (conduct.how, upstream.forged(conduct, ask.held).await?) {
+    let (mut kind, mut bytes) = match (conduct.how, upstream.forged(conduct, ask.held).await?) {
         (BadCache::FalseHints | BadCache::AlwaysBusy, _) => {
             (AnswerKind::Busy { hints }, Bytes::new())
         }
@@ -31,14 +39,20 @@ pub(super) async fn answer(
         ),
         (BadCache::Dawdling, Some(forged)) if ask.held > 0 => {
             let (period, length) = (forged.outline.period, forged.snapshot.len() as u32);
-            (
-                AnswerKind::Body {
+            let kind = match ask.extent {
+                Some(_) => AnswerKind::Blocks(Blocks {
+                    outline: forged.outline.clone(),
+                    wait_ms: 0,
+                    token: Token::default(),
+                    range: 0..length,
+                }),
+                None => AnswerKind::Body {
                     period,
                     length,
                     wait_ms: 0,
                 },
-                forged.snapshot.clone(),
-            )
+            };
+            (kind, forged.snapshot.clone())
         }
         (_, Some(forged)) => (
             AnswerKind::Outline(Outline {
@@ -48,17 +62,25 @@ pub(super) async fn answer(
             Bytes::new(),
         ),
         (how, None) => {
-            let (answer, bytes) = upstream.true_answer(ask).await?;
-            (
-                answer.kind,
-                if how == BadCache::Corrupt {
-                    body::corrupt(&bytes)
-                } else {
-                    bytes
-                },
-            )
+            let mut whole = ask.clone();
+            if let Some(extent) = &mut whole.extent {
+                extent.parts = 0;
+                if extent.range != Extent::ALL || how.is_slow_or_endless() {
+                    extent.range = ALL_AS_BLOCKS;
+                }
+            }
+            let (answer, bytes) = upstream.true_answer(&whole).await?;
+            match how {
+                BadCache::Corrupt => (answer.kind, body::corrupt_throughout(&bytes)),
+                _ => (answer.kind, bytes),
+            }
         }
     };
+    if let (AnswerKind::Blocks(blocks), Some(extent)) = (&mut kind, &ask.extent) {
+        let end = extent.range.end.min(blocks.range.end);
+        blocks.range = extent.range.start.min(end)..end;
+        bytes = bytes.slice(blocks.range.start as usize..end as usize);
+    }
     let now_s = upstream.clock.now().as_secs();
     Ok((Answer { now_s, kind }, bytes))
 }
@@ -87,7 +109,10 @@ pub(super) async fn reply_on_stream(
             record
         });
         let records = std::iter::once(start).chain(records).map(Bytes::from);
-        return Ok(Response::new(body::dawdle(stream::iter(records))));
+        return Ok(Response::new(body::paced(
+            stream::iter(records),
+            conduct.how,
+        )));
     }
     let (reply, mut head) = (opened.reply(&answer, &bytes), Response::builder());
     if conduct.how != BadCache::Expanding {

@@ -14,7 +14,7 @@ use lanternway_net::{Clock, Transport as _, wire};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
-use super::body::FILLER;
+use super::body::{self, FILLER};
 use super::kind::{BadCache, Misconduct};
 use crate::Medium;
 use crate::path::Path;
@@ -28,12 +28,14 @@ const FALSE_RANGE_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct Upstream {
     pub cache: SocketAddr,
     pub key: SealingKey,
-    pub path: Path,
+    pub medium: Medium,
+    path: Path,
     pub clock: Clock,
     /// Ports of this host that take connections and never answer.
     decoys: Vec<SocketAddr>,
-    /// By the period held.
-    answers: Mutex<HashMap<u64, (Instant, Answer, Bytes)>>,
+    answers: Mutex<Vec<(Ask, Instant, Answer, Bytes)>>,
+    /// What it sends in the place of the true snapshot of a period.
+    pulled: Mutex<Option<(BadCache, u64, Bytes)>>,
     forged: Mutex<Option<Arc<Forged>>>,
     last_false_range: Mutex<HashMap<IpAddr, Instant>>,
 }
@@ -56,10 +58,12 @@ impl Upstream {
         Self {
             cache,
             key,
+            medium: medium.clone(),
             path: medium.from(None),
             clock,
             decoys,
             answers: Mutex::default(),
+            pulled: Mutex::default(),
             forged: Mutex::default(),
             last_false_range: Mutex::default(),
         }
@@ -72,11 +76,12 @@ impl Upstream {
 
     /// What the real cache says to a sealed question.
     pub async fn true_answer(&self, ask: &Ask) -> anyhow::Result<(Answer, Bytes)> {
-        if let Some((since, answer, body)) = self.answers.lock().await.get(&ask.held)
-            && since.elapsed() < ANSWER_LIFE
-        {
+        let mut answers = self.answers.lock().await;
+        answers.retain(|(_, since, ..)| since.elapsed() < ANSWER_LIFE);
+        if let Some((_, _, answer, body)) = answers.iter().find(|(known, ..)| known == ask) {
             return Ok((answer.clone(), body.clone()));
         }
+        drop(answers);
         let question = self.path.agree(&self.key.public())?.seal(ask);
         let request = http::post(wire::SEALED_PATH, question.bytes().to_vec().into());
         let (reply, mut reader) = (self.ask(request).await?, question.reader());
@@ -86,9 +91,36 @@ impl Upstream {
             reader.answer().context("no answer")?.clone(),
             reader.take_body(),
         );
-        let kept = (Instant::now(), answer.clone(), body.clone());
-        self.answers.lock().await.insert(ask.held, kept);
+        let kept = (ask.clone(), Instant::now(), answer.clone(), body.clone());
+        self.answers.lock().await.push(kept);
         Ok((answer, body))
+    }
+
+    /// What it sends to a client that pulls the snapshot of `period`, if anything.
+    pub async fn snapshot_to_pull(
+        &self,
+        conduct: &Misconduct,
+        period: u64,
+    ) -> anyhow::Result<Option<Bytes>> {
+        let how = conduct.how;
+        if matches!(how, BadCache::FalseHints | BadCache::AlwaysBusy) {
+            return Ok(None);
+        }
+        if let Some(forged) = self.forged(conduct, 0).await? {
+            return Ok((forged.outline.period == period).then(|| forged.snapshot.clone()));
+        }
+        let mut pulled = self.pulled.lock().await;
+        if pulled
+            .as_ref()
+            .is_none_or(|(old, of, _)| (*old, *of) != (how, period))
+        {
+            let mut bytes = self.snapshot(period, usize::MAX).await?;
+            if how == BadCache::Corrupt {
+                bytes = body::corrupt_throughout(&bytes);
+            }
+            *pulled = Some((how, period, bytes));
+        }
+        Ok(pulled.as_ref().map(|(_, _, bytes)| bytes.clone()))
     }
 
     /// The caches that a bad one points to.

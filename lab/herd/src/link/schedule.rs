@@ -16,7 +16,7 @@ impl<T> Default for Schedule<T> {
 
 impl<T> Schedule<T> {
     pub fn hold(&mut self, due: Duration, item: T) {
-        let tick = (due.as_micros() as u64).div_ceil(TICK.as_micros() as u64);
+        let tick = (due.as_nanos() as u64).div_ceil(TICK.as_nanos() as u64);
         self.0.entry(tick).or_default().push(item);
     }
 

@@ -11,7 +11,7 @@ use super::tcp::SEGMENT_BYTES;
 pub(super) const FIRST_SEGMENTS: usize = 10;
 const STARTUP_GAIN: f64 = 2.885;
 const WINDOW_GAIN: f64 = 2.0;
-/// One for each round trip, in turn.
+/// Each for a round trip, in turn. A rise goes on until it has filled the path or lost a packet.
 const PROBING_GAINS: [f64; 8] = [1.0, 1.0, 1.0, 1.25, 0.75, 1.0, 1.0, 1.0];
 /// The start ends when the rate has grown by less than this, for [`FLAT_ROUNDS`] in a row.
 const GROWTH: f64 = 1.25;
@@ -34,6 +34,8 @@ pub(super) struct Congestion {
     /// The rate when it last grew, and the round trips since.
     plateau: (f64, u32),
     has_drained: bool,
+    /// Which of [`PROBING_GAINS`] holds, and since when.
+    phase: (usize, Duration),
     delivered: Mark,
 }
 
@@ -70,6 +72,7 @@ impl Congestion {
             round_ends: 0,
             plateau: (0.0, 0),
             has_drained: false,
+            phase: (0, Duration::ZERO),
             delivered: Mark::default(),
         }
     }
@@ -103,10 +106,19 @@ impl Congestion {
         let (rate, is_starting) = (self.rate(), self.plateau.1 < FLAT_ROUNDS);
         let in_path = rate * self.least_round_trip.as_secs_f64();
         self.has_drained |= !is_starting && feedback.in_flight as f64 <= in_path + SPARE_SEGMENTS;
+        let gain = PROBING_GAINS[self.phase.0];
+        let is_full =
+            feedback.lost > 0 || feedback.in_flight as f64 >= in_path * gain + SPARE_SEGMENTS;
+        if self.has_drained
+            && now >= self.phase.1 + self.least_round_trip
+            && (gain <= 1.0 || is_full)
+        {
+            self.phase = ((self.phase.0 + 1) % PROBING_GAINS.len(), now);
+        }
         self.pace = match (is_starting, self.has_drained) {
             (true, _) => self.pace.max(rate * STARTUP_GAIN),
             (_, false) => rate / STARTUP_GAIN,
-            (_, true) => rate * PROBING_GAINS[self.round % PROBING_GAINS.len()],
+            (_, true) => rate * PROBING_GAINS[self.phase.0],
         };
 
         // A loss only holds the window to what arrives, until it is repaired.
