@@ -23,6 +23,13 @@ class Vote(Event):
 
 
 @dataclass(slots=True)
+class Acknowledged(Event):
+    batch: str
+    listed_from: int
+    voted: int
+
+
+@dataclass(slots=True)
 class Accused(Event):
     authority: str
 
@@ -46,6 +53,7 @@ class Receipt(Event):
     relay: str
     revision: int
     origin: str
+    batch: str
     listed_from: int
 
 
@@ -120,6 +128,7 @@ class Finished(Event):
 KINDS: dict[str, type[Event]] = {
     "signature": Signature,
     "vote": Vote,
+    "acknowledged": Acknowledged,
     "accused": Accused,
     "served": Served,
     "in-use": InUse,

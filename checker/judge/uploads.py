@@ -5,7 +5,7 @@ from collections import defaultdict
 
 from .catalogue import Catalogue
 from .document import read_entries
-from .events import Receipt, Started, Vote
+from .events import Acknowledged, Receipt, Started, Vote
 from .findings import Finding
 from .history import DEAD, History
 
@@ -57,7 +57,11 @@ def check(history: History, catalogue: Catalogue) -> Finding:
 
 
 def due_periods(finding: Finding, history: History) -> list[tuple[int, Receipt]]:
-    """Each receipt with the period that it names, or that its origin next votes in if that is earlier."""
+    """Each receipt with the period that it names, or that its origin next votes in if that is earlier.
+
+    The relay's clock may be behind its origin's. So the next vote is the next in the origin's own
+    record, after the first time that it gave this receipt to anybody.
+    """
     # A vote that is sent again after a restart is not a new vote.
     first_votes: dict[str, dict[int, int]] = defaultdict(dict)
     for vote in history.all(Vote):
@@ -66,10 +70,21 @@ def due_periods(finding: Finding, history: History) -> list[tuple[int, Receipt]]
         name: [(time_ms, period) for period, time_ms in first_votes[name].items()]
         for name in history.honest_authorities
     }
+    given: dict[tuple[str, str, int], Acknowledged] = {}
+    for each in history.all(Acknowledged):
+        given.setdefault((each.node, each.batch, each.listed_from), each)
     due = []
     for receipt in history.all(Receipt):
         of_origin = votes.get(receipt.origin, [])
-        index = bisect_right(of_origin, receipt.time_ms, key=lambda vote: vote[0])
+        if own := given.get((receipt.origin, receipt.batch, receipt.listed_from)):
+            # Within one millisecond, the period that it had voted in tells the order.
+            index = bisect_right(of_origin, (own.time_ms, own.voted))
+        else:
+            # A loss of power takes the end of a record with it, and leaves only the relay's time.
+            faults = history.faults(receipt.origin, 0, history.end_ms)
+            if receipt.origin in votes and not any(fault.kind == "power" for fault in faults):
+                finding.violate(f"the history lacks `acknowledged` events: {describe(receipt)}")
+            index = bisect_right(of_origin, receipt.time_ms, key=lambda vote: vote[0])
         period = receipt.listed_from
         if index < len(of_origin):
             period = min(period, of_origin[index][1])

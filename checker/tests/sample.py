@@ -138,9 +138,13 @@ class Sample:
         for node in nodes:
             self.add(time_ms, node, "in-use", period=period, file=file, during=during)
 
-    def receipt(self, time_ms: int, revision: int, listed_from: int) -> None:
-        fields = {"relay": RELAY, "revision": revision, "origin": NAMES[0], "listed_from": listed_from}
-        self.add(time_ms, "relays1", "receipt", **fields)
+    def receipt(
+        self, time_ms: int, revision: int, listed_from: int, voted: int = 0, relay_clock_ms: int = 0
+    ) -> None:
+        terms = {"batch": sha256(str(time_ms)), "listed_from": listed_from}
+        self.add(time_ms, NAMES[0], "acknowledged", voted=voted, **terms)
+        fields = {"relay": RELAY, "revision": revision, "origin": NAMES[0]}
+        self.add(time_ms + relay_clock_ms, "relays1", "receipt", **fields, **terms)
 
     def refresh(self, period: int, file: str, source: str | None = "cache1") -> None:
         fields = {"source": source, "period": period, "file": file, "via": "delta", "count": 1000}

@@ -126,12 +126,21 @@ def test_an_upload_is_in_every_document_from_the_named_one(
     assert f"the document of period {period}" in run.judge()["uploads"].examples[0]
 
 
-@pytest.mark.parametrize(("after_vote_ms", "failures"), [(-1, {"uploads"}), (1, set())])
-def test_an_upload_is_in_the_next_document_that_its_origin_votes_on(
-    run: Sample, after_vote_ms: int, failures: set[str]
+@pytest.mark.parametrize("relay_clock_ms", [-30, 0, 30])
+@pytest.mark.parametrize(
+    ("after_vote_ms", "voted", "failures"),
+    [(-1, 3, {"uploads"}), (0, 3, {"uploads"}), (0, 4, set()), (1, 4, set())],
+)
+def test_an_upload_is_in_the_next_document_that_its_origin_votes_on_whatever_the_relays_clock(
+    run: Sample, after_vote_ms: int, voted: int, relay_clock_ms: int, failures: set[str]
 ) -> None:
-    run.receipt(run.cut(4) + after_vote_ms, revision=3, listed_from=5)
+    run.receipt(run.cut(4) + after_vote_ms, 3, listed_from=5, voted=voted, relay_clock_ms=relay_clock_ms)
     assert run.failures() == failures
+
+
+def test_a_receipt_that_its_origin_did_not_record_fails_the_run(run: Sample) -> None:
+    run.remove(event="acknowledged")
+    assert "lacks `acknowledged` events" in run.judge()["uploads"].examples[0]
 
 
 def test_an_upload_for_a_missed_period_is_owed_in_the_next(run: Sample) -> None:

@@ -36,6 +36,11 @@ pub enum Event {
     Vote {
         period: Period,
     },
+    Acknowledged {
+        batch: Digest,
+        listed_from: Period,
+        voted: Period,
+    },
     Published {
         period: Period,
         signatures: usize,
@@ -67,6 +72,7 @@ pub enum Event {
         revision: u32,
         origin: String,
         sent_ms: Timestamp,
+        batch: Digest,
         listed_from: Period,
         first: bool,
     },

@@ -2,7 +2,7 @@
 
 use lanternway_format::{EndorsementError, Epoch, Period, SignedDescriptor};
 use lanternway_protocol::{
-    Message, Offence, UploadError,
+    Action, Message, Offence, UploadError,
     message::{Batch, Certificate},
 };
 
@@ -79,6 +79,27 @@ fn stamps_for_a_later_period_count_only_once_the_origin_has_voted() {
         5,
         "the smallest are chosen"
     );
+}
+
+/// Its peers' clocks are ahead, so all its stamps are there before its own cut.
+#[test]
+fn a_receipt_that_waits_for_the_origins_vote_leaves_after_that_is_stored_and_sent() {
+    let mut rig = Rig::new();
+    rig.wait_until(rig.next_cut() - millis(30));
+    rig.script(1..=8, |peer| peer.stamps = false);
+    rig.post(&rig.relays([0]));
+    hear_stamps(&mut rig, 1..=8, NEXT.next());
+    rig.forget();
+    rig.assert_after(millis(30), |rig| !rig.replies.is_empty());
+    let step = |action: &Action| match action {
+        Action::Store { key, .. } if key == "vote" => Some("stored"),
+        Action::Send { bytes, .. } => find!(Message::decode(bytes), Message::Vote(_) => "sent"),
+        Action::Reply { .. } => Some("acknowledged"),
+        _ => None,
+    };
+    let mut steps = Vec::from_iter(rig.actions.iter().filter_map(step));
+    steps.dedup();
+    assert_eq!(steps, ["stored", "sent", "acknowledged"]);
 }
 
 #[test]

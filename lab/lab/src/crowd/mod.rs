@@ -191,6 +191,7 @@ impl Running {
                         revision,
                         origin: receipt.authority.to_string(),
                         sent_ms,
+                        batch: receipt.receipt.batch.digest(),
                         listed_from: receipt.listed_from,
                         first: revision == 1,
                     });

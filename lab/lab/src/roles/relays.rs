@@ -187,6 +187,7 @@ impl Relays {
             revision,
             origin,
             sent_ms,
+            batch: receipt.receipt.batch.digest(),
             listed_from,
             first,
         });

@@ -14,8 +14,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use lanternway_authority::Context;
 use lanternway_format::{
-    Body, DocumentId, Endorsement, Network, Period, PublicKey, Purpose, Seat, Timestamp,
-    UnverifiedDocument,
+    Body, Digest, DocumentId, Endorsement, Network, Period, PublicKey, Purpose, Receipt, Seat,
+    Timestamp, UnverifiedDocument,
 };
 use lanternway_liars::{Liar, Plot};
 use lanternway_net::system_time;
@@ -123,6 +123,7 @@ pub fn wrap(
                 armed,
                 now: Now::default(),
                 last_sent: Bytes::new(),
+                voted: Period(0),
                 round: Round::default(),
             })
         },
@@ -185,6 +186,8 @@ struct Tap {
     now: Now,
     /// A message to all is the same bytes each time, and is looked into once.
     last_sent: Bytes,
+    /// The latest period that this process has sent a vote in.
+    voted: Period,
     round: Round,
 }
 
@@ -195,6 +198,7 @@ struct Round {
     sent_bytes: BTreeMap<(PublicKey, Lane), u64>,
     signatures: HashSet<(DocumentId, Endorsement)>,
     votes: HashSet<Period>,
+    acknowledged: HashSet<(Digest, Period)>,
     refusals: usize,
 }
 
@@ -242,6 +246,10 @@ impl Node for Tap {
                     merge: document.body().merge_version,
                 });
             }
+            Action::Reply {
+                result: Ok(receipt),
+                ..
+            } => self.acknowledging(receipt),
             Action::Event(event) => self.event(event),
             _ => {}
         }
@@ -279,6 +287,18 @@ impl Tap {
         }
     }
 
+    /// Only the origin's own record can tell whether a receipt came before its vote or after.
+    fn acknowledging(&mut self, receipt: &Receipt) {
+        let (batch, listed_from) = (receipt.batch.digest(), receipt.listed_from());
+        if self.round.acknowledged.insert((batch, listed_from)) {
+            self.supervisor.record(Event::Acknowledged {
+                batch,
+                listed_from,
+                voted: self.voted,
+            });
+        }
+    }
+
     fn sending(&mut self, message: &Message) {
         match message {
             Message::Vote(vote) => self.claim(&vote.signed),
@@ -310,6 +330,7 @@ impl Tap {
         }
         match step {
             Step::Vote if is_own && self.round.votes.insert(period) => {
+                self.voted = self.voted.max(period);
                 self.supervisor.record(Event::Vote { period })
             }
             Step::Sign => self.signature(
