@@ -1,12 +1,15 @@
-"""A network of release 0.1 is stopped, and its folders are resumed with this release.
+"""Networks of earlier releases are stopped, and their folders are resumed with this release.
 
-`LANTERNWAY_0_1` names the binary built from commit 05360cc.
+`LANTERNWAY_0_1` names the binary built from commit 05360cc, and `LANTERNWAY_0_2` that from 17d6d49.
 """
 
 import base64
 import hashlib
 import os
+import shutil
 import tomllib
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 import pytest
 
@@ -14,7 +17,17 @@ from . import testnet
 from .testnet import Node, Testnet, lanternway, lines, sleep_until, wait_for
 
 FIRST_RELEASE = os.environ.get("LANTERNWAY_0_1", "")
-pytestmark = pytest.mark.skipif(not FIRST_RELEASE, reason="LANTERNWAY_0_1 is not set")
+SECOND_RELEASE = os.environ.get("LANTERNWAY_0_2", "")
+needs_0_1 = pytest.mark.skipif(not FIRST_RELEASE, reason="LANTERNWAY_0_1 is not set")
+needs_0_2 = pytest.mark.skipif(not SECOND_RELEASE, reason="LANTERNWAY_0_2 is not set")
+
+
+@contextmanager
+def release(binary: str) -> Iterator[None]:
+    """Runs each command with this binary."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(testnet, "PRODUCT", binary)
+        yield
 
 
 def period_of(file: bytes) -> int:
@@ -69,10 +82,10 @@ def await_handovers(net: Testnet, count: int) -> None:
     wait_for(f"hand-over {count}", lambda: len(lines(newest(net, net.authorities), "handover")) == count, 120)
 
 
-def test_nothing_is_lost_from_the_first_release(bare: Testnet, monkeypatch: pytest.MonkeyPatch) -> None:
+@needs_0_1
+def test_nothing_is_lost_from_the_first_release(bare: Testnet) -> None:
     net = bare
-    with monkeypatch.context() as old:
-        old.setattr(testnet, "PRODUCT", FIRST_RELEASE)
+    with release(FIRST_RELEASE):
         net.up("--period", "4s", "--relays", "300", "--caches", "2")
         revoker = net.authorities[1].home
         succeed("keys", "revoke", "--identity", revoker / "identity.key", "--keys", revoker / "keys")
@@ -138,10 +151,10 @@ def test_nothing_is_lost_from_the_first_release(bare: Testnet, monkeypatch: pyte
     succeed("audit", "chain", "--network", net.network_file)
 
 
-def test_the_two_releases_refuse_each_other_by_name(bare: Testnet, monkeypatch: pytest.MonkeyPatch) -> None:
+@needs_0_1
+def test_the_two_releases_refuse_each_other_by_name(bare: Testnet) -> None:
     net = bare
-    with monkeypatch.context() as old:
-        old.setattr(testnet, "PRODUCT", FIRST_RELEASE)
+    with release(FIRST_RELEASE):
         net.up("--period", "4s", "--relays", "20", "--caches", "1")
     net.process.terminate()
     net.process.wait()
@@ -154,3 +167,80 @@ def test_the_two_releases_refuse_each_other_by_name(bare: Testnet, monkeypatch: 
     file = wait_for("the others to go on", lambda: net.authorities[1].document(period))
     assert len(lines(file, "signature")) == 8
     assert not upgraded.document(period)
+
+
+def start_agent(net: Testnet, name: str) -> None:
+    """A relay that stays up, with the binary of the moment."""
+    options = ["--network", net.network_file, "--dir", net.folder / name, "--listen", "127.0.0.1:0"]
+    net.spawn(name, [testnet.PRODUCT, "relay", *map(str, options), "--nickname", name])
+
+
+def flags_of(net: Testnet, file: bytes, nickname: str) -> str:
+    relay = net.run("explain", "--period", period_of(file), nickname)["id"]
+    return " ".join(next((words for words in lines(file, "relay") if relay in words), []))
+
+
+@needs_0_2
+@pytest.mark.parametrize("journals", ["kept", "lost"])
+def test_release_0_2_is_upgraded_between_two_rounds(bare: Testnet, journals: str) -> None:
+    net = bare
+    with release(SECOND_RELEASE):
+        net.up("--period", "12s", "--relays", "300", "--caches", "2")
+        start_agent(net, "veteran")
+        revoker = net.authorities[1].home
+        succeed("keys", "revoke", "--identity", revoker / "identity.key", "--keys", revoker / "keys")
+        net.published(net.authorities[0])
+        net.fetch("old-client")
+        shutil.copytree(net.folder / "old-client", net.folder / "upgraded-client")
+        last = net.published(net.authorities[0])
+        period = period_of(last)
+        for node in net.nodes:
+            wait_for(f"{node.name} to have the last old document", lambda: node.document(period))  # noqa: B023
+        # Acknowledged after the last old vote, so only the stored certificates have them.
+        receipts = [net.upload(f"relay{seat}", net.authorities[seat]) for seat in (0, 4, 8)]
+    assert [receipt["listed_from"] for receipt in receipts] == [period + 1] * 3
+    assert lines(last, "merge") == [["2"]]
+
+    # The caches, the relays and their agents stay on 0.2.
+    for node in net.authorities:
+        node.kill() if journals == "kept" else node.reboot()
+    for node in net.authorities:
+        node.command[0] = testnet.PRODUCT
+        net.restart(node)
+
+    first = net.on_time(period + 1, net.authorities)
+    assert lines(first, "merge") == [["3"]]
+    assert lines(first, "parent") == [[str(period), net.verified(last).digest]]
+    assert lines(first, "key") == lines(last, "key")
+    assert lines(last, "key")[1][1] != "0", "the revocation is on record"
+    for role in ("relay", "cache"):
+        assert {words[0] for words in lines(last, role)} <= {words[0] for words in lines(first, role)}
+    assert {receipt["id"] for receipt in receipts} <= {words[0] for words in lines(first, "relay")}
+
+    with release(SECOND_RELEASE):
+        late = net.upload("late", net.authorities[3])
+        succeed("audit", "receipt", "--network", net.network_file, net.folder / "relay4")
+    second = net.on_time(period + 2, net.authorities)
+    assert late["listed_from"] == period + 2
+    assert late["id"] in {words[0] for words in lines(second, "relay")}
+    assert "Running" in flags_of(net, second, "veteran")
+
+    sleep_until(net.network.valid_after_ms(period + 2))
+    cache = net.caches[0]
+    assert cache.command[0] == SECOND_RELEASE
+    with release(SECOND_RELEASE):
+        fetched = {"old-client": net.fetch("old-client"), "old-cold": net.fetch("old-cold")}
+    for client in ("upgraded-client", "new-cold"):
+        fetched[client] = net.fetch(client, "--from", cache.url)
+    fetched["new-unguided"] = net.fetch("new-unguided")
+    for client, answer in fetched.items():
+        assert answer["period"] >= period + 2, client
+        assert answer["via"] == ("delta" if client.endswith("client") else "snapshot"), client
+        assert answer["file"] == net.authorities[0].document(answer["period"]), client
+
+    assert all(node.document(period) == last for node in net.nodes)
+    assert not list(net.folder.rglob("*.damaged"))
+    audits = [net.run("audit merge", "--period", each) for each in range(1, period + 2) if cache.document(each)]
+    assert sum(audit["uploads"] for audit in audits[:-1]) >= 300, "the evidence of 0.2 opens"
+    assert audits[-1]["repeated"] and audits[-1]["uploads"] >= len(receipts)
+    succeed("audit", "chain", "--network", net.network_file)

@@ -180,7 +180,7 @@ class Testnet:
         return file
 
     def run(self, command: str, *words: object, expect: int = 0) -> dict[str, Any]:
-        result = lanternway(command, "--network", self.network_file, "--json", *words)
+        result = lanternway(*command.split(), "--network", self.network_file, "--json", *words)
         assert result.returncode == expect, result.stderr
         answer: dict[str, Any] = json.loads(result.stdout)
         return answer
