@@ -97,13 +97,18 @@ impl Generator {
             tally: Default::default(),
         };
         let cut = setup.instant(schedule.cut(period));
+        let starts = visits
+            .iter()
+            .map(|visit| wave.start_of(visit))
+            .min()
+            .unwrap_or(cut);
         let rehearsal = tokio::spawn(async move {
             // Work takes no virtual time, so there is nothing to spare the wave.
             if is_simulated {
                 return Ok(());
             }
             tokio::time::sleep_until(cut).await;
-            tokio::task::spawn_blocking(move || prepared.make(&needs)).await?;
+            tokio::task::spawn_blocking(move || prepared.make(&needs, starts));
             preloader.rehearse(oldest, period).await
         });
         let record = wave.run(visits).await;

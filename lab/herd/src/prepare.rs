@@ -4,22 +4,24 @@
 //! an agreement of its own, which the cache must match. The time that a real client would have
 //! taken over it is added to the wait of the light client that uses it.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use lanternway_format::{Period, PublicKey};
 use lanternway_net::seal::{Agreement, Ask, Question, SealingKey};
 use rustix::time::{ClockId, clock_gettime};
+use tokio::time::Instant;
 
 use crate::Setup;
 use crate::library::Library;
 use crate::path::Agreements;
 use crate::visit::{FirstChoice, Visit};
 
-/// Besides the first, each client is expected to ask this many questions, of any cache. A client
-/// that finds none left makes its own.
-const LATER_QUESTIONS: usize = 1;
+/// If time allows, this many later questions are prepared for each client, to any cache. A client
+/// that finds no agreement left makes its own.
+const LATER_QUESTIONS: usize = 6;
+/// Preparing stops this long before the first client, so as not to take its core.
+const MARGIN: Duration = Duration::from_millis(300);
 /// How many agreements are timed.
 const SAMPLES: u32 = 32;
 
@@ -43,35 +45,34 @@ impl Prepared {
         }
     }
 
-    /// How many agreements with each key the clients of `period` are expected to use.
+    /// The keys that the clients of `period` are expected to seal to: each one's first guard's, and
+    /// then all in turn.
     pub fn needs(
         setup: &Setup,
         library: &Library,
         period: Period,
         visits: &[Visit],
-    ) -> HashMap<PublicKey, usize> {
-        let Some(held) = library.at_or_before(period.previous()) else {
-            return HashMap::new();
-        };
-        let spread = (visits.len() * LATER_QUESTIONS).div_ceil(setup.caches.len());
-        let mut needs: HashMap<_, _> = held.keys.values().map(|key| (*key, spread)).collect();
-        for visit in visits {
-            if let FirstChoice::Cache(index) = visit.first_choice
-                && let Some(key) = held.keys.get(&setup.caches[index])
-            {
-                *needs.entry(*key).or_default() += 1;
-            }
-        }
-        needs
+    ) -> Vec<PublicKey> {
+        let held = library.at_or_before(period.previous());
+        let key = |cache| held.as_ref()?.keys.get(cache).copied();
+        let first = visits.iter().filter_map(|visit| match visit.first_choice {
+            FirstChoice::Cache(index) => key(&setup.caches[index]),
+            FirstChoice::Authority => None,
+        });
+        let all: Vec<_> = setup.caches.iter().filter_map(key).collect();
+        let later = all.into_iter().cycle().take(visits.len() * LATER_QUESTIONS);
+        first.chain(later).collect()
     }
 
-    /// Makes them. It blocks for about a tenth of a millisecond each.
-    pub fn make(&self, needs: &HashMap<PublicKey, usize>) {
-        for (key, count) in needs {
-            let made = (0..*count)
-                .map_while(|_| Agreement::new(key).ok())
-                .collect();
-            (self.agreements.lock().expect("no holder panics")).insert(*key, made);
+    /// Makes one for each key, until the wave `starts`. It blocks for a tenth of a millisecond each.
+    pub fn make(&self, needs: &[PublicKey], starts: Instant) {
+        for key in needs
+            .iter()
+            .take_while(|_| Instant::now() + MARGIN < starts)
+        {
+            let made = Agreement::new(key);
+            let mut agreements = self.agreements.lock().expect("no holder panics");
+            agreements.entry(*key).or_default().extend(made);
         }
     }
 }

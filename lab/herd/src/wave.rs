@@ -67,7 +67,7 @@ impl Wave {
         self.clients.fetch_ahead && visit.behind == Some(1)
     }
 
-    fn start_of(&self, visit: &Visit) -> Instant {
+    pub fn start_of(&self, visit: &Visit) -> Instant {
         let schedule = self.library.network.schedule();
         if !self.fetches_ahead(visit) {
             return self

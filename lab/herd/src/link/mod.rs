@@ -33,6 +33,7 @@ use serde::Serialize;
 pub use self::namespace::enter_namespace;
 pub(crate) use self::paths::Downlink;
 pub use self::paths::{Paths, UplinkReport, client_address};
+pub use self::queue::Queue;
 pub(crate) use self::schedule::{Schedule, TICK};
 use crate::Histogram;
 

@@ -1,5 +1,6 @@
-//! A link's drop-tail queue, kept as the time at which it will be empty.
+//! A link's queue, kept as the time at which it will be empty. Every cap on a rate in the lab is one.
 
+use std::num::NonZeroU64;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ const MIN_DEPTH_BYTES: u64 = 64 * 1024;
 
 /// A queue that any thread may add to.
 #[derive(Default)]
-pub(super) struct Queue {
+pub struct Queue {
     empty_at_ns: AtomicU64,
     sent_bytes: AtomicU64,
     dropped_bytes: AtomicU64,
@@ -20,7 +21,7 @@ impl Queue {
     /// When a packet that comes at `now` has left the link, or `None` if it is dropped.
     pub fn admit(&self, bytes: u64, kb_per_second: u32, now: Duration) -> Option<Duration> {
         let depth_bytes = MIN_DEPTH_BYTES.max(DEPTH_MS * u64::from(kb_per_second));
-        self.add(bytes, kb_per_second, depth_bytes, now)
+        self.add(bytes, bits(kb_per_second), Some(depth_bytes), now)
     }
 
     /// The same for a policer, which delays nothing, and drops what is beyond its rate and burst.
@@ -31,20 +32,36 @@ impl Queue {
         burst_kb: u32,
         now: Duration,
     ) -> Option<Duration> {
-        self.add(bytes, kb_per_second, u64::from(burst_kb) * 1000, now)
-            .and(Some(now))
+        self.add(
+            bytes,
+            bits(kb_per_second),
+            Some(u64::from(burst_kb) * 1000),
+            now,
+        )
+        .and(Some(now))
+    }
+
+    /// The same for a queue without a limit, whose sender waits instead.
+    pub fn append(&self, bytes: u64, bits_per_second: NonZeroU64, now: Duration) -> Duration {
+        (self.add(bytes, bits_per_second.get(), None, now)).expect("nothing is dropped")
+    }
+
+    /// Forgets what waits.
+    pub fn clear(&self) {
+        self.empty_at_ns.store(0, Relaxed);
     }
 
     fn add(
         &self,
         bytes: u64,
-        kb_per_second: u32,
-        depth_bytes: u64,
+        bits_per_second: u64,
+        depth_bytes: Option<u64>,
         now: Duration,
     ) -> Option<Duration> {
-        let ns_for = |bytes: u64| bytes * 1_000_000 / u64::from(kb_per_second);
+        let ns_for =
+            |bytes: u64| (u128::from(bytes) * 8_000_000_000 / u128::from(bits_per_second)) as u64;
         let now_ns = now.as_nanos() as u64;
-        let full_ns = now_ns + ns_for(depth_bytes);
+        let full_ns = depth_bytes.map_or(u64::MAX, |depth| now_ns + ns_for(depth));
         let leaves_ns = |empty_at_ns: u64| empty_at_ns.max(now_ns) + ns_for(bytes);
         let admitted = self
             .empty_at_ns
@@ -58,13 +75,17 @@ impl Queue {
         admitted.ok().map(leaves_ns).map(Duration::from_nanos)
     }
 
-    pub fn sent_bytes(&self) -> u64 {
+    pub(super) fn sent_bytes(&self) -> u64 {
         self.sent_bytes.load(Relaxed)
     }
 
-    pub fn dropped_bytes(&self) -> u64 {
+    pub(super) fn dropped_bytes(&self) -> u64 {
         self.dropped_bytes.load(Relaxed)
     }
+}
+
+fn bits(kb: u32) -> u64 {
+    u64::from(kb) * 8000
 }
 
 #[cfg(test)]

@@ -7,15 +7,17 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use lanternway_herd::link::Queue;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Mutex, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -65,8 +67,9 @@ pub struct Link {
 pub struct Links {
     seat: u8,
     conditions: watch::Receiver<Conditions>,
-    /// When each way's capped line is next free.
-    lines: [Mutex<Instant>; 2],
+    /// Each way's capped line, and the time that they count from.
+    lines: [Queue; 2],
+    epoch: Instant,
     sent_bytes: Vec<AtomicU64>,
 }
 
@@ -76,7 +79,8 @@ impl Links {
         Arc::new(Self {
             seat,
             conditions,
-            lines: [(); 2].map(|()| Mutex::new(Instant::now())),
+            lines: Default::default(),
+            epoch: Instant::now(),
             sent_bytes: (0..peers).map(|_| AtomicU64::new(0)).collect(),
         })
     }
@@ -230,27 +234,23 @@ impl Links {
 
     /// Waits until the line has carried some of `length` bytes, and says how many.
     async fn take_turn(&self, way: Way, length: usize) -> usize {
-        if self.conditions.borrow().bits_per_second.is_none() {
-            return length;
-        }
-        let mut free_at = self.lines[way as usize].lock().await;
-        let mut conditions = self.conditions.clone();
+        let (line, mut conditions) = (&self.lines[way as usize], self.conditions.clone());
         loop {
-            let cap = conditions.borrow_and_update().bits_per_second;
-            let Some(bits_per_second) = cap else {
+            let Some(cap) = conditions.borrow_and_update().bits_per_second else {
                 return length;
             };
-            let taken = length.min(PACKET_BYTES);
-            let needed = Duration::try_from_secs_f64(taken as f64 * 8.0 / bits_per_second as f64);
-            let done_at = needed
-                .map(|needed| (*free_at).max(Instant::now() - BURST) + needed)
-                .ok();
+            let (taken, now) = (
+                length.min(PACKET_BYTES),
+                self.epoch.elapsed().saturating_sub(BURST),
+            );
+            let done = NonZeroU64::new(cap).map(|cap| line.append(taken as u64, cap, now));
             tokio::select! {
-                () = sleep_until(done_at.unwrap_or(*free_at)), if done_at.is_some() => {
-                    *free_at = done_at.unwrap_or(*free_at);
-                    return taken;
-                }
-                changed = conditions.changed() => if changed.is_err() { return length },
+                () = sleep_until(self.epoch + done.unwrap_or_default()), if done.is_some() => return taken,
+                changed = conditions.changed() => match changed {
+                    // Every connection that waits takes its turn anew, at the new cap.
+                    Ok(()) => line.clear(),
+                    Err(_) => return length,
+                },
             }
         }
     }

@@ -1,0 +1,130 @@
+//! The simulation of the herd, on loads that take a second or two each.
+
+use std::process::Command;
+
+use serde_json::Value;
+
+/// A fiftieth of the herd through a fiftieth of its caches, with a short list.
+const HERD: &str = r#"
+run = { quick = true, periods = 1, relays = 2000, caches = 8, fallbacks = 4 }
+caches = { uplinks = [2000], popularity = { log-normal = 3 } }
+clients.count = 10_000
+clients.round_trip_ms = [30, 250]
+"#;
+
+fn simulate(scenario: &str, seed: u64) -> Value {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, scenario).unwrap();
+    let output = Command::new(env!("CARGO_BIN_EXE_lanternway-lab"))
+        .args(["simulate", "--json", "--seed", &seed.to_string()])
+        .arg(file.path())
+        .output()
+        .unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(output.status.success(), "{report}");
+    report["periods"][0].clone()
+}
+
+/// Every client must finish, and the p99 of each class be within these seconds.
+fn assert_within(load: &str, warm_s: f64, cold_s: f64) {
+    let period = simulate(&format!("{HERD}{load}"), 1);
+    for (class, most) in [("warm", warm_s), ("cold", cold_s)] {
+        let waits = &period["waits"][class];
+        assert_eq!(waits["unfinished"], 0, "{class} in {load}");
+        let p99 = waits["p99"].as_f64().unwrap();
+        assert!(p99 <= most, "{class} took {p99} s in {load}");
+    }
+}
+
+fn fault(keys: &str) -> String {
+    format!("fault = [{{ period = 1, {keys} }}]")
+}
+
+#[test]
+fn the_figures_follow_from_the_seed() {
+    let faults = fault("kind = 'bad-cache', how = 'accomplices', caches = { lot = 2 }");
+    let scenario = format!("{HERD}clients.packet_loss = 0.01\n{faults}");
+    let first = simulate(&scenario, 5);
+    assert_eq!(first, simulate(&scenario, 5));
+    assert_ne!(first["waits"], simulate(&scenario, 6)["waits"]);
+}
+
+#[test]
+fn on_idle_links_a_delta_takes_one_round_trip_by_datagram_and_two_by_stream() {
+    for (streams_only, round_trips) in [(false, 1.0), (true, 2.0)] {
+        let scenario = format!(
+            "run = {{ quick = true, periods = 1, relays = 500 }}
+            clients = {{ count = 50, cold = 0.0, round_trip_ms = [100, 100], streams_only = {streams_only} }}"
+        );
+        let wait = simulate(&scenario, 1)["waits"]["warm"]["p99"]
+            .as_f64()
+            .unwrap();
+        assert!((0.0..0.01).contains(&(wait - 0.1 * round_trips)), "{wait}");
+    }
+}
+
+#[test]
+fn one_connection_fills_a_slow_line_whether_that_queues_polices_or_loses() {
+    for line in [
+        "speeds = [{ downlink = 16, share = 1.0 }]",
+        "speeds = [{ downlink = 16, share = 1.0, policed_burst = 8 }]",
+        "speeds = [{ downlink = 16, share = 1.0 }], packet_loss = 0.02",
+    ] {
+        let scenario = format!(
+            "run = {{ quick = true, periods = 1, relays = 4000, history = 1 }}
+            clients = {{ count = 40, cold = 1.0, one_request = true, round_trip_ms = [30, 250], {line} }}"
+        );
+        let period = simulate(&scenario, 1);
+        let bytes_s = period["snapshot_bytes"].as_f64().unwrap() / 16_000.0;
+        let waits = &period["waits"]["cold"];
+        let [usual, longest] = ["p50", "max"].map(|key| waits[key].as_f64().unwrap() / bytes_s);
+        assert!(
+            (1.0..1.2).contains(&usual) && longest < 1.6,
+            "{line}: {usual}, {longest}"
+        );
+    }
+}
+
+#[test]
+fn a_calm_herd_is_served_within_its_targets() {
+    assert_within("", 0.55, 1.8);
+    assert_within("clients.streams_only = true", 0.75, 2.6);
+    assert_within(
+        "clients.shared_addresses = { count = 10, share = 0.5 }",
+        0.55,
+        1.8,
+    );
+}
+
+#[test]
+fn a_herd_gets_past_caches_that_go_silent_die_or_restart() {
+    for kind in ["silence", "kill", "restart"] {
+        let load = fault(&format!(
+            "kind = '{kind}', caches = {{ busiest = 1 }}, at = 'top+2s'"
+        ));
+        assert_within(&load, 1.0, 2.9);
+    }
+}
+
+#[test]
+fn a_herd_gets_past_every_kind_of_bad_cache() {
+    let kinds = "stale corrupt truncated trickling five-signatures expanding inflated-capacity \
+                 false-hints silent dawdling accomplices always-busy false-range";
+    for how in kinds.split_whitespace() {
+        let load = fault(&format!("kind = 'bad-cache', how = '{how}', caches = [1]"));
+        assert_within(&load, 2.5, 9.0);
+    }
+}
+
+#[test]
+fn a_herd_is_served_through_floods() {
+    for keys in [
+        "connections = 1000, requests_a_second = 300, datagrams_a_second = 100, varied = true",
+        "datagrams_a_second = 2000, varied = true, forged = true",
+    ] {
+        let load = fault(&format!(
+            "kind = 'flood', caches = 'all', at = 'top-2s', {keys}"
+        ));
+        assert_within(&load, 0.75, 5.0);
+    }
+}
