@@ -7,7 +7,7 @@ use std::time::Duration;
 use lanternway_net::datagram::DATAGRAM_BYTES;
 use lanternway_net::pull::{News, Pull, Puller, Run, Sender, Status, Verdict};
 
-const BODY: [u8; 20_000] = [7; 20_000];
+static BODY: [u8; 20_000] = [7; 20_000];
 const ID: [u8; 4] = [1; 4];
 
 fn run(input: &[u8]) {
@@ -59,7 +59,7 @@ fn serve(datagrams: &[u8]) {
 }
 
 fn receive(datagrams: &[u8]) {
-    let (mut puller, mut has_come) = (Puller::default(), [false; BODY.len()]);
+    let (mut puller, mut has_come) = (Puller::default(), vec![false; BODY.len()]);
     puller.open(0, ID, 1);
     puller.want(0, 0..BODY.len() as u32);
     for (now, datagram) in timed(datagrams) {
