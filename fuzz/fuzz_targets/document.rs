@@ -14,7 +14,7 @@ fn run(input: &[u8]) {
     let mut trust = OPEN.trust();
     if let Ok(document) = trust.verify(document) {
         trust.learn(&document);
-        document.body().advice(&"0.1".parse().unwrap());
+        document.body().relay_advice(&"0.1".parse().unwrap());
     }
 }
 

@@ -110,7 +110,7 @@ impl Keys {
         // A key still signs for the period in which it expires.
         let until = Timestamp::from_secs(credential.certificate.until);
         // An authority that started far ahead needs its peers to confirm the corrected system clock.
-        #[expect(clippy::disallowed_methods, reason = "both times are wanted")]
+        #[allow(clippy::disallowed_methods, reason = "both times are wanted")]
         let now = self.clock.now().min(lanternway_net::system_time());
         if now > until + self.network.schedule().length {
             return Err(Refusal::Expired(until));
