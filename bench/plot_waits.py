@@ -85,8 +85,8 @@ def draw(curves: list[Curve]) -> str:
     parts.append(text(-(TOP + BOTTOM) / 2, 16, "Clients still waiting", more=' transform="rotate(-90)"'))
     for row, curve in enumerate(curves):
         points = [(x_of(wait), y_of(share)) for wait, share in curve.points]
-        y = TOP + 16 + 18 * row
-        for places in (points, [(RIGHT - 36, y - 4), (RIGHT - 6, y - 4)]):
+        y = TOP + 16.0 + 18 * row
+        for places in (points, [(RIGHT - 36.0, y - 4), (RIGHT - 6.0, y - 4)]):
             parts.append(line(places, curve.colour, 2, curve.dashes))
         parts.append(text(RIGHT - 42, y, curve.label, "end"))
     size = f'viewBox="0 0 {WIDTH} {HEIGHT}" font-family="sans-serif" font-size="13"'
