@@ -108,7 +108,7 @@ impl Generator {
                 return Ok(());
             }
             tokio::time::sleep_until(cut).await;
-            tokio::task::spawn_blocking(move || prepared.make(&needs, starts));
+            std::thread::spawn(move || prepared.make(&needs, starts));
             preloader.rehearse(oldest, period).await
         });
         let record = wave.run(visits).await;

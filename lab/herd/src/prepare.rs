@@ -22,6 +22,7 @@ use crate::visit::{FirstChoice, Visit};
 const LATER_QUESTIONS: usize = 6;
 /// Preparing stops this long before the first client, so as not to take its core.
 const MARGIN: Duration = Duration::from_millis(300);
+const LOWEST_PRIORITY: i32 = 19;
 /// How many agreements are timed.
 const SAMPLES: u32 = 32;
 
@@ -64,8 +65,10 @@ impl Prepared {
         first.chain(later).collect()
     }
 
-    /// Makes one for each key, until the wave `starts`. It blocks for a tenth of a millisecond each.
+    /// Makes one for each key, until the wave `starts`. Give it a thread of its own: it lowers that
+    /// thread's priority, so that caches on the same machine get ready first.
     pub fn make(&self, needs: &[PublicKey], starts: Instant) {
+        let _at_worst_unchanged = rustix::process::nice(LOWEST_PRIORITY);
         for key in needs
             .iter()
             .take_while(|_| Instant::now() + MARGIN < starts)
