@@ -372,9 +372,12 @@ fn check_preface(trust: &Trust, handover: &Handover, path: &Path) -> anyhow::Res
         terms(trust, handover),
         text.trim_start_matches('\u{feff}').lines(),
     );
-    let mut comments = lines.filter_map(|line| line.trim_start().strip_prefix('#'));
+    let comments = lines.filter_map(|line| Some(line.trim().strip_prefix('#')?.trim()));
+    let labels = ["Hand-over ", "Out  ", "In  ", "Digest "];
+    let is_a_term = |comment: &&str| labels.iter().any(|it| comment.starts_with(it));
+    let mut comments = comments.filter(is_a_term);
     ensure!(
-        comments.all(|comment| terms.lines().any(|line| line.trim() == comment.trim())),
+        comments.all(|comment| terms.lines().any(|line| line.trim() == comment)),
         "{}: its comments don't match what it does, so ask for a new draft. It is this:\n{terms}",
         path.display()
     );

@@ -241,6 +241,7 @@ fn the_draft_and_its_approver_name_the_outgoing_authority() {
     let dir = folder.path();
     let draft = fs::read_to_string(dir.join("draft")).unwrap();
     assert!(draft.contains("#   Out  c  "), "{draft}");
+    fs::write(dir.join("draft"), format!("# In a hurry\n{draft}")).unwrap();
     let shown = run(dir, &format!("{} --json", approve("a", "draft")));
     for part in ["Out  c  ", "In   j  ", "2026-01-02T00:00:00Z"] {
         assert!(shown.stderr.contains(part), "{shown:?}");
