@@ -23,6 +23,23 @@ pub struct BandwidthFile {
     skipped: Option<(BandwidthError, usize)>,
 }
 
+/// What an authority's scanner says of one relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Measurement {
+    NoFile,
+    Missing,
+    /// In kB/s.
+    Of(u32),
+}
+
+impl Measurement {
+    pub fn of(relay: &PublicKey, file: Option<&BandwidthFile>) -> Self {
+        file.map_or(Self::NoFile, |file| {
+            file.get(relay).map_or(Self::Missing, Self::Of)
+        })
+    }
+}
+
 impl BandwidthFile {
     /// Reads a file. An error names it and the line.
     pub fn load(path: &Path) -> Result<Self, FileError> {

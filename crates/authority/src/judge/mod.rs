@@ -19,6 +19,7 @@ use lanternway_merge::{Opinion, Settings, continues, round_weight};
 use lanternway_protocol::{Now, Subject};
 use tracing::{debug, warn};
 
+pub(crate) use bandwidth::Measurement;
 pub use bandwidth::{BandwidthError, BandwidthFile};
 pub use history::{History, Uptime};
 pub(crate) use knowledge::Knowledge;
@@ -53,6 +54,8 @@ struct Case<'a> {
     /// Whether a cache passed its test download.
     serves: Option<bool>,
     own_figure: Option<u32>,
+    measurement: Measurement,
+    is_exit: bool,
     age: u32,
 }
 
@@ -109,13 +112,7 @@ impl Judge {
     }
 
     /// Adds `Fast`, `Stable` and `Guard` to the opinions on running, valid relays.
-    fn rank(
-        &self,
-        cases: &[Case<'_>],
-        opinions: &mut [Opinion],
-        rules: &Rules,
-        file: Option<&BandwidthFile>,
-    ) -> Thresholds {
+    fn rank(&self, cases: &[Case<'_>], opinions: &mut [Opinion], rules: &Rules) -> Thresholds {
         let history = self.knowledge.history();
         let mut candidates = Vec::new();
         for (case, opinion) in cases.iter().zip(opinions) {
@@ -123,8 +120,8 @@ impl Judge {
             let weight = opinion.weight.or(listed.map(|entry| entry.weight));
             let usable = opinion.set.contains(Flags::RUNNING | Flags::VALID);
             if let Some(weight) = weight.filter(|_| usable && profile.role == Role::Relay) {
-                let (identity, uptime) = (&profile.identity, history.of(&profile.identity));
-                let merits = Merits::new(identity, weight, uptime, case.age, rules, file);
+                let uptime = history.of(&profile.identity);
+                let merits = Merits::new(weight, uptime, case.age, case.measurement, rules);
                 candidates.push((opinion, merits));
             }
         }
@@ -163,6 +160,8 @@ impl lanternway_protocol::Judge for Judge {
             running: running[index],
             serves: serving[index],
             own_figure: history.own_figure_of(subject.profile, subject.listed),
+            measurement: Measurement::of(&subject.profile.identity, file),
+            is_exit: is_exit(&subject.profile.policy),
             age: rules.age(
                 subject
                     .listed
@@ -170,11 +169,15 @@ impl lanternway_protocol::Judge for Judge {
             ),
         };
         let cases: Vec<_> = subjects.iter().enumerate().map(case).collect();
-        let weights = policy.weights(&cases, &rules, file);
-        let held_back = cases.iter().zip(&weights).filter_map(|(case, weight)| {
+        let wanted: Vec<_> = cases
+            .iter()
+            .map(|case| policy.wanted(case, &rules))
+            .collect();
+        let weights = share_out(&cases, &wanted, &rules);
+        let held_back = cases.iter().enumerate().filter_map(|(index, case)| {
             let why = match case.serves {
                 Some(false) => "it failed a test download",
-                _ if *weight < policy.wanted(case, &rules, file).0 => {
+                _ if weights[index] < wanted[index].0 => {
                     "its range of addresses has its full share"
                 }
                 _ => return None,
@@ -185,7 +188,7 @@ impl lanternway_protocol::Judge for Judge {
         let mut opinions = Vec::with_capacity(cases.len());
         for ((case, mut weight), second_answers) in cases.iter().zip(weights).zip(seconds) {
             let Subject { profile, listed } = case.subject;
-            if let Some(measured) = file.and_then(|file| file.get(&profile.identity))
+            if let Measurement::Of(measured) = case.measurement
                 && let (Role::Relay, Some(entry)) = (profile.role, listed)
             {
                 weight =
@@ -200,7 +203,7 @@ impl lanternway_protocol::Judge for Judge {
         history.quiet.keep_only(period);
         drop(history);
 
-        let thresholds = self.rank(&cases, &mut opinions, &rules, file);
+        let thresholds = self.rank(&cases, &mut opinions, &rules);
         // Clients of release 0.2 would move a bad exit's whole weight to the first hop.
         for (case, opinion) in cases.iter().zip(&mut opinions) {
             if case.is_listed_as_bad() || opinion.set.contains(Flags::BAD_EXIT) {
@@ -241,7 +244,7 @@ impl Policy {
         let verdicts = [
             (Flags::RUNNING, case.running),
             (Flags::VALID, Some(!self.config.reject.name(profile))),
-            (Flags::EXIT, Some(is_relay && is_exit(&profile.policy))),
+            (Flags::EXIT, Some(is_relay && case.is_exit)),
             (
                 Flags::BAD_EXIT,
                 Some((is_relay || is_marked) && self.config.bad_exits.name(profile)),
@@ -255,49 +258,14 @@ impl Policy {
         opinion
     }
 
-    /// Each case's weight, or `None` to abstain.
-    fn weights(
-        &self,
-        cases: &[Case<'_>],
-        rules: &Rules,
-        file: Option<&BandwidthFile>,
-    ) -> Vec<Option<u32>> {
-        let wanted: Vec<_> = (cases.iter().map(|case| self.wanted(case, rules, file))).collect();
-        let mut weights: Vec<_> = wanted.iter().map(|(weight, _)| *weight).collect();
-        if !rules.are_strict() {
-            return weights;
-        }
-        let relays = (
-            Role::Relay,
-            Shares::RELAYS,
-            weights::relay_totals as weights::Totals,
-        );
-        for (role, shares, totals) in [relays, (Role::Cache, Shares::CACHES, weights::cache_totals)]
-        {
-            let places =
-                (0..cases.len()).filter(|index| cases[*index].subject.profile.role == role);
-            let claim = |index: usize| cases[index].claim(rules, wanted[index]);
-            let claims: Vec<_> = places.clone().map(claim).collect();
-            for (index, weight) in places.zip(weights::share_out(&claims, shares, totals)) {
-                weights[index] = weights[index].and(Some(weight));
-            }
-        }
-        weights
-    }
-
     /// What a case would get without its neighbours, and whether that was measured.
-    fn wanted(
-        &self,
-        case: &Case<'_>,
-        rules: &Rules,
-        file: Option<&BandwidthFile>,
-    ) -> (Option<u32>, bool) {
+    fn wanted(&self, case: &Case<'_>, rules: &Rules) -> (Option<u32>, bool) {
         let profile = case.subject.profile;
         let cap = self.cap(profile.role);
         let up_to = |figure: Option<u32>, most: u32| figure.map(|figure| figure.min(most));
         let earned = earned(rules, case.age, cap);
         let listed = case.listed_weight();
-        let weight = match (profile.role, file) {
+        let weight = match (profile.role, case.measurement) {
             (Role::Cache, _) if rules.are_strict() => match case.serves {
                 Some(true) => up_to(case.own_figure, earned),
                 None if case.stays() => None,
@@ -305,22 +273,46 @@ impl Policy {
                 Some(false) | None => Some(0),
             },
             (Role::Cache, _) => up_to(case.own_figure, earned),
-            (Role::Relay, Some(file)) => match file.get(&profile.identity) {
-                Some(measured) => return (Some(measured), true),
-                None => up_to(
-                    case.own_figure.or(listed),
-                    earned.min(rules.get(UNMEASURED_WEIGHT)),
-                ),
-            },
+            (Role::Relay, Measurement::Of(measured)) => return (Some(measured), true),
+            (Role::Relay, Measurement::Missing) => up_to(
+                case.own_figure.or(listed),
+                earned.min(rules.get(UNMEASURED_WEIGHT)),
+            ),
             // Only a majority with scanners lifts a weight past the cap. Without this, the loss
             // of one scanner too many would cut every fast relay down at once.
-            (Role::Relay, None) => match listed.filter(|listed| *listed > cap) {
+            (Role::Relay, Measurement::NoFile) => match listed.filter(|listed| *listed > cap) {
                 Some(measured) => return (up_to(case.own_figure, measured), true),
                 None => up_to(case.own_figure, earned),
             },
         };
         (weight, false)
     }
+}
+
+/// Each case's weight once its range has no more than its share, or `None` to abstain.
+fn share_out(
+    cases: &[Case<'_>],
+    wanted: &[(Option<u32>, bool)],
+    rules: &Rules,
+) -> Vec<Option<u32>> {
+    let mut weights: Vec<_> = wanted.iter().map(|(weight, _)| *weight).collect();
+    if !rules.are_strict() {
+        return weights;
+    }
+    let relays = (
+        Role::Relay,
+        Shares::RELAYS,
+        weights::relay_totals as weights::Totals,
+    );
+    for (role, shares, totals) in [relays, (Role::Cache, Shares::CACHES, weights::cache_totals)] {
+        let places = (0..cases.len()).filter(|index| cases[*index].subject.profile.role == role);
+        let claim = |index: usize| cases[index].claim(rules, wanted[index]);
+        let claims: Vec<_> = places.clone().map(claim).collect();
+        for (index, weight) in places.zip(weights::share_out(&claims, shares, totals)) {
+            weights[index] = weights[index].and(Some(weight));
+        }
+    }
+    weights
 }
 
 impl Case<'_> {
@@ -344,7 +336,7 @@ impl Case<'_> {
     fn claim(&self, rules: &Rules, (wanted, is_measured): (Option<u32>, bool)) -> WeightClaim {
         let Subject { profile, listed } = *self.subject;
         let listed_weight = self.listed_weight().unwrap_or(0);
-        let is_exit = is_exit(&profile.policy);
+        let is_exit = self.is_exit;
         // An upload that names another second address has yet to answer there.
         let has_answered = |second: &_| {
             listed

@@ -4,12 +4,12 @@
 use std::fmt;
 
 use lanternway_format::{
-    ExitPolicy, Flags, PublicKey,
+    ExitPolicy, Flags,
     admission::params::{GUARD_AGE, Rules},
 };
 use serde::Serialize;
 
-use super::{BandwidthFile, history::Uptime};
+use super::{Measurement, history::Uptime};
 
 /// The default cap on a relay's own figure for its bandwidth, in kB/s.
 pub const MAX_UNMEASURED_WEIGHT: u32 = 10_000;
@@ -32,19 +32,17 @@ pub struct Merits {
 
 impl Merits {
     pub(crate) fn new(
-        identity: &PublicKey,
         weight: u32,
         uptime: Uptime,
         age: u32,
+        measurement: Measurement,
         rules: &Rules,
-        file: Option<&BandwidthFile>,
     ) -> Self {
         Self {
             weight,
             uptime,
             is_of_age: age >= rules.get(GUARD_AGE),
-            is_unmeasured: rules.are_strict()
-                && file.is_some_and(|file| file.get(identity).is_none()),
+            is_unmeasured: rules.are_strict() && measurement == Measurement::Missing,
         }
     }
 }

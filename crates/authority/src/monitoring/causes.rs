@@ -3,7 +3,7 @@
 use lanternway_format::{Entry, Flags, Role, Span, Timestamp};
 
 use crate::{
-    judge::{Merits, is_exit},
+    judge::{Measurement, Merits, is_exit},
     prober::Question,
     state::State,
 };
@@ -37,7 +37,8 @@ pub fn of(state: &State, entry: &Entry, flag: Flags, now: Timestamp) -> Option<S
             let (rules, file) = (state.knowledge.rules(), policy.fresh_measurements(now));
             let uptime = state.history().of(&profile.identity);
             let (weight, age) = (entry.weight, rules.age(Some(entry)));
-            let merits = Merits::new(&profile.identity, weight, uptime, age, &rules, file);
+            let measurement = Measurement::of(&profile.identity, file);
+            let merits = Merits::new(weight, uptime, age, measurement, &rules);
             let demands = state.knowledge.thresholds.borrow().demands(&merits);
             let unmet = demands
                 .iter()
