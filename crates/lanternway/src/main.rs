@@ -67,10 +67,6 @@ impl Command {
     }
 }
 
-/// glibc's allocator keeps what each thread's busiest moment needed: a third more for an authority.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 fn main() -> ExitCode {
     lanternway_testnet::end_with_parent();
     let cli = match Cli::try_parse() {
@@ -86,6 +82,9 @@ fn main() -> ExitCode {
 }
 
 fn run(command: Command, output: &Output) -> anyhow::Result<()> {
+    if matches!(command, Command::Node(node::Command::Authority { .. })) {
+        lanternway_allocator::return_freed_memory_at_once();
+    }
     let runtime = command.runtime().enable_all().build()?;
     let result = runtime.block_on(async {
         match command {

@@ -58,10 +58,6 @@ struct Arguments {
     logging: logging::Options,
 }
 
-/// The product's allocator, so that nodes run here use as much memory as they do there.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 fn main() -> ExitCode {
     lanternway_testnet::end_with_parent();
     lanternway_server::raise_open_files_limit();

@@ -37,7 +37,10 @@ pub fn run(launch: &Path, role: Role) -> anyhow::Result<()> {
     };
     // An authority's and a cache's are those of the product's binary.
     let runtime = match role {
-        Role::Authority(_) => with_threads(4),
+        Role::Authority(_) => {
+            lanternway_allocator::return_freed_memory_at_once();
+            with_threads(4)
+        }
         Role::Relays(_) => with_threads(8),
         Role::Cache(_) | Role::Watchers => Builder::new_current_thread().enable_all().build(),
         Role::Clients(_) => Generator::runtime(),
