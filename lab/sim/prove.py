@@ -17,7 +17,7 @@ STEPS = ("edits", "model", "placements", "soak", "search", "mutants")
 
 # A family, and the seeds that cover each of its placements or lies once.
 PLACEMENTS = {
-    "one-lie": 68,
+    "one-lie": 70,
     "three-down": 84,
     "two-liars-one-down": 252,
     "two-liars-three-down": 1260,

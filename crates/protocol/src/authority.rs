@@ -7,8 +7,8 @@ mod uploads;
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use lanternway_format::{
-    Document, DocumentId, KeyCertificate, Period, PublicKey, Purpose, Trust, UnverifiedDocument,
-    VerifyError,
+    Digest, Document, DocumentId, KeyCertificate, Period, PublicKey, Purpose, Trust,
+    UnverifiedDocument, VerifyError,
 };
 
 use crate::{
@@ -80,6 +80,7 @@ struct Peer {
     next_body: Duration,
     next_holdings: Duration,
     next_published: Duration,
+    next_votes: BTreeMap<Digest, Duration>,
 }
 
 impl Authority {

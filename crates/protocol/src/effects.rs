@@ -10,7 +10,7 @@ use bytes::Bytes;
 use lanternway_format::{Committee, Period, PublicKey, binary};
 use serde::Serialize;
 
-use crate::{Action, Event, Judge, Message, Offence, Work, records::Record};
+use crate::{Action, Event, Judge, Lane, Message, Offence, Work, records::Record};
 
 pub(crate) struct Effects {
     pub judge: Box<dyn Judge>,
@@ -127,7 +127,11 @@ impl Effects {
     }
 
     pub fn send_to(&mut self, receivers: &[PublicKey], message: Message) {
-        let (lane, mut bytes) = (message.lane(), None);
+        self.send_on(message.lane(), receivers, message);
+    }
+
+    pub fn send_on(&mut self, lane: Lane, receivers: &[PublicKey], message: Message) {
+        let mut bytes = None;
         for to in receivers.iter().filter(|to| **to != self.identity) {
             let bytes = bytes.get_or_insert_with(|| message.encode()).clone();
             self.actions.push_back(Action::Send {

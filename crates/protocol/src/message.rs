@@ -103,6 +103,8 @@ pub enum Message {
     },
     /// Uploads that the sender has come to hold.
     Told(Told),
+    /// From the next view's leader: the claims of the votes that it would propose, in order of seat.
+    Preview(Vec<Signed>),
 }
 
 impl Message {
@@ -152,6 +154,7 @@ impl Message {
                 .requests
                 .first()
                 .map(|request| &request.signed.claim),
+            Self::Preview(votes) => votes.first().map(|vote| &vote.claim),
             Self::Decided(quorum) => Some(&quorum.claim),
             _ => None,
         }

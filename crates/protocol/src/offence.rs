@@ -63,8 +63,8 @@ pub enum Offence {
     NotAPrepareCertificate,
 
     // Fetching and catching up.
-    #[error("it asks for too much at once: {items} things, {votes} of them votes")]
-    FetchTooLarge { items: usize, votes: usize },
+    #[error("it asks for {0} things at once")]
+    FetchTooLarge(usize),
     #[error("it sent document {got} when asked for {asked}")]
     OtherBody { asked: Digest, got: Digest },
     #[error("it has {0} signatures, more than there are seats")]

@@ -68,6 +68,8 @@ pub enum Lie {
     PaddedCertificates,
     /// Names what each peer alone holds, delivers nothing, and keeps closing its connections.
     HangUp,
+    /// Gives each peer a vote of its own that is as long as a leader will take, and fills its links.
+    BulkyVote,
     /// Floods the peer links with junk, fetches, batches and claims for endless views and periods.
     Flood,
     /// Completes a document in secret, and shows it to some peers in the next round.
@@ -88,7 +90,7 @@ pub enum Lie {
 
 impl Lie {
     /// Every lie but those against budgets, which need a crowd of relays and the production rules.
-    pub const ALL: [Self; 34] = [
+    pub const ALL: [Self; 35] = [
         Self::FalseOpinions,
         Self::InventedRelays,
         Self::FalseSupport,
@@ -118,6 +120,7 @@ impl Lie {
         Self::ShiftingKeys,
         Self::PaddedCertificates,
         Self::HangUp,
+        Self::BulkyVote,
         Self::Flood,
         Self::HiddenDocument,
         Self::Selective,

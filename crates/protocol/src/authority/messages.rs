@@ -8,16 +8,12 @@ use lanternway_format::{Digest, DocumentId, Endorsement, PublicKey, Purpose};
 
 use super::Authority;
 use crate::{
-    Message, bodies,
+    Lane, Message, bodies,
     context::Context,
     fetch::MAX_FETCH_ITEMS,
     message::{Item, MessageError},
     offence::{Offence, require},
 };
-
-/// Once the votes that answer one request are this large, the peer must ask again for the rest. A
-/// liar could otherwise have us copy its own huge vote eighteen times for each request.
-const ENOUGH_VOTE_BYTES: usize = 2 << 20;
 
 impl Authority {
     pub(super) fn receive(&mut self, from: PublicKey, message: Result<Message, MessageError>) {
@@ -139,6 +135,7 @@ impl Authority {
             | Message::Propose(_)
             | Message::ViewChange(_)
             | Message::NewView(_)
+            | Message::Preview(_)
             | Message::Decided(_) => {
                 self.handle_round_message(from, message)?;
             }
@@ -179,32 +176,19 @@ impl Authority {
         items: &[Item],
         base: Option<Digest>,
     ) -> Result<(), Offence> {
-        // Votes are the large items. An honest peer needs at most two of each seat: its latest, and
-        // the one in the proposal.
-        let votes = items
-            .iter()
-            .filter(|item| matches!(item, Item::Vote(_)))
-            .count();
         require(
-            items.len() <= MAX_FETCH_ITEMS && votes <= 2 * self.cx.committee.members().len(),
-            Offence::FetchTooLarge {
-                items: items.len(),
-                votes,
-            },
+            items.len() <= MAX_FETCH_ITEMS,
+            Offence::FetchTooLarge(items.len()),
         )?;
         let (cx, effects) = (&self.cx, &mut self.effects);
         let peer = self.peers.entry(from).or_default();
-        let (mut descriptors, mut vote_bytes) = (Vec::new(), 0);
+        let mut descriptors = Vec::new();
+        peer.next_votes.retain(|_, next| *next > cx.now.monotonic);
         for item in items {
             let answer = match item {
-                Item::Vote(digest) => {
-                    let vote = self
-                        .round
-                        .vote(digest)
-                        .filter(|_| vote_bytes < ENOUGH_VOTE_BYTES);
-                    vote_bytes += vote.map_or(0, |vote| vote.content.len());
-                    vote.cloned().map(Message::Vote)
-                }
+                Item::Vote(digest) => (self.round.vote(digest))
+                    .filter(|_| may_answer(cx, peer.next_votes.entry(*digest).or_default()))
+                    .map(|vote| Message::Vote(vote.clone())),
                 Item::Descriptor(wanted) => {
                     descriptors.push(*wanted);
                     None
@@ -224,7 +208,8 @@ impl Authority {
                 }
             };
             if let Some(answer) = answer {
-                effects.send(from, answer);
+                // The steps of the round must not wait behind it.
+                effects.send_on(Lane::Bulk, &[from], answer);
             }
         }
         self.serve_descriptors(from, descriptors.into_iter());

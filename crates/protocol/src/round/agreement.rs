@@ -105,7 +105,7 @@ impl Round {
         Ok(())
     }
 
-    fn check_vote_claims(
+    pub(super) fn check_vote_claims(
         &mut self,
         cx: &Context,
         effects: &mut Effects,

@@ -1,7 +1,7 @@
 //! Each authority's latest claim at each step of a round. Keeping one a step bounds what a liar can
 //! make us hold, and is where a contradiction shows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternway_format::{Endorsement, PublicKey, Revoked, Seat};
 
@@ -14,7 +14,11 @@ use crate::{
 };
 
 #[derive(Default)]
-pub(super) struct Claims(BTreeMap<(Step, Seat), Checked<Signed>>);
+pub(super) struct Claims {
+    latest: BTreeMap<(Step, Seat), Checked<Signed>>,
+    /// The seats that have contradicted themselves in this round.
+    two_faced: BTreeSet<Seat>,
+}
 
 impl Round {
     /// Forgets what was signed with a key that the newest document revokes.
@@ -38,7 +42,7 @@ impl Round {
         let is_void = |quorum: &Quorum| {
             (quorum.endorsements.iter()).any(|each| is_revoked(each, Revoked::ForGood))
         };
-        (self.claims.0).retain(|_, signed| !is_revoked(&signed.endorsement, Revoked::ByNow));
+        (self.claims.latest).retain(|_, signed| !is_revoked(&signed.endorsement, Revoked::ByNow));
         self.requests.retain(|_, change| {
             !is_revoked(&change.request.signed.endorsement, Revoked::ByNow)
                 && !change.prepared.as_ref().is_some_and(is_void)
@@ -111,6 +115,7 @@ impl Claims {
             // We go on with the first answer and don't shut the seat out. Only some peers may have
             // seen both, and quorums are safe with two liars in them anyway.
             Some(first) if first.claim.contradicts(&signed.claim) => {
+                self.two_faced.insert(signed.seat());
                 let proof = Equivocation {
                     first,
                     second: *signed,
@@ -121,17 +126,21 @@ impl Claims {
             Some(later) if later.claim.topic >= topic => return Ok(false),
             Some(_) => {}
         }
-        self.0.insert((step, signed.seat()), checked);
+        self.latest.insert((step, signed.seat()), checked);
         Ok(true)
     }
 
+    pub fn is_two_faced(&self, seat: Seat) -> bool {
+        self.two_faced.contains(&seat)
+    }
+
     pub fn get(&self, step: Step, seat: Seat) -> Option<&Signed> {
-        self.0.get(&(step, seat)).map(|signed| &**signed)
+        self.latest.get(&(step, seat)).map(|signed| &**signed)
     }
 
     /// In order of seat.
     pub fn of(&self, step: Step) -> impl Iterator<Item = &Signed> + Clone {
-        self.0
+        self.latest
             .range((step, Seat(0))..=(step, Seat(u8::MAX)))
             .map(|(_, signed)| &**signed)
     }

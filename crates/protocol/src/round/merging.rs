@@ -1,11 +1,16 @@
 //! Which votes to merge, and when. A merge is the costliest step of a round, so it is done as soon
 //! as the votes are in, and not again for a later view.
+//!
+//! A liar can give a long vote to the leader alone, which must then pass it on to every follower.
+//! On a slow link that can take longer than a view. So each leader but the first names its votes a
+//! view ahead, in a *preview*, and proposes no others.
 
-use lanternway_format::Digest;
+use lanternway_format::{Digest, PublicKey};
 
 use super::{Round, tally::Set};
 use crate::{
-    EvidenceError, Signed, Step, Work, bodies, context::Context, effects::Effects, records::BODY,
+    EvidenceError, Message, Offence, Signed, Step, Work, bodies, context::Context,
+    effects::Effects, records::BODY,
 };
 
 impl Round {
@@ -15,9 +20,7 @@ impl Round {
         cx: &Context,
         effects: &mut Effects,
     ) -> Option<(Digest, Vec<Signed>)> {
-        let mut votes = self.usable_votes(cx);
-        // One vote with an order that too few can follow must not stop every view.
-        votes.retain(|vote| !self.votes.orders_unknown_merge(cx, vote));
+        let votes = self.choose_votes(cx, effects)?;
         // Our followers have most likely made the same merge as we have.
         let earlier = self.bodies.iter().filter_map(|(digest, (_, set))| {
             let merged = Vec::from_iter(set.as_ref()?.claims());
@@ -29,13 +32,6 @@ impl Round {
         if let Some(earlier) = earlier.max_by_key(|(_, merged)| merged.len()) {
             return Some(earlier);
         }
-        // Three authorities may be down, so we wait only a grace for more than six votes (promise
-        // 2).
-        let is_time = votes.len() == cx.committee.members().len()
-            || effects.wait_until(self.votes_held_since? + cx.timing.grace);
-        if votes.len() < cx.committee.quorum() || !is_time {
-            return None;
-        }
         match self.merge(cx, effects, &votes)? {
             Ok(digest) => Some((digest, votes)),
             Err(error @ EvidenceError::Unreadable(_)) => {
@@ -45,6 +41,62 @@ impl Round {
             }
             Err(_) => None,
         }
+    }
+
+    /// The votes that we would propose, once it is time to choose.
+    fn choose_votes(&self, cx: &Context, effects: &mut Effects) -> Option<Vec<Signed>> {
+        let mut votes = self.usable_votes(cx);
+        // One vote with an order that too few can follow must not stop every view.
+        votes.retain(|vote| !self.votes.orders_unknown_merge(cx, vote));
+        // A liar with a vote for each leader would make followers fetch anew in every view.
+        votes.retain(|vote| !self.claims.is_two_faced(vote.seat()));
+        if let Some(preview) = self.own_preview(cx)
+            && preview.iter().all(|vote| votes.contains(vote))
+        {
+            return Some(preview.clone());
+        }
+        // Three authorities may be down, so we wait only a grace for more than six votes (promise
+        // 2).
+        let is_time = votes.len() == cx.committee.members().len()
+            || effects.wait_until(self.votes_held_since? + cx.timing.grace);
+        if votes.len() < cx.committee.quorum() || !is_time {
+            return None;
+        }
+        Some(votes)
+    }
+
+    pub(super) fn leads_next(&self, cx: &Context) -> bool {
+        cx.seat() == Some(self.leader(cx, self.progress.view.next()))
+    }
+
+    pub(super) fn own_preview(&self, cx: &Context) -> Option<&Vec<Signed>> {
+        self.previews.get(&cx.seat()?)
+    }
+
+    pub(super) fn send_preview(&mut self, cx: &Context, effects: &mut Effects) {
+        if let Some(seat) = cx.seat().filter(|_| self.leads_next(cx))
+            && let Some(votes) = self.choose_votes(cx, effects)
+            && self.own_preview(cx) != Some(&votes)
+        {
+            self.previews.insert(seat, votes.clone());
+            effects.send_to(&cx.peers(), Message::Preview(votes));
+        }
+    }
+
+    pub(super) fn handle_preview(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        from: PublicKey,
+        votes: Vec<Signed>,
+    ) -> Result<(), Offence> {
+        if let Some(seat) = cx.committee.seat_of(&from)
+            && self.previews.get(&seat) != Some(&votes)
+        {
+            self.check_vote_claims(cx, effects, from, &votes)?;
+            self.previews.insert(seat, votes);
+        }
+        Ok(())
     }
 
     /// While the leader merges, we merge what we would propose in its place. That is nearly always

@@ -56,6 +56,8 @@ pub(crate) struct Round {
     bodies: BTreeMap<Digest, (UnverifiedDocument, Option<tally::Set>)>,
     journaled_bodies: Vec<Record>,
     has_merged: bool,
+    /// By seat, the votes that a leader has said it would propose.
+    previews: BTreeMap<Seat, Vec<Signed>>,
     votes_held_since: Option<Duration>,
     view_since: Option<Duration>,
     signatures_since: Option<Duration>,
@@ -97,6 +99,7 @@ impl Round {
             bodies: BTreeMap::new(),
             journaled_bodies: Vec::new(),
             has_merged: false,
+            previews: BTreeMap::new(),
             votes_held_since: None,
             view_since: None,
             signatures_since: None,
@@ -175,11 +178,12 @@ impl Round {
             Message::Vote(vote) => {
                 crate::evidence::check_envelope(&vote, self.epoch(), self.period())?;
                 self.claims.record(cx, effects, from, &vote.signed)?;
-                self.votes.insert(from, vote, &self.wanted_votes());
+                self.votes.insert(from, vote, &self.wanted_votes(cx));
             }
             // Once the document is out, only claims and votes are of use: they may expose a liar.
             _ if self.is_published(cx) => {}
             Message::Propose(proposal) => self.handle_proposal(cx, effects, from, proposal)?,
+            Message::Preview(votes) => self.handle_preview(cx, effects, from, votes)?,
             Message::ViewChange(change) => self.handle_view_change(cx, effects, from, change)?,
             Message::NewView(new_view) if self.awaits_new_view(new_view.view()) => {
                 let new_view = self.check_new_view(cx, new_view)?;
@@ -212,7 +216,7 @@ impl Round {
             return None;
         }
         if self.progress.decided.is_none() {
-            let (wanted, bodies) = (self.wanted_votes(), &self.bodies);
+            let (wanted, bodies) = (self.wanted_votes(cx), &self.bodies);
             let body = |digest| bodies.get(&digest).map(|(body, _)| body);
             effects.timed(self.progress.period, Work::Check, |effects| {
                 self.votes.tick(cx, effects, held, fetcher, &wanted, body)
@@ -223,6 +227,7 @@ impl Round {
                 // before it could be forgotten in a reboot, and then contradicted.
                 self.time_view(cx, effects);
                 self.propose(cx, effects);
+                self.send_preview(cx, effects);
                 self.merge_ahead(cx, effects);
                 self.prepare(cx, effects, fetcher);
                 self.commit(cx, effects);
@@ -262,6 +267,10 @@ impl Round {
                     Message::Claim(vote.signed)
                 }),
                 progress.new_view.clone().map(Message::NewView),
+                self.own_preview(cx)
+                    .filter(|_| self.leads_next(cx))
+                    .cloned()
+                    .map(Message::Preview),
                 progress
                     .proposal
                     .clone()

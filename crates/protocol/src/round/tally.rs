@@ -162,7 +162,7 @@ impl Votes {
                 from,
                 state,
             });
-        // Votes are large, and a liar can sign any number. We keep at most two for each seat.
+        // Votes are large, and a liar can sign any number. We keep at most three for each seat.
         self.held.retain(|digest, _| {
             wanted
                 .iter()

@@ -151,20 +151,26 @@ impl Round {
         })
     }
 
-    /// The votes worth holding: the proposal's, and each authority's latest.
-    pub(super) fn wanted_votes(&self) -> Vec<Wanted> {
-        let proposed = self.proposal.iter().flat_map(|proposal| {
-            proposal.votes.iter().map(|signed| Wanted {
-                signed: *signed,
-                leader: Some(proposal.signed.seat()),
-            })
-        });
-        proposed
-            .chain(self.claims.of(Step::Vote).map(|signed| Wanted {
-                signed: *signed,
-                leader: None,
-            }))
-            .collect()
+    /// The votes worth holding: those that this view's leader and the next propose or would
+    /// propose, and each authority's latest.
+    pub(super) fn wanted_votes(&self, cx: &Context) -> Vec<Wanted> {
+        let preview = |view| {
+            let leader = self.leader(cx, view);
+            // A leader on an older parent will have caught up by its turn.
+            let is_current =
+                |votes: &&Vec<Signed>| !votes.iter().any(|vote| is_on_older_parent(cx, vote));
+            Some((leader, self.previews.get(&leader).filter(is_current)?))
+        };
+        let (view, proposal) = (self.progress.view, self.proposal.as_ref());
+        let proposed = proposal.map(|proposal| (proposal.signed.seat(), &proposal.votes));
+        let led = [proposed.or(preview(view)), preview(view.next())]
+            .into_iter()
+            .flatten();
+        let led =
+            led.flat_map(|(leader, votes)| votes.iter().map(move |vote| (vote, Some(leader))));
+        let latest = self.claims.of(Step::Vote).map(|vote| (vote, None));
+        let wanted = |(&signed, leader)| Wanted { signed, leader };
+        led.chain(latest).map(wanted).collect()
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lanternway_format::{Period, UnverifiedDocument};
-use lanternway_protocol::{Event, Message, Topic, View, Work, message::Item};
+use lanternway_protocol::{Action, Event, Lane, Message, Signed, Topic, View, Work, message::Item};
 
 use crate::rig::*;
 
@@ -84,7 +84,7 @@ fn a_peer_that_sends_a_useless_document_is_asked_for_no_other_in_four_views() {
 }
 
 #[test]
-fn one_request_draws_one_copy_of_a_huge_vote() {
+fn a_peer_draws_one_copy_of_a_huge_vote_each_grace_and_not_on_the_rounds_lane() {
     let mut rig = Rig::voting();
     let huge = rig.envelope(
         rig.newest.as_ref(),
@@ -93,5 +93,66 @@ fn one_request_draws_one_copy_of_a_huge_vote() {
     );
     let item = Item::Vote(huge.signed.claim.subject);
     assert!(rig.hear(1, Message::Vote(huge)).is_err());
-    assert_eq!(rig.fetch([item; 18]).unwrap().len(), 1);
+    for (wait, copies) in [(INSTANT, 1), (GRACE - INSTANT, 0), (INSTANT, 1)] {
+        rig.wait(wait);
+        assert_eq!(rig.fetch([item; 18]).unwrap().len(), copies);
+        assert_eq!(
+            count!(
+                &rig.actions,
+                Action::Send {
+                    lane: Lane::Bulk,
+                    ..
+                }
+            ),
+            copies
+        );
+    }
+}
+
+fn seats(votes: &[Signed]) -> Vec<u8> {
+    votes.iter().map(|vote| vote.seat().0).collect()
+}
+
+fn last_preview(rig: &Rig) -> Option<Vec<u8>> {
+    find!(rig.sent(1).into_iter().rev(), Message::Preview(votes) => seats(&votes))
+}
+
+#[test]
+fn the_next_leader_names_its_votes_a_view_ahead_and_proposes_no_others() {
+    let mut rig = voting_in(26);
+    assert_eq!(rig.leader(1), 0);
+    let votes = rig.hear_votes(1..=6);
+    rig.assert_after(GRACE, |rig| {
+        last_preview(rig) == Some(vec![0, 1, 2, 3, 4, 5, 6])
+    });
+    // It then merges a larger set, which the first leader proposes.
+    let all = [vec![rig.own_vote().unwrap()], votes, rig.hear_votes(7..=7)].concat();
+    rig.hear_proposal(&rig.proposal(0, rig.merge(&all).digest(), &all))
+        .unwrap();
+    rig.hear_requests(1..=6, 1);
+    let proposed = find!(rig.sent(1), Message::Propose(proposal) => seats(&proposal.votes));
+    assert_eq!(proposed, last_preview(&rig));
+}
+
+#[test]
+fn what_the_next_leader_would_propose_is_fetched_from_it_and_nobody_elses_preview_counts() {
+    for (view, is_fetched) in [(1, true), (2, false)] {
+        let mut rig = Rig::voting();
+        let mut votes = rig.hear_votes(1..=5);
+        votes.push(rig.vote(8, |_| {}));
+        let (leader, lacking) = (rig.leader(view), Item::Vote(votes[5].signed.claim.subject));
+        let claims = votes.iter().map(|vote| vote.signed).collect();
+        rig.hear(leader, Message::Preview(claims)).unwrap();
+        assert_eq!(rig.fetched(leader) == [lacking], is_fetched);
+    }
+}
+
+#[test]
+fn a_leader_leaves_out_the_vote_of_a_seat_that_it_has_seen_cast_two() {
+    let mut rig = voting_in(26);
+    rig.hear_votes(1..=8);
+    assert_eq!(last_preview(&rig).unwrap().len(), 9);
+    rig.hear_vote(&rig.vote(4, |vote| vote.uploads = vec![digest(1)]));
+    rig.wait(GRACE);
+    assert_eq!(last_preview(&rig).unwrap(), [0, 1, 2, 3, 5, 6, 7, 8]);
 }

@@ -23,16 +23,14 @@ fn asking() -> (Rig, Document) {
 }
 
 #[test]
-pub fn a_peer_asks_for_at_most_512_things_and_18_votes() {
+pub fn a_peer_asks_for_at_most_512_things() {
     let mut rig = Rig::voting();
     let vote = Item::Vote(rig.own_vote().unwrap().signed.claim.subject);
-    for (items, votes, is_answered) in [(512, 18, true), (513, 1, false), (19, 19, false)] {
-        let mut wanted = vec![vote; votes];
-        wanted.resize(items, rig.item(digest(1)));
-        let expected = is_answered
-            .then_some(votes)
-            .ok_or(Offence::FetchTooLarge { items, votes });
-        assert_eq!(rig.fetch(wanted).map(|answers| answers.len()), expected);
+    for (items, expected) in [(513, Err(Offence::FetchTooLarge(513))), (512, Ok(1))] {
+        assert_eq!(
+            rig.fetch(vec![vote; items]).map(|answers| answers.len()),
+            expected
+        );
     }
 }
 

@@ -44,7 +44,7 @@ const _: fn(Offence) -> fn() = |offence| match offence {
     Offence::NotAPrepareCertificate => {
         views::only_six_prepares_of_this_round_are_a_prepare_certificate
     }
-    Offence::FetchTooLarge { .. } => fetching::a_peer_asks_for_at_most_512_things_and_18_votes,
+    Offence::FetchTooLarge(_) => fetching::a_peer_asks_for_at_most_512_things,
     Offence::OtherBody { .. } => fetching::a_fetched_document_is_the_one_asked_for,
     Offence::TooManySignatures(_) => signing::a_signature_block_has_six_signatures_and_at_most_nine,
     Offence::TooManyCertificates(_) => {

@@ -1,5 +1,6 @@
 //! The lies, a file each.
 
+mod bulky_vote;
 mod censoring_proposal;
 mod false_catch_up;
 mod false_clock;
@@ -70,6 +71,7 @@ impl Lie {
             Self::ForgedOrders => Box::new(forged_orders::ForgedOrders),
             Self::PaddedCertificates => Box::<padded_certificates::PaddedCertificates>::default(),
             Self::HangUp => Box::<hang_up::HangUp>::default(),
+            Self::BulkyVote => Box::<bulky_vote::BulkyVote>::default(),
             Self::Flood => Box::new(flood::Flood),
             Self::HiddenDocument => Box::new(hidden_document::HiddenDocument),
             Self::Selective => Box::new(selective::Selective),

@@ -32,7 +32,7 @@ const CALM_PERIODS: u64 = 2;
 pub enum Family {
     /// No faults.
     Calm,
-    /// Two liars tell one lie throughout, with one authority down on odd passes. 68 seeds cover all.
+    /// Two liars tell one lie throughout, with one authority down on odd passes. 70 seeds cover all.
     OneLie,
     /// Two liars and one down. 252 seeds cover every placement.
     TwoLiarsOneDown,

@@ -1,0 +1,67 @@
+//! Tries to make an honest leader's view too short for the bytes that its followers must fetch.
+//!
+//! Each peer gets a vote of its own, which is as long as an honest leader will still propose. The liar
+//! takes no other part in the round, and keeps its lanes from each peer full by asking for things.
+
+use lanternway_format::PublicKey;
+use lanternway_merge::{Newcomer, Opinion, Vote};
+use lanternway_protocol::{Message, Topic, message::Item};
+use rand::Rng as _;
+
+use crate::{
+    Lie,
+    behaviour::Behaviour,
+    cabal::{Cabal, Letter},
+};
+
+/// Just short of how much more than it needs a vote may cost.
+const PADDING_BYTES: usize = 90_000;
+/// A key, and no address.
+const NEWCOMER_BYTES: usize = 33;
+
+#[derive(Default)]
+pub(super) struct BulkyVote {
+    asked: Vec<PublicKey>,
+}
+
+impl Behaviour for BulkyVote {
+    fn hear(&mut self, cabal: &mut Cabal, from: PublicKey, message: &Message) -> Vec<Letter> {
+        let Message::Vote(vote) = message else {
+            return Vec::new();
+        };
+        let newest = cabal.newest().map(|newest| newest.id());
+        if newest.is_some_and(|id| id.period >= vote.signed.claim.period) {
+            return Vec::new();
+        }
+        // Each answer brings another request, so the first sets how many are on their way.
+        let is_first = !self.asked.contains(&from);
+        self.asked.extend(is_first.then_some(from));
+        let mut items = vec![Item::Vote(vote.signed.claim.subject); if is_first { 18 } else { 1 }];
+        items.extend(newest.map(|id| Item::Body(id.digest)));
+        vec![Letter::new(from, Message::Fetch { items, base: None })]
+    }
+
+    fn send(&mut self, cabal: &mut Cabal, letter: Letter) -> Option<Letter> {
+        let topic = letter.message.round_claim().map(|claim| claim.topic);
+        let is_own = matches!(&letter.message, Message::Vote(vote) if cabal.is_own(&vote.signed));
+        if !is_own {
+            return topic
+                .is_none_or(|topic| topic == Topic::Document)
+                .then_some(letter);
+        }
+        let face = cabal.trust.committee().seat_of(&letter.to)?.0;
+        Some(cabal.rewrite_vote(letter, (Lie::BulkyVote, face), pad))
+    }
+}
+
+/// Adds opinions on relays that don't exist, which the merge passes over.
+fn pad(cabal: &mut Cabal, vote: &mut Vote) {
+    let bytes = Vote::most_bytes(vote.listed.len(), 0, 0) + PADDING_BYTES;
+    let invented = (0..bytes / NEWCOMER_BYTES).map(|_| Newcomer {
+        identity: PublicKey(cabal.rng.random()),
+        address: None,
+        opinion: Opinion::default(),
+    });
+    vote.newcomers.extend(invented);
+    vote.newcomers.sort_by_key(|newcomer| newcomer.identity);
+}

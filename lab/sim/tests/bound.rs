@@ -1,0 +1,36 @@
+//! The bound on a round, at its worst: 8,000 relays, 10 Mbit/s, round trips of up to 280 ms, two liars
+//! and one authority down. A run fails if any of the six serves a document after its deadline.
+
+use lanternway_sim::search::Script;
+
+/// Every listed relay uploads, at one of the authorities, before the second round.
+const ALL_UPLOAD: &str = "[[moves]]\nmove = 'upload'\nkeys = 'listed'\nopen = 1000\nis_split = true\nspan.from_ms = 20000";
+
+/// How many views fail in the worse of two rounds. Seat 3 leads the second round's first view.
+fn failed_views(liars: [u8; 2], down: u8, more: &str) -> u64 {
+    let network =
+        format!("relays = 8000\nrounds = 2\nlatency_ms = 140\nliars = {liars:?}\ndown = [{down}]");
+    let script = format!("{network}\n[[moves]]\nmove = 'lie'\nlie = 'bulky-vote'\n{more}");
+    let script: Script = toml::from_str(&script).unwrap();
+    let outcome = script.plan().play(false, None);
+    assert!(!outcome.is_cut_short, "{script}");
+    if let Err(failure) = &outcome.result {
+        panic!("{failure}\n{script}");
+    }
+    outcome.readings["views that failed"]
+}
+
+#[test]
+fn three_bad_leaders_cost_three_views() {
+    assert_eq!(failed_views([3, 4], 5, ""), 3);
+}
+
+#[test]
+fn the_longest_votes_that_a_leader_takes_cost_only_the_first_honest_view() {
+    assert_eq!(failed_views([0, 1], 8, ""), 1);
+}
+
+#[test]
+fn that_view_and_three_bad_leaders_fit_before_the_deadline_though_every_relay_uploads() {
+    assert_eq!(failed_views([4, 5], 6, ALL_UPLOAD), 4);
+}
