@@ -121,7 +121,7 @@ impl World<'_> {
                         result.as_ref().map(|receipt| receipt.listed_from())
                     )
                 });
-                self.answer_post(host, ticket, &result);
+                self.answer_post(host, ticket, &result)?;
                 return self.checks.replied(&self.facts, host, ticket, result);
             }
             Action::Probe {
@@ -272,7 +272,8 @@ impl World<'_> {
             transit,
         };
         if transit[0].is_some() && self.post((host, receiver, lane), parcel) {
-            self.gauges.sent(&self.facts, (host, receiver), &bytes);
+            self.gauges
+                .sent(&self.facts, (host, receiver, lane), &bytes);
         }
         Ok(())
     }

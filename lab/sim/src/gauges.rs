@@ -1,14 +1,15 @@
 //! What liars and uploaders have made honest authorities wait for, send, compute and hold. The search
 //! climbs on these.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, fmt::Debug, mem::discriminant, time::Duration};
 
 use lanternway_format::{Period, binary};
-use lanternway_protocol::{Event, Offence, View, message::MessageKind};
+use lanternway_protocol::{Event, Lane, Offence, UploadError, View, message::MessageKind};
 
 use crate::{
     Hosts,
     check::Facts,
+    lines::Channel,
     plan::{HOSTS, ORIGIN, QUORUM},
 };
 
@@ -25,11 +26,11 @@ pub const GOALS: [&str; 6] = [
     RECEIPT,
 ];
 const SIXTH_SIGNATURE: &str = "ms from the cut to the sixth honest signature";
-const ROUND_BYTES: &str = "bytes among honest authorities in rounds";
-const UPLOAD_BYTES: &str = "bytes among honest authorities between rounds";
-pub(crate) const MEMORY: &str = "bytes of memory at one authority";
-pub(crate) const REFUSALS: &str = "honest uploads refused";
-pub(crate) const RECEIPT: &str = "ms to an honest relay's receipt";
+const ROUND_BYTES: &str = "bytes that rounds took among honest authorities";
+const UPLOAD_BYTES: &str = "other bytes among honest authorities";
+pub(crate) const MEMORY: &str = "memory at one authority, in bytes";
+const REFUSALS: &str = "uploads refused after a second or more";
+pub(crate) const RECEIPT: &str = "ms that an origin took over an honest upload";
 
 #[derive(Default)]
 pub(crate) struct Gauges {
@@ -39,6 +40,8 @@ pub(crate) struct Gauges {
     sent_bytes: BTreeMap<(u8, bool, bool), u64>,
     /// One of each kind that was refused.
     offences: Vec<Offence>,
+    /// One of each kind of answer that refused an upload, and how many there were.
+    upload_errors: Vec<(UploadError, u64)>,
     signers: BTreeMap<Period, Hosts>,
     processor: [Duration; HOSTS],
     /// Roughly the real time that the run has taken. Unlike that, it is the same in every replay.
@@ -66,15 +69,26 @@ impl Gauges {
         self.raise(MEMORY, memory);
     }
 
-    pub fn sent(&mut self, facts: &Facts, (from, to): (usize, usize), bytes: &[u8]) {
+    pub fn sent(&mut self, facts: &Facts, (from, to, lane): Channel, bytes: &[u8]) {
         if let (true, [_, kind, ..]) = (facts.is_honest(from), bytes) {
             let round = facts.plan.schedule().round_at(ORIGIN + facts.now);
-            let key = (
-                *kind,
-                !facts.is_honest(to),
-                facts.hosts[from].serves() < round,
-            );
-            *self.sent_bytes.entry(key).or_default() += bytes.len() as u64;
+            let (is_to_liar, is_in_round) =
+                (!facts.is_honest(to), facts.hosts[from].serves() < round);
+            *self
+                .sent_bytes
+                .entry((*kind, is_to_liar, is_in_round))
+                .or_default() += bytes.len() as u64;
+            if !is_to_liar {
+                let is_for_round = is_in_round && lane != Lane::Uploads;
+                self.add(
+                    if is_for_round {
+                        ROUND_BYTES
+                    } else {
+                        UPLOAD_BYTES
+                    },
+                    bytes.len() as u64,
+                );
+            }
         }
     }
 
@@ -112,16 +126,22 @@ impl Gauges {
                 self.raise("ms to catch up", millis(facts.now - started));
             }
             Event::Refused { cause, .. } => {
-                let kind = std::mem::discriminant(cause);
-                if !self
-                    .offences
-                    .iter()
-                    .any(|seen| std::mem::discriminant(seen) == kind)
-                {
+                let kind = discriminant(cause);
+                if !self.offences.iter().any(|seen| discriminant(seen) == kind) {
                     self.offences.push(cause.clone());
                 }
             }
             _ => {}
+        }
+    }
+
+    /// Takes an honest authority's refusal of an upload that was open for this long.
+    pub fn refused(&mut self, error: &UploadError, after: Duration) {
+        self.add(REFUSALS, (after >= Duration::from_secs(1)).into());
+        let mut kinds = self.upload_errors.iter_mut();
+        match kinds.find(|(seen, _)| discriminant(seen) == discriminant(error)) {
+            Some((_, count)) => *count += 1,
+            None => self.upload_errors.push((error.clone(), 1)),
         }
     }
 
@@ -138,21 +158,12 @@ impl Gauges {
             let whom = if *is_to_liar { "liars" } else { "honest peers" };
             let when = if *is_in_round { "in" } else { "between" };
             readings.insert(format!("bytes of {kind:?} to {whom} {when} rounds"), *bytes);
-            if !is_to_liar {
-                let total = if *is_in_round {
-                    ROUND_BYTES
-                } else {
-                    UPLOAD_BYTES
-                };
-                *readings.entry(total.into()).or_default() += bytes;
-            }
         }
         for offence in &self.offences {
-            let name: String = format!("{offence:?}")
-                .chars()
-                .take_while(char::is_ascii_alphabetic)
-                .collect();
-            readings.insert(format!("refusals for {name}"), 1);
+            readings.insert(format!("refusals for {}", variant(offence)), 1);
+        }
+        for (error, count) in &self.upload_errors {
+            readings.insert(format!("uploads refused as {}", variant(error)), *count);
         }
         readings
     }
@@ -160,4 +171,9 @@ impl Gauges {
 
 pub(crate) fn millis(time: Duration) -> u64 {
     time.as_millis() as u64
+}
+
+fn variant(value: &impl Debug) -> String {
+    let text = format!("{value:?}");
+    text.chars().take_while(char::is_ascii_alphabetic).collect()
 }

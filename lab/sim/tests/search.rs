@@ -56,7 +56,7 @@ fn a_longer_list_costs_time_and_memory() {
     let [short, long] = ["relays = 100", "relays = 4000"].map(|size| play(&script(size)).readings);
     for name in [
         "ms of processor time at one authority",
-        "bytes of memory at one authority",
+        "memory at one authority, in bytes",
     ] {
         assert!(
             long[name] > short[name] * 11 / 10,

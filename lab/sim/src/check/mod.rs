@@ -120,7 +120,7 @@ impl Checks {
             self.receipts
                 .replied(facts, host, ticket, result, &mut self.counts)?
         {
-            // A script's honest relays try the next authority, and are judged as they do.
+            // A script's uploads are judged where it is known who posted them.
             return match facts.plan.script {
                 Some(_) => Ok(()),
                 None => self.deadline.refused(facts, &self.documents, &refusal),

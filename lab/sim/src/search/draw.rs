@@ -73,7 +73,7 @@ impl Dice {
     pub fn setting(&mut self) -> Script {
         let mut seats = (0..SEATS).choose_multiple(&mut self.rng, 3);
         seats.rotate_left(self.rng.random_range(0..3));
-        let (liars, down) = self.pick(&[(1, 0), (2, 0), (2, 0), (2, 1), (2, 1)]);
+        let (liars, down) = self.pick(&[(1, 0), (1, 2), (2, 0), (2, 1), (2, 1)]);
         Script {
             seed: self.rng.random_range(0..1000),
             period_s: self.period_s,
@@ -93,6 +93,25 @@ impl Dice {
             liars_ahead_ms: self.pick(&[0, 500, 1500]),
             moves: Vec::new(),
         }
+    }
+
+    /// A script to start from. Its liars have a batch of their own to play with.
+    pub fn first_script(&mut self) -> Script {
+        let mut script = self.setting();
+        self.liars.clone_from(&script.liars);
+        script.moves.push(Move::Upload(Uploader {
+            spares: self.honest(),
+            open: 32,
+            keys: Keys::Listed,
+            is_split: true,
+            ..Uploader::default()
+        }));
+        script
+    }
+
+    fn honest(&self) -> Vec<u8> {
+        let is_honest = |seat: &u8| !self.liars.contains(&(*seat).into());
+        (0..SEATS as u8).filter(is_honest).collect()
     }
 
     /// A script that differs in a few ways. It may take moves from `other`.
@@ -256,11 +275,20 @@ impl Dice {
     fn edit(&mut self, kind: &str) -> Edit {
         let kinds = (self.vocabulary.iter()).filter(|(name, _)| name.starts_with(kind));
         let paths: Vec<_> = kinds.flat_map(|(_, paths)| paths).collect();
-        // Most deep fields are parts of a signature's credentials, and one edit of those is much like another.
-        let weight = |(path, _): &&(String, Shape)| {
-            0.4_f64.powi(path.split('.').filter(|name| name.len() > 1).count().max(2) as i32)
+        // One edit of a signature's credentials is much like another, and there are many of them.
+        let weight = |(path, _): &&(String, Shape)| match path.contains("endorsement") {
+            true => 1,
+            false => 12,
         };
         let chosen = paths.choose_weighted(&mut self.rng, weight);
+        // In a list of signatures, the liar can do most with its own.
+        let list = chosen
+            .as_ref()
+            .ok()
+            .and_then(|(path, _)| Some(path.split_once('*')?.0));
+        let is_seat =
+            |path: &str| list.is_some_and(|list| path.starts_with(list)) && path.ends_with("seat");
+        let has_seats = paths.iter().any(|(path, _)| is_seat(path));
         let (path, shape) =
             chosen.map_or((String::new(), Shape::Bytes), |chosen| (*chosen).clone());
         let change = self.pick(match shape {
@@ -291,14 +319,10 @@ impl Dice {
         let place = self.pick(&[0, 0, 1, 4, 8]);
         Edit {
             path,
-            pick: self.pick(&[
-                Pick::All,
-                Pick::Own,
-                Pick::Own,
-                Pick::At,
-                Pick::Except,
-                Pick::From,
-            ]),
+            pick: match self.rng.random_ratio(3, 4) && has_seats {
+                true => Pick::Own,
+                false => self.pick(&[Pick::All, Pick::At, Pick::Except, Pick::From]),
+            },
             place: self.amount(place),
             change,
             by: self.amount(base),
@@ -306,13 +330,12 @@ impl Dice {
     }
 
     fn amount(&mut self, base: i64) -> Amount {
-        let [for_copy, for_seat] = [(); 2].map(|()| self.pick(&[0, 0, 0, 1, 1, 8]));
+        let [for_copy, for_seat] = [(); 2].map(|()| self.pick(&[0, 0, 1, 1, 8]));
         Amount(base, for_copy, for_seat)
     }
 
     fn uploader(&mut self) -> Uploader {
-        let honest = (0..SEATS as u8).filter(|seat| !self.liars.contains(&(*seat).into()));
-        let spares = [honest.collect(), self.spares(), self.spares()];
+        let spares = [self.honest(), self.spares(), self.spares()];
         Uploader {
             span: self.span(),
             spares: spares[self.rng.random_range(0..spares.len())].clone(),

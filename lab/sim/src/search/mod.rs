@@ -72,7 +72,7 @@ impl Search {
         let script = match &parents {
             Some([parent, other]) => (parent.trimmed())
                 .unwrap_or_else(|| self.dice.mutate(&parent.script, &other.script)),
-            None => self.dice.setting(),
+            None => self.dice.first_script(),
         };
         let most_effort =
             (parents.as_ref()).map(|[parent, _]| LEAST_PATIENCE + parent.effort * GROWTH);

@@ -16,7 +16,7 @@ pub(super) struct Pool {
     seed: u64,
     /// By reading and level, the simplest script that reached it.
     kept: BTreeMap<String, BTreeMap<u32, Rc<Kept>>>,
-    /// The script in which nothing happens, and its readings.
+    /// The first script, in which nobody misbehaves, and its readings.
     calm: Option<(Rc<Kept>, Readings)>,
 }
 
@@ -98,7 +98,8 @@ impl Pool {
     /// time is shared out by that. So one that has just gone higher is tried at once, and one that is
     /// slow to play is tried less often.
     pub fn parents(&self, rng: &mut impl Rng) -> Option<[Rc<Kept>; 2]> {
-        let mut worths = vec![(&self.calm.as_ref()?.0, 8.0)];
+        // The first script is the quickest on which to try out a new move.
+        let mut worths = vec![(&self.calm.as_ref()?.0, 48.0)];
         for (name, levels) in &self.kept {
             let mut worth = self.worth(name);
             for kept in levels.values().rev().take(LEVELS) {
@@ -115,12 +116,14 @@ impl Pool {
         Some([parent.0.clone(), other.0.clone()])
     }
 
-    /// A search that chased every reading would get far with none. So each has one goal, and a few
-    /// other readings that it cares about.
+    /// A search that chased every reading would get far with none. So each has one goal, and cares
+    /// also about the readings that start like it, and a few others.
     fn worth(&self, reading: &str) -> f64 {
+        let goal = Search::goal(self.seed);
+        let start = |name| str::split(name, ' ').take(2);
         match Digest::of_value(&(self.seed, reading)).0[0] {
-            _ if Search::goal(self.seed) == reading => 32.0,
-            _ if GOALS.contains(&reading) => 4.0,
+            _ if reading == goal => 32.0,
+            _ if GOALS.contains(&reading) || start(reading).eq(start(goal)) => 4.0,
             0..32 => 4.0,
             _ => 0.25,
         }

@@ -20,7 +20,7 @@ use super::{
     script::unspared,
 };
 use crate::{
-    gauges::{RECEIPT, REFUSALS, millis},
+    gauges::{RECEIPT, millis},
     plan::{ORIGIN, SEATS},
     verdict::{Verdict, ensure},
     world::{Happening, World},
@@ -34,7 +34,7 @@ const MAX_ADDRESSES: u32 = 64;
 const SPREAD_UPLOADS: u32 = 6;
 const UPLOADS_AT_THE_CUT: u32 = 3;
 
-/// An honest relay asks the next authority after this long, and must have its receipt within that.
+/// An honest relay asks the next authority after this long, and must have a receipt within that.
 const AGENT_PATIENCE: Duration = Duration::from_secs(2);
 const RECEIPT_WITHIN: Duration = Duration::from_secs(30);
 
@@ -126,7 +126,8 @@ pub(crate) enum Post {
 
 #[derive(Default)]
 pub(crate) struct Uploads {
-    tickets: BTreeMap<u64, Post>,
+    /// Each open upload, and when it was posted.
+    tickets: BTreeMap<u64, (Post, Duration)>,
     /// The honest relays that have no receipt yet: when each starts, and its next attempt.
     waiting: BTreeMap<u32, (Duration, usize)>,
     /// What honest relays have uploaded.
@@ -163,7 +164,6 @@ impl<'a> World<'a> {
                 );
             }
         }
-        self.gauges.add(REFUSALS, 0);
         let mut relays = 0..population::HONEST;
         for period in (PREBUILT.0 + 1..=plan.periods).map(Period) {
             let (begin, cut) = (plan.cut(period.previous()), plan.cut(period));
@@ -224,56 +224,47 @@ impl<'a> World<'a> {
             }
         };
         let ticket = self.upload(origin, descriptor, Some(sender.into()));
-        self.uploads.tickets.insert(ticket, post);
+        self.uploads.tickets.insert(ticket, (post, now));
         Ok(())
     }
 
     /// Takes the answer to any upload.
-    pub fn answer_post(&mut self, host: usize, ticket: u64, result: &Result<Receipt, UploadError>) {
-        let (now, round_trip) = (self.facts.now, 2 * self.facts.plan.latency);
-        match self.uploads.tickets.remove(&ticket) {
-            Some(Post::Hostile {
-                index,
-                origin,
-                slot,
-                time,
-            }) => {
-                let again_ms = self.uploader(index).again_ms;
-                if again_ms > 0 {
-                    let at = now + round_trip.max(Duration::from_millis(again_ms.into()));
-                    self.schedule(
-                        at,
-                        Happening::Post(Post::Hostile {
-                            index,
-                            origin,
-                            slot,
-                            time: time + 1,
-                        }),
-                    );
+    pub fn answer_post(
+        &mut self,
+        host: usize,
+        ticket: u64,
+        result: &Result<Receipt, UploadError>,
+    ) -> Verdict {
+        let Some((mut post, posted)) = self.uploads.tickets.remove(&ticket) else {
+            return Ok(());
+        };
+        let (now, plan, is_honest) = (self.facts.now, self.facts.plan, self.facts.is_honest(host));
+        if let (Err(error), true) = (result, is_honest) {
+            self.gauges.refused(error, now - posted);
+        }
+        match (&mut post, result) {
+            (Post::Hostile { index, time, .. }, _) => {
+                let again = Duration::from_millis(self.uploader(*index).again_ms.into());
+                *time += 1;
+                if !again.is_zero() {
+                    self.schedule(now + again.max(2 * plan.latency), Happening::Post(post));
                 }
             }
             // The other checks judge a liar's receipts. Here the relay simply goes on without one.
-            Some(Post::Honest { .. }) if !self.facts.is_honest(host) => {}
-            Some(Post::Honest { relay, .. }) if result.is_ok() => {
-                if let Some((since, _)) = self.uploads.waiting.remove(&relay) {
-                    self.gauges.raise(RECEIPT, millis(now - since));
-                }
+            _ if !is_honest => {}
+            (Post::Honest { relay, .. }, Ok(_)) => {
+                self.uploads.waiting.remove(relay);
+                self.gauges.raise(RECEIPT, millis(now - posted));
             }
-            Some(Post::Honest { relay, attempt }) => {
-                let is_well =
-                    self.facts.hosts[host].is_well(&(now.saturating_sub(RECEIPT_WITHIN / 6)..now));
-                self.gauges.add(REFUSALS, is_well.into());
-                let again = Post::Honest {
-                    relay,
-                    attempt: attempt + 1,
-                };
-                self.schedule(
-                    now + round_trip.max(AGENT_PATIENCE / 4),
-                    Happening::Post(again),
+            (_, Err(error)) => {
+                ensure!(
+                    !self.facts.hosts[host].is_well(&(posted.saturating_sub(plan.settle())..now)),
+                    UploadSucceeds,
+                    "host {host} refuses a listed relay's new key of {posted:.3?}: {error}"
                 );
             }
-            None => {}
         }
+        Ok(())
     }
 
     fn uploaders(&self) -> impl Iterator<Item = (usize, &'a Uploader)> + use<'a> {
