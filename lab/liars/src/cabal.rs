@@ -140,13 +140,15 @@ impl Cabal {
                 self.epoch = self.epoch.max(*epoch).min(trust.committee().epoch());
                 self.replace_revoked_keys();
             }
-            Action::Publish(document) => {
-                self.documents.insert(document.id(), (**document).clone());
-                if self.documents.len() as u64 > ROUND_MEMORY {
-                    self.documents.pop_first();
-                }
-            }
+            Action::Publish(document) => self.remember_document(document),
             _ => {}
+        }
+    }
+
+    pub fn remember_document(&mut self, document: &UnverifiedDocument) {
+        self.documents.insert(document.id(), document.clone());
+        if self.documents.len() as u64 > ROUND_MEMORY {
+            self.documents.pop_first();
         }
     }
 

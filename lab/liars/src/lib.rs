@@ -23,7 +23,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use lanternway_format::{Network, Period, PublicKey, SecretKey, Signer};
+use lanternway_format::{Network, Period, PublicKey, SecretKey, Signer, UnverifiedDocument};
 use lanternway_protocol::{Action, Input, Message, Node, Now};
 
 use crate::{
@@ -101,6 +101,11 @@ impl Liar {
     pub fn with_rules(mut self, rules: &[Rule], period: Period) -> Self {
         self.script = Some(Player::new(rules, period));
         self
+    }
+
+    /// Tells it of the document that its node started with, which the node doesn't publish again.
+    pub fn know(&mut self, document: &UnverifiedDocument) {
+        self.cabal.remember_document(document);
     }
 
     /// What its rules could refer to.

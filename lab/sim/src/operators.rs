@@ -70,7 +70,9 @@ impl World<'_> {
             .collect();
         let role = match plan.liars.contains(host) {
             true => {
-                let liar = Liar::new(authority, self.plot(host));
+                let mut liar = Liar::new(authority, self.plot(host));
+                let stored = &self.facts.hosts[host].storage.synced.document;
+                stored.iter().for_each(|document| liar.know(document));
                 Role::Liar(Box::new(match &plan.script {
                     Some(script) => liar.with_rules(&script.rules(), PREBUILT.next()),
                     None => liar,

@@ -27,8 +27,10 @@ fn refusals(outcome: &Outcome) -> Vec<&String> {
 #[test]
 fn no_script_that_once_failed_a_check_still_does() {
     let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/scripts")).unwrap();
-    let texts: Vec<_> = files
-        .map(|file| std::fs::read_to_string(file.unwrap().path()).unwrap())
+    // Those in the folder `long` are only for their mutants.
+    let texts: Vec<_> = (files.map(|file| file.unwrap().path()))
+        .filter(|path| path.is_file())
+        .map(|path| std::fs::read_to_string(path).unwrap())
         .collect();
     assert!(texts.len() >= 2);
     for text in texts {
@@ -97,6 +99,18 @@ fn an_edited_claim_is_refused_unless_it_is_signed_again() {
     };
     assert!(proofs(signed) > 0);
     assert_eq!(proofs(unsigned), 0);
+}
+
+#[test]
+fn a_votes_content_can_be_edited_from_the_first_round_on() {
+    let outcome = play(&script(
+        r#"[[moves]]
+        move = "send"
+        kind = "Vote"
+        copies = 1
+        edits = [{ path = "unpacked.certificate.serial", change = "add", by = [1, 0, 0] }]"#,
+    ));
+    assert_eq!(refusals(&outcome), ["refusals for Vote"]);
 }
 
 #[test]
