@@ -70,7 +70,7 @@ async fn ask_in_parts(
 ) -> Result<(seal::Answer, Bytes, FirstFlight), Offence> {
     let sent = outbox.mailbox.now();
     send_parts(socket, exchange, 0..sent_parts).await?;
-    let (mut buffer, mut was_refused) = ([0; DATAGRAM_BYTES], false);
+    let (mut buffer, mut was_refused, mut arrived_bytes) = ([0; DATAGRAM_BYTES], false, 0);
     let (mut flight, mut repeat_at, mut repeats) = (None::<FirstFlight>, None, 0);
     loop {
         let received = match repeat_at.filter(|_| repeats < MAX_REPEATS) {
@@ -87,7 +87,8 @@ async fn ask_in_parts(
         let mut measure = || {
             let now = outbox.mailbox.now();
             let flight = flight.get_or_insert_with(|| FirstFlight::new(sent, now));
-            flight.add(now, length);
+            arrived_bytes += length;
+            flight.add(now, arrived_bytes);
             *flight
         };
         match exchange.handle(&buffer[..length]) {

@@ -148,9 +148,10 @@ impl Link {
         self.asked.remove(&number);
         self.asked_bytes -= piece.len() as u32;
         (self.expected_from, self.repeats) = (now, 0);
-        match self.is_proved() {
-            true => (self.pace).handle_arrival(now, piece.len() as u32, line, self.round_trip()),
-            false => self.first_flight(now).add(now, piece.len()),
+        if self.is_proved() {
+            (self.pace).handle_arrival(now, piece.len() as u32, line, self.round_trip());
+        } else {
+            self.first_flight(now);
         }
         self.handle_sent_below(now, number + 1);
         let offset = piece.start;
@@ -331,7 +332,7 @@ impl Link {
         self.expected_from + patience * (1 << self.repeats.min(6))
     }
 
-    fn first_flight(&mut self, now: Duration) -> &mut FirstFlight {
+    pub fn first_flight(&mut self, now: Duration) -> &mut FirstFlight {
         let sent = self.last_sent.unwrap_or(now);
         (self.first_flight).get_or_insert_with(|| FirstFlight::new(sent, now))
     }

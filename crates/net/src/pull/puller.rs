@@ -57,11 +57,12 @@ impl FirstFlight {
         }
     }
 
-    /// Notes a datagram, the first included.
-    pub fn add(&mut self, now: Duration, bytes: usize) {
+    /// Notes a datagram, the first included, with all that the line has brought up to and including it.
+    /// Other servers' datagrams count, since they take their time on the line in between.
+    pub fn add(&mut self, now: Duration, arrived_bytes: usize) {
         match self.first_bytes {
-            0 => (self.began, self.first_bytes) = (now, bytes),
-            _ => (self.spread, self.later_bytes) = (now - self.began, self.later_bytes + bytes),
+            0 => (self.began, self.first_bytes) = (now, arrived_bytes),
+            first => (self.spread, self.later_bytes) = (now - self.began, arrived_bytes - first),
         }
     }
 
@@ -151,7 +152,12 @@ impl<K: Copy + Ord> Puller<K> {
         let link = self.links.get_mut(&link)?;
         let news = link.handle_datagram(now, datagram, line)?;
         match &news {
-            News::Bytes { bytes, .. } => self.arrived_bytes += bytes.len(),
+            News::Bytes { bytes, .. } => {
+                self.arrived_bytes += bytes.len();
+                if !link.is_proved() {
+                    link.first_flight(now).add(now, self.arrived_bytes);
+                }
+            }
             // A policer passes the first of the first flights, and drops the others a moment later.
             News::Verdict(_) => _ = self.settles.get_or_insert(now + link.round_trip() / 16),
         }
