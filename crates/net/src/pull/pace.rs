@@ -9,9 +9,9 @@ use super::PIECE_BYTES;
 
 const PIECE: f64 = PIECE_BYTES as f64;
 /// What a loss leaves of the rate that was getting through.
-const BACK_OFF: f64 = 0.75;
+const BACK_OFF: f64 = 0.8;
 /// A whole download competes as this many TCP connections do, from however many servers it pulls.
-const CONNECTIONS: f64 = 2.0;
+const CONNECTIONS: f64 = 2.5;
 /// Fewer pieces say too little about a rate, or about the share that is lost.
 const LEAST_SAMPLE_BYTES: f64 = 4.0 * PIECE;
 /// The most that the rate grows in one step after a loss. On a slow line a piece is a large step.
@@ -32,7 +32,8 @@ pub(super) struct Line {
 pub(super) struct Pace {
     /// Takes the place of [`Line::speed`] once this link has learnt better.
     speed: Option<f64>,
-    has_lost: bool,
+    /// Below this the speed grows as it did at the start, and above it as TCP's does after a loss.
+    threshold: Option<f64>,
     sample: Option<Sample>,
 }
 
@@ -67,10 +68,9 @@ impl Pace {
         } else if sample.arrived_bytes >= LEAST_SAMPLE_BYTES && elapsed_s >= round_trip_s / 2.0 {
             let arriving = sample.arrived_bytes / elapsed_s * line.senders;
             let speed = self.bytes_per_s(line) * line.senders;
-            let allowed = match self.has_lost {
-                false => line.gain * speed,
-                true => (speed + growth(line, round_trip_s) * elapsed_s).min(speed * MAX_GROWTH),
-            };
+            let careful = (speed + growth(line, round_trip_s) * elapsed_s).min(speed * MAX_GROWTH);
+            let quick = (line.gain * speed).min(self.threshold.unwrap_or(f64::INFINITY));
+            let allowed = careful.max(quick);
             // A rate that doesn't arrive has only been filling a queue.
             self.speed = Some(allowed.min(line.gain * arriving).max(speed));
             self.begin(now, line);
@@ -85,7 +85,8 @@ impl Pace {
         }
         if let Some(sample) = &mut self.sample {
             sample.lost_bytes += f64::from(bytes);
-            (self.speed, self.has_lost) = (Some(sample.backed_off()), true);
+            self.speed = Some(sample.backed_off());
+            self.threshold = Some(sample.speed * BACK_OFF);
         }
     }
 
