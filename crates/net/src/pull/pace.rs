@@ -9,21 +9,25 @@ use super::PIECE_BYTES;
 
 const PIECE: f64 = PIECE_BYTES as f64;
 /// What a loss leaves of the rate that was getting through.
-const BACK_OFF: f64 = 0.8;
+const BACK_OFF: f64 = 0.75;
 /// A whole download competes as this many TCP connections do, from however many servers it pulls.
 const CONNECTIONS: f64 = 2.5;
 /// Fewer pieces say too little about a rate, or about the share that is lost.
 const LEAST_SAMPLE_BYTES: f64 = 4.0 * PIECE;
+/// TCP's least window of two packets, for each timeout of a quarter of a second. It is 77 kbit/s.
+const LEAST_SPEED: f64 = 2.0 * PIECE * 4.0;
 /// The most that the rate grows in one step after a loss. On a slow line a piece is a large step.
 const MAX_GROWTH: f64 = 1.125;
 
-/// What a link knows of the line that it shares.
+/// What a link knows of the line that it shares. Speeds are in bytes a second.
 #[derive(Clone, Copy)]
 pub(super) struct Line {
-    /// In bytes a second, as the first flights measured it.
+    /// What a link starts with.
     pub speed: f64,
-    /// By what factor a rate that arrives in full is raised, until the first loss.
+    /// By what factor a rate that arrives in full is raised, while it is far from any loss.
     pub gain: f64,
+    /// What has lately been arriving from all servers.
+    pub arriving: f64,
     /// How many servers are sending, this one included.
     pub senders: f64,
 }
@@ -35,6 +39,8 @@ pub(super) struct Pace {
     /// Below this the speed grows as it did at the start, and above it as TCP's does after a loss.
     threshold: Option<f64>,
     sample: Option<Sample>,
+    /// Whether most of a flight was ever lost. The first flights then measured a policer's burst.
+    pub has_overrun: bool,
 }
 
 /// What has become of the pieces since a moment.
@@ -60,7 +66,7 @@ impl Pace {
         let (elapsed_s, round_trip_s) =
             ((now - sample.since).as_secs_f64(), round_trip.as_secs_f64());
         if sample.lost_bytes > 0.0 {
-            self.speed = Some(sample.backed_off());
+            self.back_off(line);
             // Until a round trip has passed, losses are still those of the old rate.
             if elapsed_s >= round_trip_s {
                 self.begin(now, line);
@@ -70,9 +76,8 @@ impl Pace {
             let speed = self.bytes_per_s(line) * line.senders;
             let careful = (speed + growth(line, round_trip_s) * elapsed_s).min(speed * MAX_GROWTH);
             let quick = (line.gain * speed).min(self.threshold.unwrap_or(f64::INFINITY));
-            let allowed = careful.max(quick);
             // A rate that doesn't arrive has only been filling a queue.
-            self.speed = Some(allowed.min(line.gain * arriving).max(speed));
+            self.speed = Some(careful.max(quick).min(line.gain * arriving).max(speed));
             self.begin(now, line);
         }
     }
@@ -83,11 +88,26 @@ impl Pace {
         if !self.sample.as_ref().is_some_and(is_same_event) {
             self.begin(now, line);
         }
-        if let Some(sample) = &mut self.sample {
-            sample.lost_bytes += f64::from(bytes);
-            self.speed = Some(sample.backed_off());
-            self.threshold = Some(sample.speed * BACK_OFF);
-        }
+        self.sample
+            .iter_mut()
+            .for_each(|sample| sample.lost_bytes += f64::from(bytes));
+        self.back_off(line);
+    }
+
+    /// The cut follows the share lost. A policer passes the first flight at any speed, and halving
+    /// would then take many round trips, each wasted, to come down to its rate.
+    fn back_off(&mut self, line: Line) {
+        let Some(sample) = &self.sample else {
+            return;
+        };
+        let passed_bytes = sample.arrived_bytes + LEAST_SAMPLE_BYTES;
+        let share = passed_bytes / (passed_bytes + (sample.lost_bytes - PIECE).max(0.0));
+        // On a slow line each server has too few pieces to judge by, but together they have enough.
+        let cut =
+            (sample.speed * share).clamp(line.arriving.min(sample.speed), 2.0 * line.arriving);
+        self.speed = Some((cut * BACK_OFF).max(LEAST_SPEED));
+        self.threshold = Some(sample.speed * BACK_OFF);
+        self.has_overrun |= share < 0.25;
     }
 
     fn begin(&mut self, now: Duration, line: Line) {
@@ -97,16 +117,6 @@ impl Pace {
             lost_bytes: 0.0,
             speed: self.bytes_per_s(line) * line.senders,
         });
-    }
-}
-
-impl Sample {
-    /// The cut follows the share lost. A policer passes the first flight at any speed, and halving
-    /// would then take many round trips, each wasted, to come down to its rate.
-    fn backed_off(&self) -> f64 {
-        let arrived_bytes = self.arrived_bytes + LEAST_SAMPLE_BYTES;
-        self.speed * BACK_OFF * arrived_bytes
-            / (arrived_bytes + self.lost_bytes - PIECE).max(arrived_bytes)
     }
 }
 

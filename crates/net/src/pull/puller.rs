@@ -16,6 +16,9 @@ const FASTEST_MEASURED: f64 = 12_500_000.0;
 /// follows at once on the first flights of four servers.
 const MAX_LEAP: f64 = 32.0;
 
+/// The time over which the line's intake is averaged. The slowest lines bring a few pieces in it.
+const RECENT: Duration = Duration::from_millis(400);
+
 /// A client's side of a download's pulls, each under a name `K`. Times are since any fixed moment.
 ///
 /// [`open`](Self::open) a link, say what you [`want`](Self::want), and give it the server's
@@ -27,6 +30,8 @@ pub struct Puller<K> {
     /// The links that have been closed, with what they measured.
     closed: BTreeMap<K, Option<FirstFlight>>,
     arrived_bytes: usize,
+    /// When bytes last came, and what had by then, fading over [`RECENT`].
+    recent: (Duration, f64),
     /// When the links that have been proved may go on, without the other first flights.
     settles: Option<Duration>,
 }
@@ -87,6 +92,7 @@ impl<K> Default for Puller<K> {
             links: BTreeMap::new(),
             closed: BTreeMap::new(),
             arrived_bytes: 0,
+            recent: (Duration::ZERO, 0.0),
             settles: None,
         }
     }
@@ -122,6 +128,7 @@ impl<K: Copy + Ord> Puller<K> {
             link.handle_answer(now, question, blocks);
             link.first_flight = Some(flight);
             self.arrived_bytes += blocks.range.len();
+            self.recent = (now, self.recent.1 + blocks.range.len() as f64);
         }
     }
 
@@ -154,6 +161,10 @@ impl<K: Copy + Ord> Puller<K> {
         match &news {
             News::Bytes { bytes, .. } => {
                 self.arrived_bytes += bytes.len();
+                self.recent = (
+                    now,
+                    line.arriving * RECENT.as_secs_f64() + bytes.len() as f64,
+                );
                 if !link.is_proved() {
                     link.first_flight(now).add(now, self.arrived_bytes);
                 }
@@ -205,7 +216,12 @@ impl<K: Copy + Ord> Puller<K> {
         speeds.sort_by(f64::total_cmp);
         // Neither one slow server nor a few lucky readings decide.
         let measured = speeds.get(speeds.len().saturating_sub(1) / 3);
+        let fading = now.saturating_sub(self.recent.0).div_duration_f64(RECENT);
+        let arriving = self.recent.1 * (-fading).exp() / RECENT.as_secs_f64();
         let (speed, gain) = match measured.filter(|speed| **speed > 0.0) {
+            Some(&speed) if self.links.values().any(Link::has_overrun) => {
+                (speed.min(arriving), 1.25)
+            }
             // Doubling a true measurement would only overflow the line's queue.
             Some(&speed) => (speed, 1.25),
             // This is how TCP starts.
@@ -215,6 +231,7 @@ impl<K: Copy + Ord> Puller<K> {
         Some(Line {
             speed,
             gain,
+            arriving,
             senders: 1.0 + others.filter(|(_, link)| link.is_sending(now)).count() as f64,
         })
     }
