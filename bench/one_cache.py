@@ -4,6 +4,7 @@
 rate     replies a second beside stock nginx serving the same bytes, in alternating runs
 sealed   CPU and goodput for sealed deltas on 100 Mbit/s: at full load, at four times that, and
          under a flood of junk datagrams
+cpu      CPU for each delta and each snapshot, by datagram and by stream, on a third of 100 Mbit/s
 memory   resident memory and disk over many periods, with full history and under load
 """
 
@@ -159,7 +160,8 @@ def rate(stack: ExitStack, options: argparse.Namespace) -> None:
 def ask(rig: Rig, held: int, transport: str, rate: int, junk: int, seconds: int) -> dict[str, int]:
     """What the example `askers` counts."""
     fetch(rig.cache, "/health")
-    key = fetch(rig.cache, "/").split()[-1].decode()
+    print_key = (PROGRAMS / "lanternway", "keys", "sealing", "--keys", rig.folder / "keys")
+    key = subprocess.check_output(print_key, text=True).strip()
     numbers = (str(number) for number in (rate, seconds, junk))
     command = (
         str(PROGRAMS / "examples/askers"),
@@ -199,6 +201,23 @@ def sealed(stack: ExitStack, options: argparse.Namespace) -> None:
         )
 
 
+def cpu(stack: ExitStack, options: argparse.Namespace) -> None:
+    rig = Rig(stack, options.first_cpu, 3, LINK_KB_S)
+    rig.publish()
+    rig.publish()
+    for transport in ("datagram", "stream"):
+        before = cpu_seconds(rig.pid)
+        served = ask(rig, 2, transport, 2000, 0, options.seconds)[transport]
+        print(f"a delta by {transport}: {(cpu_seconds(rig.pid) - before) / served * 1e6:.0f} us")
+    for transport in ("stream", "datagram"):
+        before, rate = cpu_seconds(rig.pid), 10
+        pullers = (PROGRAMS / "examples/pullers", rig.cache, transport, str(rate))
+        command = ["taskset", "-c", rig.load_cpus, *map(str, pullers), str(options.seconds)]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        each = (cpu_seconds(rig.pid) - before) / (rate * options.seconds)
+        print(f"a snapshot by {transport}: {each * 1e6:.0f} us", flush=True)
+
+
 def memory(stack: ExitStack, options: argparse.Namespace) -> None:
     # Periods pass hundreds of times too fast here. On a slow link each queued reply would keep a
     # different period's snapshot in memory, where in real time they all share one.
@@ -224,7 +243,7 @@ def memory(stack: ExitStack, options: argparse.Namespace) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("what", choices=["rate", "sealed", "memory"])
+    parser.add_argument("what", choices=["rate", "sealed", "cpu", "memory"])
     parser.add_argument("--first-cpu", type=int, default=0, help="first of the six CPUs to use")
     parser.add_argument("--seconds", type=int, default=3, help="length of a run")
     parser.add_argument("--repeats", type=int, default=3, help="runs of `rate`")
@@ -237,7 +256,7 @@ def main() -> None:
     ):
         subprocess.run(["cargo", "build", "--quiet", "--release", *target], cwd=ROOT, check=True)
     with ExitStack() as stack:
-        measures = {"rate": rate, "sealed": sealed, "memory": memory}
+        measures = {"rate": rate, "sealed": sealed, "cpu": cpu, "memory": memory}
         measures[options.what](stack, options)
 
 
