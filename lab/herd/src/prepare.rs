@@ -84,3 +84,36 @@ impl Prepared {
 pub(crate) fn processor_time() -> Duration {
     (clock_gettime(ClockId::ThreadCPUTime).try_into()).expect("it is never negative")
 }
+
+#[cfg(test)]
+mod tests {
+    use lanternway_net::Transport as _;
+
+    use super::*;
+    use crate::Medium;
+
+    #[test]
+    fn each_prepared_agreement_is_used_once_and_counted_against_its_client() {
+        let (prepared, key) = (Prepared::new(), SealingKey::generate());
+        prepared.make(
+            &[key.public(); 2],
+            Instant::now() + Duration::from_secs(3600),
+        );
+        let path = Medium::Direct.client(0).with_prepared(prepared.agreements);
+        let ask = |_| {
+            *path
+                .agree(&key.public())
+                .unwrap()
+                .seal(&Ask::update(7))
+                .bytes()
+        };
+        let questions: std::collections::HashSet<_> = (0..3).map(ask).collect();
+        assert!(
+            questions
+                .iter()
+                .all(|question| key.open(question).unwrap().ask.held == 7)
+        );
+        assert_eq!((questions.len(), path.agreements_taken()), (3, 2));
+        assert!(prepared.work > Duration::ZERO);
+    }
+}

@@ -13,6 +13,7 @@ use lanternway_net::pull::{Pull, Run, Status, Verdict};
 use lanternway_net::seal::{AnswerKind, Ask, Hint, Outline, Question, SealingKey};
 use lanternway_net::{Clock, Tcp, system_time, wire};
 use lanternway_server::{Archive, Limits, Server, text_reply};
+use lanternway_testnet::Ports;
 use tempfile::TempDir;
 use tokio::net::{TcpListener, UdpSocket};
 use tokio::sync::watch;
@@ -31,6 +32,7 @@ struct Rig {
     bad: SocketAddr,
     real: SocketAddr,
     _folder: TempDir,
+    _ports: Ports,
 }
 
 fn key() -> SealingKey {
@@ -54,7 +56,8 @@ async fn rig(how: BadCache) -> Rig {
     }
     let server = Server::bind(([127, 0, 0, 1], 0).into(), archive, Limits::default());
     let server = server.unwrap().with_key(key());
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut ports = Ports::default();
+    let listener = TcpListener::bind(ports.free().unwrap()).await.unwrap();
     let (real, bad) = (server.local_addr(), listener.local_addr().unwrap());
     server.gate().open();
     tokio::spawn(
@@ -84,6 +87,7 @@ async fn rig(how: BadCache) -> Rig {
         bad,
         real,
         _folder: folder,
+        _ports: ports,
     }
 }
 

@@ -16,6 +16,7 @@ use lanternway_net::http::{Request, StatusCode};
 use lanternway_net::seal::{Hint, SealingKey};
 use lanternway_net::{Clock, system_time};
 use lanternway_server::{Archive, Limits, Server, text_reply};
+use lanternway_testnet::Ports;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
@@ -31,14 +32,15 @@ struct Rig {
     documents: Vec<Document>,
     first_cache: watch::Sender<Option<Arc<Misconduct>>>,
     _folder: TempDir,
+    _ports: Ports,
 }
 
 impl Rig {
     /// The caches hold every document before [`NOW`]'s.
     async fn start() -> Self {
-        let mut listeners = Vec::new();
+        let (mut listeners, mut ports) = (Vec::new(), Ports::default());
         for _ in 0..4 {
-            listeners.push(TcpListener::bind("127.0.0.1:0").await.unwrap());
+            listeners.push(TcpListener::bind(ports.free().unwrap()).await.unwrap());
         }
         let caches: Vec<_> = listeners
             .iter()
@@ -98,6 +100,7 @@ impl Rig {
             documents,
             first_cache,
             _folder: folder,
+            _ports: ports,
         }
     }
 
@@ -285,4 +288,16 @@ async fn clients_get_past_false_hints() {
 #[tokio::test]
 async fn clients_get_past_a_silent_cache() {
     assert_clients_get_past(BadCache::Silent, "slow").await;
+}
+
+#[tokio::test]
+async fn a_first_guard_that_the_list_does_not_show_as_usable_is_passed_over() {
+    let mut rig = Rig::start().await;
+    let unlisted = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    rig.setup.caches.push(unlisted.local_addr().unwrap());
+    rig.publish();
+    let record = (rig.wave(&Generator::new(rig.setup.clone()), &clients())).await;
+    rig.assert_all_hold_the_signed_file(&record, 100);
+    unlisted.set_nonblocking(true).unwrap();
+    assert!(unlisted.accept().is_err(), "it was asked in plain text");
 }

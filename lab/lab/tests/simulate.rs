@@ -128,3 +128,16 @@ fn a_herd_is_served_through_floods() {
         assert_within(&load, 0.75, 5.0);
     }
 }
+
+#[test]
+fn running_clients_use_a_late_list_within_six_seconds() {
+    let outage =
+        fault("kind = 'partition', authorities = [1, 3, 5, 7], at = 'cut', until = 'top+19s'");
+    let period = simulate(&format!("{HERD}clients.fetch_ahead = true\n{outage}"), 1);
+    assert!(period["waits"]["ahead"]["p50"].as_f64().unwrap() > 20.0);
+    assert!(
+        period["late_list_s"].as_f64().unwrap() < 6.0,
+        "{}",
+        period["late_list_s"]
+    );
+}

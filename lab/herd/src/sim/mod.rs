@@ -4,7 +4,6 @@
 //! their packets take the same [`Paths`] as on real sockets. Work takes no time, so a load that is
 //! limited by a processor comes out better here than it is.
 
-mod congestion;
 mod port;
 mod tcp;
 

@@ -39,11 +39,11 @@ pub struct Period {
 }
 
 impl Simulated {
-    /// `published` gives the time at which each round's document reached the servers.
+    /// `published` gives the time at which each period's document reached the servers.
     pub fn new(
         stage: &Stage,
         waves: Vec<WaveRecord>,
-        published: impl Fn(u32) -> Timestamp,
+        published: impl Fn(lanternway_format::Period) -> anyhow::Result<Timestamp>,
         uplinks: &[UplinkReport],
     ) -> anyhow::Result<Self> {
         let period = |(round, wave): (u32, WaveRecord)| {
@@ -57,7 +57,7 @@ impl Simulated {
                 round,
                 delta_bytes: bytes(Some(1)),
                 snapshot_bytes: bytes(None),
-                clients: Outcome::new(stage, round, &wave, Some(published(round)))?,
+                clients: Outcome::new(stage, round, &wave, Some(published(stage.period(round))?))?,
                 wave,
             })
         };

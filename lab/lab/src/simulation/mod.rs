@@ -1,24 +1,27 @@
 //! Runs a scenario's clients and caches in virtual time, in one thread. `docs/herd.md` has the method.
 //!
 //! The authorities' round isn't run: every document is signed beforehand, and reaches all servers
-//! a second after its cut.
+//! a second after its cut, or after the faults that leave no quorum have ended.
 
 mod node;
 
+use std::collections::BTreeSet;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternway_format::{Document, Timestamp, UnverifiedLean};
+use anyhow::Context;
+use lanternway_format::{Document, Period, Timestamp, UnverifiedLean};
 use lanternway_herd::{Generator, Medium, Setup, Shard, WaveRecord, sim};
 use lanternway_net::Clock;
 use lanternway_server::Archive;
 use tokio::task::JoinSet;
 
 use crate::layout::{Deployment, Layout, Order, Role};
+use crate::plan::Episode;
 use crate::report::Simulated;
-use crate::scenario::Servers;
+use crate::scenario::{Kind, Servers};
 use crate::stage::{self, Launch, Stage};
 use crate::{plan, prebuilt};
 
@@ -92,9 +95,13 @@ async fn simulate(stage: Arc<Stage>) -> anyhow::Result<Simulated> {
     }
 
     let mut parts = JoinSet::<anyhow::Result<()>>::new();
-    parts.spawn(world.clone().publish(documents));
     parts.spawn(world.clone().shape_paths());
     let (run, episodes) = (&world.stage.scenario.run, plan::episodes(&world.stage)?);
+    let published = |period| published(&world.stage, &episodes, period);
+    let timed = documents
+        .into_iter()
+        .map(|document| Ok((published(document.period())?, document)));
+    parts.spawn(world.clone().publish(timed.collect::<anyhow::Result<_>>()?));
     let roles = (0..run.authorities).map(Role::Authority);
     for role in roles.chain((0..run.caches).map(Role::Cache)) {
         let own = episodes.iter().filter(|episode| episode.role == role);
@@ -107,13 +114,42 @@ async fn simulate(stage: Arc<Stage>) -> anyhow::Result<Simulated> {
         error = first_error(parts) => return Err(error),
         waves = futures_util::future::try_join_all(waves) => waves?,
     };
-    let published = |round| world.stage.schedule().cut(world.stage.period(round)) + ROUND;
     Simulated::new(
         &world.stage,
         waves,
         published,
         &world.network.paths().uplinks(),
     )
+}
+
+/// When the servers get the document of `period`.
+fn published(stage: &Stage, episodes: &[Episode], period: Period) -> anyhow::Result<Timestamp> {
+    let (committee, schedule) = (stage.network.founders(), stage.schedule());
+    let of_authorities = episodes
+        .iter()
+        .filter(|episode| matches!(episode.role, Role::Authority(_)));
+    let outages: Vec<_> = of_authorities
+        .filter(|episode| {
+            episode.kind.kills()
+                || matches!(
+                    episode.kind,
+                    Kind::Pause {} | Kind::Silence {} | Kind::Partition { .. }
+                )
+        })
+        .filter_map(|episode| Some((episode.role, node::span(episode)?)))
+        .collect();
+    let has_quorum = |time: &Timestamp| {
+        let out = outages.iter().filter(|(_, span)| span.contains(time));
+        let out: BTreeSet<_> = out.map(|(role, _)| role).collect();
+        stage.scenario.run.authorities - out.len() >= committee.quorum()
+    };
+    let times = outages
+        .iter()
+        .map(|(_, span)| span.end)
+        .chain([schedule.cut(period)]);
+    let in_round = times.filter(|time| schedule.round_at(*time) == period);
+    let start = in_round.filter(has_quorum).min();
+    Ok(start.context("a period without a document can't be simulated")? + ROUND)
 }
 
 async fn first_error(mut parts: JoinSet<anyhow::Result<()>>) -> anyhow::Error {
@@ -154,9 +190,9 @@ impl World {
         wave.await?
     }
 
-    async fn publish(self, documents: Vec<Document>) -> anyhow::Result<()> {
-        for document in documents {
-            (self.sleep_until(self.stage.schedule().cut(document.period()) + ROUND)).await;
+    async fn publish(self, documents: Vec<(Timestamp, Document)>) -> anyhow::Result<()> {
+        for (time, document) in documents {
+            self.sleep_until(time).await;
             self.archive.insert(document)?;
         }
         Ok(())

@@ -132,7 +132,7 @@ fn start(world: &World, address: SocketAddrV4, key: SealingKey, capacity_kb_s: u
 }
 
 /// When the fault is in force. One at a step of the round never is, as no round is run.
-fn span(episode: &Episode) -> Option<std::ops::Range<Timestamp>> {
+pub(super) fn span(episode: &Episode) -> Option<std::ops::Range<Timestamp>> {
     let Start::At(start) = episode.start else {
         return None;
     };

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::tcp::SEGMENT_BYTES;
+use super::end::SEGMENT_BYTES;
 
 /// The first window, which Linux sends without pacing.
 pub(super) const FIRST_SEGMENTS: usize = 10;
