@@ -244,3 +244,32 @@ def test_release_0_2_is_upgraded_between_two_rounds(bare: Testnet, journals: str
     assert sum(audit["uploads"] for audit in audits[:-1]) >= 300, "the evidence of 0.2 opens"
     assert audits[-1]["repeated"] and audits[-1]["uploads"] >= len(receipts)
     succeed("audit", "chain", "--network", net.network_file)
+
+
+@needs_0_2
+@pytest.mark.parametrize("older", ["servers", "clients"])
+def test_clients_and_servers_of_0_2_and_this_release_work_together(bare: Testnet, older: str) -> None:
+    net, binaries = bare, (SECOND_RELEASE, testnet.PRODUCT)
+    servers, clients = binaries if older == "servers" else binaries[::-1]
+    with release(servers):
+        net.up("--period", "6s", "--relays", "3000", "--caches", "4")
+
+    def fetch(via: str, *words: str) -> None:
+        with release(clients):
+            answer = net.fetch("client", *words)
+        assert (answer["via"], answer["faults"]) == (via, [])
+        assert answer["file"] == net.authorities[0].document(answer["period"])
+
+    def let_pass(periods: int) -> None:
+        for _ in range(periods):
+            period = period_of(net.published(net.caches[0]))
+        sleep_until(net.network.valid_after_ms(period))
+
+    let_pass(1)
+    fetch("snapshot")
+    let_pass(1)
+    fetch("delta")
+    # From this far behind the delta is padded, and longer than one part of a question carries.
+    let_pass(7)
+    fetch("delta", "--annex")
+    assert (net.folder / "client.txt.annex").read_bytes().startswith(b"lanternway-annex 2\n")
