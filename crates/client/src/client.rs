@@ -9,8 +9,9 @@ use tokio::time::Instant;
 
 use crate::builder::{Builder, Settings};
 use crate::memory::{Base, Memory};
+use crate::store::Store;
 use crate::{Directory, Reach, Unusable};
-use lanternway_download::Caches;
+use lanternway_download::{Caches, Prefix};
 
 /// Fetches, verifies and holds the list. Clones share one state.
 #[derive(Clone)]
@@ -42,6 +43,8 @@ pub(crate) struct Held {
     /// The document that requests name, while that is not the newest.
     earlier_base: Option<LeanDocument>,
     pub memory: Memory,
+    /// The start of a download that was cut short.
+    pub prefix: Option<Prefix>,
     /// The newest list that path guards have been drawn from.
     guarded: Option<Period>,
     reach: Reach,
@@ -90,6 +93,7 @@ impl Client {
             next: None,
             earlier_base,
             memory,
+            prefix: settings.store.as_ref().and_then(Store::load_prefix),
             guarded: None,
             reach,
             next_doubt: None,

@@ -10,7 +10,7 @@ use crate::client::Saved;
 use crate::{Client, Directory, NoList, RefreshError, Unusable, WrongClock};
 use lanternway_download::machine::Download;
 use lanternway_download::pace::{Miss, Try};
-use lanternway_download::{self as download, Job, Offence, Report, Witnesses};
+use lanternway_download::{self as download, Job, Offence, Prefix, Report, Witnesses};
 
 /// What a refresh that left a usable list did.
 #[derive(Debug)]
@@ -83,7 +83,9 @@ impl Client {
         // Guards are stored before they are used, or a client that is killed each time would wander.
         // If that fails the download still goes ahead, and the next save reports it.
         let _ = self.save(saved).await;
+        let prefix = self.held().prefix.clone();
         let job = Job {
+            prefix: prefix.as_ref(),
             newest,
             held_bytes: self.held().newest().map_or(0, |it| it.text().len()),
             witnesses: attempt.witnesses,
@@ -104,8 +106,15 @@ impl Client {
             via: Via::Unchanged,
             premature: Vec::new(),
         };
-        let mut told = None;
+        let size_of = |prefix: &Prefix| (prefix.outline, prefix.bytes.len());
+        let (mut told, mut kept) = (None, prefix.as_ref().map(size_of));
         let observe = |download: &Download<'_>| {
+            // At once, since the program may be killed, or drop this future, at any moment.
+            let prefix = download.prefix();
+            if std::mem::replace(&mut kept, prefix.map(size_of)) != kept {
+                self.held().prefix = prefix.cloned();
+                (settings.store.iter()).for_each(|store| store.save_prefix(prefix));
+            }
             let progress = download
                 .progress()
                 .map(|(received_bytes, total_bytes)| Progress {

@@ -2,22 +2,25 @@
 //!
 //! A file appears whole or not at all, and an older one is removed only after a newer one is
 //! durable. So a kill at any moment, or a second client in the same folder, can't set it back.
-//! No document is believed without being verified again. The file `guards` has the [`Memory`].
+//! No document is believed without being verified again. The file `guards` has the [`Memory`],
+//! and `partial` the start of a download that was cut short.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use lanternway_download::Prefix;
 use lanternway_files::checked;
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{
-    LeanDocument, MAX_DOCUMENT_BYTES, Period, Purpose, Statement, Timestamp, Trust, UnverifiedLean,
-    VerifyError, binary,
+    Digest, LeanDocument, MAX_DOCUMENT_BYTES, Period, Purpose, Statement, Timestamp, Trust,
+    UnverifiedLean, VerifyError, binary,
 };
 
 use crate::memory::Memory;
 
 const PREFIX: &str = "document-";
 const MEMORY_FILE: &str = "guards";
+const PARTIAL_FILE: &str = "partial";
 /// Far above what the guards and every server of a network file take.
 const MAX_MEMORY_BYTES: u64 = 1 << 20;
 
@@ -92,6 +95,26 @@ impl Store {
     pub fn save_memory(&self, memory: &Memory) -> Result<(), FileError> {
         self.make_folder()?;
         checked::write(&self.folder.join(MEMORY_FILE), &binary::encode(memory))
+    }
+
+    pub fn load_prefix(&self) -> Option<Prefix> {
+        let path = Some(self.folder.join(PARTIAL_FILE)).filter(|path| path.is_file())?;
+        let file = config::read_bytes(&path, MAX_DOCUMENT_BYTES as u64).ok()?;
+        let (outline, bytes) = file.split_first_chunk()?;
+        Some(Prefix {
+            outline: Digest(*outline),
+            bytes: bytes.to_vec().into(),
+        })
+    }
+
+    /// It isn't synced, and a failure is ignored: the blocks are checked again before they are used,
+    /// and without them the download only takes longer.
+    pub fn save_prefix(&self, prefix: Option<&Prefix>) {
+        let path = self.folder.join(PARTIAL_FILE);
+        let _ = match prefix {
+            Some(prefix) => fs::write(path, [&prefix.outline.0[..], &prefix.bytes].concat()),
+            None => fs::remove_file(path),
+        };
     }
 
     /// Removes the documents of these periods, and what interrupted writes of them left.

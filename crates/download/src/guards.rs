@@ -41,15 +41,6 @@ struct Guard {
     imposed: bool,
 }
 
-/// What the past says of datagrams on this client's path.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Datagrams {
-    Arrive,
-    /// They are sent, but a stream doesn't wait for them.
-    Doubtful,
-    Dropped,
-}
-
 impl Guards {
     /// How many guards one download may ask.
     pub const ACTIVE: usize = 4;
@@ -180,11 +171,9 @@ impl Guards {
         }
     }
 
-    pub(super) fn datagrams(&self) -> Datagrams {
-        match self.datagram_misses {
-            0 => Datagrams::Arrive,
-            _ => Datagrams::Doubtful,
-        }
+    /// Whether a stream shouldn't wait for the datagram that is sent beside it.
+    pub(super) fn are_datagrams_dropped(&self) -> bool {
+        self.datagram_misses > 0
     }
 
     /// Takes whether any datagram was answered, and how many of the client's own choice of servers

@@ -31,6 +31,7 @@ use lanternway_format::Period;
 pub use self::caches::{Caches, Server};
 pub use self::driver::{run, run_observed};
 pub use self::guards::Guards;
+pub use self::machine::Prefix;
 pub use self::policy::Policy;
 pub use self::report::{Fault, Offence, Outcome, Rejection, Report, ServerTime, Way};
 pub use self::size_limit::{Outsized, SizeLimit};
@@ -46,6 +47,8 @@ pub struct Job<'a> {
     pub newest: Option<Period>,
     /// The length of that list's text, which sets the [`SizeLimit`].
     pub held_bytes: usize,
+    /// What an earlier download left unfinished.
+    pub prefix: Option<&'a Prefix>,
     /// The period to reach. If it is held already, one cache is asked to confirm that.
     pub wanted: Period,
     /// Which of the client's witnesses to ask before doing without `wanted`, by their places in its
@@ -84,6 +87,7 @@ impl<'a> Job<'a> {
             base: held,
             newest: held,
             held_bytes: 0,
+            prefix: None,
             wanted,
             witnesses: Witnesses::ALL,
             time_to_top: None,

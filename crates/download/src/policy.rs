@@ -20,8 +20,6 @@ pub struct Policy {
     pub time_limit: Duration,
     /// The least length of a snapshot's ranges.
     pub range_bytes: u32,
-    /// How many ranges are fetched at a time.
-    pub parallel_ranges: usize,
 }
 
 impl Policy {
@@ -33,10 +31,8 @@ impl Policy {
         patience: Duration::from_millis(330),
         silence_limit: Duration::from_secs(10),
         time_limit: Duration::from_secs(600),
-        // Slow start delivers this much in four round trips. Shorter ranges save one, but more than
-        // three first windows at once overflow the queue of a slow link.
-        range_bytes: 168 * 1024,
-        parallel_ranges: 6,
+        // TCP delivers this much in two flights.
+        range_bytes: 42 * 1024,
     };
 
     /// For a proxy or an anonymity network, where opening a stream is costly and can take seconds.

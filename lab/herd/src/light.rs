@@ -48,6 +48,7 @@ pub(crate) async fn run(assignment: &Assignment, library: &Library, effort: &mut
             base: comparer.base.as_deref().map(Held::period),
             newest: newest.as_deref().map(Held::period),
             held_bytes: 0,
+            prefix: None,
             wanted: attempt.wanted,
             witnesses: attempt.witnesses,
             time_to_top: attempt.time_to_top,

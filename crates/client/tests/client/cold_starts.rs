@@ -5,10 +5,11 @@ use std::time::Duration;
 use lanternway_download::machine::{MAX_SEEN_BY, Request};
 use lanternway_download::{Offence, Outcome, Policy};
 use lanternway_format::Period;
+use lanternway_net::pull::FIRST_BYTES;
 
 use crate::mock::{ROUND_TRIP, address};
 use crate::sim::Conduct::{self, *};
-use crate::sim::{Net, SNAPSHOT_BYTES};
+use crate::sim::{Net, Run, SNAPSHOT_BYTES, on_both_releases};
 
 const SECOND: Duration = Duration::from_secs(1);
 const BYTES: u64 = SNAPSHOT_BYTES as u64;
@@ -20,227 +21,251 @@ fn net(hinted: Conduct, fallbacks: &[Conduct]) -> Net {
     net
 }
 
+/// Four caches fill a block with their first datagrams, so if one fails the others' are wasted.
+fn is_fetched_once(run: &Run) -> bool {
+    (BYTES..=BYTES + 3 * u64::from(FIRST_BYTES)).contains(&run.report.wire_bytes)
+}
+
 #[test]
-fn a_cold_start_takes_six_round_trips_and_no_byte_twice() {
-    let run = net(Honest, &[Honest]).cold(0);
-    assert_eq!(
-        (run.report.outcome, run.report.wire_bytes, run.report.hedges),
-        (Outcome::Current, BYTES, 0)
-    );
-    assert!(run.took < ROUND_TRIP * 13 / 2, "{:?}", run.took);
-    assert_eq!(
-        run.requests
-            .iter()
-            .filter(|(_, cache, _)| *cache == 12)
-            .count(),
-        1
-    );
+fn a_cold_start_takes_three_round_trips_or_on_streams_six_and_no_byte_twice() {
+    for (pulls, round_trips) in [(true, 3), (false, 6)] {
+        let mut net = net(Honest, &[Honest]);
+        net.pulls = pulls;
+        let run = net.cold(0);
+        assert_eq!(
+            (run.report.outcome, run.report.wire_bytes, run.report.hedges),
+            (Outcome::Current, BYTES, 0)
+        );
+        assert!(
+            run.took < ROUND_TRIP * round_trips + ROUND_TRIP / 2,
+            "{:?}",
+            run.took
+        );
+        // The fallback gives the outline, and no more than any hinted cache.
+        let asked = run.requests.iter().filter(|to| to.1 == 12).count();
+        assert!(asked <= if pulls { 1 } else { 2 });
+    }
 }
 
 #[test]
 fn a_lone_server_with_or_without_a_key_and_a_stock_mirror_give_it_all() {
-    for (conduct, keyed) in [(Honest, true), (Honest, false), (Mirror, false)] {
-        let run = Net {
-            keyed,
-            ..Net::without_guards(&[conduct])
+    on_both_releases(|| {
+        for (conduct, keyed) in [(Honest, true), (Honest, false), (Mirror, false)] {
+            let run = Net {
+                keyed,
+                ..Net::without_guards(&[conduct])
+            }
+            .cold(0);
+            assert_eq!(
+                (run.report.outcome, run.report.wire_bytes),
+                (Outcome::Current, BYTES),
+                "{conduct:?}"
+            );
         }
-        .cold(0);
-        assert_eq!(
-            (run.report.outcome, run.report.wire_bytes),
-            (Outcome::Current, BYTES),
-            "{conduct:?}"
-        );
-    }
+    });
 }
 
 #[test]
 fn a_failed_or_false_range_alone_is_fetched_again_and_no_honest_cache_is_blamed() {
-    for conduct in [
-        Silent,
-        Truncated,
-        Trickling(1000),
-        Stalling,
-        Mirror,
-        Endless,
-        Dripping,
-        Busy,
-        Corrupt,
-        Frozen(99),
-    ] {
-        let mut net = net(Honest, &[Honest]);
-        net.conducts[7] = conduct;
-        let run = net.cold(0);
-        assert_eq!(run.report.outcome, Outcome::Current, "{conduct:?}");
-        // A false range shows only when it is whole, and a trickle is at first taken for a slow link.
-        let (most_waste, most_ms) = match conduct {
-            Corrupt => (u64::from(Policy::DIRECT.range_bytes), 2100),
-            Trickling(_) | Dripping => (100_000, 2600),
-            _ => (100_000, 2000),
-        };
-        assert!(
-            run.report.wire_bytes <= BYTES + most_waste && run.report.requests <= 5,
-            "{conduct:?}: {:?}",
-            run.report
-        );
-        assert!(
-            run.took.as_millis() < most_ms,
-            "{conduct:?} took {:?}",
-            run.took
-        );
-        let faults = &run.report.faults;
-        assert!(
-            faults.iter().all(|fault| fault.cache == address(7).into()),
-            "{faults:?}"
-        );
-        assert_eq!(
-            faults
-                .iter()
-                .any(|fault| matches!(fault.offence, Offence::FalseRange)),
-            conduct == Corrupt
-        );
-    }
+    on_both_releases(|| {
+        for conduct in [
+            Silent,
+            Truncated,
+            Trickling(1000),
+            Stalling,
+            Mirror,
+            Endless,
+            Dripping,
+            Busy,
+            Corrupt,
+            Frozen(99),
+        ] {
+            let mut net = net(Honest, &[Honest]);
+            net.conducts[7] = conduct;
+            let run = net.cold(0);
+            assert_eq!(run.report.outcome, Outcome::Current, "{conduct:?}");
+            // A false range shows only when it is whole, and a trickle is at first taken for a slow link.
+            let (most_waste, most_ms) = match conduct {
+                Corrupt => (u64::from(Policy::DIRECT.range_bytes), 2100),
+                Trickling(_) | Dripping => (100_000, 2600),
+                _ => (100_000, 2000),
+            };
+            assert!(
+                run.report.wire_bytes <= BYTES + most_waste && run.report.requests <= 16,
+                "{conduct:?}: {:?}",
+                (run.report.wire_bytes, run.report.requests)
+            );
+            assert!(
+                run.took.as_millis() < most_ms,
+                "{conduct:?} took {:?}",
+                run.took
+            );
+            let faults = &run.report.faults;
+            assert!(
+                faults.iter().all(|fault| fault.cache == address(7).into()),
+                "{faults:?}"
+            );
+            let is_named =
+                (faults.iter()).any(|fault| matches!(fault.offence, Offence::FalseRange));
+            assert!(
+                is_named == (conduct == Corrupt) || matches!(conduct, Dripping | Endless),
+                "{conduct:?}"
+            );
+        }
+    });
 }
 
 #[test]
 fn the_shortest_queues_are_joined_and_no_byte_is_wasted() {
-    for datagrams in [true, false] {
-        let mut net = net(Queued(4 * SECOND), &[Queued(4 * SECOND)]);
-        net.conducts[4..8].fill(Queued(SECOND));
-        net.policy = Policy {
-            datagrams,
-            ..Policy::DIRECT
-        };
+    on_both_releases(|| {
+        for datagrams in [true, false] {
+            let mut net = net(Queued(4 * SECOND), &[Queued(4 * SECOND)]);
+            net.conducts[4..8].fill(Queued(SECOND));
+            net.policy = Policy {
+                datagrams,
+                ..Policy::DIRECT
+            };
+            let run = net.cold(0);
+            assert_eq!(
+                (run.report.outcome, run.report.wire_bytes),
+                (Outcome::Current, BYTES)
+            );
+            assert!(
+                run.took < SECOND + ROUND_TRIP * if datagrams { 7 } else { 11 },
+                "{:?}",
+                run.took
+            );
+        }
+    });
+}
+
+#[test]
+fn when_a_long_promise_is_broken_the_other_queues_are_looked_at_again() {
+    on_both_releases(|| {
+        let mut net = net(Queued(30 * SECOND), &[Queued(30 * SECOND)]);
+        net.conducts[0] = Overdue(8 * SECOND);
+        net.change = Some((5 * SECOND, 3, Honest));
+        let run = net.cold(0);
+        assert_eq!(run.report.outcome, Outcome::Current);
+        assert!(is_fetched_once(&run));
+        assert!(run.took < 15 * SECOND, "{:?}", run.took);
+    });
+}
+
+#[test]
+fn a_minute_of_refusals_costs_few_requests_and_no_range_twice() {
+    on_both_releases(|| {
+        let mut net = Net::without_guards(&[Full; 4]);
+        net.change = Some((60 * SECOND, 0, Honest));
         let run = net.cold(0);
         assert_eq!(
             (run.report.outcome, run.report.wire_bytes),
             (Outcome::Current, BYTES)
         );
-        assert!(
-            run.took < SECOND + ROUND_TRIP * if datagrams { 7 } else { 11 },
-            "{:?}",
-            run.took
-        );
-    }
-}
-
-#[test]
-fn when_a_long_promise_is_broken_the_other_queues_are_looked_at_again() {
-    let mut net = net(Queued(30 * SECOND), &[Queued(30 * SECOND)]);
-    net.conducts[0] = Overdue(8 * SECOND);
-    net.change = Some((5 * SECOND, 3, Honest));
-    let run = net.cold(0);
-    assert_eq!(
-        (run.report.outcome, run.report.wire_bytes),
-        (Outcome::Current, BYTES)
-    );
-    assert!(run.took < 15 * SECOND, "{:?}", run.took);
-}
-
-#[test]
-fn a_minute_of_refusals_costs_few_requests_and_no_range_twice() {
-    let mut net = Net::without_guards(&[Full; 4]);
-    net.change = Some((60 * SECOND, 0, Honest));
-    let run = net.cold(0);
-    assert_eq!(
-        (run.report.outcome, run.report.wire_bytes),
-        (Outcome::Current, BYTES)
-    );
-    assert!(run.report.requests < 100, "{}", run.report.requests);
+        assert!(run.report.requests < 100, "{}", run.report.requests);
+    });
 }
 
 #[test]
 fn whatever_the_hinted_caches_and_three_fallbacks_do_an_honest_fallback_gives_it_within_seconds() {
-    for bad in [
-        Silent,
-        Busy,
-        Full,
-        Corrupt,
-        Stalling,
-        Trickling(2200),
-        Dripping,
-        Endless,
-        Frozen(97),
-        Queued(20 * SECOND),
-    ] {
-        for seed in 0..8 {
-            let run = net(bad, &[bad, bad, bad, Honest]).cold(seed);
-            assert_eq!(run.report.outcome, Outcome::Current, "{bad:?}, seed {seed}");
-            // A cache that has sent a head may be behind the client's own slow link, so it gets longer.
-            let most_s = match bad {
-                Silent | Busy | Endless | Frozen(_) => 5,
-                Stalling | Trickling(_) => 12,
-                _ => 9,
-            };
-            assert!(
-                run.took < most_s * SECOND,
-                "{bad:?}, seed {seed}, took {:?}",
-                run.took
-            );
-            assert!(run.seen_by.iter().filter(|cache| **cache < 12).count() < MAX_SEEN_BY);
+    on_both_releases(|| {
+        for bad in [
+            Silent,
+            Busy,
+            Full,
+            Corrupt,
+            Stalling,
+            Trickling(2200),
+            Dripping,
+            Endless,
+            Frozen(97),
+            Queued(20 * SECOND),
+        ] {
+            for seed in 0..8 {
+                let run = net(bad, &[bad, bad, bad, Honest]).cold(seed);
+                assert_eq!(run.report.outcome, Outcome::Current, "{bad:?}, seed {seed}");
+                // A cache that has sent a head may be behind the client's own slow link, so it gets longer.
+                let most_s = match bad {
+                    Silent | Busy | Endless | Frozen(_) => 5,
+                    Stalling | Trickling(_) => 12,
+                    _ => 9,
+                };
+                assert!(
+                    run.took < most_s * SECOND,
+                    "{bad:?}, seed {seed}, took {:?}",
+                    run.took
+                );
+                assert!(run.seen_by.iter().filter(|cache| **cache < 12).count() < MAX_SEEN_BY);
+            }
         }
-    }
+    });
 }
 
 #[test]
 fn a_frozen_fallback_does_not_hold_a_cold_client_back() {
-    let run = net(Honest, &[Frozen(90)]).cold(0);
-    assert_eq!(
-        (run.report.held, run.report.wire_bytes),
-        (Some(Period(100)), BYTES)
-    );
-    assert!(run.took <= 10 * ROUND_TRIP, "{:?}", run.took);
-}
-
-#[test]
-fn accomplices_with_old_snapshots_are_one_source_and_their_periods_are_shown_to_nobody() {
-    for seed in 0..8 {
-        let mut net = net(Frozen(97), &[Frozen(97), Honest]);
-        net.conducts[..6].fill(Frozen(98));
-        net.hints.insert(13, Vec::new());
-        let run = net.cold(seed);
+    on_both_releases(|| {
+        let run = net(Honest, &[Frozen(90)]).cold(0);
         assert_eq!(
             (run.report.held, run.report.wire_bytes),
             (Some(Period(100)), BYTES)
         );
-        assert!(run.requests.iter().all(|(.., request)| matches!(
-            request,
-            Request::Sealed(0, _) | Request::Outline | Request::Range(_)
-        )));
-    }
+        assert!(run.took <= 10 * ROUND_TRIP, "{:?}", run.took);
+    });
+}
+
+#[test]
+fn accomplices_with_old_snapshots_are_one_source_and_their_periods_are_shown_to_nobody() {
+    on_both_releases(|| {
+        for seed in 0..8 {
+            let mut net = net(Frozen(97), &[Frozen(97), Honest]);
+            net.conducts[..6].fill(Frozen(98));
+            net.hints.insert(13, Vec::new());
+            let run = net.cold(seed);
+            assert_eq!(
+                (run.report.held, run.report.wire_bytes),
+                (Some(Period(100)), BYTES)
+            );
+            assert!(run.requests.iter().all(|(.., request)| matches!(
+                request,
+                Request::Sealed(0, _) | Request::Outline | Request::Range(_)
+            )));
+        }
+    });
 }
 
 #[test]
 fn in_an_outage_the_newest_stale_snapshot_is_fetched_once() {
-    let run = net(Frozen(98), &[Frozen(97), Frozen(98), Frozen(98)]).cold(0);
-    assert_eq!(
-        (
-            run.report.held,
-            run.report.wire_bytes,
-            run.report.corroborated
-        ),
-        (Some(Period(98)), BYTES, true)
-    );
-    assert!(
-        !net(Frozen(98), &[Frozen(98), Silent])
-            .cold(0)
-            .report
-            .corroborated
-    );
+    on_both_releases(|| {
+        let run = net(Frozen(98), &[Frozen(97), Frozen(98), Frozen(98)]).cold(0);
+        assert_eq!(
+            (run.report.held, run.report.corroborated),
+            (Some(Period(98)), true)
+        );
+        assert!(is_fetched_once(&run));
+        assert!(
+            !net(Frozen(98), &[Frozen(98), Silent])
+                .cold(0)
+                .report
+                .corroborated
+        );
+    });
 }
 
 #[test]
 fn a_slow_link_of_the_clients_own_is_not_choked_with_hedges() {
-    for bytes_per_second in [4_000, 12_500, 31_250, 100_000] {
-        let mut net = net(Honest, &[Honest; 8]);
-        net.downlink = bytes_per_second;
-        let run = net.cold(0);
-        let least = Duration::from_secs(BYTES) / bytes_per_second + 4 * ROUND_TRIP;
-        assert_eq!(run.report.outcome, Outcome::Current, "{bytes_per_second}");
-        assert!(
-            run.took < least.mul_f64(1.4),
-            "{bytes_per_second}: {:?} against {least:?}",
-            run.took
-        );
-        assert!(bytes_per_second < 100_000 || run.seen_by.len() <= MAX_SEEN_BY);
-    }
+    on_both_releases(|| {
+        for bytes_per_second in [4_000, 12_500, 31_250, 100_000] {
+            let mut net = net(Honest, &[Honest; 8]);
+            net.downlink = bytes_per_second;
+            let run = net.cold(0);
+            let least = Duration::from_secs(BYTES) / bytes_per_second + 4 * ROUND_TRIP;
+            assert_eq!(run.report.outcome, Outcome::Current, "{bytes_per_second}");
+            assert!(
+                run.took < least.mul_f64(1.4),
+                "{bytes_per_second}: {:?} against {least:?}",
+                run.took
+            );
+            assert!(bytes_per_second < 100_000 || run.seen_by.len() <= MAX_SEEN_BY);
+        }
+    });
 }

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use lanternway_client::Client;
 use lanternway_format::Body;
 use lanternway_format::testing::TestNetwork;
-use lanternway_net::seal::SealingKey;
+use lanternway_net::seal::{Outline, SealingKey};
 use lanternway_net::system_time;
 
 use crate::mock::Conduct::*;
@@ -42,7 +42,7 @@ async fn a_plain_request_says_only_what_is_held_or_a_range_of_the_outline() {
     }
     let requests = cache.requests.lock().unwrap();
     let tail = format!("host: {}\r\nconnection: close\r\n\r\n", address(0));
-    let last = lanternway_download::Policy::DIRECT.range_bytes - 1;
+    let last = Outline::of(100, &world.up_to(100)(0).1.unwrap()).length - 1;
     let expected = [
         format!("GET /v1/update/99 HTTP/1.1\r\n{tail}"),
         format!("GET /v1/outline HTTP/1.1\r\n{tail}"),

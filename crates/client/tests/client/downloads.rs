@@ -8,7 +8,7 @@ use lanternway_net::Endpoint;
 
 use crate::mock::{ROUND_TRIP, address};
 use crate::sim::Conduct::*;
-use crate::sim::{AUTHORITY, DELTA_BYTES, HUGE_BASE, LARGE_BASE, Net, update};
+use crate::sim::{AUTHORITY, DELTA_BYTES, HUGE_BASE, LARGE_BASE, Net, on_both_releases, update};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -99,79 +99,86 @@ fn forged_refusals_of_every_datagram_end_in_a_stream() {
 
 #[test]
 fn each_kind_of_bad_guard_is_left_within_about_a_second_and_asked_second_from_then_on() {
-    for conduct in [
-        Silent,
-        Corrupt,
-        Truncated,
-        Trickling(500),
-        Stalling,
-        Endless,
-        Dripping,
-        Frozen(99),
-        Frozen(97),
-    ] {
-        for mut net in [
-            Net::of(&[conduct, Honest]),
-            streams_only(Net::of(&[conduct, Honest])),
+    on_both_releases(|| {
+        for conduct in [
+            Silent,
+            Corrupt,
+            Truncated,
+            Trickling(500),
+            Stalling,
+            Endless,
+            Dripping,
+            Frozen(99),
+            Frozen(97),
         ] {
-            let run = net.warm(0);
-            assert_eq!(run.report.source, Some(address(1).into()), "{conduct:?}");
-            assert!(run.took < SECOND, "{conduct:?} took {:?}", run.took);
-            let mut blamed = run.report.faults.iter().map(|fault| &fault.cache);
-            assert!(
-                blamed.all(|cache| *cache == Endpoint::from(address(0))),
-                "{conduct:?}"
-            );
-            assert_eq!(net.warm(1).report.requests, 1, "{conduct:?}");
+            for mut net in [
+                Net::of(&[conduct, Honest]),
+                streams_only(Net::of(&[conduct, Honest])),
+            ] {
+                net.held_bytes = 1_200_000;
+                let run = net.warm(0);
+                assert_eq!(run.report.source, Some(address(1).into()), "{conduct:?}");
+                assert!(run.took < SECOND, "{conduct:?} took {:?}", run.took);
+                let mut blamed = run.report.faults.iter().map(|fault| &fault.cache);
+                assert!(
+                    blamed.all(|cache| *cache == Endpoint::from(address(0))),
+                    "{conduct:?}"
+                );
+                assert_eq!(net.warm(1).report.requests, 1, "{conduct:?}");
+            }
         }
-    }
+    });
 }
 
 #[test]
 fn whatever_all_listed_caches_do_an_honest_fallback_is_reached_within_seconds() {
-    for conduct in [
-        Busy,
-        Silent,
-        Corrupt,
-        Truncated,
-        Trickling(100),
-        Stalling,
-        Endless,
-        Dripping,
-        Frozen(99),
-        Queued(20 * SECOND),
-        Full,
-    ] {
-        for held in [99, LARGE_BASE] {
-            let mut conducts = [conduct; 30];
-            conducts[29] = Honest;
-            for mut net in [Net::of(&conducts), streams_only(Net::of(&conducts))] {
-                let run = net.download(Some(held), 0);
-                assert_eq!(
-                    run.report.outcome,
-                    Outcome::Current,
-                    "{conduct:?} from {held}"
-                );
-                assert!(
-                    run.took < 7 * SECOND,
-                    "{conduct:?} from {held} took {:?}",
-                    run.took
-                );
+    on_both_releases(|| {
+        for conduct in [
+            Busy,
+            Silent,
+            Corrupt,
+            Truncated,
+            Trickling(100),
+            Stalling,
+            Endless,
+            Dripping,
+            Frozen(99),
+            Queued(20 * SECOND),
+            Full,
+        ] {
+            for held in [99, LARGE_BASE] {
+                let mut conducts = [conduct; 30];
+                conducts[29] = Honest;
+                for mut net in [Net::of(&conducts), streams_only(Net::of(&conducts))] {
+                    let run = net.download(Some(held), 0);
+                    assert_eq!(
+                        run.report.outcome,
+                        Outcome::Current,
+                        "{conduct:?} from {held}"
+                    );
+                    assert!(
+                        run.took < 7 * SECOND,
+                        "{conduct:?} from {held} took {:?}",
+                        run.took
+                    );
+                }
             }
         }
-    }
+    });
 }
 
 #[test]
 fn a_cache_that_offers_a_list_before_there_is_one_does_not_hide_the_true_one() {
-    let mut net = Net::of(&[Dripping, Frozen(99)]);
-    (net.witnesses, net.change) = (Witnesses::NONE, Some((10 * SECOND, 1, Honest)));
-    let run = net.warm(0);
-    assert!(
-        run.report.outcome == Outcome::Current && run.took < 15 * SECOND,
-        "{:?}",
-        run.took
-    );
+    on_both_releases(|| {
+        let mut net = Net::of(&[Dripping, Frozen(99)]);
+        (net.witnesses, net.change) = (Witnesses::NONE, Some((10 * SECOND, 1, Honest)));
+        let run = net.warm(0);
+        assert!(
+            run.report.outcome == Outcome::Current && run.took < 15 * SECOND,
+            "{:?}",
+            run.took
+        );
+    });
 }
 
 #[test]
@@ -182,18 +189,29 @@ fn a_slow_cache_still_wins_when_no_other_is_better() {
 
 #[test]
 fn tries_are_bounded_when_every_cache_is_bad() {
-    for conduct in [Busy, Silent, Corrupt, Truncated, Stalling] {
-        for held in [Some(99), None] {
-            let run = Net::without_guards(&[conduct; 100]).download(held, 0);
-            assert_eq!(run.report.outcome, Outcome::Exhausted, "{conduct:?}");
-            let asked = |is_authority| {
-                let to = run.requests.iter().map(|(_, to, _)| *to == AUTHORITY);
-                to.filter(|it| *it == is_authority).count()
-            };
-            assert!(asked(false) <= 17 && asked(true) <= 9, "{conduct:?}");
-            assert!(run.took < 60 * SECOND, "{conduct:?} took {:?}", run.took);
+    on_both_releases(|| {
+        for conduct in [Busy, Silent, Corrupt, Truncated, Stalling] {
+            for held in [Some(99), None] {
+                let run = Net::without_guards(&[conduct; 100]).download(held, 0);
+                assert_eq!(run.report.outcome, Outcome::Exhausted, "{conduct:?}");
+                let asked = |is_authority| {
+                    let to = run.requests.iter().map(|(_, to, _)| *to == AUTHORITY);
+                    to.filter(|it| *it == is_authority).count()
+                };
+                // A snapshot is 12 ranges. One that is cut short after a whole block is followed up.
+                let blocks = match (held, conduct) {
+                    (Some(_), _) => 0,
+                    (None, Truncated) => 2 * 35,
+                    (None, _) => 12,
+                };
+                assert!(
+                    asked(false) <= 17 + blocks && asked(true) <= 9,
+                    "{conduct:?}"
+                );
+                assert!(run.took < 60 * SECOND, "{conduct:?} took {:?}", run.took);
+            }
         }
-    }
+    });
 }
 
 #[test]
@@ -221,67 +239,81 @@ fn silent_servers_are_not_waited_out_when_others_have_nothing_newer() {
 
 #[test]
 fn a_long_delta_comes_once_from_the_guard_with_the_shortest_queue() {
-    let queues = [8, 6, 2, 7, 9].map(|seconds| Queued(seconds * SECOND));
-    for mut net in [Net::of(&queues), streams_only(Net::of(&queues))] {
-        let run = net.download(Some(LARGE_BASE), 0);
-        assert_eq!(
-            (run.report.source, run.report.wire_bytes),
-            (Some(address(2).into()), 130_000)
-        );
-        assert!(run.took < 2 * SECOND + 8 * ROUND_TRIP, "{:?}", run.took);
-    }
+    on_both_releases(|| {
+        let queues = [8, 6, 2, 7, 9].map(|seconds| Queued(seconds * SECOND));
+        for mut net in [Net::of(&queues), streams_only(Net::of(&queues))] {
+            let run = net.download(Some(LARGE_BASE), 0);
+            assert_eq!(
+                (run.report.source, run.report.wire_bytes),
+                (Some(address(2).into()), 130_000)
+            );
+            assert!(run.took < 2 * SECOND + 8 * ROUND_TRIP, "{:?}", run.took);
+        }
+    });
 }
 
 #[test]
 fn the_other_guards_tell_their_queues_while_the_first_is_connected_to() {
-    let mut net = Net::of(&[Queued(4 * SECOND), Queued(SECOND), Honest, Queued(SECOND)]);
-    // One period behind, so the delta's size comes as a surprise.
-    net.wanted = LARGE_BASE + 1;
-    let run = net.warm(0);
-    assert_eq!(
-        (run.report.source, run.report.requests),
-        (Some(address(2).into()), 5)
-    );
-    assert!(run.took < ROUND_TRIP * 13 / 2, "{:?}", run.took);
+    on_both_releases(|| {
+        let mut net = Net::of(&[Queued(4 * SECOND), Queued(SECOND), Honest, Queued(SECOND)]);
+        // One period behind, so the delta's size comes as a surprise.
+        net.wanted = LARGE_BASE + 1;
+        let run = net.warm(0);
+        assert_eq!(
+            (run.report.source, run.report.requests),
+            (Some(address(2).into()), 6)
+        );
+        assert!(run.took < ROUND_TRIP * 13 / 2, "{:?}", run.took);
+    });
 }
 
 #[test]
 fn a_long_queue_at_every_cache_is_waited_out_in_one_place_and_shown_to_four_witnesses() {
-    let mut net = Net::of(&[Queued(50 * SECOND); 12]);
-    net.fallbacks = (4..12).collect();
-    let run = net.download(Some(LARGE_BASE), 0);
-    assert_eq!(
-        (run.report.outcome, run.report.wire_bytes, run.seen_by.len()),
-        (Outcome::Current, 130_000, 8)
-    );
-    assert!(run.took < 50 * SECOND + 6 * ROUND_TRIP, "{:?}", run.took);
-    assert!(run.report.requests <= 9, "{}", run.report.requests);
+    on_both_releases(|| {
+        let mut net = Net::of(&[Queued(50 * SECOND); 12]);
+        net.fallbacks = (4..12).collect();
+        let run = net.download(Some(LARGE_BASE), 0);
+        assert_eq!(
+            (run.report.outcome, run.report.wire_bytes, run.seen_by.len()),
+            (Outcome::Current, 130_000, 8)
+        );
+        assert!(run.took <= 50 * SECOND + 6 * ROUND_TRIP, "{:?}", run.took);
+        assert!(run.report.requests <= 9, "{}", run.report.requests);
+    });
 }
 
 #[test]
 fn while_every_cache_is_full_a_witness_is_asked_again_far_less_often_than_a_guard() {
-    let mut net = Net::of(&[Full; 5]);
-    net.change = Some((60 * SECOND, 0, Honest));
-    let run = net.download(Some(LARGE_BASE), 0);
-    assert_eq!(run.report.outcome, Outcome::Current);
-    let asked = |cache| run.requests.iter().filter(|to| to.1 == cache).count();
-    assert!(asked(4) <= 5 && asked(1) >= 10, "{:?}", [1, 4].map(asked));
+    on_both_releases(|| {
+        let mut net = Net::of(&[Full; 5]);
+        net.change = Some((60 * SECOND, 0, Honest));
+        let run = net.download(Some(LARGE_BASE), 0);
+        assert_eq!(run.report.outcome, Outcome::Current);
+        let asked = |cache| run.requests.iter().filter(|to| to.1 == cache).count();
+        assert!(asked(4) <= 5 && asked(1) >= 10, "{:?}", [1, 4].map(asked));
+    });
 }
 
 #[test]
 fn an_endless_delta_is_not_read_while_another_cache_may_do_better() {
-    let run = Net::of(&[Endless, Endless, Endless, Honest]).warm(0);
-    assert_eq!(
-        (run.report.outcome, run.report.wire_bytes),
-        (Outcome::Current, DELTA_BYTES as u64)
-    );
+    on_both_releases(|| {
+        let mut net = Net::of(&[Endless, Endless, Endless, Honest]);
+        net.held_bytes = 1_200_000;
+        let run = net.warm(0);
+        assert_eq!(
+            (run.report.outcome, run.report.wire_bytes),
+            (Outcome::Current, DELTA_BYTES as u64)
+        );
+    });
 }
 
 #[test]
 fn a_huge_delta_that_every_cache_offers_is_read_once() {
-    let run = Net::of(&[Honest; 10]).download(Some(HUGE_BASE), 0);
-    assert_eq!(
-        (run.report.outcome, run.report.wire_bytes),
-        (Outcome::Current, update(HUGE_BASE, 100).len() as u64)
-    );
+    on_both_releases(|| {
+        let run = Net::of(&[Honest; 10]).download(Some(HUGE_BASE), 0);
+        assert_eq!(
+            (run.report.outcome, run.report.wire_bytes),
+            (Outcome::Current, update(HUGE_BASE, 100).len() as u64)
+        );
+    });
 }

@@ -11,54 +11,62 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 use crate::sim::Conduct::*;
-use crate::sim::{Comparer, LARGE_BASE, Net, WANTED, update};
+use crate::sim::{Comparer, LARGE_BASE, Net, WANTED, on_both_releases, update};
 
 const SECOND: Duration = Duration::from_secs(1);
 
 #[test]
 fn a_false_outline_that_hints_at_the_honest_fallbacks_does_not_rule_them_out() {
-    for seed in 0..40 {
-        let mut net = Net::without_guards(&[Dripping, Frozen(97), Honest, Honest]);
-        net.fallbacks = (0..4).collect();
-        net.hints.insert(0, vec![2, 3]);
-        let run = net.cold(seed);
-        assert_eq!(run.report.outcome, Outcome::Current, "seed {seed}");
-        assert!(run.took < 10 * SECOND, "seed {seed}: {:?}", run.took);
-    }
+    on_both_releases(|| {
+        for seed in 0..40 {
+            let mut net = Net::without_guards(&[Dripping, Frozen(97), Honest, Honest]);
+            net.fallbacks = (0..4).collect();
+            net.hints.insert(0, vec![2, 3]);
+            let run = net.cold(seed);
+            assert_eq!(run.report.outcome, Outcome::Current, "seed {seed}");
+            assert!(run.took < 10 * SECOND, "seed {seed}: {:?}", run.took);
+        }
+    });
 }
 
 #[test]
 fn a_stale_update_that_never_ends_does_not_hide_the_list_that_ends_an_outage() {
-    let mut net = Net::of(&[DrippingAs(99), Frozen(98)]);
-    (net.witnesses, net.change) = (Witnesses::NONE, Some((10 * SECOND, 1, Honest)));
-    let run = net.download(Some(98), 0);
-    assert_eq!(run.report.outcome, Outcome::Current);
-    assert!(run.took < 15 * SECOND, "{:?}", run.took);
+    on_both_releases(|| {
+        let mut net = Net::of(&[DrippingAs(99), Frozen(98)]);
+        (net.witnesses, net.change) = (Witnesses::NONE, Some((10 * SECOND, 1, Honest)));
+        let run = net.download(Some(98), 0);
+        assert_eq!(run.report.outcome, Outcome::Current);
+        assert!(run.took < 15 * SECOND, "{:?}", run.took);
+    });
 }
 
 #[test]
 fn a_stale_update_that_never_ends_does_not_keep_a_cold_client_from_the_true_stale_one() {
-    for seed in 0..10 {
-        let mut net = Net::without_guards(&[Frozen(98); 5]);
-        (net.conducts[0], net.fallbacks) = (DrippingAs(99), (0..5).collect());
-        net.hints.insert(0, Vec::new());
-        let run = net.cold(seed);
-        assert_eq!(run.report.held, Some(Period(98)), "seed {seed}");
-        let arrived = run.report.arrivals.iter().map(|(time, _)| *time).max();
-        assert!(arrived < Some(10 * SECOND), "seed {seed}: {arrived:?}");
-        assert!(run.took < 45 * SECOND, "seed {seed}: {:?}", run.took);
-    }
+    on_both_releases(|| {
+        for seed in 0..10 {
+            let mut net = Net::without_guards(&[Frozen(98); 5]);
+            (net.conducts[0], net.fallbacks) = (DrippingAs(99), (0..5).collect());
+            net.hints.insert(0, Vec::new());
+            let run = net.cold(seed);
+            assert_eq!(run.report.held, Some(Period(98)), "seed {seed}");
+            let arrived = run.report.arrivals.iter().map(|(time, _)| *time).max();
+            assert!(arrived < Some(10 * SECOND), "seed {seed}: {arrived:?}");
+            assert!(run.took < 45 * SECOND, "seed {seed}: {:?}", run.took);
+        }
+    });
 }
 
 #[test]
 fn a_long_wait_that_is_promised_before_there_is_a_list_does_not_hide_the_true_one() {
-    for published in [8, 14, 25, 40].map(|seconds| seconds * SECOND) {
-        let mut net = Net::of(&[Queued(60 * SECOND), Frozen(LARGE_BASE)]);
-        (net.witnesses, net.change) = (Witnesses::NONE, Some((published, 1, Honest)));
-        let run = net.download(Some(LARGE_BASE), 0);
-        assert_eq!(run.report.outcome, Outcome::Current);
-        assert!(run.took < published + 6 * SECOND, "{:?}", run.took);
-    }
+    on_both_releases(|| {
+        for published in [8, 14, 25, 40].map(|seconds| seconds * SECOND) {
+            let mut net = Net::of(&[Queued(60 * SECOND), Frozen(LARGE_BASE)]);
+            (net.witnesses, net.change) = (Witnesses::NONE, Some((published, 1, Honest)));
+            let run = net.download(Some(LARGE_BASE), 0);
+            assert_eq!(run.report.outcome, Outcome::Current);
+            assert!(run.took < published + 6 * SECOND, "{:?}", run.took);
+        }
+    });
 }
 
 #[test]
@@ -72,7 +80,7 @@ fn a_short_reply_that_is_dribbled_does_not_hold_up_the_next_poll() {
 #[test]
 fn an_old_snapshot_in_place_of_a_plain_range_is_not_the_servers_word_on_absence() {
     let mut net = Net::without_guards(&[ForgedRanges(97); 3]);
-    net.fallbacks = (0..3).collect();
+    (net.fallbacks, net.pulls) = ((0..3).collect(), false);
     let report = net.cold(0).report;
     assert_eq!((report.corroborated, report.stale_answers()), (false, 0));
 }
@@ -80,6 +88,7 @@ fn an_old_snapshot_in_place_of_a_plain_range_is_not_the_servers_word_on_absence(
 #[test]
 fn an_absurd_length_in_place_of_a_range_is_refused() {
     let mut net = Net::without_guards(&[ForgedLength(u64::MAX - 2)]);
+    net.pulls = false;
     let report = net.cold(0).report;
     assert_eq!(report.outcome, Outcome::Exhausted);
     let fault = report.faults[0].to_string();
@@ -88,24 +97,26 @@ fn an_absurd_length_in_place_of_a_range_is_refused() {
 
 #[test]
 fn caches_that_hide_their_queues_until_asked_do_not_keep_a_client_from_an_honest_one() {
-    // Each promises a little less than the last, whichever way round they are asked.
-    for waits in [[60, 59, 58, 57], [57, 58, 59, 60], [60; 4]] {
-        let mut conducts = waits.map(|wait| Luring(wait * SECOND)).to_vec();
-        conducts.push(Queued(SECOND / 10));
-        for held in [None, Some(LARGE_BASE)] {
-            let mut net = match held {
-                Some(_) => Net::of(&conducts),
-                None => Net::without_guards(&conducts),
-            };
-            let run = net.download(held, 0);
-            assert_eq!(run.report.outcome, Outcome::Current);
-            assert!(
-                run.took < 8 * SECOND,
-                "{waits:?} from {held:?}: {:?}",
-                run.took
-            );
+    on_both_releases(|| {
+        // Each promises a little less than the last, whichever way round they are asked.
+        for waits in [[60, 59, 58, 57], [57, 58, 59, 60], [60; 4]] {
+            let mut conducts = waits.map(|wait| Luring(wait * SECOND)).to_vec();
+            conducts.push(Queued(SECOND / 10));
+            for held in [None, Some(LARGE_BASE)] {
+                let mut net = match held {
+                    Some(_) => Net::of(&conducts),
+                    None => Net::without_guards(&conducts),
+                };
+                let run = net.download(held, 0);
+                assert_eq!(run.report.outcome, Outcome::Current);
+                assert!(
+                    run.took < 8 * SECOND,
+                    "{waits:?} from {held:?}: {:?}",
+                    run.took
+                );
+            }
         }
-    }
+    });
 }
 
 #[test]
@@ -136,81 +147,87 @@ fn only_the_answer_that_describes_an_update_tells_the_time() {
 /// Every listed cache and seven fallbacks of eight do something bad, and hint at anyone.
 #[test]
 fn no_mix_of_lies_hides_the_list_or_shows_the_client_to_more_than_the_bounds() {
-    const LISTED: usize = 40;
-    let (old, queued) = (Frozen(97), Queued(15 * SECOND));
-    let bad = [
-        Busy,
-        Silent,
-        old,
-        Frozen(99),
-        Corrupt,
-        Truncated,
-        Stalling,
-        Trickling(600),
-        Dripping,
-        DrippingAs(99),
-        DrippingAs(101),
-        Dribbling,
-        Endless,
-        queued,
-        Full,
-        ForgedRanges(97),
-    ];
-    for seed in 0..300 {
-        let mut rng = SmallRng::seed_from_u64(seed);
-        let kinds: Vec<_> = bad.sample(&mut rng, 1 + seed as usize % 4).collect();
-        let mut conducts: Vec<_> = (1..LISTED + 8)
-            .map(|_| **kinds.choose(&mut rng).unwrap())
-            .collect();
-        conducts.push(Honest);
-        let mut net = Net::without_guards(&conducts);
-        net.fallbacks = net.listed.split_off(LISTED);
-        for cache in 0..LISTED + 7 {
-            let hints = (0..12).map(|_| rng.random_range(0..LISTED + 8));
-            net.hints.insert(cache, hints.collect());
-        }
-        net.policy.datagrams = rng.random();
-        let held = *[None, Some(99), Some(98), Some(LARGE_BASE)]
-            .choose(&mut rng)
-            .unwrap();
-        let run = net.download(held, seed);
-        let case = format!("seed {seed}, {kinds:?} from {held:?}: {:?}", run.took);
-        assert_eq!(run.report.outcome, Outcome::Current, "{case}");
-        assert!(run.took < 75 * SECOND, "{case}");
-        let listed = run.seen_by.iter().filter(|cache| **cache < LISTED).count();
-        assert!(
-            listed <= held.map_or(MAX_SEEN_BY - 1, |_| Guards::ACTIVE),
-            "{case}"
-        );
-        // The authorities have no keys here.
-        for (_, _, request) in run
-            .requests
-            .into_iter()
-            .filter(|(_, to, _)| *to < LISTED + 8)
-        {
-            match request {
-                Request::Sealed(named, _) => assert_eq!(named, held.unwrap_or(0), "{case}"),
-                Request::Plain(named) => assert_eq!(named, 0, "{case}"),
-                Request::Outline | Request::Range(_) | Request::SealedRange { .. } => {
-                    assert_eq!(held, None, "{case}")
+    on_both_releases(|| {
+        const LISTED: usize = 40;
+        let (old, queued) = (Frozen(97), Queued(15 * SECOND));
+        let bad = [
+            Busy,
+            Silent,
+            old,
+            Frozen(99),
+            Corrupt,
+            Truncated,
+            Stalling,
+            Trickling(600),
+            Dripping,
+            DrippingAs(99),
+            DrippingAs(101),
+            Dribbling,
+            Endless,
+            queued,
+            Full,
+            ForgedRanges(97),
+        ];
+        for seed in 0..300 {
+            let mut rng = SmallRng::seed_from_u64(seed);
+            let kinds: Vec<_> = bad.sample(&mut rng, 1 + seed as usize % 4).collect();
+            let mut conducts: Vec<_> = (1..LISTED + 8)
+                .map(|_| **kinds.choose(&mut rng).unwrap())
+                .collect();
+            conducts.push(Honest);
+            let mut net = Net::without_guards(&conducts);
+            net.fallbacks = net.listed.split_off(LISTED);
+            for cache in 0..LISTED + 7 {
+                let hints = (0..12).map(|_| rng.random_range(0..LISTED + 8));
+                net.hints.insert(cache, hints.collect());
+            }
+            net.policy.datagrams = rng.random();
+            let held = *[None, Some(99), Some(98), Some(LARGE_BASE)]
+                .choose(&mut rng)
+                .unwrap();
+            let run = net.download(held, seed);
+            let case = format!("seed {seed}, {kinds:?} from {held:?}: {:?}", run.took);
+            assert_eq!(run.report.outcome, Outcome::Current, "{case}");
+            assert!(run.took < 75 * SECOND, "{case}");
+            let listed = run.seen_by.iter().filter(|cache| **cache < LISTED).count();
+            assert!(
+                listed <= held.map_or(MAX_SEEN_BY - 1, |_| Guards::ACTIVE),
+                "{case}"
+            );
+            // The authorities have no keys here.
+            for (_, _, request) in run
+                .requests
+                .into_iter()
+                .filter(|(_, to, _)| *to < LISTED + 8)
+            {
+                match request {
+                    Request::Sealed(named, _) | Request::SealedRange { held: named, .. } => {
+                        assert_eq!(named, held.unwrap_or(0), "{case}")
+                    }
+                    Request::Plain(named) => assert_eq!(named, 0, "{case}"),
+                    Request::Outline | Request::Range(_) => {
+                        assert_eq!(held, None, "{case}")
+                    }
                 }
             }
         }
-    }
+    });
 }
 
 #[test]
 fn one_fallback_among_dead_ones_keeps_no_client_from_the_authorities() {
-    for lie in [Busy, Frozen(0), Frozen(97), Full] {
-        for (dead, seed) in [(3, 0), (3, 1), (3, 2), (12, 3)] {
-            let mut net = Net::without_guards(&[vec![lie], vec![Silent; dead]].concat());
-            (net.listed, net.fallbacks) = (Vec::new(), (0..=dead).collect());
-            net.authorities = Some(Honest);
-            let run = net.cold(seed);
-            assert_eq!(run.report.outcome, Outcome::Current, "{lie:?}, {dead} dead");
-            assert!(run.took < 20 * SECOND, "{lie:?}, {dead}: {:?}", run.took);
+    on_both_releases(|| {
+        for lie in [Busy, Frozen(0), Frozen(97), Full] {
+            for (dead, seed) in [(3, 0), (3, 1), (3, 2), (12, 3)] {
+                let mut net = Net::without_guards(&[vec![lie], vec![Silent; dead]].concat());
+                (net.listed, net.fallbacks) = (Vec::new(), (0..=dead).collect());
+                net.authorities = Some(Honest);
+                let run = net.cold(seed);
+                assert_eq!(run.report.outcome, Outcome::Current, "{lie:?}, {dead} dead");
+                assert!(run.took < 15 * SECOND, "{lie:?}, {dead}: {:?}", run.took);
+            }
         }
-    }
+    });
 }
 
 #[test]

@@ -13,6 +13,7 @@ mod holding_back;
 mod lies;
 mod mock;
 mod refreshing;
+mod resuming;
 mod sim;
 mod sizes;
 mod thrift;

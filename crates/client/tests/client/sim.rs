@@ -1,18 +1,23 @@
 //! The download's state machine in virtual time, among caches that follow a script.
 
+use std::cell::Cell;
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, HashMap, HashSet};
+use std::collections::{BinaryHeap, HashMap, HashSet, VecDeque};
 use std::io::ErrorKind;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternway_download::machine::{Action, Answer, Download, Event, Head, LinkId, Request};
+use lanternway_download::machine::{
+    Action, Answer, Download, Event, Head, LinkId, Request, Subject,
+};
 use lanternway_download::{
-    Caches, Guards, Job, Offence, Policy, Receiver, Rejection, Report, Server, Witnesses,
+    Caches, Guards, Job, Offence, Policy, Prefix, Receiver, Rejection, Report, Server, Witnesses,
 };
 use lanternway_format::testing::TestNetwork;
 use lanternway_format::{Period, PublicKey, Timestamp};
 use lanternway_net::http::HttpError;
+use lanternway_net::pull::FIRST_BYTES;
 use lanternway_net::seal::{Hint, Outline};
 
 use crate::mock::{ROUND_TRIP, address};
@@ -65,8 +70,49 @@ pub enum Conduct {
     StreamsOnly,
     /// Honest, but the path answers every datagram with a forged refusal.
     ForgedBusy,
+    /// Honest, but the path drops datagrams, and cuts every stream after one block and a bit.
+    Cut,
+    /// The same, but the stream stays open.
+    Choked,
     /// A stock web server: no outline, no ranges, no word of the period.
     Mirror,
+}
+
+thread_local! {
+    static PULLS: Cell<bool> = const { Cell::new(true) };
+}
+
+/// Runs `test` among today's caches, and then among those of release 0.2.
+pub fn on_both_releases(test: impl Fn()) {
+    test();
+    eprintln!("Today's caches passed. Those of release 0.2 are next.");
+    PULLS.set(false);
+    test();
+}
+
+impl Conduct {
+    /// The wait that it states for a body, when it is asked for it or only about its queue.
+    fn wait(self, body_bytes: usize, is_probed: bool) -> Duration {
+        match self {
+            Self::Queued(wait) | Self::Overdue(wait) if body_bytes > FIRST_WINDOW_BYTES => wait,
+            Self::Luring(wait) if !is_probed => wait,
+            _ => Duration::ZERO,
+        }
+    }
+
+    fn withholds(self) -> bool {
+        matches!(self, Self::Stalling | Self::Overdue(_) | Self::Luring(_))
+    }
+
+    /// How much it sends in each round trip, if it holds back.
+    fn trickle_bytes(self) -> Option<usize> {
+        match self {
+            Self::Trickling(rate) => Some(rate / 5),
+            Self::Dripping | Self::DrippingAs(_) => Some(26 * 1024 / 5),
+            Self::Dribbling => Some(600 / 5),
+            _ => None,
+        }
+    }
 }
 
 /// Caches numbered from 0.
@@ -90,6 +136,9 @@ pub struct Net {
     pub round_trip: Duration,
     /// By default so much that the size limit stops no lie.
     pub held_bytes: usize,
+    /// Whether caches take pulls and describe long deltas, which those of release 0.2 don't.
+    pub pulls: bool,
+    pub prefix: Option<Prefix>,
 }
 
 pub struct Run {
@@ -134,6 +183,8 @@ impl Net {
             authorities: None,
             round_trip: ROUND_TRIP,
             held_bytes: 32 << 20,
+            pulls: PULLS.get(),
+            prefix: None,
         }
     }
 
@@ -168,6 +219,7 @@ impl Net {
         let job = Job {
             seed,
             held_bytes: self.held_bytes,
+            prefix: self.prefix.as_ref(),
             policy: &self.policy,
             witnesses: self.witnesses,
             ..job
@@ -191,8 +243,9 @@ impl Net {
             datagrams,
             ..
         } = wire;
+        let prefix = download.prefix().cloned();
         let report = download.finish();
-        self.guards = guards;
+        (self.guards, self.prefix) = (guards, prefix);
         Run {
             report,
             took,
@@ -215,6 +268,8 @@ enum Step {
     Tell(Event),
     /// The cache sends the next flight of a body: what is left, the window, and whether it ends well.
     Send(Bytes, usize, Conduct),
+    /// The cache sends the next datagrams that have been pulled of this body.
+    Pump(Bytes, Conduct),
 }
 
 struct Wire<'a> {
@@ -224,6 +279,8 @@ struct Wire<'a> {
     steps: Vec<Option<(LinkId, Step)>>,
     /// Each open link's cache, and when its connection opens.
     links: HashMap<LinkId, (usize, Duration)>,
+    /// What each link has yet to send of its pulls.
+    pulled: HashMap<LinkId, VecDeque<Range<u64>>>,
     downlink_free: Duration,
     seen_by: HashSet<usize>,
     requests: Vec<(Duration, usize, Request)>,
@@ -238,6 +295,7 @@ impl<'a> Wire<'a> {
             queue: BinaryHeap::new(),
             steps: Vec::new(),
             links: HashMap::new(),
+            pulled: HashMap::new(),
             downlink_free: Duration::ZERO,
             seen_by: HashSet::new(),
             requests: Vec::new(),
@@ -259,6 +317,7 @@ impl<'a> Wire<'a> {
                 Some((id, Step::Send(body, window, conduct))) => {
                     self.send_flight(id, body, window, conduct)
                 }
+                Some((id, Step::Pump(body, conduct))) => self.pump(id, body, conduct),
                 None => {}
             }
         }
@@ -291,14 +350,41 @@ impl<'a> Wire<'a> {
             } => {
                 self.datagrams += 1;
                 match self.open(id, &server) {
-                    None | Some(Conduct::StreamsOnly | Conduct::Mirror) => {}
+                    None
+                    | Some(
+                        Conduct::StreamsOnly | Conduct::Mirror | Conduct::Cut | Conduct::Choked,
+                    ) => {}
                     Some(Conduct::ForgedBusy) => {
                         self.tell(reply_at, id, Event::Answer(Answer::Busy(Vec::new())))
                     }
                     Some(_) => self.answer(id, Request::Sealed(held, KEY), true, reply_at),
                 }
             }
-            Action::Pull { .. } | Action::Withdraw { .. } => unreachable!("no pulls"),
+            Action::Pull {
+                id,
+                server,
+                subject,
+                range,
+            } => {
+                if !self.links.contains_key(&id) {
+                    self.open(id, &server);
+                }
+                self.pull(id, subject, range);
+            }
+            Action::Withdraw { id, range } => {
+                let pulled = self.pulled.entry(id).or_default();
+                let around = |it: &Range<u64>| {
+                    [
+                        it.start..it.end.min(range.start),
+                        it.start.max(range.end)..it.end,
+                    ]
+                };
+                *pulled = pulled
+                    .iter()
+                    .flat_map(around)
+                    .filter(|it| !it.is_empty())
+                    .collect();
+            }
             Action::Ask { id, request } => {
                 let opens = self.links[&id].1;
                 self.answer(
@@ -341,30 +427,19 @@ impl<'a> Wire<'a> {
         else {
             return;
         };
-        let period = if let Conduct::Frozen(period) | Conduct::DrippingAs(period) = conduct {
-            period
-        } else {
-            self.net.wanted
-        };
-        let held = if let Request::Sealed(held, _) | Request::Plain(held) = request {
-            held
-        } else {
-            0
-        };
-        let mut body = match conduct {
-            Conduct::Dripping | Conduct::Endless => vec![0; 2 << 20].into(),
-            Conduct::DrippingAs(_) => vec![0; 16 << 20].into(),
-            Conduct::Dribbling => vec![0; FIRST_WINDOW_BYTES].into(),
-            Conduct::ForgedRanges(old) if matches!(request, Request::Range(_)) => update(0, old),
-            _ => update(held, period),
-        };
-        let wait = match conduct {
-            Conduct::Queued(wait) | Conduct::Overdue(wait) if body.len() > FIRST_WINDOW_BYTES => {
-                wait
+        let held = match request {
+            Request::Sealed(held, _) | Request::Plain(held) | Request::SealedRange { held, .. } => {
+                held
             }
-            Conduct::Luring(wait) if !by_datagram => wait,
-            _ => Duration::ZERO,
+            Request::Outline | Request::Range(_) => 0,
         };
+        let (period, mut body) = match conduct {
+            Conduct::ForgedRanges(old) if matches!(request, Request::Range(_)) => {
+                (self.net.wanted, update(0, old))
+            }
+            _ => self.content(conduct, held),
+        };
+        let wait = conduct.wait(body.len(), by_datagram);
         let head = Head {
             period: (conduct != Conduct::Mirror).then_some(Period(period)),
             length: (conduct != Conduct::Endless || by_datagram).then_some(body.len() as u64),
@@ -383,32 +458,127 @@ impl<'a> Wire<'a> {
             Request::Outline | Request::Sealed(0, _) => {
                 Answer::Outline(self.outline(number, period, &body))
             }
+            Request::Sealed(..)
+                if self.net.pulls
+                    && body.len() > FIRST_WINDOW_BYTES
+                    && (by_datagram || conduct != Conduct::Full) =>
+            {
+                Answer::Blocks(Outline::of_parts(period, &body, 0, &[]), wait)
+            }
             _ if by_datagram && body.len() > FIRST_WINDOW_BYTES => Answer::TooLarge(head),
             _ if conduct == Conduct::Full => Answer::Busy(Vec::new()),
             Request::Range(_) if matches!(conduct, Conduct::ForgedRanges(_)) => Answer::Body(head),
             Request::Range(range) if range.start >= body.len() as u64 => {
                 return self.tell(at, id, Event::Failed(Offence::Status(416)));
             }
-            Request::Range(range) if !matches!(conduct, Conduct::Mirror | Conduct::Endless) => {
+            Request::Range(range) | Request::SealedRange { range, .. }
+                if !matches!(conduct, Conduct::Mirror | Conduct::Endless) =>
+            {
                 let sent = range.start..range.end.min(body.len() as u64);
                 body = body.slice(sent.start as usize..sent.end as usize);
                 Answer::Range(head, sent)
             }
             _ => Answer::Body(head),
         };
-        let has_body = matches!(answer, Answer::Body(_) | Answer::Range(..));
+        let has_body = matches!(answer, Answer::Body(_) | Answer::Range(..))
+            || !by_datagram && matches!(answer, Answer::Blocks(..));
         self.tell(at, id, Event::Answer(answer));
         if conduct == Conduct::Corrupt {
             body = body.iter().map(|byte| byte ^ 1).collect();
         }
-        if has_body
-            && !matches!(
-                conduct,
-                Conduct::Stalling | Conduct::Overdue(_) | Conduct::Luring(_)
-            )
-        {
+        if has_body && !conduct.withholds() {
             self.schedule(at + wait, id, Step::Send(body, FIRST_WINDOW_BYTES, conduct));
         }
+    }
+
+    /// The period that a cache of this conduct leads to, and its update.
+    fn content(&self, conduct: Conduct, held: u64) -> (u64, Bytes) {
+        match conduct {
+            Conduct::Dripping | Conduct::Endless => (self.net.wanted, vec![0; 2 << 20].into()),
+            Conduct::DrippingAs(period) => (period, vec![0; 16 << 20].into()),
+            Conduct::Dribbling => (self.net.wanted, vec![0; FIRST_WINDOW_BYTES].into()),
+            Conduct::Frozen(period) => (period, update(held, period)),
+            _ => (self.net.wanted, update(held, self.net.wanted)),
+        }
+    }
+
+    fn pull(&mut self, id: LinkId, subject: Subject, range: Range<u64>) {
+        let (number, at) = (self.links[&id].0, self.now + self.net.round_trip);
+        let is_first = range.end - range.start <= u64::from(FIRST_BYTES);
+        let (held, wanted, request) = match subject {
+            Subject::Snapshot { period } => (0, period, Request::Range(range.clone())),
+            Subject::Delta { held, period } => (held, period, Request::Sealed(held, KEY)),
+        };
+        let is_deaf = |it: &Conduct| {
+            matches!(
+                it,
+                Conduct::Silent
+                    | Conduct::StreamsOnly
+                    | Conduct::Mirror
+                    | Conduct::Cut
+                    | Conduct::Choked
+            )
+        };
+        let Some(conduct) = self.conduct(number).filter(|it| !is_deaf(it)) else {
+            return;
+        };
+        let (period, mut body) = self.content(conduct, held);
+        let wait = conduct.wait(body.len(), is_first);
+        if !self.net.pulls {
+            self.tell(at, id, Event::Queue(conduct.wait(body.len(), true)));
+            return self.tell(at, id, Event::StreamsOnly);
+        }
+        self.requests.extend(
+            (!is_first && self.pulled.get(&id).is_none_or(|it| it.is_empty()))
+                .then_some((self.now, number, request)),
+        );
+        match conduct {
+            Conduct::Busy | Conduct::Full | Conduct::ForgedBusy => {
+                return self.tell(at, id, Event::Answer(Answer::Busy(Vec::new())));
+            }
+            _ if period != wanted || range.end > body.len() as u64 => {
+                return self.tell(at, id, Event::Answer(Answer::Unchanged(None)));
+            }
+            Conduct::Corrupt => body = body.iter().map(|byte| byte ^ 1).collect(),
+            _ => {}
+        }
+        self.tell(at, id, Event::Queue(wait));
+        let pulled = self.pulled.entry(id).or_default();
+        pulled.push_back(range);
+        if pulled.len() == 1 && !conduct.withholds() {
+            let wait = if is_first { Duration::ZERO } else { wait };
+            self.schedule(at + wait, id, Step::Pump(body, conduct));
+        }
+    }
+
+    /// Pulled bytes come as fast as the client's link takes them.
+    fn pump(&mut self, id: LinkId, body: Bytes, conduct: Conduct) {
+        let pulled = self.pulled.entry(id).or_default();
+        let Some(range) = pulled.pop_front() else {
+            return;
+        };
+        let trickle_bytes = conduct.trickle_bytes();
+        let end = range
+            .end
+            .min(range.start + trickle_bytes.unwrap_or(1200).min(1 << 20) as u64);
+        if end < range.end {
+            pulled.push_front(end..range.end);
+        }
+        let goes_on = !pulled.is_empty() && conduct != Conduct::Truncated;
+        let (offset, bytes) = (range.start, body.slice(range.start as usize..end as usize));
+        let arrival = self.cross_downlink(bytes.len());
+        self.tell(arrival, id, Event::Chunk { offset, bytes });
+        if goes_on {
+            let pause = trickle_bytes.map_or(Duration::ZERO, |_| ROUND_TRIP);
+            self.schedule(arrival + pause, id, Step::Pump(body, conduct));
+        }
+    }
+
+    /// When these bytes have come through the queue that all of the client's links share.
+    fn cross_downlink(&mut self, bytes: usize) -> Duration {
+        let time = Duration::from_micros(bytes as u64 * 1_000_000 / u64::from(self.net.downlink));
+        self.downlink_free = self.downlink_free.max(self.now) + time;
+        self.downlink_free
     }
 
     fn outline(&self, number: usize, period: u64, snapshot: &[u8]) -> Outline {
@@ -420,26 +590,26 @@ impl<'a> Wire<'a> {
         }
     }
 
-    /// Slow start, through a queue that all of the client's connections share.
+    /// Slow start.
     fn send_flight(&mut self, id: LinkId, mut body: Bytes, window: usize, conduct: Conduct) {
         let flight_bytes = match conduct {
-            Conduct::Trickling(rate) => rate / 5,
-            Conduct::Dripping | Conduct::DrippingAs(_) => 26 * 1024 / 5,
-            Conduct::Dribbling => 600 / 5,
             Conduct::Truncated => body.len() / 2,
-            _ => window,
+            _ => conduct.trickle_bytes().unwrap_or(window),
         };
         let mut flight = body.split_to(flight_bytes.min(body.len()));
-        let mut arrival = self.now.max(self.downlink_free);
+        let mut arrival = self.now;
         while !flight.is_empty() {
             let body = flight.split_to(flight.len().min(1448));
             let wire_bytes = body.len();
-            arrival +=
-                Duration::from_micros(wire_bytes as u64 * 1_000_000 / u64::from(self.net.downlink));
+            arrival = self.cross_downlink(wire_bytes);
             self.tell(arrival, id, Event::Bytes { body, wire_bytes });
         }
-        self.downlink_free = arrival;
-        if body.is_empty() && conduct != Conduct::Endless || conduct == Conduct::Truncated {
+        if conduct == Conduct::Choked && !body.is_empty() {
+            return;
+        }
+        if body.is_empty() && conduct != Conduct::Endless
+            || matches!(conduct, Conduct::Truncated | Conduct::Cut)
+        {
             self.tell(arrival, id, Event::End);
         } else {
             let window = if self.net.downlink < 1_000_000 {

@@ -25,9 +25,6 @@ use tokio::time::Instant;
 use super::machine::{Action, Answer, Download, Event, Head, LinkId, Request, Subject};
 use super::{Guards, Job, Offence, Policy, Receiver, Report, Server};
 
-/// Whether the machine reads [`Answer::Blocks`], so that deltas may be padded and pulled.
-const ASKS_FOR_BLOCKS: bool = false;
-
 /// Downloads until `receiver` holds the wanted period, or no source is left.
 ///
 /// Every packet leaves through `transport`. Datagrams are sent only if it says that it carries them.
@@ -294,10 +291,7 @@ impl Mailbox {
     }
 
     fn ask(&self, held: u64, parts: u8, range: Range<u32>) -> Ask {
-        match ASKS_FOR_BLOCKS {
-            true => Ask::update(held).padded(self.wanted.0, parts, range),
-            false => Ask::update(held),
-        }
+        Ask::update(held).padded(self.wanted.0, parts, range)
     }
 }
 

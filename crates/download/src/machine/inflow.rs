@@ -1,58 +1,69 @@
-//! What arrives over all of a download's connections together.
+//! What arrives over all of a download's links together.
 //!
-//! A slow cache and a slow link of the client's own look alike on one connection, and asking twice
-//! only makes a slow link slower. But a full link stays full: when the flow has fallen well below
-//! what the link has been seen to carry, it has room, and whatever is late is the cache's doing.
+//! On one connection, a slow cache looks like a slow link of the client's own, and asking twice
+//! only makes a slow link slower. But a full link stays full. When the flow falls below half of
+//! what it has lately been, the link has room, and whatever is late is the cache's doing.
 
 use std::time::Duration;
 
-use super::body::time_earned;
+use super::links::GRACE;
 
-/// The time over which the present flow is averaged.
-const WINDOW_S: f64 = 0.3;
-/// Below this share of the link's capacity, the flow leaves room.
-const ROOMY_SHARE: f64 = 0.5;
-/// The capacity is never reckoned over less than this.
-const MIN_SPAN_S: f64 = 0.1;
-const MAX_LIVE_TIME: Duration = Duration::from_secs(20);
+/// The rate is an average over about this long. It forgets, since a policer lets a first burst pass.
+const MEMORY: Duration = Duration::from_secs(3);
+/// No link is taken to be slower, so a trickle below half of this always leaves room.
+const SLOWEST_BYTES_PER_S: f64 = 4000.0;
 
 #[derive(Default)]
 pub(super) struct Inflow {
-    began: Option<Duration>,
-    total_bytes: f64,
-    /// The best average since the flow began. No shorter span will do, since TCP hands over in one
-    /// burst all that waited behind a lost packet.
-    capacity_bytes_per_s: f64,
-    /// The bytes that have come, decaying over [`WINDOW_S`], as of `heard`.
-    recent_bytes: f64,
-    heard: Duration,
-    /// Until then bytes count as coming, so one connection's silence may be the others' doing.
-    pub live_until: Duration,
+    heard: Option<Duration>,
+    /// The bytes that have come and the seconds that they took. Both fade with time.
+    bytes: f64,
+    seconds: f64,
+    busy_until: Duration,
+    unseen: Duration,
 }
 
 impl Inflow {
-    pub fn handle_bytes(&mut self, length: usize, now: Duration) {
-        let decay = (-(now - self.heard).as_secs_f64() / WINDOW_S).exp();
-        self.recent_bytes = self.recent_bytes * decay + length as f64;
+    /// A gap longer than `patience` says nothing of the link, and counts as no longer.
+    pub fn handle_bytes(&mut self, length: u64, now: Duration, patience: Duration) {
         // The time that the first bytes took on the link can't be seen, so they don't count.
-        self.total_bytes += self.began.map_or(0.0, |_| length as f64);
-        let elapsed_s = (now - *self.began.get_or_insert(now))
-            .as_secs_f64()
-            .max(MIN_SPAN_S);
-        self.capacity_bytes_per_s = self.capacity_bytes_per_s.max(self.total_bytes / elapsed_s);
-        self.heard = now;
-        self.live_until = (self.live_until.max(now) + time_earned(length)).min(now + MAX_LIVE_TIME);
+        if let Some(heard) = self.heard.replace(now) {
+            self.unseen = self
+                .unseen
+                .saturating_sub((now - heard).saturating_sub(self.time_for(length)));
+            let gap = (now - heard).min(patience.max(2 * self.time_for(length)));
+            let kept = (-gap.div_duration_f64(MEMORY)).exp();
+            self.bytes = self.bytes * kept + length as f64;
+            self.seconds = self.seconds * kept + gap.as_secs_f64();
+        }
+        let earned = 2 * self.time_for(length);
+        self.busy_until = (self.busy_until.max(now) + earned).min(now + patience.max(earned));
     }
 
-    /// How long these bytes would take the link, once any have come.
-    pub fn time_for(&self, bytes: u64) -> Option<Duration> {
-        Duration::try_from_secs_f64(bytes as f64 / self.capacity_bytes_per_s).ok()
+    /// What is on its way to a link that has been closed still takes its time, but is never seen.
+    pub fn expect_unseen(&mut self, bytes: u64) {
+        self.unseen += self.time_for(bytes);
     }
 
     /// From when the link has room, if nothing more comes.
-    pub fn roomy_from(&self) -> Duration {
-        let roomy_bytes = self.capacity_bytes_per_s * WINDOW_S * ROOMY_SHARE;
-        let excess = self.recent_bytes / roomy_bytes.max(1.0);
-        self.heard + Duration::from_secs_f64(WINDOW_S * excess.max(1.0).ln())
+    pub fn busy_until(&self) -> Duration {
+        self.busy_until + self.unseen
+    }
+
+    /// How long a first packet could take the link, while nothing is known of it.
+    pub fn doubt(&self) -> Duration {
+        self.time_for(self.heard.map_or(1500, |_| 0))
+    }
+
+    pub fn bytes_per_s(&self) -> f64 {
+        (self.bytes / self.seconds.max(GRACE.as_secs_f64())).max(SLOWEST_BYTES_PER_S)
+    }
+
+    pub fn bytes_in(&self, time: Duration) -> u64 {
+        (self.bytes_per_s() * time.as_secs_f64()) as u64
+    }
+
+    pub fn time_for(&self, bytes: u64) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.bytes_per_s())
     }
 }

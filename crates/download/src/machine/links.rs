@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use super::message::{Action, Event, LinkId, Request};
 use super::roster::SourceId;
-use crate::{Policy, Server};
+use crate::{Policy, Server, Way};
 
-/// Added to the round trips, for the time that a busy cache takes to answer.
-const ANSWER_TIME: Duration = Duration::from_millis(60);
-/// A cache can make the round trip look long, but can't stretch the patience more than this.
-const MAX_STRETCH: u32 = 4;
+/// What TCP sends before it first waits.
+pub(super) const FIRST_WINDOW_BYTES: u64 = 14_480;
+/// Things that happen this close together count as happening at once.
+pub(super) const GRACE: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub(super) struct Links {
@@ -20,7 +20,7 @@ pub(super) struct Links {
     /// The shortest in this download.
     pub measured_round_trip: Option<Duration>,
     /// Who was sent a datagram, and who of those then accepted a connection.
-    sent_datagram: Vec<SourceId>,
+    pub sent_datagram: Vec<SourceId>,
     pub only_connected: Vec<SourceId>,
     /// Whether any datagram has been answered, if only with a refusal.
     pub datagram_answered: bool,
@@ -29,17 +29,11 @@ pub(super) struct Links {
 struct Link {
     id: LinkId,
     source: SourceId,
-    kind: Kind,
+    /// `None` for a spare connection.
+    way: Option<Way>,
     opened: Duration,
     /// Whether anything has come from the server.
     heard: bool,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Kind {
-    Datagram,
-    Spare,
-    Stream,
 }
 
 impl Links {
@@ -50,7 +44,7 @@ impl Links {
         now: Duration,
         action: impl FnOnce(LinkId) -> Action,
     ) -> LinkId {
-        let id = self.add(source, Kind::Datagram, now);
+        let id = self.add(source, Some(Way::Datagram), now);
         self.actions.push_back(action(id));
         self.sent_datagram.push(source);
         id
@@ -58,7 +52,7 @@ impl Links {
 
     /// Opens a connection that a later [`ask`](Self::ask) may use.
     pub fn prepare(&mut self, source: SourceId, server: &Server, now: Duration) -> LinkId {
-        let (id, server) = (self.add(source, Kind::Spare, now), server.clone());
+        let (id, server) = (self.add(source, None, now), server.clone());
         self.actions.push_back(Action::Connect { id, server });
         id
     }
@@ -77,10 +71,15 @@ impl Links {
             .map(|link| link.id);
         let id = spare.unwrap_or_else(|| self.prepare(source, server, now));
         if let Some(link) = self.open.iter_mut().find(|link| link.id == id) {
-            link.kind = Kind::Stream;
+            let is_sealed = matches!(request, Request::Sealed(..) | Request::SealedRange { .. });
+            link.way = Some(if is_sealed { Way::Stream } else { Way::Plain });
         }
         self.actions.push_back(Action::Ask { id, request });
         id
+    }
+
+    pub fn push(&mut self, action: Action) {
+        self.actions.push_back(action);
     }
 
     pub fn close(&mut self, id: LinkId) {
@@ -96,6 +95,11 @@ impl Links {
 
     pub fn has_open_spare(&self, source: SourceId) -> bool {
         self.spares(source).any(|link| link.heard)
+    }
+
+    /// How a request on this link travels.
+    pub fn way(&self, id: LinkId) -> Option<Way> {
+        self.open.iter().find(|link| link.id == id)?.way
     }
 
     pub fn source(&self, id: LinkId) -> Option<SourceId> {
@@ -114,7 +118,7 @@ impl Links {
                 self.measured_round_trip
                     .map_or(took, |least| least.min(took)),
             );
-            self.datagram_answered |= link.kind == Kind::Datagram;
+            self.datagram_answered |= link.way == Some(Way::Datagram);
             if self.sent_datagram.contains(&link.source)
                 && !self.only_connected.contains(&link.source)
             {
@@ -124,32 +128,33 @@ impl Links {
         Some(link.source)
     }
 
+    /// A cache can make it look long, but only up to a limit.
     pub fn round_trip(&self, policy: &Policy) -> Duration {
         self.measured_round_trip
             .unwrap_or_default()
-            .min(policy.patience * MAX_STRETCH / 2)
+            .min(policy.patience * 2)
     }
 
     /// How long one round trip's silence may last before it is taken for a fault.
     pub fn patience(&self, policy: &Policy) -> Duration {
         policy
             .patience
-            .max(self.round_trip(policy) * 3 / 2 + ANSWER_TIME)
+            .max(self.round_trip(policy) * 3 / 2 + 2 * GRACE)
     }
 
     fn spares(&self, source: SourceId) -> impl Iterator<Item = &Link> {
         self.open
             .iter()
-            .filter(move |link| link.source == source && link.kind == Kind::Spare)
+            .filter(move |link| link.source == source && link.way.is_none())
     }
 
-    fn add(&mut self, source: SourceId, kind: Kind, opened: Duration) -> LinkId {
+    fn add(&mut self, source: SourceId, way: Option<Way>, opened: Duration) -> LinkId {
         self.count += 1;
         let (id, heard) = (LinkId(self.count), false);
         self.open.push(Link {
             id,
             source,
-            kind,
+            way,
             opened,
             heard,
         });

@@ -1,36 +1,42 @@
 //! A download as a state machine, with no sockets and no clock.
 //!
+//! Every request has an expected finish. Another is made when a permitted source would beat it by a
+//! margin, and one budget pays for all such requests.
+//!
 //! | Part | Decides |
 //! |---|---|
 //! | `roster` | Who may see the client, and who is asked next |
-//! | `search` | When and how they are asked; it also reads short updates |
-//! | `race` | Which of the long updates on offer is fetched |
-//! | `plan`, `dispatch`, `lane` | Which cache is asked for which piece of it |
+//! | `questions` | When and how sources are asked what they have |
+//! | `offers` | Which of the updates that they describe is fetched |
+//! | `schedule` | Which holder is asked for which blocks |
+//! | `offer`, `blocks` | What the replies come to |
+//! | `fetch`, `inflow`, `budget` | What to expect of a request and of the link, and what may be spent |
 
-mod body;
-mod dispatch;
+mod blocks;
+mod budget;
+mod fetch;
 mod inflow;
-mod lane;
 mod links;
 mod message;
-mod plan;
-mod race;
+mod offer;
+mod offers;
+mod questions;
 mod roster;
-mod search;
+mod schedule;
 mod session;
 
 use std::time::{Duration, Instant, SystemTime};
 
+use lanternway_net::wire::SMALL_BYTES;
+
+pub use self::blocks::Prefix;
 pub use self::message::{Action, Answer, Event, Head, LinkId, Request, Subject};
-use self::race::Race;
+use self::offers::Offers;
+use self::questions::{Finding, Questions};
 pub use self::roster::MAX_SEEN_BY;
 use self::roster::{SourceId, SourceState};
-use self::search::{Finding, Search};
-use self::session::{Delivery, Session};
+use self::session::{Delivery, SLOW, Session};
 use super::{Guards, Job, Offence, Outcome, Outsized, Receiver, Report, ServerTime};
-
-/// The last call is this many times the patience before the top.
-const LAST_CALL: u32 = 5;
 
 /// One download. Every time is counted from its start.
 ///
@@ -39,8 +45,10 @@ const LAST_CALL: u32 = 5;
 /// link and call [`finish`](Self::finish).
 pub struct Download<'a> {
     session: Session<'a>,
-    search: Search,
-    race: Race,
+    questions: Questions,
+    offers: Offers,
+    /// What a later download could build on.
+    prefix: Option<Prefix>,
     outcome: Option<Outcome>,
     /// Who gave the newest update.
     deliverer: Option<SourceId>,
@@ -51,8 +59,9 @@ impl<'a> Download<'a> {
     pub fn new(job: Job<'a>, guards: &'a mut Guards) -> Self {
         let mut download = Self {
             session: Session::new(job, guards),
-            search: Search::default(),
-            race: Race::default(),
+            questions: Questions::default(),
+            offers: Offers::default(),
+            prefix: job.prefix.cloned(),
             outcome: None,
             deliverer: None,
         };
@@ -101,30 +110,30 @@ impl<'a> Download<'a> {
             {
                 Event::Answer(Answer::Unchanged(None))
             }
-            Event::Bytes { wire_bytes, .. } => {
-                session.report.wire_bytes += wire_bytes as u64;
-                event
-            }
             event => event,
         };
-        if !self.search.owns(id) {
-            self.race.handle_event(id, source, event, session);
+        let wire_bytes = match &event {
+            Event::Bytes { wire_bytes, .. } => *wire_bytes as u64,
+            Event::Chunk { bytes, .. } => bytes.len() as u64,
+            _ => 0,
+        };
+        if wire_bytes > 0 {
+            session.report.wire_bytes += wire_bytes;
+            (session.inflow).handle_bytes(wire_bytes, session.now, session.patience());
+        }
+        if !self.questions.owns(id) {
+            self.offers.handle_event(id, source, event, session);
         } else {
-            match self.search.handle_event(id, event, session) {
-                Some(Finding::Delivery(delivery)) => self.check(delivery, Vec::new(), receiver),
-                Some(Finding::Offer(offer)) => drop(self.race.handle_offer(offer, session)),
+            match self.questions.handle_event(id, event, session) {
+                Some(Finding::Update(told)) => _ = self.offers.handle_description(told, session),
                 Some(Finding::Unchanged) => self.outcome = Some(Outcome::Current),
                 None => {}
             }
         }
-        // A reply that has begun must be taken or left before its next bytes come.
-        if self.race.has_begun_reply() {
-            self.handle_timeout(now);
-        }
         while self.outcome.is_none()
-            && let Some((delivery, suspects)) = self.race.take_delivery(&self.session)
+            && let Some(delivery) = self.offers.0.iter_mut().find_map(|it| it.take_delivery())
         {
-            self.check(delivery, suspects, receiver);
+            self.check(delivery, receiver);
         }
     }
 
@@ -137,7 +146,7 @@ impl<'a> Download<'a> {
             ..
         } = &mut self.session;
         // A snapshot comes in plain text even from a server with a key, whose sealed word stands.
-        if !self.search.owns(id) {
+        if !self.questions.owns(id) {
             return;
         }
         // A chain of hints is one source, and each source has one say.
@@ -166,42 +175,47 @@ impl<'a> Download<'a> {
         if self.outcome.is_some() {
             return;
         }
-        self.search.handle_time(session);
+        self.questions.handle_time(session);
         if is_last_call(session) {
             while let Some(source) = session.roster.next_unasked(session.now) {
-                self.search.visit(source, session);
+                self.questions.ask(source, true, session);
             }
         }
-        self.race.advance(false, session);
-        if self.race.is_running() {
-            while self.race.wants_opinion(session) {
-                self.search.ask_opinion(session);
-            }
-        } else if !self.search.advance(session) {
+        self.offers.advance(false, session);
+        if let Some((leader, outlook)) = self.offers.leader(session) {
+            self.questions.ask_opinions(leader, outlook, session);
+        } else if !self.questions.advance(session) {
             if session.job.newest.is_none() {
                 session.limit.believe_any_witness();
             }
-            self.race.advance(true, session);
-            if !self.race.is_running() {
+            self.offers.advance(true, session);
+            if self.offers.leader(session).is_none() {
                 let is_current = session.report.held >= Some(session.job.wanted);
-                self.outcome = Some(if is_current && self.deliverer.is_some() {
-                    Outcome::Current
-                } else {
-                    Outcome::Exhausted
+                self.outcome = Some(match is_current && self.deliverer.is_some() {
+                    true => Outcome::Current,
+                    false => Outcome::Exhausted,
                 });
             }
         }
+        self.keep_prefix();
     }
 
     /// The bytes that have come of the long update being fetched, and its length if known.
     pub fn progress(&self) -> Option<(u64, Option<u64>)> {
-        self.race.progress()
+        let (offer, _) = self.offers.leader(&self.session)?;
+        let length = offer.bytes_of(u64::MAX);
+        (length > SMALL_BYTES as u64).then_some((length - offer.left_bytes(), offer.length))
+    }
+
+    /// What to give the next download as its [`Job::prefix`], should this one be cut short.
+    pub fn prefix(&self) -> Option<&Prefix> {
+        self.prefix.as_ref()
     }
 
     /// Gives the account of the download, and leaves in the guards what was learnt.
     pub fn finish(mut self) -> Report {
-        self.search.finish(&mut self.session);
-        self.race.finish(&mut self.session);
+        self.questions.finish(&mut self.session);
+        self.offers.finish(&mut self.session);
         self.teach_guards();
         let Session {
             job,
@@ -222,7 +236,7 @@ impl<'a> Download<'a> {
         report
     }
 
-    fn check(&mut self, delivery: Delivery, suspects: Vec<SourceId>, receiver: &mut dyn Receiver) {
+    fn check(&mut self, delivery: Delivery, receiver: &mut dyn Receiver) {
         let (session, source) = (&mut self.session, delivery.source);
         let limit_bytes = session.limit.text_bytes();
         let period = match receiver.check(&delivery.parts, limit_bytes) {
@@ -230,15 +244,13 @@ impl<'a> Download<'a> {
             Err(rejection) if rejection.is::<Outsized>() => {
                 session.handle_claim(source, u64::MAX);
                 return match session.limit.text_bytes() > limit_bytes {
-                    true => self.check(delivery, suspects, receiver),
+                    true => self.check(delivery, receiver),
                     false => session.blame(source, Offence::Outsized),
                 };
             }
             Err(rejection) => return session.blame(source, Offence::Wrong(rejection)),
         };
-        suspects
-            .into_iter()
-            .for_each(|liar| session.blame(liar, Offence::FalseRange));
+        (delivery.suspects.into_iter()).for_each(|liar| session.blame(liar, Offence::FalseRange));
         let (is_premature, report) = (receiver.is_premature(period), &mut session.report);
         if Some(period) > report.held && !(is_premature && self.deliverer.is_some()) {
             report.source = Some(session.roster[source].server.endpoint.clone());
@@ -252,6 +264,7 @@ impl<'a> Download<'a> {
         }
         if Some(period) > report.held {
             (self.deliverer, report.held) = (Some(source), Some(period));
+            self.prefix = None;
         }
         let sender = &session.roster[source];
         if period >= session.job.wanted {
@@ -266,6 +279,43 @@ impl<'a> Download<'a> {
                     newest: Some(period),
                 },
             );
+        }
+    }
+
+    fn keep_prefix(&mut self) {
+        let session = &self.session;
+        // All of that update has come, so it was false if it hasn't been accepted.
+        let outlined = self.offers.0.iter().filter_map(|it| it.blocks.as_ref());
+        for (_, blocks) in outlined.filter(|(_, blocks)| blocks.missing == 0) {
+            self.prefix.take_if(|prefix| blocks.is_source_of(prefix));
+        }
+        // A download that is quick has little to lose, and isn't held up for the disk.
+        let leader = self
+            .offers
+            .leader(session)
+            .filter(|_| session.now > SLOW / 3);
+        let Some((offer, (_, blocks))) = leader.and_then(|(it, _)| Some((it, it.blocks.as_ref()?)))
+        else {
+            return;
+        };
+        // A server could give an outline of its own making, and see later who resumes it. So a second
+        // source must have given the same, unless no other has answered at all.
+        let answered = session
+            .roster
+            .independent()
+            .filter(|it| it.is_absent() || it.state == SourceState::Offered);
+        let vouchers = offer
+            .vouchers()
+            .filter(|it| session.roster.guide(*it).is_none());
+        let kept_bytes = blocks.keepable_blocks() as u64 * blocks.block_bytes();
+        if kept_bytes > 0
+            && vouchers.count() >= answered.count().min(2)
+            && self
+                .prefix
+                .as_ref()
+                .is_none_or(|it| it.bytes.len() as u64 != kept_bytes || !blocks.is_source_of(it))
+        {
+            self.prefix = Some(blocks.prefix());
         }
     }
 
@@ -305,5 +355,5 @@ impl<'a> Download<'a> {
 fn is_last_call(session: &mut Session) -> bool {
     let patience = session.patience();
     let top = session.job.time_to_top.filter(|top| session.now < *top);
-    top.is_some_and(|top| session.is_past(top.saturating_sub(patience * LAST_CALL).max(patience)))
+    top.is_some_and(|top| session.is_past(top.saturating_sub(patience * 5).max(patience)))
 }

@@ -23,7 +23,7 @@ const FALLBACKS_ENOUGH: usize = 3;
 /// With only some witnesses to ask, this many guards are heard first, in case one merely lags.
 const GUARDS_BEFORE_WITNESSES: usize = 2;
 /// Of this many authorities one is honest, so no more need say it.
-const AUTHORITY_WITNESSES: usize = 3;
+pub(super) const AUTHORITY_WITNESSES: usize = 3;
 /// How many hinted caches are asked for an outline, in place of a server that is busy or stale.
 const MAX_HINTS_ASKED: usize = 3;
 /// From this many witnesses on, every second request goes to a busy server that was asked before.
@@ -58,6 +58,8 @@ pub(super) enum SourceState {
     /// It hasn't been asked for an update, though it may have been for ranges.
     Unasked,
     Asked,
+    /// It was asked, and its answer is overdue.
+    Late,
     Busy,
     /// It lacks the wanted period, and this is the newest that it has.
     Absent(Option<Period>),
@@ -112,10 +114,7 @@ impl<'a> Roster<'a> {
             } => GUARDS_BEFORE_WITNESSES,
             _ => 1,
         };
-        let absent = self
-            .independent()
-            .filter(|source| source.is_absent())
-            .count();
+        let absent = self.denials();
         if absent >= guards_needed {
             self.unseen_guards.clear();
         }
@@ -191,7 +190,7 @@ impl<'a> Roster<'a> {
             false => server,
         };
         let role = Role::HintedBy(self.guide(from).unwrap_or(from));
-        (self.seen_by() < MAX_SEEN_BY).then(|| self.add(server, role, false))
+        (self.sources.len() < MAX_SEEN_BY).then(|| self.add(server, role, false))
     }
 
     /// Whether the client would ask this server without any hint.
@@ -210,8 +209,18 @@ impl<'a> Roster<'a> {
         }
     }
 
-    pub fn seen_by(&self) -> usize {
-        self.sources.len()
+    /// How many sources of the client's own choice lack the wanted list.
+    pub fn denials(&self) -> usize {
+        self.independent()
+            .filter(|source| source.is_absent())
+            .count()
+    }
+
+    /// Whether no more witnesses are asked about an update that keeps its times. When the queues are
+    /// long they are for every client, and all would end up at the authorities.
+    pub fn has_heard_enough(&self, vouchers: impl Iterator<Item = SourceId>) -> bool {
+        let witnesses = vouchers.filter(|source| self[*source].is_witness());
+        witnesses.count() > AUTHORITY_WITNESSES || self.sources.len() >= MAX_SEEN_BY
     }
 
     /// The sources that the client chose by itself.
@@ -255,7 +264,10 @@ impl<'a> Roster<'a> {
             .filter(|source| source.role == Role::Fallback && source.state != SourceState::Unasked);
         let failed = asked
             .clone()
-            .filter(|source| source.state == SourceState::Failed)
+            .filter(|source| {
+                source.state == SourceState::Failed
+                    || source.state == SourceState::Late && !in_outage
+            })
             .count();
         let has_fallbacks_enough =
             self.caches.fallbacks.len() >= failed + FALLBACKS_ENOUGH && 2 * failed <= asked.count();

@@ -1,17 +1,29 @@
 //! What every part of a download shares: the job, the time, the sources, the links and the report.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use lanternway_format::Period;
-use lanternway_net::Backoff;
+use lanternway_net::http::HttpError;
+use lanternway_net::wire::MAX_UPDATE_BYTES;
 use rand::RngExt;
 
+use super::budget::Budget;
+use super::inflow::Inflow;
 use super::links::Links;
-use super::message::{LinkId, Request};
+use super::message::{Action, Head, LinkId, Request, Subject};
 use super::roster::{Roster, SourceId, SourceState};
-use crate::guards::Datagrams;
 use crate::{Fault, Guards, Job, Offence, Report, SizeLimit, Way};
+
+/// How much sooner a second request must be expected to finish, to be worth making.
+pub(super) const MARGIN: Duration = Duration::from_millis(200);
+/// The margin for asking a witness, and for any second request while the client's link is full.
+pub(super) const SLOW: Duration = Duration::from_secs(6);
+/// How many requests it costs to ask a witness about an update that keeps its times.
+pub(super) const WITNESS_COST: u32 = 3;
+/// An update that needs longer than this is doubted, however many sources agree on it.
+pub(super) const VERY_SLOW: Duration = Duration::from_secs(30);
 
 pub(super) struct Session<'a> {
     pub job: Job<'a>,
@@ -21,7 +33,8 @@ pub(super) struct Session<'a> {
     pub links: Links,
     pub report: Report,
     pub limit: SizeLimit,
-    pub datagrams: Datagrams,
+    pub inflow: Inflow,
+    pub budget: Budget,
     /// The periods of the lists that the receiver has set aside. None is read twice.
     pub premature: Vec<Period>,
     /// The earliest time at which some part has something to do.
@@ -35,10 +48,17 @@ pub(super) struct Delivery {
     pub way: Way,
     pub parts: Vec<Bytes>,
     pub arrivals: Vec<(Duration, u64)>,
+    /// Who sent other bytes. They lied if this proves true.
+    pub suspects: Vec<SourceId>,
 }
 
 impl<'a> Session<'a> {
     pub fn new(job: Job<'a>, guards: &'a mut Guards) -> Self {
+        let mut roster = Roster::new(&job, guards);
+        let step = job
+            .policy
+            .patience
+            .mul_f64(roster.rng.random_range(0.8..1.2));
         Self {
             now: Duration::ZERO,
             links: Links::default(),
@@ -47,13 +67,10 @@ impl<'a> Session<'a> {
                 held: job.newest,
                 ..Report::default()
             },
-            datagrams: if job.policy.datagrams {
-                guards.datagrams()
-            } else {
-                Datagrams::Dropped
-            },
+            inflow: Inflow::default(),
+            budget: Budget::new(step),
             premature: Vec::new(),
-            roster: Roster::new(&job, guards),
+            roster,
             wakeup: Duration::ZERO,
             job,
         }
@@ -75,9 +92,21 @@ impl<'a> Session<'a> {
         self.links.round_trip(self.job.policy)
     }
 
-    /// A pause that doubles from `first` to `most`, and differs from client to client.
-    pub fn pause(&mut self, [first, most]: [Duration; 2], doublings: u32) -> Duration {
-        let pause = Backoff::new(first, most).after(doublings).current();
+    /// Whether the budget has this many requests. If not, the download is woken when it has.
+    pub fn affords(&mut self, requests: u32) -> bool {
+        requests == 0 || self.is_past(self.budget.affords_from(requests))
+    }
+
+    /// Takes a request from the budget, if it has one. A second try at a source that has failed must
+    /// leave enough to ask a witness, or such tries could keep the client from ever asking a new source.
+    pub fn pay(&mut self, is_second_try: bool) -> bool {
+        let is_paid = self.affords(1 + WITNESS_COST * u32::from(is_second_try));
+        self.budget.spend(is_paid.into());
+        is_paid
+    }
+
+    /// About this long, but different from client to client.
+    pub fn jitter(&mut self, pause: Duration) -> Duration {
         pause.mul_f64(self.roster.rng.random_range(0.5..1.5))
     }
 
@@ -87,16 +116,63 @@ impl<'a> Session<'a> {
     }
 
     /// How to ask `source` for the update on a stream. A known key is never done without.
-    pub fn update_request(&self, source: SourceId) -> (Request, Way) {
+    pub fn update_request(&self, source: SourceId) -> Request {
         let held = self.job.base.unwrap_or_default().0;
-        match self.roster[source]
+        let key = self.roster[source]
             .server
             .key
-            .filter(|_| self.job.policy.sealed)
-        {
-            Some(key) => (Request::Sealed(held, key), Way::Stream),
-            None => (Request::Plain(held), Way::Plain),
+            .filter(|_| self.job.policy.sealed);
+        key.map_or(Request::Plain(held), |key| Request::Sealed(held, key))
+    }
+
+    /// Only a sealed answer describes a delta's blocks, so its source has a key.
+    pub fn range_request(&self, source: SourceId, subject: Subject, range: Range<u64>) -> Request {
+        match (subject, self.roster[source].server.key) {
+            (Subject::Delta { held, period }, Some(key)) => Request::SealedRange {
+                held,
+                period,
+                key,
+                range,
+            },
+            _ => Request::Range(range),
         }
+    }
+
+    pub fn way_of(&self, id: LinkId) -> Way {
+        self.links.way(id).unwrap_or(Way::Plain)
+    }
+
+    /// Whether datagrams are worth sending: none has been tried, or one was answered.
+    pub fn may_pull(&self) -> bool {
+        self.job.policy.datagrams
+            && (self.links.datagram_answered || self.links.sent_datagram.is_empty())
+    }
+
+    /// Pulls a range on `link`, or on a new one.
+    pub fn pull(
+        &mut self,
+        link: Option<LinkId>,
+        source: SourceId,
+        subject: Subject,
+        range: Range<u64>,
+    ) -> LinkId {
+        let server = self.roster[source].server.clone();
+        let action = |id| Action::Pull {
+            id,
+            server,
+            subject,
+            range,
+        };
+        let Some(id) = link else {
+            return self.links.send(source, self.now, action);
+        };
+        self.links.push(action(id));
+        id
+    }
+
+    pub fn probe(&mut self, source: SourceId) {
+        let server = self.roster[source].server.clone();
+        (self.links).send(source, self.now, |id| Action::Probe { id, server });
     }
 
     pub fn ask(&mut self, source: SourceId, request: Request) -> LinkId {
@@ -134,5 +210,14 @@ impl<'a> Session<'a> {
     pub fn record(&mut self, source: SourceId, offence: Offence) {
         let cache = self.roster[source].server.endpoint.clone();
         self.report.faults.push(Fault { cache, offence });
+    }
+}
+
+/// Every stated length is checked first, since times are reckoned from it, and would overflow.
+pub(super) fn check_length(head: &Head) -> Result<(), Offence> {
+    let limit_bytes = MAX_UPDATE_BYTES;
+    match head.length > Some(limit_bytes as u64) {
+        true => Err(HttpError::TooLarge { limit_bytes }.into()),
+        false => Ok(()),
     }
 }

@@ -1,5 +1,6 @@
 //! A middlebox in front of a cache, on loopback. It records all that passes, and can meddle.
 
+use std::collections::hash_map::{Entry, HashMap};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
@@ -95,7 +96,7 @@ impl Tap {
     }
 
     async fn receive(self, front: Arc<UdpSocket>, cache: SocketAddr) -> io::Result<()> {
-        let mut buffer = [0; 2048];
+        let (mut buffer, mut backs) = ([0; 2048], HashMap::new());
         loop {
             let (length, client) = front.recv_from(&mut buffer).await?;
             let (port, bytes) = (client.port(), buffer[..length].to_vec());
@@ -113,7 +114,13 @@ impl Tap {
                     datagram::unreadable(question)
                 }
                 (OnDatagrams::Pass, _) => {
-                    tokio::spawn(carry_datagram(bytes, front.clone(), client, cache));
+                    // A cache's token is for one port, so each client keeps its own.
+                    if let Entry::Vacant(place) = backs.entry(client) {
+                        let back = Arc::new(UdpSocket::bind("127.0.0.1:0").await?);
+                        tokio::spawn(carry_replies(back.clone(), front.clone(), client));
+                        place.insert(back);
+                    }
+                    backs[&client].send_to(&bytes, cache).await?;
                     continue;
                 }
                 _ => continue,
@@ -123,14 +130,12 @@ impl Tap {
     }
 }
 
-async fn carry_datagram(
-    request: Vec<u8>,
+async fn carry_replies(
+    back: Arc<UdpSocket>,
     front: Arc<UdpSocket>,
     client: SocketAddr,
-    cache: SocketAddr,
 ) -> io::Result<()> {
-    let (back, mut buffer) = (UdpSocket::bind("127.0.0.1:0").await?, [0; 2048]);
-    back.send_to(&request, cache).await?;
+    let mut buffer = [0; 2048];
     loop {
         let length = back.recv(&mut buffer).await?;
         front.send_to(&buffer[..length], client).await?;

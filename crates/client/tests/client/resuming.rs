@@ -1,0 +1,147 @@
+//! A checked block is kept within a download, and a prefix of whole quarters between downloads.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use lanternway_download::machine::Request;
+use lanternway_download::{Outcome, Policy};
+use lanternway_format::Period;
+use lanternway_format::testing::entry;
+
+use crate::mock::{self, Cache, Links, address};
+use crate::sim::Conduct::{self, *};
+use crate::sim::{LARGE_BASE, Net, SNAPSHOT_BYTES, on_both_releases};
+use crate::world::World;
+
+const SECOND: Duration = Duration::from_secs(1);
+const BLOCK_BYTES: usize = 14_336;
+/// A snapshot has 35 blocks.
+const QUARTERS: [usize; 3] = [8 * BLOCK_BYTES, 17 * BLOCK_BYTES, 26 * BLOCK_BYTES];
+
+/// A client at 128 kbit/s that is stopped after this long. The last four caches are fallbacks.
+fn stopped_after(time_limit: Duration, conducts: &[Conduct]) -> Net {
+    let mut net = Net::without_guards(conducts);
+    net.fallbacks = (conducts.len().saturating_sub(4)..conducts.len()).collect();
+    (net.downlink, net.policy) = (
+        16_000,
+        Policy {
+            time_limit,
+            ..Policy::DIRECT
+        },
+    );
+    net
+}
+
+#[test]
+fn a_path_that_carries_one_block_a_connection_finishes_with_no_block_twice() {
+    for conduct in [Cut, Choked] {
+        for (held, bytes) in [(None, SNAPSHOT_BYTES), (Some(LARGE_BASE), 130_000)] {
+            for caches in [1, 13] {
+                let run = Net::without_guards(&vec![conduct; caches]).download(held, 0);
+                let case = format!("{conduct:?} from {held:?} at {caches}: {:?}", run.took);
+                assert_eq!(run.report.outcome, Outcome::Current, "{case}");
+                assert!(run.took < 45 * SECOND, "{case}");
+                // Each further guard starts at the first block, as it may hold another delta.
+                let most_bytes = (bytes + 4 * BLOCK_BYTES) * 51 / 50;
+                assert!(
+                    run.report.wire_bytes as usize <= most_bytes,
+                    "{case}: {}",
+                    run.report.wire_bytes
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_cold_start_that_is_stopped_every_twenty_seconds_finishes_at_the_third_try() {
+    on_both_releases(|| {
+        for datagrams in [true, false] {
+            let mut net = stopped_after(20 * SECOND, &[Honest; 16]);
+            net.policy.datagrams = datagrams;
+            let is_done = (0..3).any(|seed| net.cold(seed).report.outcome == Outcome::Current);
+            assert!(is_done && net.prefix.is_none(), "{datagrams}");
+        }
+    });
+}
+
+#[test]
+fn wherever_a_download_stops_the_next_shows_only_a_whole_quarter() {
+    let mut lengths = Vec::new();
+    for seconds in 1..32 {
+        let mut net = stopped_after(seconds * SECOND, &[Honest]);
+        net.cold(0);
+        let kept = net.prefix.as_ref().map_or(0, |prefix| prefix.bytes.len());
+        let starts = net
+            .cold(1)
+            .requests
+            .into_iter()
+            .filter_map(|(.., it)| match it {
+                Request::Range(range) => Some(range.start as usize),
+                _ => None,
+            });
+        assert_eq!(starts.min(), Some(kept));
+        lengths.push(kept);
+    }
+    lengths.dedup();
+    assert_eq!(lengths[1..], QUARTERS);
+}
+
+#[test]
+fn a_prefix_is_dropped_with_a_false_update_and_passed_over_if_it_is_damaged() {
+    let mut net = stopped_after(20 * SECOND, &[Dripping]);
+    (net.downlink, net.policy.time_limit) = (u32::MAX, 50 * SECOND);
+    net.cold(0);
+    assert!(net.prefix.is_some());
+    net.policy.time_limit = 600 * SECOND;
+    assert_eq!(net.cold(0).report.outcome, Outcome::Exhausted);
+    assert!(net.prefix.is_none());
+
+    let mut net = stopped_after(20 * SECOND, &[Honest]);
+    net.cold(0);
+    let prefix = net.prefix.as_mut().unwrap();
+    prefix.bytes = prefix.bytes.iter().map(|byte| byte ^ 1).collect();
+    net.downlink = u32::MAX;
+    let report = net.cold(0).report;
+    assert_eq!(
+        (report.outcome, report.wire_bytes),
+        (Outcome::Current, SNAPSHOT_BYTES as u64)
+    );
+}
+
+#[test]
+fn no_prefix_is_kept_of_an_outline_that_only_one_of_several_servers_gave() {
+    let mut net = stopped_after(50 * SECOND, &[Dripping, Frozen(97)]);
+    (net.downlink, net.listed) = (u32::MAX, Vec::new());
+    net.change = Some((Duration::ZERO, 1, Frozen(0)));
+    assert!(net.cold(0).report.wire_bytes > 1 << 20);
+    assert!(net.prefix.is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_process_resumes_from_the_state_folder() {
+    let (world, mut links) = (World::new([address(0)]), Links::default());
+    links.downlink = Some((10_000, Arc::new(Mutex::new(tokio::time::Instant::now()))));
+    let entries = (0..5000).map(entry).collect();
+    let list = world.test.sign(world.test.body(Period(100), None, entries));
+    links.put(0, Cache::new(&world.only(&list), mock::Conduct::Honest));
+    let state = tempfile::tempdir().unwrap();
+    let run_for = async |time| {
+        let client = world.client().transport(links.clone());
+        let client = client.state_dir(state.path()).build().unwrap();
+        tokio::time::timeout(time, client.refresh()).await
+    };
+    assert!(run_for(20 * SECOND).await.is_err());
+    let wire_bytes = run_for(30 * SECOND)
+        .await
+        .unwrap()
+        .unwrap()
+        .report
+        .wire_bytes;
+    let snapshot_bytes = lanternway_codec::encode_lean(None, &list).len() as u64;
+    assert!(
+        wire_bytes < snapshot_bytes * 4 / 5,
+        "{wire_bytes} of {snapshot_bytes}"
+    );
+    assert!(!state.path().join("partial").exists());
+}

@@ -1,0 +1,226 @@
+//! One request for blocks of an update, and when it is expected to finish.
+
+use std::time::Duration;
+
+use lanternway_net::wire::{MAX_PROMISE, SMALL_BYTES};
+
+use super::blocks::BlockSet;
+use super::links::{FIRST_WINDOW_BYTES, GRACE};
+use super::message::LinkId;
+use super::roster::SourceId;
+use super::session::Session;
+
+/// A body is expected at this rate, besides its round trips.
+const FAIR_BYTES_PER_S: u32 = 1_000_000;
+/// Bytes keep a request alive only at this rate, so a trickle runs out of time as silence does.
+const LIVE_BYTES_PER_S: u32 = 512;
+/// The finish of a request that isn't expected to finish.
+pub(super) const NEVER: Duration = Duration::from_secs(1 << 32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Carrier {
+    Pull,
+    Stream,
+}
+
+pub(super) struct Fetch {
+    pub link: LinkId,
+    pub source: SourceId,
+    pub carrier: Carrier,
+    /// What it is still wanted for.
+    pub blocks: BlockSet,
+    /// How many bytes it is to bring, and has brought.
+    pub length: u64,
+    pub received_bytes: u64,
+    /// Where in the update a stream's next byte belongs.
+    pub offset: u64,
+    /// The body of an update that has no blocks.
+    pub whole: Vec<u8>,
+    pub asked: Duration,
+    /// Whether the server has said when it will start.
+    pub is_answered: bool,
+    /// Whether it has completed a block.
+    pub has_delivered: bool,
+    pub was_late: bool,
+    guessed_wait: Duration,
+    /// When its first byte is expected, or came.
+    start: Duration,
+    /// When it is late, unless it makes progress.
+    quiet_due: Duration,
+    /// When it is given up, unless it makes progress.
+    pub lost: Duration,
+}
+
+/// What to expect of a request, or of a whole update.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Outlook {
+    pub finish: Duration,
+    pub stage: Stage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Stage {
+    /// Bytes come as fast as expected.
+    Flowing,
+    /// The server has promised a time, which hasn't passed.
+    Queued,
+    /// The server hasn't had time to answer.
+    Asked,
+    /// It is late, and its finish is reckoned from its rate so far.
+    Slow,
+    /// It is late, and nothing comes although the link has room.
+    Stalled,
+}
+
+impl Fetch {
+    pub fn new(
+        (link, source, carrier): (LinkId, SourceId, Carrier),
+        blocks: BlockSet,
+        length: u64,
+        session: &Session,
+    ) -> Self {
+        let mut fetch = Self {
+            link,
+            source,
+            carrier,
+            blocks,
+            length,
+            received_bytes: 0,
+            offset: 0,
+            whole: Vec::new(),
+            asked: session.now,
+            is_answered: false,
+            has_delivered: false,
+            was_late: false,
+            guessed_wait: Duration::ZERO,
+            start: NEVER,
+            quiet_due: NEVER,
+            lost: NEVER,
+        };
+        fetch.expect_answer(session);
+        fetch
+    }
+
+    /// The request has just gone out.
+    pub fn expect_answer(&mut self, session: &Session) {
+        self.expect_at(session.now, session);
+        self.start += session.round_trip() + self.guessed_wait;
+    }
+
+    /// Before the server answers, its last word on its queue is the best guess.
+    pub fn expect_wait(&mut self, wait: Duration) {
+        self.guessed_wait = wait.min(MAX_PROMISE);
+        self.start += self.guessed_wait;
+    }
+
+    /// Only the first promise counts, or a server could put a request off for ever.
+    pub fn handle_promise(&mut self, wait: Duration, session: &Session) {
+        if !std::mem::replace(&mut self.is_answered, true) {
+            // A promise is an estimate: small replies that come later still go first.
+            self.expect_at(session.now + wait.min(MAX_PROMISE) * 5 / 4, session);
+            self.start = session.now + wait.min(MAX_PROMISE);
+        }
+    }
+
+    pub fn handle_bytes(&mut self, wire_bytes: u64, session: &Session) {
+        if self.received_bytes == 0 {
+            self.start = session.now;
+        }
+        self.received_bytes += wire_bytes;
+        (self.is_answered, self.quiet_due) = (true, session.now + session.patience());
+        let earned = Duration::from_secs(wire_bytes) / LIVE_BYTES_PER_S;
+        self.lost = (self.lost + earned).min(session.now + session.job.policy.silence_limit);
+    }
+
+    /// When it is late, unless it makes progress or finishes.
+    pub fn due(&self, session: &Session) -> Duration {
+        match self.received_bytes {
+            0 if self.is_answered && self.length > SMALL_BYTES as u64 => {
+                self.quiet_due + session.inflow.doubt()
+            }
+            0 => self.quiet_due,
+            bytes => (self.quiet_due)
+                .min(self.start + self.carrier.time_for(bytes, session) + session.patience()),
+        }
+    }
+
+    pub fn outlook(&self, is_link_full: bool, session: &Session) -> Outlook {
+        let (now, due) = (session.now, self.due(session));
+        let (finish, stage) = if now < due {
+            let stage = match (self.is_answered, self.received_bytes) {
+                (false, _) => Stage::Asked,
+                (true, 0) => Stage::Queued,
+                (true, _) => Stage::Flowing,
+            };
+            (self.promised_finish(session).max(now), stage)
+        } else if now >= self.quiet_due && !is_link_full {
+            (NEVER, Stage::Stalled)
+        } else {
+            let left_bytes = self.length.saturating_sub(self.received_bytes);
+            let left = time_at_rate(left_bytes, self.bytes_per_s(session));
+            // Otherwise a cache could send most at once, and then be nearly done for minutes.
+            let least = if is_link_full {
+                Duration::ZERO
+            } else {
+                (now - due) / 2
+            };
+            (now + left.max(least), Stage::Slow)
+        };
+        Outlook { finish, stage }
+    }
+
+    /// Whether its first byte is more than a round trip away.
+    pub fn is_queued(&self, session: &Session) -> bool {
+        self.start > session.now + session.round_trip() + GRACE
+    }
+
+    pub fn bytes_per_s(&self, session: &Session) -> f64 {
+        let time = session.now.saturating_sub(self.start);
+        self.received_bytes as f64 / time.max(session.patience()).as_secs_f64()
+    }
+
+    fn promised_finish(&self, session: &Session) -> Duration {
+        self.start + self.carrier.time_for(self.length, session)
+    }
+
+    fn expect_at(&mut self, time: Duration, session: &Session) {
+        (self.start, self.quiet_due) = (time, time + session.patience());
+        self.lost = time + session.job.policy.silence_limit;
+    }
+}
+
+impl Carrier {
+    /// How long a body should take from its first byte. No length earns more than three patiences
+    /// besides its round trips, or a cache could buy time by stating a long one.
+    pub fn time_for(self, bytes: u64, session: &Session) -> Duration {
+        // TCP doubles what it sends with each round trip.
+        let flights = match self {
+            Self::Pull => 0,
+            Self::Stream => bytes.div_ceil(FIRST_WINDOW_BYTES).max(1).ilog2(),
+        };
+        let sending = Duration::from_secs(bytes) / FAIR_BYTES_PER_S;
+        session.round_trip() * flights + sending.min(3 * session.job.policy.patience)
+    }
+}
+
+impl Outlook {
+    /// Whether `other`, which is for the same bytes, should be dropped for this one.
+    ///
+    /// Leaving a queue wastes nothing. But bytes that flow are never given up for a mere promise.
+    pub fn outdoes(self, other: Self) -> bool {
+        use Stage::{Asked, Flowing, Queued, Slow, Stalled};
+        self.finish <= other.finish
+            && matches!(
+                (self.stage, other.stage),
+                (Flowing, Asked | Queued | Stalled) | (Queued, Queued) | (Slow, Slow)
+            )
+    }
+
+    pub fn is_late(self) -> bool {
+        self.stage >= Stage::Slow
+    }
+}
+
+pub(super) fn time_at_rate(bytes: u64, bytes_per_s: f64) -> Duration {
+    Duration::try_from_secs_f64(bytes as f64 / bytes_per_s).map_or(NEVER, |time| time.min(NEVER))
+}

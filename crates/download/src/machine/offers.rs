@@ -1,0 +1,293 @@
+//! Choosing among the updates that sources offer. Any of them may be false, or never end.
+//!
+//! The rule is the one for blocks: another offer is taken up when it would beat those under way by
+//! a margin, and one that is outdone is set aside. So a cache gains nothing by keeping a reply alive.
+
+use lanternway_net::datagram;
+use lanternway_net::seal::Outline;
+use lanternway_net::wire::SMALL_BYTES;
+
+use super::blocks::Blocks;
+use super::fetch::{Carrier, Fetch, Outlook};
+use super::message::{Event, Head, LinkId, Subject};
+use super::offer::Offer;
+use super::roster::{AUTHORITY_WITNESSES, Source, SourceId, SourceState};
+use super::session::{MARGIN, SLOW, Session, VERY_SLOW};
+use crate::{Offence, Way};
+
+/// A source's description of an update.
+pub(super) struct Description {
+    pub source: SourceId,
+    pub way: Way,
+    pub head: Head,
+    pub outline: Option<(Subject, Outline)>,
+    /// The link that it came on, if the update follows there or can be pulled there.
+    pub link: Option<LinkId>,
+}
+
+#[derive(Default)]
+pub(super) struct Offers(pub Vec<Offer>);
+
+impl Offers {
+    pub fn handle_description(&mut self, mut told: Description, session: &mut Session) -> usize {
+        let Description {
+            source,
+            way,
+            head,
+            link,
+            ..
+        } = told;
+        let own = (told.outline.as_mut())
+            .map(|(_, it)| (std::mem::take(&mut it.tail), std::mem::take(&mut it.hints)));
+        let index = self.find_or_add(&head, told.outline, session);
+        let offer = &mut self.0[index];
+        offer.has_lost = false;
+        let subject = offer.blocks.as_ref().map(|(subject, _)| *subject);
+        let holder = offer.add_holder(source);
+        (holder.vouches, holder.is_silent) = (true, false);
+        if !matches!(subject, Some(Subject::Snapshot { .. })) {
+            holder.wait = Some(head.wait);
+        }
+        let is_pulled = way == Way::Datagram && subject.is_some();
+        if is_pulled {
+            (holder.carrier, holder.link) = (Carrier::Pull, link.or(holder.link));
+        }
+        if let Some((tail, hints)) = own {
+            offer.tails.push((source, way, tail.into()));
+            (offer.hints).extend(hints.into_iter().map(|hint| (hint, source)));
+        }
+        match link.filter(|_| !is_pulled) {
+            Some(link) => self.adopt(index, (link, source), &head, session),
+            None if head.wait >= datagram::NEVER => offer.handle_refusal(source, session),
+            None => {}
+        }
+        index
+    }
+
+    pub fn handle_event(
+        &mut self,
+        id: LinkId,
+        source: SourceId,
+        event: Event,
+        session: &mut Session,
+    ) {
+        if matches!(event, Event::Queue(_) | Event::Connected) {
+            (self.0.iter_mut()).for_each(|it| it.handle_sign_of_life(source, &event, session));
+        }
+        let Some(offer) = self.0.iter_mut().find(|offer| offer.owns(id)) else {
+            // It is a probe, or a spare connection.
+            if !matches!(event, Event::Connected) {
+                session.links.close(id);
+            }
+            return;
+        };
+        let is_answer = matches!(event, Event::Answer(_));
+        if let Some(head) = offer.handle_event((id, source), event, session) {
+            let told = Description {
+                source,
+                way: Way::Plain,
+                head,
+                outline: None,
+                link: Some(id),
+            };
+            let index = self.handle_description(told, session);
+            self.0[index]
+                .holder(source)
+                .into_iter()
+                .for_each(|it| it.ignores_ranges = true);
+        } else if is_answer {
+            offer.drop_outdone(session);
+        }
+    }
+
+    /// Runs the offers that are worth it. One that is stale, or states no length, is begun only
+    /// `as_last_resort`.
+    pub fn advance(&mut self, as_last_resort: bool, session: &mut Session) {
+        loop {
+            (self.0.iter_mut()).for_each(|offer| offer.handle_time(session));
+            self.drop_outdone(session);
+            let chosen = self.choose(as_last_resort, session);
+            if let Some(index) = chosen {
+                self.0[index].start(session);
+            }
+            let mut running = self.0.iter_mut().filter(|it| it.started.is_some());
+            let all_live = running.all(|offer| {
+                dismiss_if_denied(offer, session);
+                offer.advance(session);
+                offer.is_alive()
+            });
+            if all_live {
+                return;
+            }
+        }
+    }
+
+    /// The offer under way that should finish first, unless it is stale and another isn't.
+    pub fn leader(&self, session: &Session) -> Option<(&Offer, Outlook)> {
+        let running = self.0.iter().filter(|offer| offer.started.is_some());
+        let outlooks = running.map(|offer| (offer, offer.outlook(session)));
+        outlooks.min_by_key(|(offer, outlook)| (session.is_stale(offer.period), *outlook))
+    }
+
+    /// Blames the caches that are late or offered too much, as the download ends.
+    pub fn finish(&mut self, session: &mut Session) {
+        for offer in &mut self.0 {
+            offer.stop(session);
+            if offer
+                .length
+                .is_none_or(|it| it > session.limit.wire_bytes() as u64)
+            {
+                offer
+                    .vouchers()
+                    .for_each(|it| session.record(it, Offence::Outsized));
+            }
+        }
+    }
+
+    fn find_or_add(
+        &mut self,
+        head: &Head,
+        outline: Option<(Subject, Outline)>,
+        session: &Session,
+    ) -> usize {
+        let is_same = |offer: &Offer| {
+            // Deltas differ a little in length, by their signatures.
+            let lengths = offer.length.zip(head.length);
+            let own = offer.blocks.as_ref().map(|(_, blocks)| &blocks.outline);
+            (offer.period, own) == (head.period, outline.as_ref().map(|(_, it)| it))
+                && lengths.is_some_and(|(a, b)| a.abs_diff(b) < 1024)
+        };
+        self.0.iter().position(is_same).unwrap_or_else(|| {
+            let mut blocks = outline.map(|(subject, outline)| (subject, Blocks::new(outline)));
+            if let (Some((_, blocks)), Some(prefix)) = (&mut blocks, session.job.prefix) {
+                blocks.resume(prefix);
+            }
+            self.0.push(Offer::new(head, blocks));
+            self.0.len() - 1
+        })
+    }
+
+    /// Takes over a stream on which the whole update has begun, or closes it before more comes.
+    fn adopt(
+        &mut self,
+        index: usize,
+        (link, source): (LinkId, SourceId),
+        head: &Head,
+        session: &mut Session,
+    ) {
+        let is_wanted = self.0[index].started.is_some()
+            // A short body comes with its head, so nothing is saved by leaving it unread.
+            || head.length.is_some_and(|length| length <= SMALL_BYTES as u64)
+            || self.is_worth_starting(&self.0[index], false, session);
+        let offer = &mut self.0[index];
+        // A stream starts at the first block, and only a request for a range can skip those held.
+        let is_fresh = offer.missing() & 1 == 1;
+        if !is_wanted || !is_fresh || !is_useful(offer, session) {
+            return session.links.close(link);
+        }
+        let length = head.length.unwrap_or(0);
+        let fetch = Fetch::new(
+            (link, source, Carrier::Stream),
+            offer.missing(),
+            length,
+            session,
+        );
+        offer.fetches.push(fetch);
+        offer.started.get_or_insert(session.now);
+        let sent = offer.blocks.as_ref().map(|_| 0..length);
+        match offer.begin_body(offer.fetches.len() - 1, head, sent, session) {
+            Ok(()) => offer.drop_outdone(session),
+            Err(offence) => offer.blame(source, offence, session),
+        }
+    }
+
+    fn drop_outdone(&mut self, session: &mut Session) {
+        for offer in self.0.iter_mut().filter(|it| it.started.is_some()) {
+            if !is_useful(offer, session) {
+                offer.stop(session);
+            }
+        }
+        let Some((leader, best)) = self.leader(session) else {
+            return;
+        };
+        let is_outdone = |offer: &Offer| {
+            let is_staler = session.is_stale(offer.period) && !session.is_stale(leader.period);
+            offer.started.is_some()
+                && !std::ptr::eq(offer, leader)
+                && (is_staler && !best.is_late()
+                    || best.outdoes(offer.outlook(session)) && !offer.has_newcomer(session))
+        };
+        if let Some(index) = self.0.iter().position(is_outdone) {
+            self.0[index].stop(session);
+        }
+    }
+
+    fn choose(&self, as_last_resort: bool, session: &mut Session) -> Option<usize> {
+        let idle = self
+            .0
+            .iter()
+            .enumerate()
+            .filter(|(_, it)| it.started.is_none());
+        let (index, offer) = idle
+            .filter(|(_, offer)| self.is_worth_starting(offer, as_last_resort, session))
+            .min_by_key(|(_, offer)| {
+                let period = offer.period.unwrap_or(session.job.wanted);
+                let shortfall = session.job.wanted.0.saturating_sub(period.0);
+                (offer.has_lost, shortfall, offer.outlook(session))
+            })?;
+        let is_extra = offer.has_lost && self.leader(session).is_some();
+        (!is_extra || session.pay(true)).then_some(index)
+    }
+
+    fn is_worth_starting(&self, offer: &Offer, as_last_resort: bool, session: &Session) -> bool {
+        let is_stale = session.is_stale(offer.period);
+        if !is_useful(offer, session) || offer.length.is_none() && !as_last_resort {
+            return false;
+        }
+        let Some((leader, best)) = self.leader(session) else {
+            return as_last_resort || !is_stale;
+        };
+        if is_stale != session.is_stale(leader.period) {
+            return !is_stale;
+        }
+        let finish = offer.outlook(session).finish;
+        let link_time = session.inflow.time_for(offer.left_bytes());
+        let margin = match (leader.is_link_full(session), offer.has_lost) {
+            (false, _) => MARGIN,
+            (true, false) => SLOW.min(2 * link_time),
+            (true, true) => SLOW + 2 * link_time,
+        };
+        finish + margin < best.finish
+    }
+}
+
+fn is_useful(offer: &Offer, session: &Session) -> bool {
+    let is_new =
+        |period| Some(period) > session.report.held && !session.premature.contains(&period);
+    offer.is_alive()
+        && offer.length <= Some(session.limit.wire_bytes() as u64)
+        && offer.period.is_none_or(is_new)
+}
+
+/// In an outage, one cache with an endless story mustn't keep the client until the time limit.
+fn dismiss_if_denied(offer: &mut Offer, session: &mut Session) {
+    let denies = |source: &&Source| match source.state {
+        SourceState::Absent(newest) => offer.period.is_none() || newest < offer.period,
+        _ => false,
+    };
+    let denials = || session.roster.independent().filter(denies);
+    let waited = session.now - offer.started.unwrap_or(session.now);
+    let is_hopeless = if offer.length.is_some_and(|it| it <= SMALL_BYTES as u64) {
+        // That is enough for a short body on the slowest link.
+        denials().count() > 0 && waited > 8 * session.patience()
+    } else {
+        denials().filter(|source| source.is_witness()).count() >= AUTHORITY_WITNESSES
+            && waited > VERY_SLOW
+            && offer.outlook(session).finish > session.now + VERY_SLOW
+    };
+    if is_hopeless && offer.vouchers().count() <= 1 {
+        while let Some(source) = offer.holders.first().map(|holder| holder.source) {
+            offer.blame(source, Offence::Slow(waited), session);
+        }
+    }
+}

@@ -1,0 +1,471 @@
+//! Asking sources what update they have, one after another.
+//!
+//! The next is asked when the last has refused, failed or used up its time, and while an update is
+//! on its way, when a source that hasn't been asked could beat it.
+
+use std::time::Duration;
+
+use lanternway_format::Period;
+use lanternway_net::http::HttpError;
+use lanternway_net::seal::{SealError, lags};
+
+use super::fetch::{Carrier, NEVER, Outlook, Stage};
+use super::message::{Action, Answer, Event, Head, LinkId, Request, Subject};
+use super::offer::Offer;
+use super::offers::Description;
+use super::roster::{SourceId, SourceState};
+use super::session::{MARGIN, SLOW, Session, VERY_SLOW, WITNESS_COST, check_length};
+use crate::{Offence, Way, Witnesses};
+
+/// A period's changes in a time of much churn. A delta is expected to have this much for each period
+/// that it spans, and once more. Too little padding costs a round trip, and too much a datagram or two.
+const PERIOD_BYTES: usize = 1750;
+
+#[derive(Default)]
+pub(super) struct Questions {
+    open: Vec<Question>,
+    /// How many sources have refused since one was asked in their place. Silence costs its own time.
+    unpaid: u32,
+}
+
+struct Question {
+    id: LinkId,
+    source: SourceId,
+    way: Way,
+    wants_outline: bool,
+    asked: Duration,
+    /// When another source is asked too.
+    due: Duration,
+    state: State,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    OnTime,
+    Late,
+    /// It is listened for, but nothing waits for it, and it is nobody's fault.
+    Spare,
+    /// Refused by datagram. That may be forged, so the true reply is still listened for.
+    Refused,
+}
+
+/// What a source's answer came to.
+pub(super) enum Finding {
+    Update(Description),
+    /// The wanted period was held already, and nothing replaces it yet.
+    Unchanged,
+}
+
+impl Questions {
+    pub fn owns(&self, id: LinkId) -> bool {
+        self.open.iter().any(|question| question.id == id)
+    }
+
+    /// Notes which questions are late, and closes those that are lost.
+    pub fn handle_time(&mut self, session: &mut Session) {
+        for index in (0..self.open.len()).rev() {
+            let Question {
+                source,
+                way,
+                asked,
+                due,
+                state,
+                ..
+            } = self.open[index];
+            if session.is_past(asked + session.job.policy.silence_limit) {
+                self.abandon(index, session);
+            } else if state == State::OnTime && session.is_past(due) {
+                self.open[index].state = State::Late;
+                session.roster[source].state = SourceState::Late;
+                // In an outage the witnesses are swamped, and a stream would cost them far more.
+                let is_swamped = session.links.datagram_answered
+                    && session.job.witnesses != Witnesses::ALL
+                    && session.roster.denials() > 0;
+                if way == Way::Datagram && !is_swamped {
+                    self.repeat_on_stream(source, State::Late, session);
+                }
+            }
+        }
+    }
+
+    /// Asks as many sources as are due, while no update is on its way. Returns whether anything may
+    /// still come of it.
+    pub fn advance(&mut self, session: &mut Session) -> bool {
+        // Each source that lacks the list makes it likelier that the next does too.
+        while self.count(State::OnTime) < session.roster.denials().max(1) {
+            let cost = self.unpaid.min(1);
+            if !session.affords(cost) {
+                return true;
+            }
+            if let Some(source) = session.roster.next(session.now) {
+                session.budget.spend(cost);
+                self.unpaid -= cost;
+                self.ask(source, true, session);
+                continue;
+            }
+            // Others have answered, so the silent aren't worth waiting out. Their places go to others.
+            let (is_denied, patience) = (session.roster.denials() > 0, session.patience());
+            let is_hopeless = |it: &Question| {
+                is_denied && it.state == State::Late && session.is_past(it.due + patience)
+            };
+            match self.open.iter().position(is_hopeless) {
+                Some(index) => self.abandon(index, session),
+                None => return self.open.len() > self.count(State::Refused),
+            }
+        }
+        true
+    }
+
+    /// Asks the sources that could beat `leader`, for which `outlook` holds.
+    pub fn ask_opinions(&mut self, leader: &Offer, outlook: Outlook, session: &mut Session) {
+        let (left, is_link_full) = (outlook.finish - session.now, leader.is_link_full(session));
+        let is_doubtful =
+            !is_link_full && outlook.stage != Stage::Flowing && leader.rests_on_failures();
+        let left = if is_doubtful { NEVER } else { left };
+        let is_failing = is_doubtful || outlook.is_late() && !is_link_full;
+        let carrier = leader
+            .fetches
+            .first()
+            .map_or(Carrier::Stream, |fetch| fetch.carrier);
+        let elsewhere = 2 * session.round_trip() + carrier.time_for(leader.left_bytes(), session);
+        // If another source lacks the list, a queue may be a story to keep the client waiting.
+        let is_believed =
+            !is_failing && session.roster.denials() == 0 && (!is_link_full || left < VERY_SLOW);
+        loop {
+            let is_guard = session.roster.has_unasked_guard();
+            // Witnesses are few, so they aren't asked to save a moment.
+            let is_beaten = match !is_link_full && (is_guard || is_failing) {
+                true => left > elsewhere + MARGIN / 2,
+                false => left > SLOW,
+            };
+            // The guards' queues are compared all at once.
+            let is_turn = self.count(State::OnTime) == 0 || is_guard && !outlook.is_late();
+            let cost = if is_believed && !is_guard {
+                WITNESS_COST
+            } else {
+                1
+            };
+            if !is_beaten
+                || !is_turn
+                || is_believed && !is_guard && session.roster.has_heard_enough(leader.vouchers())
+                || !session.affords(cost)
+            {
+                return;
+            }
+            let Some(source) = session
+                .roster
+                .next_opinion(session.report.held, session.now)
+            else {
+                return;
+            };
+            session.budget.spend(cost);
+            self.ask(source, leader.blocks.is_none() || is_failing, session);
+            // If its queue is the shortest, the request for the body needn't wait for a handshake.
+            let by_datagram = self.open.last().is_some_and(|it| it.way == Way::Datagram);
+            if is_guard && by_datagram && carrier == Carrier::Stream && !is_failing {
+                session.prepare(source);
+            }
+        }
+    }
+
+    /// Asks `source` for the update. Unless it `wants_bytes`, the datagrams pay for little more
+    /// than a description.
+    pub fn ask(&mut self, source: SourceId, wants_bytes: bool, session: &mut Session) {
+        // Anyone on the path can forge a refusal by datagram, so the next try is on a stream.
+        let tries_stream =
+            (self.open.iter()).any(|it| it.source == source && it.state == State::Refused);
+        self.leave(source, session);
+        session.report.hedges += u32::from(self.open.len() > self.count(State::Refused));
+        let is_first = session.report.requests == 0;
+        let by_datagram = matches!(session.update_request(source), Request::Sealed(..))
+            && session.job.policy.datagrams
+            && !tries_stream;
+        let is_doubtful =
+            session.roster.guards.are_datagrams_dropped() && !session.links.datagram_answered;
+        if by_datagram {
+            self.send_datagram(source, wants_bytes, session);
+        }
+        if !by_datagram || is_doubtful {
+            self.open_stream(source, State::OnTime, !by_datagram, session);
+            // A refusal would otherwise cost two round trips more, and not one.
+            let prepares = is_first && session.job.policy.spare_connections;
+            if let Some(next) = prepares.then(|| session.roster.next_guard()).flatten() {
+                session.prepare(next);
+                if by_datagram {
+                    session.probe(next);
+                }
+            }
+        } else if self.count(State::Late) > 0 && !session.links.datagram_answered {
+            // Datagrams may be blocked, and it takes two servers to show that.
+            session.prepare(source);
+        }
+    }
+
+    pub fn handle_event(
+        &mut self,
+        id: LinkId,
+        event: Event,
+        session: &mut Session,
+    ) -> Option<Finding> {
+        let index = self.open.iter().position(|question| question.id == id)?;
+        let question = &mut self.open[index];
+        let source = question.source;
+        let handled = match event {
+            Event::Connected | Event::Continued => {
+                if question.state != State::Spare {
+                    (question.state, question.due) =
+                        (State::OnTime, session.now + session.patience());
+                }
+                Ok(None)
+            }
+            Event::Answer(answer) => self.handle_answer(index, answer, session),
+            Event::Failed(offence) => self.handle_failure(index, offence, session).map(|()| None),
+            _ => Err(Offence::WrongRange),
+        };
+        handled.unwrap_or_else(|offence| {
+            self.leave(source, session);
+            session.blame(source, offence);
+            None
+        })
+    }
+
+    /// Blames the sources that are late, as the download ends.
+    pub fn finish(&mut self, session: &mut Session) {
+        while let Some(index) = self.open.iter().position(|it| it.state == State::Late) {
+            self.abandon(index, session);
+        }
+    }
+
+    fn send_datagram(&mut self, source: SourceId, wants_bytes: bool, session: &mut Session) {
+        let held = session.job.base.unwrap_or_default().0;
+        // The path can count the datagrams, so their number follows only the lag's bucket.
+        let lag = *lags(session.job.wanted.0.saturating_sub(held).min(1000)).end() as usize;
+        let expected_bytes = PERIOD_BYTES * (1 + lag * usize::from(wants_bytes && held > 0));
+        let server = session.roster[source].server.clone();
+        let action = |id| Action::Datagram {
+            id,
+            server,
+            held,
+            expected_bytes,
+        };
+        let id = session.links.send(source, session.now, action);
+        session.report.requests += 1;
+        self.add(id, source, State::OnTime, false, session);
+    }
+
+    fn repeat_on_stream(&mut self, source: SourceId, state: State, session: &mut Session) {
+        if !(self.open.iter()).any(|it| it.source == source && it.way == Way::Stream) {
+            self.open_stream(source, state, false, session);
+        }
+    }
+
+    fn open_stream(
+        &mut self,
+        source: SourceId,
+        state: State,
+        may_outline: bool,
+        session: &mut Session,
+    ) {
+        let request = session.update_request(source);
+        let wants_outline =
+            may_outline && request == Request::Plain(0) && !session.job.caches.is_one_server();
+        let id = session.ask(
+            source,
+            if wants_outline {
+                Request::Outline
+            } else {
+                request
+            },
+        );
+        self.add(id, source, state, wants_outline, session);
+    }
+
+    fn add(
+        &mut self,
+        id: LinkId,
+        source: SourceId,
+        state: State,
+        wants_outline: bool,
+        session: &mut Session,
+    ) {
+        // While nothing at all has been heard, the client's own path may be a long one.
+        let is_far = self.count(State::Late) > 0 && session.links.measured_round_trip.is_none();
+        let due = session.now + session.patience() * (1 + u32::from(is_far));
+        session.is_past(due);
+        let (way, asked) = (session.way_of(id), session.now);
+        self.open.push(Question {
+            id,
+            source,
+            way,
+            wants_outline,
+            asked,
+            due,
+            state,
+        });
+    }
+
+    fn handle_failure(
+        &mut self,
+        index: usize,
+        offence: Offence,
+        session: &mut Session,
+    ) -> Result<(), Offence> {
+        let Question {
+            id,
+            source,
+            way,
+            wants_outline,
+            ..
+        } = self.open[index];
+        let was_reached = !matches!(offence, Offence::Http(HttpError::Connect(_)));
+        // A stock web server has no outline.
+        if way != Way::Datagram && !(wants_outline && was_reached) {
+            return Err(offence);
+        }
+        self.open.remove(index);
+        session.links.close(id);
+        // A cache that is swamped with datagrams says this too, so the next source is asked as well.
+        let is_swamped = matches!(offence, Offence::Seal(SealError::Unreadable));
+        self.repeat_on_stream(
+            source,
+            if is_swamped {
+                State::Spare
+            } else {
+                State::OnTime
+            },
+            session,
+        );
+        Ok(())
+    }
+
+    fn handle_answer(
+        &mut self,
+        index: usize,
+        answer: Answer,
+        session: &mut Session,
+    ) -> Result<Option<Finding>, Offence> {
+        let Question {
+            id, source, way, ..
+        } = self.open[index];
+        let head_of = |period, length: u32, wait| Head {
+            period: Some(Period(period)),
+            length: Some(length.into()),
+            wait,
+        };
+        let (head, outline, link) = match answer {
+            Answer::Busy(hints) => {
+                session.roster.keep_hints(source, &hints);
+                return self.handle_refusal(index, session).map(|()| None);
+            }
+            Answer::Unchanged(newest) => return self.handle_nothing_new(index, newest, session),
+            Answer::TooLarge(head) => (head, None, None),
+            Answer::Body(head) => (head, None, Some(id)),
+            Answer::Outline(outline) => {
+                let period = outline.period;
+                if session.is_stale(Some(Period(period))) {
+                    session.roster.keep_hints(source, &outline.hints);
+                }
+                let head = head_of(period, outline.length, Duration::ZERO);
+                (head, Some((Subject::Snapshot { period }, outline)), None)
+            }
+            Answer::Blocks(mut outline, wait) => {
+                let (held, period) = (
+                    session.job.base.ok_or(Offence::WrongRange)?.0,
+                    outline.period,
+                );
+                // A delta's blocks tell the period held, so no hinted cache may be asked for them.
+                outline.hints.clear();
+                let head = head_of(period, outline.length, wait);
+                (
+                    head,
+                    Some((Subject::Delta { held, period }, outline)),
+                    Some(id),
+                )
+            }
+            Answer::Range(..) => return Err(Offence::WrongRange),
+        };
+        let (held, wanted) = (session.report.held, session.job.wanted);
+        match head.period {
+            Some(period) if session.premature.contains(&period) => {
+                return Err(Offence::Premature(period));
+            }
+            // The next document isn't wanted yet. Anything further ahead is, as it proves a slow clock.
+            Some(period)
+                if Some(period) <= held || held >= Some(wanted) && period == wanted.next() =>
+            {
+                return self.handle_nothing_new(index, head.period, session);
+            }
+            _ => check_length(&head)?,
+        }
+        session.handle_claim(source, head.length.unwrap_or(0));
+        if link.is_some() {
+            self.open.remove(index);
+        }
+        self.leave(source, session);
+        match session.is_stale(head.period) {
+            true => session.blame(
+                source,
+                Offence::Stale {
+                    newest: head.period,
+                },
+            ),
+            false => session.roster[source].state = SourceState::Offered,
+        }
+        Ok(Some(Finding::Update(Description {
+            source,
+            way,
+            head,
+            outline,
+            link,
+        })))
+    }
+
+    fn handle_nothing_new(
+        &mut self,
+        index: usize,
+        newest: Option<Period>,
+        session: &mut Session,
+    ) -> Result<Option<Finding>, Offence> {
+        if session.report.source.is_none() {
+            session.report.way = Some(self.open[index].way);
+        }
+        if session.report.held < Some(session.job.wanted) {
+            return Err(Offence::Stale { newest });
+        }
+        self.leave(self.open[index].source, session);
+        Ok(Some(Finding::Unchanged))
+    }
+
+    fn handle_refusal(&mut self, index: usize, session: &mut Session) -> Result<(), Offence> {
+        let question = &mut self.open[index];
+        if std::mem::replace(&mut question.state, State::Refused) == State::Refused {
+            return Ok(());
+        }
+        self.unpaid += 1;
+        if question.way != Way::Datagram {
+            return Err(Offence::Busy);
+        }
+        session.blame(question.source, Offence::Busy);
+        Ok(())
+    }
+
+    fn count(&self, state: State) -> usize {
+        self.open.iter().filter(|it| it.state == state).count()
+    }
+
+    fn abandon(&mut self, index: usize, session: &mut Session) {
+        let question = self.open.remove(index);
+        session.links.close(question.id);
+        let is_last = self.open.iter().all(|it| it.source != question.source);
+        if is_last && question.state != State::Refused {
+            session.blame(question.source, Offence::Slow(session.now - question.asked));
+        }
+    }
+
+    /// Closes every question to `source`.
+    fn leave(&mut self, source: SourceId, session: &mut Session) {
+        for question in self.open.extract_if(.., |it| it.source == source) {
+            session.links.close(question.id);
+        }
+    }
+}

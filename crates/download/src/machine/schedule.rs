@@ -1,0 +1,452 @@
+//! Which holder of an update is asked for which blocks, and when a second one is.
+//!
+//! A block that nobody has been asked for goes to the holder that should finish it soonest. It is
+//! asked for again when another holder would beat that request by a margin, and the budget pays.
+
+use std::time::Duration;
+
+use lanternway_net::pull::FIRST_BYTES;
+
+use super::blocks::{BlockSet, first_run};
+use super::fetch::{Carrier, Fetch, NEVER, Outlook, Stage, time_at_rate};
+use super::links::{FIRST_WINDOW_BYTES, GRACE};
+use super::message::{Request, Subject};
+use super::offer::{Holder, Offer, Survey};
+use super::roster::SourceState;
+use super::session::{MARGIN, SLOW, Session, VERY_SLOW};
+use crate::Offence;
+
+/// How many of an outline's hints are followed. The rest of `MAX_SEEN_BY` is for witnesses.
+const HINTS_FOLLOWED: usize = 8;
+/// A snapshot is shared out in this many ranges. TCP brings a usual one in two flights.
+const RANGES: u64 = 12;
+/// More first windows than this at once overflow the queue of a slow link.
+const STREAMS_AT_FIRST: u64 = 3;
+
+impl Offer {
+    /// Takes the offer up. If it has hints, the first round trip finds out which have short queues.
+    pub fn start(&mut self, session: &mut Session) {
+        self.started = Some(session.now);
+        let mut hinted = Vec::new();
+        for (hint, from) in std::mem::take(&mut self.hints) {
+            if hinted.len() < HINTS_FOLLOWED
+                && let Some(source) = session.roster.follow_hint(from, &hint)
+                && self.holder(source).is_none()
+                && !self.suspects.contains(&source)
+                && session.roster[source].state != SourceState::Failed
+            {
+                self.add_holder(source);
+                hinted.push(source);
+            }
+        }
+        let Some((subject, blocks)) = &self.blocks else {
+            return;
+        };
+        if hinted.is_empty() || !session.job.policy.spare_connections {
+            return;
+        }
+        self.survey = Survey {
+            until: session.now + session.patience(),
+            ..Survey::default()
+        };
+        for source in self.vouchers().collect::<Vec<_>>() {
+            if session.may_pull() {
+                session.probe(source);
+            }
+        }
+        // Each cache sends the next few datagrams of the snapshot, so the survey wastes none.
+        let Some(mut rest) = blocks.ranges(blocks.missing).next() else {
+            return;
+        };
+        for holder in (self.holders.iter_mut()).filter(|it| hinted.contains(&it.source)) {
+            holder.is_silent = true;
+            if !session.links.datagram_answered || rest.is_empty() {
+                session.prepare(holder.source);
+            }
+            if session.may_pull() && !rest.is_empty() {
+                let range = rest.start..rest.end.min(rest.start + u64::from(FIRST_BYTES));
+                rest.start = range.end;
+                if range.end == rest.end || range.end.is_multiple_of(blocks.block_bytes()) {
+                    self.survey.blocks |= blocks.block_at(range.start);
+                }
+                holder.link = Some(session.pull(None, holder.source, *subject, range));
+            }
+        }
+    }
+
+    /// Sets the offer aside. Its checked blocks stay.
+    pub fn stop(&mut self, session: &mut Session) {
+        for index in (0..self.fetches.len()).rev() {
+            self.abandon(index, BlockSet::MAX, session);
+        }
+        (self.started, self.has_lost) = (None, true);
+    }
+
+    /// Drops the requests that are outdone, and makes those that are due.
+    pub fn advance(&mut self, session: &mut Session) {
+        self.drop_outdone(session);
+        if session.is_past(self.survey.until) {
+            self.ask_for_the_rest(session);
+            self.ask_again(session);
+        }
+    }
+
+    /// What to expect of the whole: the worst that is expected of any block.
+    pub fn outlook(&self, session: &Session) -> Outlook {
+        if self.fetches.is_empty() {
+            let holder = self.best_holder(self.left_bytes(), session, |_| true);
+            let (finish, stage) = holder.map_or((NEVER, Stage::Stalled), |it| (it.1, Stage::Asked));
+            return Outlook { finish, stage };
+        }
+        let leading = self.ranked(session).into_iter();
+        let leading = leading.filter_map(|(_, outlook, leads)| (leads != 0).then_some(outlook));
+        let mut worst = leading.reduce(|a, b| Outlook {
+            finish: a.finish.max(b.finish),
+            stage: a.stage.max(b.stage),
+        });
+        if self.is_link_full(session) && self.fetches.iter().any(|fetch| fetch.was_late) {
+            // The requests share the link, and each goes faster when another ends.
+            let rate = self.fetches.iter().map(|it| it.bytes_per_s(session)).sum();
+            worst = Some(Outlook {
+                finish: session.now + time_at_rate(self.left_bytes(), rate),
+                stage: Stage::Slow,
+            });
+        }
+        worst.expect("the first fetch leads")
+    }
+
+    /// Whether a request is on time beside others that are late. It may change the outlook soon.
+    pub fn has_newcomer(&self, session: &Session) -> bool {
+        let late = self
+            .fetches
+            .iter()
+            .filter(|it| it.due(session) <= session.now);
+        (1..self.fetches.len()).contains(&late.count())
+    }
+
+    /// Whether the client's own link is what the rest of this update waits for.
+    pub fn is_link_full(&self, session: &Session) -> bool {
+        session.now < session.inflow.busy_until()
+            && session.inflow.time_for(self.left_bytes()) > session.patience()
+    }
+
+    /// Each fetch, the best first, with its outlook and the blocks for which it is the best.
+    fn ranked(&self, session: &Session) -> Vec<(usize, Outlook, BlockSet)> {
+        let is_link_full = self.is_link_full(session);
+        let outlooks = (self.fetches.iter()).map(|fetch| fetch.outlook(is_link_full, session));
+        let mut ranked: Vec<_> = outlooks.enumerate().map(|(at, it)| (at, it, 0)).collect();
+        ranked.sort_by_key(|(_, outlook, _)| *outlook);
+        let mut unled = BlockSet::MAX;
+        for (index, _, leads) in &mut ranked {
+            *leads = self.fetches[*index].blocks & unled;
+            unled &= !*leads;
+        }
+        ranked
+    }
+
+    /// Notes which requests are late, and gives up those that are lost.
+    pub fn handle_time(&mut self, session: &mut Session) {
+        let is_link_full = self.is_link_full(session);
+        for fetch in &mut self.fetches {
+            if !session.is_past(fetch.due(session)) {
+                continue;
+            }
+            let mut holders = self.holders.iter_mut();
+            if let Some(holder) =
+                holders.find(|it| it.source == fetch.source && fetch.received_bytes > 0)
+            {
+                holder.bytes_per_s = fetch.bytes_per_s(session);
+            }
+            // Its outlook now worsens by the moment.
+            session.is_past(session.now + session.patience() / 4);
+            if std::mem::replace(&mut fetch.was_late, true) {
+                continue;
+            }
+            let is_broken_promise = fetch.received_bytes == 0 && session.now > fetch.asked + SLOW;
+            for holder in &mut self.holders {
+                if holder.source == fetch.source {
+                    (holder.lates, holder.has_overtaken) = (holder.lates + 1, false);
+                    // A path may pass a question and its answer, and drop a run of datagrams.
+                    if fetch.received_bytes == 0 && !is_link_full {
+                        holder.carrier = Carrier::Stream;
+                    }
+                }
+                // What the others said of their queues is as old as that promise.
+                holder.wait.take_if(|_| is_broken_promise);
+            }
+        }
+        // While bytes keep coming, one request's silence may be the others' doing.
+        let is_lost = |fetch: &&Fetch| session.now >= fetch.lost.max(session.inflow.busy_until());
+        if let Some(fetch) = self.fetches.iter().find(is_lost) {
+            let offence = Offence::Slow(session.now - fetch.asked);
+            self.handle_failure(fetch.link, fetch.source, offence, session);
+            self.handle_time(session);
+        }
+    }
+
+    pub fn drop_outdone(&mut self, session: &mut Session) {
+        let ranked = self.ranked(session);
+        let outdone = ranked
+            .iter()
+            .enumerate()
+            .map(|(place, (index, outlook, _))| {
+                let better = ranked[..place].iter().filter(|it| it.1.outdoes(*outlook));
+                (
+                    *index,
+                    better.fold(0, |set, it| set | self.fetches[it.0].blocks),
+                )
+            });
+        let mut outdone: Vec<_> = outdone.collect();
+        outdone.sort_unstable();
+        for (index, set) in outdone.into_iter().rev() {
+            // On a full link, the first window of a late request is probably on its way already.
+            let fetch = &self.fetches[index];
+            let is_coming =
+                fetch.was_late && fetch.received_bytes == 0 && self.is_link_full(session);
+            if fetch.blocks & set != 0 && !is_coming {
+                self.abandon(index, set, session);
+            }
+        }
+    }
+
+    /// As [`withdraw`](Self::withdraw), and reports a request that was late.
+    fn abandon(&mut self, index: usize, set: BlockSet, session: &mut Session) {
+        let fetch = &self.fetches[index];
+        if fetch.was_late && fetch.blocks & !set == 0 {
+            session.record(fetch.source, Offence::Slow(session.now - fetch.asked));
+        }
+        self.withdraw(index, set, session);
+    }
+
+    /// Shares out the blocks that nobody has been asked for, in order, so that a download which is
+    /// cut short has a prefix to keep.
+    fn ask_for_the_rest(&mut self, session: &mut Session) {
+        let surveyed_bytes = HINTS_FOLLOWED as u64 * u64::from(FIRST_BYTES);
+        let grace = 2 * GRACE + session.inflow.time_for(surveyed_bytes).min(SLOW);
+        if self.survey.blocks & self.missing() != 0
+            && session.is_past(self.survey.answered.map_or(Duration::ZERO, |at| at + grace))
+        {
+            self.survey.blocks = 0;
+        }
+        let asked = self
+            .fetches
+            .iter()
+            .fold(self.survey.blocks, |set, it| set | it.blocks);
+        let mut rest = self.missing() & !asked;
+        while rest != 0 {
+            let (has_stream, stream_bytes) = self.next_stream(session);
+            let set = self.first_range(rest, 0, session);
+            let may_ask = |holder: &Holder| {
+                has_stream || holder.carrier == Carrier::Pull || holder.has_overtaken
+            };
+            let Some((holder, _)) = self.best_holder(self.bytes_of(set), session, may_ask) else {
+                break;
+            };
+            let set = match self.holders[holder].carrier {
+                Carrier::Pull => set,
+                Carrier::Stream => self.first_range(rest, stream_bytes, session),
+            };
+            rest &= !set;
+            self.ask(holder, set, session);
+            // The next range from this cache then needn't wait for a handshake.
+            if rest != 0 && self.holders[holder].carrier == Carrier::Stream {
+                session.prepare(self.holders[holder].source);
+            }
+        }
+        for time in self
+            .holders
+            .iter()
+            .filter_map(|holder| holder.refused_until)
+        {
+            session.is_past(time);
+        }
+    }
+
+    /// Whether one more stream may be opened, and how much it should ask for at least.
+    fn next_stream(&self, session: &Session) -> (bool, u64) {
+        let streams = (self.fetches.iter()).filter(|it| it.carrier == Carrier::Stream);
+        // The link can't be measured from a queue, and the rest mustn't wait in a second one.
+        let most = match streams.clone().any(|fetch| fetch.is_queued(session)) {
+            true => u64::MAX,
+            // As many first windows as the link has been seen to carry in a moment.
+            false => session.inflow.bytes_in(4 * GRACE) / FIRST_WINDOW_BYTES,
+        };
+        // On a slow link a few long streams do better than many short ones.
+        let is_slow = most <= STREAMS_AT_FIRST;
+        let ninth = self.bytes_of(BlockSet::MAX) / STREAMS_AT_FIRST.pow(2);
+        let least_bytes = if is_slow {
+            session.inflow.bytes_in(SLOW / 3).max(ninth)
+        } else {
+            0
+        };
+        (
+            (streams.count() as u64) < most.max(STREAMS_AT_FIRST),
+            least_bytes,
+        )
+    }
+
+    /// The first range of `set`. A delta goes whole, as its holders are few.
+    fn first_range(&self, set: BlockSet, least_bytes: u64, session: &Session) -> BlockSet {
+        let Some((Subject::Snapshot { .. }, blocks)) = &self.blocks else {
+            return first_run(set, BlockSet::BITS);
+        };
+        let bytes = (blocks.length() / RANGES).max(session.job.policy.range_bytes.into());
+        let count = bytes.max(least_bytes).div_ceil(blocks.block_bytes());
+        first_run(set, count.min(BlockSet::BITS.into()) as u32)
+    }
+
+    /// Asks a second holder for the blocks of each request that it would beat.
+    fn ask_again(&mut self, session: &mut Session) {
+        let is_link_full = self.is_link_full(session);
+        let is_slow = is_link_full && self.outlook(session).finish > session.now + SLOW;
+        for (index, outlook, mut set) in self.ranked(session).into_iter().rev() {
+            // A steady flow is the client's own link, or caches that trickle in step. One block
+            // from a source that none of them chose tells which.
+            let is_trial = is_link_full && outlook.is_late();
+            if set == 0 || outlook.stage == Stage::Flowing || is_trial && !is_slow {
+                continue;
+            }
+            if is_trial && !self.holders.iter().any(|holder| holder.has_overtaken) {
+                if !session.is_past(self.next_trial) {
+                    continue;
+                }
+                set = 1 << set.ilog2();
+            }
+            let Fetch {
+                source,
+                has_delivered,
+                ..
+            } = self.fetches[index];
+            let may_ask = |holder: &Holder| {
+                let mut fetches = self.fetches.iter().filter(|it| it.source == holder.source);
+                match is_trial {
+                    true => holder.has_overtaken || holder.has_credit() && fetches.next().is_none(),
+                    false if holder.source == source && !outlook.is_late() => false,
+                    // One request at a time finds out a queue that isn't known.
+                    false => holder.wait.is_some() || fetches.all(|fetch| fetch.is_answered),
+                }
+            };
+            let beats = |needs_credit: bool, session: &Session| {
+                let may_ask = |it: &Holder| may_ask(it) && (it.has_credit() || !needs_credit);
+                let (holder, finish) = self.best_holder(self.bytes_of(set), session, may_ask)?;
+                (finish + MARGIN < outlook.finish).then_some(holder)
+            };
+            let Some(best) = beats(false, session) else {
+                continue;
+            };
+            let is_second_try =
+                !has_delivered && (self.holders[best].has_failed() || self.rests_on_failures());
+            let is_paid = self.holders[best].has_credit() || session.pay(is_second_try);
+            if let Some(holder) = if is_paid {
+                Some(best)
+            } else {
+                beats(true, session)
+            } {
+                session.report.hedges += 1;
+                let cost = 2 * session.inflow.time_for(FIRST_WINDOW_BYTES);
+                self.next_trial = session.now + cost.min(SLOW / 3);
+                self.ask(holder, set, session);
+            }
+        }
+    }
+
+    /// The holder that should finish this many more bytes soonest, and when.
+    pub fn best_holder(
+        &self,
+        bytes: u64,
+        session: &Session,
+        may_ask: impl Fn(&Holder) -> bool,
+    ) -> Option<(usize, Duration)> {
+        let holders = self.holders.iter().enumerate();
+        let holders = holders.filter(|(_, it)| self.is_free(it, session) && may_ask(it));
+        let finishes = holders.map(|(index, it)| (index, self.finish_at(it, bytes, session)));
+        finishes.min_by_key(|(_, finish)| *finish)
+    }
+
+    /// A holder gets no more requests while one is overdue, unless that has brought a block and a new
+    /// stream may do better. After a refusal it gets one at a time.
+    fn is_free(&self, holder: &Holder, session: &Session) -> bool {
+        let is_held_up = |fetch: &Fetch| {
+            let is_overdue =
+                fetch.was_late && (!fetch.has_delivered || fetch.carrier == Carrier::Pull);
+            is_overdue && fetch.carrier == holder.carrier
+                || holder.refused_until.is_some() && !fetch.is_answered
+        };
+        holder.refused_until.is_none_or(|time| time <= session.now)
+            && !(self.fetches.iter()).any(|it| it.source == holder.source && is_held_up(it))
+    }
+
+    fn finish_at(&self, holder: &Holder, bytes: u64, session: &Session) -> Duration {
+        let is_connected = match holder.carrier {
+            Carrier::Pull => holder.link.is_some(),
+            Carrier::Stream => session.links.has_open_spare(holder.source),
+        };
+        // A source of outlines serves many cold clients. Any other that hasn't told its queue is
+        // taken to have none, so that it gets a try.
+        let untold = if holder.vouches {
+            2 * MARGIN
+        } else {
+            Duration::ZERO
+        };
+        let fetches = self.fetches.iter().filter(|it| it.source == holder.source);
+        let backlog = fetches.map(|it| it.length.saturating_sub(it.received_bytes));
+        // On a slow link one cache is as quick as several, and sends the blocks in order.
+        let is_spread = holder.carrier == Carrier::Stream
+            || session.inflow.time_for(self.left_bytes()) < SLOW / 3;
+        // Whoever gave a hint may have chosen caches that are all alike.
+        let late_hints = self.holders.iter().filter(|it| !it.vouches && it.lates > 0);
+        let kin = if holder.vouches || holder.has_overtaken {
+            0
+        } else {
+            late_hints.count() as u32 / 2
+        };
+        let doubts =
+            kin + holder.lates + 3 * u32::from(holder.is_silent || holder.refused_until.is_some());
+        session.now
+            + session.round_trip() * (2 - u32::from(is_connected))
+            + holder.wait.unwrap_or(untold)
+            + Carrier::Pull.time_for(backlog.filter(|_| is_spread).sum(), session)
+            + holder
+                .carrier
+                .time_for(bytes, session)
+                .max(time_at_rate(bytes, holder.bytes_per_s).min(VERY_SLOW))
+            + session.patience() * doubts
+    }
+
+    /// A stream is asked for the first run of these blocks, and a pull for all of them.
+    fn ask(&mut self, holder: usize, mut set: BlockSet, session: &mut Session) {
+        let (mut offset, mut length) = (0, self.bytes_of(set));
+        let holder = &mut self.holders[holder];
+        let (source, carrier) = (holder.source, holder.carrier);
+        let link = match (&self.blocks, carrier) {
+            (None, _) if holder.ignores_ranges => session.ask(source, Request::Plain(0)),
+            (None, _) => session.ask(source, session.update_request(source)),
+            (Some((subject, blocks)), Carrier::Stream) => {
+                set = first_run(set, BlockSet::BITS);
+                let range = blocks.ranges(set).next().expect("some block is asked for");
+                (offset, length) = (range.start, range.end - range.start);
+                session.ask(source, session.range_request(source, *subject, range))
+            }
+            (Some((subject, blocks)), Carrier::Pull) => {
+                for mut range in blocks.ranges(set) {
+                    let given_bytes = blocks.given_bytes(source, range.start);
+                    (range.start, length) = (range.start + given_bytes, length - given_bytes);
+                    holder.link = Some(session.pull(holder.link, source, *subject, range));
+                }
+                // A link has one fetch, which grows.
+                let mut fetches = self.fetches.iter_mut();
+                if let Some(fetch) = fetches.find(|fetch| Some(fetch.link) == holder.link) {
+                    (fetch.blocks, fetch.length) = (fetch.blocks | set, fetch.length + length);
+                    return;
+                }
+                session.report.requests += 1;
+                holder.link.expect("some block is asked for")
+            }
+        };
+        let mut fetch = Fetch::new((link, source, carrier), set, length, session);
+        fetch.offset = offset;
+        fetch.expect_wait(holder.wait.unwrap_or_default());
+        session.is_past(fetch.due(session));
+        self.fetches.push(fetch);
+    }
+}
