@@ -84,14 +84,14 @@ def running(cpus: str, *command: str | Path) -> Iterator[int]:
 class Rig:
     """An origin, and a cache that follows it on a core of its own."""
 
-    def __init__(self, stack: ExitStack, first_cpu: int, periods: int, capacity: int) -> None:
+    def __init__(self, stack: ExitStack, first_cpu: int, periods: int, capacity: int, relays: int = 8000) -> None:
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         self.server_cpu, self.load_cpus = (
             str(first_cpu),
             f"{first_cpu + 2}-{first_cpu + 5}",
         )
         self.origin, self.cache = free_address(), free_address()
-        origin = (PROGRAMS / "examples/origin", self.folder, self.origin, str(periods))
+        origin = (PROGRAMS / "examples/origin", self.folder, self.origin, str(periods), str(relays))
         stack.enter_context(running(self.load_cpus, *origin))
         fetch(self.origin, "/publish", b"")
         config = self.folder / "cache.toml"
@@ -221,7 +221,7 @@ def cpu(stack: ExitStack, options: argparse.Namespace) -> None:
 def memory(stack: ExitStack, options: argparse.Namespace) -> None:
     # Periods pass hundreds of times too fast here. On a slow link each queued reply would keep a
     # different period's snapshot in memory, where in real time they all share one.
-    rig = Rig(stack, options.first_cpu, options.periods, 125_000)
+    rig = Rig(stack, options.first_cpu, options.periods, 125_000, options.relays)
     script = rig.folder / "herd.lua"
     script.write_text(HERD_SCRIPT)
     fetch(rig.cache, "/v1/update/0")
@@ -248,6 +248,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=3, help="length of a run")
     parser.add_argument("--repeats", type=int, default=3, help="runs of `rate`")
     parser.add_argument("--periods", type=int, default=1000, help="length of `memory`")
+    parser.add_argument("--relays", type=int, default=8000, help="in the list of `memory`")
     parser.add_argument("--every-delta", action="store_true", help="ask from every base in `memory`")
     options = parser.parse_args()
     for target in (

@@ -1,7 +1,7 @@
 //! Hosts an [`Archive`] and a [`Server`] in place of all nine authorities, for benchmarks.
 //!
-//! `origin FOLDER ADDRESS LAST` writes `FOLDER/network.toml` for an hourly network that is now in
-//! period `LAST`. Each `POST /publish` adds the next document: 8,000 relays with real churn.
+//! `origin FOLDER ADDRESS LAST RELAYS` writes `FOLDER/network.toml` for an hourly network that is
+//! now in period `LAST`. Each `POST /publish` adds the next document, with real churn.
 
 use std::error::Error;
 use std::future::ready;
@@ -19,13 +19,12 @@ use lanternway_server::{Archive, Limits, Server, text_reply};
 use lanternway_testnet::swarm::{Addressing, Churn, Population};
 
 const HOUR: Duration = Duration::from_secs(3600);
-const RELAYS: usize = 8000;
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [folder, address, last] = &arguments[..] else {
-        return Err("usage: origin FOLDER ADDRESS LAST".into());
+    let [folder, address, last, relays] = &arguments[..] else {
+        return Err("usage: origin FOLDER ADDRESS LAST RELAYS".into());
     };
     let (folder, address) = (PathBuf::from(folder), address.parse::<SocketAddr>()?);
     let genesis = Clock::system().now() - HOUR * last.parse::<u32>()?.saturating_sub(1);
@@ -39,7 +38,11 @@ async fn main() -> Result<(), Box<dyn Error>> {
 
     let server = Server::bind(address, archive.clone(), Limits::default())?;
     server.gate().open();
-    let population = Mutex::new(Population::new(RELAYS, [1; 32], Addressing::unserved()));
+    let population = Mutex::new(Population::new(
+        relays.parse()?,
+        [1; 32],
+        Addressing::unserved(),
+    ));
     let routes = move |request: Request<Bytes>| {
         if request.uri().path() != "/publish" {
             return ready(text_reply(
