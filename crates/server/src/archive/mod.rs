@@ -4,6 +4,7 @@
 //! each delta once: when it is first asked for, or in a cache the common ones ahead. So whatever
 //! is requested, a period costs at most one build for each document held.
 
+mod content;
 mod disk;
 mod hints;
 mod padded;
@@ -21,6 +22,7 @@ use lanternway_format::{Document, Network, Period, Schedule, Timestamp, Trust};
 use lanternway_net::Clock;
 use tokio::sync::{oneshot, watch};
 
+pub(crate) use content::Content;
 use disk::Disk;
 pub(crate) use hints::Hints;
 pub(crate) use replies::{Finished, Form, Item};
@@ -307,6 +309,12 @@ impl Archive {
         };
         self.send(None);
         built.wait_for(Option::is_some).await.ok()?.clone()
+    }
+
+    /// Builds the text of a document that isn't in memory, and doesn't keep it. Blocks.
+    pub(crate) fn old_text(&self, item: Item) -> Option<Arc<Finished>> {
+        let document = self.load(item.target).ok()??;
+        Some(self.shared.text(item, &document))
     }
 
     /// Runs blocking work on the archive's thread, unless the caller has gone by then.

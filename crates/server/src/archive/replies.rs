@@ -10,6 +10,7 @@ use lanternway_format::{Digest, Period};
 use lanternway_net::seal::Outline;
 use tokio::sync::watch;
 
+use super::Content;
 use super::padded::LastPadded;
 
 /// Names a reply's body.
@@ -33,7 +34,9 @@ pub(crate) enum Form {
 
 /// A body, with the headers that depend on it alone.
 pub(crate) struct Finished {
+    /// Empty for a text that is in a file.
     pub(crate) bytes: Bytes,
+    pub(crate) content: Content,
     pub(crate) etag: HeaderValue,
     pub(crate) period: HeaderValue,
     file: OnceLock<File>,
@@ -55,14 +58,24 @@ enum Urgency {
 
 impl Finished {
     pub(crate) fn new(period: Period, bytes: Bytes) -> Arc<Self> {
+        Self::stored(period, bytes, None)
+    }
+
+    /// With a `copy`, it is sent from that and takes no memory.
+    pub(super) fn stored(period: Period, bytes: Bytes, copy: Option<File>) -> Arc<Self> {
         let tag = Digest::of(&bytes)
             .0
             .first_chunk()
             .copied()
             .map(u64::from_be_bytes);
         let etag = format!("\"{:016x}\"", tag.unwrap_or_default());
+        let (content, bytes) = match copy {
+            Some(file) => (Content::File(file.into(), 0..bytes.len()), Bytes::new()),
+            None => (bytes.clone().into(), bytes),
+        };
         Arc::new(Self {
             bytes,
+            content,
             etag: etag.try_into().expect("hex digits"),
             period: period.0.into(),
             file: OnceLock::new(),

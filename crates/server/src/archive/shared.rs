@@ -103,11 +103,10 @@ impl Shared {
             Some(base) => Some(Some(read(base)?.unverified_body().clone())),
             None => Some(None),
         };
-        let bytes = || {
+        let finished = || {
             let target = read(item.target)?;
-            Some(match item.form {
-                Form::Text => target.to_text().into(),
-                Form::AnnexText => target.annex_text().into(),
+            let bytes = match item.form {
+                Form::Text | Form::AnnexText => return Some(self.text(item, &target)),
                 Form::Snapshot => encode_without_annex(None, &target).into(),
                 Form::DeltaFrom(base) => {
                     let (body, digest) = self.read_lean(base)?;
@@ -115,10 +114,20 @@ impl Shared {
                 }
                 Form::WholeFrom(base) => encode(body(base)?.as_deref(), &target).into(),
                 Form::AnnexFrom(base) => encode_annex(body(base)?.as_deref(), &target).into(),
-            })
+            };
+            Some(Finished::new(item.target, bytes))
         };
-        let finished = bytes().map(|bytes| Finished::new(item.target, bytes));
-        self.finish(item, finished);
+        self.finish(item, finished());
+    }
+
+    /// It stays in memory only if the disk won't take it.
+    pub(super) fn text(&self, item: Item, document: &UnverifiedDocument) -> Arc<Finished> {
+        let text = match item.form {
+            Form::AnnexText => document.annex_text(),
+            _ => document.to_text(),
+        };
+        let copy = self.disk.unnamed_copy(&text);
+        Finished::stored(item.target, text.into(), copy)
     }
 
     pub(super) fn finish(&self, item: Item, finished: Option<Arc<Finished>>) {

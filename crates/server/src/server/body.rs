@@ -1,6 +1,6 @@
 //! A reply's body, released as the uplink has room.
 
-use std::convert::Infallible;
+use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -12,8 +12,10 @@ use lanternway_net::seal::ReplyWriter;
 use prometheus::IntCounter;
 use tokio::time::{Sleep, sleep};
 
+use super::old_texts::Slot;
 use super::progress::Progress;
 use super::uplink::Transfer;
+use crate::archive::Content;
 
 /// Longer than most round trips.
 const RESET_WAIT: Duration = Duration::from_millis(400);
@@ -22,11 +24,13 @@ pub(super) struct Paced {
     /// What goes without a turn of its own.
     ready: Bytes,
     /// What waits for turns, and is then sealed if there is a `writer`.
-    left: Bytes,
+    left: Content,
     writer: Option<ReplyWriter>,
     transfer: Option<Transfer>,
     sent_bytes: Option<IntCounter>,
     progress: Option<Arc<Progress>>,
+    /// Held until the body has gone.
+    pub(super) slot: Option<Slot>,
     /// Runs while a peer that has closed its side is tested for having hung up.
     reset_wait: Option<Pin<Box<Sleep>>>,
 }
@@ -35,7 +39,8 @@ impl Paced {
     pub(super) fn at_once(bytes: Bytes) -> Self {
         Self {
             ready: bytes,
-            left: Bytes::new(),
+            left: Bytes::new().into(),
+            slot: None,
             writer: None,
             transfer: None,
             sent_bytes: None,
@@ -45,9 +50,13 @@ impl Paced {
     }
 
     /// Without a `transfer`, the body has had its turn.
-    pub(super) fn new(bytes: Bytes, transfer: Option<Transfer>, sent_bytes: IntCounter) -> Self {
+    pub(super) fn new(
+        bytes: impl Into<Content>,
+        transfer: Option<Transfer>,
+        sent_bytes: IntCounter,
+    ) -> Self {
         let mut body = Self::at_once(Bytes::new());
-        (body.left, body.transfer, body.sent_bytes) = (bytes, transfer, Some(sent_bytes));
+        (body.left, body.transfer, body.sent_bytes) = (bytes.into(), transfer, Some(sent_bytes));
         body
     }
 
@@ -69,42 +78,44 @@ impl Paced {
 
     /// A client that finds a shorter queue hangs up, which looks the same as closing one side and
     /// reading on. So the reply leaves the queue, and one byte goes to see if it draws a reset.
-    fn test_for_hang_up(&mut self) -> Option<Bytes> {
+    fn test_for_hang_up(&mut self) -> Option<io::Result<Bytes>> {
         let has_ended = self.progress.as_ref()?.has_input_ended();
         if !has_ended || self.reset_wait.is_some() || !self.transfer.as_mut()?.step_aside() {
             return None;
         }
         self.reset_wait = Some(Box::pin(sleep(RESET_WAIT)));
-        self.ready = self.take(1);
-        Some(self.ready.split_to(1))
+        Some(self.take(1).map(|bytes| {
+            self.ready = bytes;
+            self.ready.split_to(1)
+        }))
     }
 
     /// The next `length` bytes or, if they are sealed, the whole records that hold them.
-    fn take(&mut self, length: usize) -> Bytes {
+    fn take(&mut self, length: usize) -> io::Result<Bytes> {
         let length = match self.writer {
             Some(_) => length.next_multiple_of(lanternway_net::seal::RECORD_BYTES),
             None => length,
         };
-        let bytes = self.left.split_to(length.min(self.left.len()));
+        let bytes = self.left.take(length.min(self.left.len()))?;
         if let Some(sent_bytes) = &self.sent_bytes {
             sent_bytes.inc_by(bytes.len() as u64);
         }
         let Some(writer) = &mut self.writer else {
-            return bytes;
+            return Ok(bytes);
         };
         let mut sealed = Vec::new();
         writer.append(&bytes, &mut sealed);
-        sealed.into()
+        Ok(sealed.into())
     }
 
-    fn poll_bytes(&mut self, context: &mut Context<'_>) -> Poll<Option<Bytes>> {
+    fn poll_bytes(&mut self, context: &mut Context<'_>) -> Poll<Option<io::Result<Bytes>>> {
         if let Some(reset_wait) = &mut self.reset_wait {
             ready!(reset_wait.as_mut().poll(context));
         }
         if !self.ready.is_empty() {
-            return Poll::Ready(Some(std::mem::take(&mut self.ready)));
+            return Poll::Ready(Some(Ok(std::mem::take(&mut self.ready))));
         }
-        if self.left.is_empty() {
+        if self.left.len() == 0 {
             return Poll::Ready(None);
         }
         let turn = match &mut self.transfer {
@@ -122,18 +133,18 @@ impl Paced {
 
 impl Body for Paced {
     type Data = Bytes;
-    type Error = Infallible;
+    type Error = io::Error;
 
     fn poll_frame(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+    ) -> Poll<Option<Result<Frame<Bytes>, io::Error>>> {
         let bytes = ready!(self.get_mut().poll_bytes(context));
-        Poll::Ready(bytes.map(|bytes| Ok(Frame::data(bytes))))
+        Poll::Ready(bytes.map(|bytes| bytes.map(Frame::data)))
     }
 
     fn is_end_stream(&self) -> bool {
-        self.ready.is_empty() && self.left.is_empty()
+        self.ready.is_empty() && self.left.len() == 0
     }
 
     fn size_hint(&self) -> SizeHint {

@@ -264,18 +264,13 @@ impl Downloads {
         let Some(slot) = self.old_texts.slot(request.party).await else {
             return self.shed("busy", false);
         };
-        let load = move |archive: &Archive| {
-            let document = archive.load(period).ok()??;
-            let text = match form {
-                Form::AnnexText => document.annex_text().into(),
-                _ => document.to_text().into(),
-            };
-            Some(Finished::new(period, slot.hold(text)))
+        let load = move |archive: &Archive| archive.old_text(item);
+        let Some(finished) = self.archive.work(load).await else {
+            return missing();
         };
-        match self.archive.work(load).await {
-            Some(finished) => self.send_finished(item, &finished, lifetime, request).await,
-            None => missing(),
-        }
+        let mut reply = self.send_finished(item, &finished, lifetime, request).await;
+        reply.body_mut().slot = Some(slot);
+        reply
     }
 
     async fn send(
@@ -297,7 +292,7 @@ impl Downloads {
         lifetime: HeaderValue,
         request: Asking<'_>,
     ) -> Response<Paced> {
-        let total = finished.bytes.len();
+        let total = finished.content.len();
         let mut headers = HeaderMap::with_capacity(8);
         headers.insert(wire::PERIOD, finished.period.clone());
         headers.insert(ETAG, finished.etag.clone());
@@ -317,7 +312,7 @@ impl Downloads {
                 return reply;
             }
         };
-        let bytes = finished.bytes.slice(range.clone().unwrap_or(0..total));
+        let bytes = finished.content.slice(range.clone().unwrap_or(0..total));
         // A client that is sent a delta holds a list, and with it every cache's address.
         let is_cold = matches!(item.form, Form::Snapshot | Form::WholeFrom(None));
         let sent_bytes = if request.head.method == Method::HEAD {

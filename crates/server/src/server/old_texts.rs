@@ -1,11 +1,10 @@
-//! Bounds the old documents that are in memory as text. Each is megabytes, takes the core for a
-//! while to rebuild, and stays for as long as its reader takes.
+//! Bounds the old documents that are being sent as text. Each takes the core for a while to
+//! rebuild, and megabytes of disk for as long as its reader takes.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use bytes::Bytes;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
@@ -20,9 +19,8 @@ pub(super) struct OldTexts {
     turnstiles: Mutex<HashMap<Range, Weak<Semaphore>>>,
 }
 
-/// The right to have one old text in memory.
+/// The right to send one old text.
 pub(super) struct Slot {
-    text: Bytes,
     _permits: [OwnedSemaphorePermit; 2],
 }
 
@@ -41,7 +39,6 @@ impl OldTexts {
             let turn = turnstile.acquire_owned().await.ok()?;
             let slot = self.slots.clone().acquire_owned().await.ok()?;
             Some(Slot {
-                text: Bytes::new(),
                 _permits: [turn, slot],
             })
         };
@@ -57,18 +54,5 @@ impl OldTexts {
         let turnstile = Arc::new(Semaphore::new(1));
         turnstiles.insert(range, Arc::downgrade(&turnstile));
         turnstile
-    }
-}
-
-impl Slot {
-    /// The same bytes, which free the slot when the last copy of them is dropped.
-    pub(super) fn hold(self, text: Bytes) -> Bytes {
-        Bytes::from_owner(Self { text, ..self })
-    }
-}
-
-impl AsRef<[u8]> for Slot {
-    fn as_ref(&self) -> &[u8] {
-        &self.text
     }
 }

@@ -79,7 +79,7 @@ pub(super) async fn reply(
     let reply = opened.reply(&answer(downloads, kind), &body);
     let mut transfer = downloads.uplink.join(party, Class::Small);
     transfer.turn(reply.len()).await;
-    Response::new(Paced::new(reply.into(), None, sent_bytes))
+    Response::new(Paced::new(reply, None, sent_bytes))
 }
 
 /// The sealed reply to a question that came in a datagram. It always fits in datagrams.

@@ -338,3 +338,15 @@ async fn a_peer_that_keeps_asking_as_a_follower_does_not_shut_clients_out() {
         .await;
     }
 }
+
+#[tokio::test]
+async fn texts_are_sent_from_the_disk_and_take_no_memory() {
+    let (host, documents) = host(Limits::default());
+    let text = documents[1].to_text();
+    let part = fetch_range(host.address, "/v1/document", "bytes=1000-99999").await;
+    assert_eq!(part.body(), &text[1000..100_000]);
+    // Gauges are brought up to date together, so this one shows that they have been.
+    let _idle = stall(host.address, b"GET /v1/next/2 HTTP/1.1\r\n\r\n").await;
+    eventually("fresh gauges", async || host.metric("connections") == 1).await;
+    assert!(host.metric("archive_reply_bytes") < text.len() as u64 / 2);
+}

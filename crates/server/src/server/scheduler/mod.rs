@@ -61,9 +61,10 @@ pub(super) enum Class {
     Notice,
     /// A new document for another server.
     Follow,
-    Small,
-    /// Any reply to [`Party::Unproved`].
+    /// Any reply to [`Party::Unproved`]. It costs the link less than the same on a stream, so it
+    /// goes first while the pool is within its share.
     Unproved,
+    Small,
     /// A longer delta. It is still a fraction of a snapshot, and its client expects to wait less.
     Medium,
     Large,
