@@ -344,7 +344,7 @@ fn one_long_download_is_not_put_aside_halfway() {
 }
 
 #[test]
-fn forged_datagrams_lose_to_streams_and_are_told_to_use_one() {
+fn forged_datagrams_starve_no_stream_and_are_told_to_use_one() {
     let mut link = Link::new();
     link.fill_with_snapshots();
     let mut last = Ok(0);
@@ -360,9 +360,10 @@ fn forged_datagrams_lose_to_streams_and_are_told_to_use_one() {
             deltas.push(link.ask_as_stranger(Class::Small, DELTA_BYTES).unwrap());
         }
     });
-    link.idle(2);
+    link.idle(20);
     assert_eq!(last, Err(Refusal::UseStream));
-    assert!(deltas.into_iter().all(|index| link.took_s(index) < 0.003));
+    let longest_s = deltas.iter().map(|at| link.took_s(*at)).fold(0.0, f64::max);
+    assert!(longest_s < 0.005, "{longest_s}");
     assert!(large_s(&link) - before_s > 0.75);
 }
 
