@@ -34,3 +34,12 @@ fn the_longest_votes_that_a_leader_takes_cost_only_the_first_honest_view() {
 fn that_view_and_three_bad_leaders_fit_before_the_deadline_though_every_relay_uploads() {
     assert_eq!(failed_views([4, 5], 6, ALL_UPLOAD), 4);
 }
+
+#[test]
+fn junk_that_fills_all_three_of_each_liars_lanes_costs_no_view() {
+    let junk = ["Ping", "Told", "Holdings"].map(|kind| {
+        let edits = "edits = [{ path = '', change = 'set', by = [200000, 1, 0] }]";
+        format!("[[moves]]\nmove = 'send'\nspan.from_ms = 58000\non.every = 500\nkind = '{kind}'\ncopies = 5\n{edits}\n")
+    });
+    assert_eq!(failed_views([3, 4], 5, &junk.concat()), 3);
+}
