@@ -63,17 +63,27 @@ pub fn decode_annex_within(
     if document.unverified_body().format == Format::V1 {
         return document.with_annex(&[]).map_err(DecodeError::Annex);
     }
+    let body = decode_body(document.unverified_body(), base, bytes, limit_bytes)?;
+    UnverifiedDocument::join(document.clone(), body).map_err(DecodeError::Annex)
+}
+
+/// The body that a document's and an annex make. The caller checks it against the annex's digest.
+pub(crate) fn decode_body(
+    lean: &LeanBody,
+    base: Option<&Body>,
+    bytes: &[u8],
+    limit_bytes: usize,
+) -> Result<Body, DecodeError> {
     let (summary, sections) = frame::read_annex(bytes)?;
-    if summary.period != document.period() {
+    if summary.period != lean.period {
         return Err(DecodeError::Invalid("period of its annex"));
     }
     let mut decoder = Decoder::new(sections, limit_bytes.min(MAX_ANNEX_BYTES));
     let nothing = Body::default();
     let old = named_base(base, summary.base)?.unwrap_or(&nothing);
-    let lean = document.unverified_body();
     let body = code(&mut decoder, old, (lean, lean.entries.iter()), &nothing)?;
     decoder.finish()?;
-    UnverifiedDocument::join(document.clone(), body).map_err(DecodeError::Annex)
+    Ok(body)
 }
 
 /// `header` and `lines` are the document's. Only a decoder gets the entries back.

@@ -1,8 +1,8 @@
 //! The outside of a delta: what it rebuilds from what, its two sections, the signatures and any annex.
 
 use lanternway_format::{
-    AnyDocument, Endorsement, Format, KeyCertificate, KeyRecord, Period, Seat, Signature, binary,
-    limits::MAX_DELTA_BYTES,
+    AnyDocument, Endorsement, Format, KeyCertificate, KeyRecord, MAX_DOCUMENT_BYTES, Period, Seat,
+    Signature, binary, limits::MAX_DELTA_BYTES,
 };
 use serde::Deserialize;
 
@@ -149,7 +149,9 @@ impl<'a> Frame<'a> {
     /// Tells damage and a wrong base from a forgery. It is no defence: the signatures are.
     #[allow(unexpected_cfgs, reason = "cargo-fuzz sets `fuzzing`")]
     pub(crate) fn check(&self, rebuilt: &impl AnyDocument) -> Result<(), DecodeError> {
-        if checksum(rebuilt) == self.checksum || cfg!(fuzzing) {
+        if rebuilt.text_bytes() > MAX_DOCUMENT_BYTES {
+            Err(DecodeError::DocumentTooLarge)
+        } else if checksum(rebuilt) == self.checksum || cfg!(fuzzing) {
             Ok(())
         } else {
             Err(DecodeError::Mismatch)

@@ -33,8 +33,8 @@ mod v1;
 
 pub use lanternway_format::limits::MAX_DELTA_BYTES;
 use lanternway_format::{
-    AnyDocument, Body, Digest, Format, LeanBody, MAX_DOCUMENT_BYTES, MAX_ENTRIES, Period,
-    UnverifiedDocument, UnverifiedLean,
+    AnyDocument, Body, Digest, Endorsement, Format, LeanBody, MAX_DOCUMENT_BYTES, MAX_ENTRIES,
+    Period, UnverifiedDocument, UnverifiedLean,
 };
 
 pub use crate::{
@@ -133,15 +133,14 @@ fn decode_whole(
         return v1::decode(&frame, limit_bytes);
     }
     let old = named_base(base, frame.summary.base)?.map(Body::lean);
-    let lean = rebuild(
-        &frame,
-        old.as_ref(),
-        old.as_ref().and(digest),
-        None,
-        limit_bytes,
-    )?;
+    let digest = old.as_ref().and(digest);
+    let (lean, annex, signatures) = read(&frame, old.as_ref(), digest, limit_bytes)?;
     drop(old);
-    decode_annex_within(&lean, base, frame.annex, limit_bytes)
+    let body = annex::decode_body(&lean, base, frame.annex, limit_bytes)?;
+    let document = UnverifiedDocument::join_body((&lean, annex), signatures, body)
+        .map_err(DecodeError::Annex)?;
+    frame.check(&document)?;
+    Ok(document)
 }
 
 /// Rebuilds a document without its annex. `base` is the one that [`peek`] names; a snapshot ignores it.
@@ -174,13 +173,11 @@ pub fn decode_lean_within(
         frame.summary.base,
     )?;
     let held = old.and(base);
-    rebuild(
-        &frame,
-        old,
-        held.map(UnverifiedLean::digest),
-        held,
-        limit_bytes,
-    )
+    let (body, annex, signatures) =
+        read(&frame, old, held.map(UnverifiedLean::digest), limit_bytes)?;
+    let document = UnverifiedLean::new(body, annex, signatures, held);
+    frame.check(&document)?;
+    Ok(document)
 }
 
 /// `body` is the lean body of `target`. With the base's digest, that of a parent which is the base needn't be sent.
@@ -204,14 +201,13 @@ fn write(
     frame::write(summary, encoder, target)
 }
 
-/// `held` is the document whose body is `base`, if it is at hand. Its unchanged lines are copied.
-fn rebuild(
+/// The body, its annex's digest and the signatures. The caller checks them against the frame.
+fn read(
     frame: &Frame<'_>,
     base: Option<&LeanBody>,
     digest: Option<Digest>,
-    held: Option<&UnverifiedLean>,
     limit_bytes: usize,
-) -> Result<UnverifiedLean, DecodeError> {
+) -> Result<(LeanBody, Digest, Vec<Endorsement>), DecodeError> {
     let nothing = Body::default().lean();
     let old = base.unwrap_or(&nothing);
     let mut decoder = Decoder::new(frame.sections, limit_bytes);
@@ -225,13 +221,7 @@ fn rebuild(
     header::check_spelling(&body, &signatures)?;
     body.entries = entries::decode(&mut decoder, &old.entries)?;
     decoder.finish()?;
-
-    let document = UnverifiedLean::new(body, annex, signatures, held);
-    if document.text().len() > MAX_DOCUMENT_BYTES {
-        return Err(DecodeError::DocumentTooLarge);
-    }
-    frame.check(&document)?;
-    Ok(document)
+    Ok((body, annex, signatures))
 }
 
 fn named_base<E>(

@@ -77,6 +77,8 @@ pub trait AnyDocument {
     fn annex_digest(&self) -> Option<Digest>;
     /// The signature lines.
     fn signatures(&self) -> &[Endorsement];
+    /// The length of the whole file.
+    fn text_bytes(&self) -> usize;
 }
 
 /// Gives both kinds of document the methods of [`AnyDocument`], with no need to import it.
@@ -139,6 +141,12 @@ macro_rules! any_document {
 
             fn signatures(&self) -> &[Endorsement] {
                 &self.signatures
+            }
+
+            fn text_bytes(&self) -> usize {
+                let mut signatures = Vec::new();
+                text::render_signatures(&self.signatures, &mut signatures);
+                self.body_bytes + signatures.len()
             }
         }
 
@@ -253,25 +261,24 @@ impl UnverifiedDocument {
     /// The result is always what [`parse`](Self::parse) makes of the two texts, so signatures on
     /// the document vouch for every field of both.
     pub fn join(lean: UnverifiedLean, body: Body) -> Result<Self, ParseError> {
-        let (annex, annex_bytes) = Hashed::of(|out| text::annex::write(&body, out));
-        if annex_bytes > MAX_ANNEX_BYTES {
+        let annex = lean.annex.ok_or(ParseError::OtherAnnex)?;
+        Self::join_body((&lean.body, annex), lean.signatures, body)
+    }
+
+    /// As [`join`](Self::join), given the document's body and the digest of the annex that it names.
+    pub fn join_body(
+        (lean, annex): (&LeanBody, Digest),
+        signatures: Vec<Endorsement>,
+        body: Body,
+    ) -> Result<Self, ParseError> {
+        let joined = Self::new(body, signatures);
+        if joined.annex_bytes > MAX_ANNEX_BYTES {
             return Err(ParseError::TooLarge);
         }
-        if lean.annex != Some(annex)
-            || !body.has_lean(&lean.body)
-            || !text::annex::is_unambiguous(&body)
-        {
-            return Err(ParseError::OtherAnnex);
-        }
-        Ok(Self {
-            body: Arc::new(body),
-            digest: lean.digest,
-            body_bytes: lean.body_bytes,
-            annex: lean.annex,
-            annex_bytes,
-            signatures: lean.signatures,
-            lean: Arc::default(),
-        })
+        let fits = joined.annex == Some(annex)
+            && joined.body.has_lean(lean)
+            && text::annex::is_unambiguous(&joined.body);
+        fits.then_some(joined).ok_or(ParseError::OtherAnnex)
     }
 
     /// The same body with other signature lines.

@@ -1,6 +1,6 @@
 //! Merges the list. Listing is not an opinion: it is the parent's entries plus every upload.
 
-use std::collections::BTreeMap;
+use std::{cell::LazyCell, collections::BTreeMap, ops::Deref};
 
 use lanternway_format::{
     Body, Descriptor, Entry, Fingerprint, Flags, Network, Profile, SignedDescriptor, Standing,
@@ -37,11 +37,17 @@ pub(crate) fn merge<'a>(
         opinions: Vec::new(),
         scratch: Vec::new(),
     };
-    let vocabulary = Vocabulary::of(&old.entries);
+    // Few rounds need it: only an upload with a new key or address, and a new shared value too.
+    let vocabulary = LazyCell::new(|| Vocabulary::of(&old.entries));
     let mut size = Size::of(&old.entries);
+    let most = old.entries.len()
+        + uploads
+            .values()
+            .filter(|each| old.entry(&each.profile().identity).is_none())
+            .count();
     let mut uploads = uploads.into_iter().peekable();
     let mut listed = old.entries.iter().enumerate().peekable();
-    let (mut entries, mut claims) = (Vec::with_capacity(old.entries.len()), Vec::new());
+    let (mut entries, mut claims) = (Vec::with_capacity(most), Vec::with_capacity(most));
     loop {
         let next_listed = listed.peek().map(|(_, entry)| entry.id());
         let next_upload = uploads.peek().map(|(id, _)| *id);
@@ -138,7 +144,7 @@ fn retire(
 /// An entry as an upload leaves it, before the votes.
 fn apply(
     rules: &Rules,
-    vocabulary: &Vocabulary,
+    vocabulary: &impl Deref<Target = Vocabulary>,
     before: Option<&Entry>,
     upload: &Descriptor,
 ) -> Entry {

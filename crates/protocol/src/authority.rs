@@ -332,10 +332,11 @@ impl Authority {
                 &mut self.fetcher,
                 &mut self.signed,
             )
-            && self.adopt(document).is_ok()
+            && let Ok(document) = self.seating.learned().verify(document)
         {
-            let peers = self.cx.peers();
-            self.tell_published(&peers);
+            // Our peers take the same signatures, and need not wait until we have stored it.
+            (self.effects).send_to(&self.cx.peers(), Message::published(&document));
+            self.publish(document);
         }
         let next = self.next_vote();
         let (cx, effects, held) = (&self.cx, &mut self.effects, &mut self.held);
@@ -422,7 +423,11 @@ impl Authority {
         if document.period() <= self.cx.newest_period() {
             return Ok(());
         }
-        let document: Document = self.seating.learned().verify(document)?;
+        self.publish(self.seating.learned().verify(document)?);
+        Ok(())
+    }
+
+    fn publish(&mut self, document: Document) {
         let (cx, effects) = (&mut self.cx, &mut self.effects);
         effects.act(Action::Publish(document.clone()));
         cx.push_document(document.clone());
@@ -444,7 +449,6 @@ impl Authority {
         self.acceptor.handle_document();
         // The vote, the committee and what is worth fetching may all have changed.
         effects.wake_at_once();
-        Ok(())
     }
 
     /// Takes a certificate from our operator. Peers hear at once of any keys that it revokes.

@@ -3,8 +3,8 @@
 
 use bytes::Bytes;
 use lanternway_format::{
-    BatchHeader, Digest, DocumentId, Endorsement, Handover, KeyCertificate, Network, Period,
-    PublicKey, Purpose, RankedHandover, Stamp, Statement, Timestamp,
+    BatchHeader, Digest, Document, DocumentId, Endorsement, Handover, KeyCertificate, Network,
+    Period, PublicKey, Purpose, RankedHandover, Stamp, Statement, Timestamp,
     binary::{self, BinaryError},
     limits::MAX_DELTA_BYTES,
 };
@@ -108,6 +108,13 @@ pub enum Message {
 }
 
 impl Message {
+    pub(crate) fn published(document: &Document) -> Self {
+        Self::Published {
+            id: document.id(),
+            signatures: document.signatures().to_vec(),
+        }
+    }
+
     /// Its bytes on the link.
     pub fn encode(&self) -> Bytes {
         binary::seal(self).into()

@@ -6,10 +6,11 @@ use lanternway_sim::search::Script;
 /// Every listed relay uploads, at one of the authorities, before the second round.
 const ALL_UPLOAD: &str = "[[moves]]\nmove = 'upload'\nkeys = 'listed'\nopen = 1000\nis_split = true\nspan.from_ms = 20000";
 
-/// How many views fail in the worse of two rounds. Seat 3 leads the second round's first view.
-fn failed_views(liars: [u8; 2], down: u8, more: &str) -> u64 {
-    let network =
-        format!("relays = 8000\nrounds = 2\nlatency_ms = 140\nliars = {liars:?}\ndown = [{down}]");
+/// How many views fail in the worst round. Seat 2 leads the first round, and seat 3 the second.
+fn failed_views(rounds: u8, liars: [u8; 2], down: u8, more: &str) -> u64 {
+    let network = format!(
+        "relays = 8000\nrounds = {rounds}\nlatency_ms = 140\nliars = {liars:?}\ndown = [{down}]"
+    );
     let script = format!("{network}\n[[moves]]\nmove = 'lie'\nlie = 'bulky-vote'\n{more}");
     let script: Script = toml::from_str(&script).unwrap();
     let outcome = script.plan().play(false, None);
@@ -22,24 +23,24 @@ fn failed_views(liars: [u8; 2], down: u8, more: &str) -> u64 {
 
 #[test]
 fn three_bad_leaders_cost_three_views() {
-    assert_eq!(failed_views([3, 4], 5, ""), 3);
+    assert_eq!(failed_views(1, [2, 3], 4, ""), 3);
 }
 
 #[test]
 fn the_longest_votes_that_a_leader_takes_cost_only_the_first_honest_view() {
-    assert_eq!(failed_views([0, 1], 8, ""), 1);
+    assert_eq!(failed_views(1, [0, 1], 8, ""), 1);
 }
 
 #[test]
 fn that_view_and_three_bad_leaders_fit_before_the_deadline_though_every_relay_uploads() {
-    assert_eq!(failed_views([4, 5], 6, ALL_UPLOAD), 4);
+    assert_eq!(failed_views(2, [4, 5], 6, ALL_UPLOAD), 4);
 }
 
 #[test]
 fn junk_that_fills_all_three_of_each_liars_lanes_costs_no_view() {
     let junk = ["Ping", "Told", "Holdings"].map(|kind| {
         let edits = "edits = [{ path = '', change = 'set', by = [200000, 1, 0] }]";
-        format!("[[moves]]\nmove = 'send'\nspan.from_ms = 58000\non.every = 500\nkind = '{kind}'\ncopies = 5\n{edits}\n")
+        format!("[[moves]]\nmove = 'send'\nspan.from_ms = -2000\non.every = 500\nkind = '{kind}'\ncopies = 5\n{edits}\n")
     });
-    assert_eq!(failed_views([3, 4], 5, &junk.concat()), 3);
+    assert_eq!(failed_views(1, [2, 3], 4, &junk.concat()), 3);
 }

@@ -5,7 +5,7 @@
 mod entries;
 mod header;
 
-use lanternway_format::{Body, MAX_DOCUMENT_BYTES, UnverifiedDocument};
+use lanternway_format::{Body, UnverifiedDocument};
 
 use crate::{
     DecodeError, Summary,
@@ -49,9 +49,6 @@ pub(crate) fn decode(
     decoder.finish()?;
 
     let document = UnverifiedDocument::new(body, signatures);
-    if document.body_bytes() > MAX_DOCUMENT_BYTES {
-        return Err(DecodeError::DocumentTooLarge);
-    }
     frame.check(&document)?;
     Ok(document)
 }

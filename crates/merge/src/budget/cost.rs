@@ -3,7 +3,7 @@
 //! The figures are upper estimates of what the codec spends on values that can't be guessed. They
 //! are part of the merge's rules, so they don't follow the codec from one version to the next.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, ops::Deref};
 
 use lanternway_format::{
     Allowance, Entry, ExitPolicy, Fingerprint, Profile, Word,
@@ -139,7 +139,7 @@ pub(crate) fn draw_allowance(
 /// lacks. So if the price doesn't fit now, it is drawn without their spelling: it must not go unrecorded.
 pub(crate) fn allowance_after(
     rules: &Rules,
-    vocabulary: &Vocabulary,
+    vocabulary: &impl Deref<Target = Vocabulary>,
     entry: &Entry,
     new: &Profile,
 ) -> Allowance {
@@ -147,12 +147,15 @@ pub(crate) fn allowance_after(
         let bytes = vocabulary.delta_bytes(Some(&entry.profile), new);
         draw_allowance(rules, entry, new, bytes)
     };
-    let without_spelling = || {
-        let mut own = Vocabulary::default();
-        own.add(new);
-        draw(&own)
+    let mut own = Vocabulary::default();
+    own.add(new);
+    let Some(without_spelling) = draw(&own) else {
+        return entry.allowance;
     };
-    (draw(vocabulary).or_else(without_spelling)).unwrap_or(entry.allowance)
+    if Shared::of(&entry.profile) == Shared::of(new) {
+        return without_spelling;
+    }
+    draw(vocabulary).unwrap_or(without_spelling)
 }
 
 /// What an entry has spent of its allowance, as of the next document.

@@ -148,9 +148,11 @@ impl Authority {
         let peer = self.peers.entry(from).or_default();
         // The peer is still working on a period that is settled. Showing it the result is quicker
         // than helping it through the round.
-        if claim.period <= self.cx.newest_period() && may_answer(&self.cx, &mut peer.next_published)
+        if claim.period <= self.cx.newest_period()
+            && may_answer(&self.cx, &mut peer.next_published)
+            && let Some(newest) = self.cx.newest()
         {
-            self.tell_published(&[from]);
+            self.effects.send(from, Message::published(newest));
         }
         if self.round.is_for(&claim) && claim.epoch == self.cx.committee.epoch() {
             self.round
@@ -272,16 +274,6 @@ impl Authority {
             _ => self.peers.entry(from).or_default().newest = Some(id),
         }
         Ok(())
-    }
-
-    pub(super) fn tell_published(&mut self, peers: &[PublicKey]) {
-        if let Some(document) = self.cx.newest() {
-            let message = Message::Published {
-                id: document.id(),
-                signatures: document.signatures().to_vec(),
-            };
-            self.effects.send_to(peers, message);
-        }
     }
 }
 
