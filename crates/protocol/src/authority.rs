@@ -340,8 +340,14 @@ impl Authority {
         }
         let next = self.next_vote();
         let (cx, effects, held) = (&self.cx, &mut self.effects, &mut self.held);
-        self.stamper
-            .tick(cx, effects, held, &mut self.spreader, next);
+        self.stamper.tick(
+            cx,
+            effects,
+            held,
+            &mut self.spreader,
+            self.ledger.rules(),
+            next,
+        );
         self.spreader.tick(cx, effects, held, &mut self.fetcher);
         let share = self.stamper.own_share(cx);
         self.origin.tick(cx, effects, &mut self.ledger, share, next);

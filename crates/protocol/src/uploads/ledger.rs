@@ -8,7 +8,10 @@ use std::{
 use lanternway_format::{
     DescriptorError, Digest, Entry, Fingerprint, Flags, Height, MAX_BATCH_LEAD, Profile, Seat,
     SignedDescriptor, Standing,
-    admission::{self, AdmissionError, Crowding, Prefix, params::UNLIMITED},
+    admission::{
+        self, AdmissionError, Crowding, Prefix,
+        params::{Rules, UNLIMITED},
+    },
 };
 use lanternway_merge::{
     budget::{Budgets, Change, Charge, Limits, OverBudget, Part},
@@ -369,6 +372,10 @@ impl Ledger {
 
     pub fn handle_probed(&mut self, target: &Target) {
         self.probing.remove(target);
+    }
+
+    pub fn rules(&self) -> &Rules {
+        self.budgets.rules()
     }
 
     /// Whether we have accepted this very descriptor, or seen it certified, and it waits to be listed.

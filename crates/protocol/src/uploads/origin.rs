@@ -24,7 +24,7 @@ use crate::{UploadError, context::Context, effects::Effects, message::Batch};
 
 /// The time between batches that aren't full, for each batch under way. A batch costs the same
 /// signatures at any size, so slow peers get fewer and fuller ones.
-const BATCH_INTERVAL: Duration = Duration::from_millis(20);
+const BATCH_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Batches of one queue that may be under way. This bounds the work that waits at slow peers.
 const MAX_OPEN_BATCHES: usize = 48;
@@ -194,10 +194,13 @@ impl Origin {
         probed: bool,
     ) {
         let (sender, descriptor) = (self.tickets.sender(upload.ticket), &upload.descriptor);
-        let verdict = self.quota.find(cx, sender, descriptor).and_then(|purse| {
-            let admitted = ledger.admit(cx, effects, descriptor, probed, Source::Relay)?;
-            Ok((admitted, purse))
-        });
+        let verdict = self
+            .quota
+            .find(cx, ledger.rules(), sender, descriptor)
+            .and_then(|purse| {
+                let admitted = ledger.admit(cx, effects, descriptor, probed, Source::Relay)?;
+                Ok((admitted, purse))
+            });
         match verdict {
             Ok((Admitted::Now, purse)) => {
                 if (self.tickets).join(effects, descriptor.digest(), upload.ticket) {

@@ -5,9 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lanternway_format::{Digest, Fingerprint, Seat, SignedDescriptor, Standing};
+use lanternway_format::{
+    Digest, Fingerprint, Seat, SignedDescriptor, Standing, admission::params::Rules,
+};
 
-use super::senders::{Held, Sender};
+use super::{
+    senders::{Held, Sender},
+    share::most_newcomers,
+};
 use crate::{UploadError, context::Context};
 
 /// An origin's quota is this many descriptors, or twice the reserve if that is more.
@@ -60,6 +65,7 @@ pub(super) struct OwnQuota {
     reserved: BTreeSet<(Fingerprint, bool)>,
     /// All but the reserve.
     common: Held<64>,
+    newcomers: Held<8>,
     unlisted_retirements: Held<4>,
 }
 
@@ -69,6 +75,7 @@ pub(super) enum Purse {
     Paid,
     Reserve,
     Common,
+    Newcomer,
     UnlistedRetirement,
 }
 
@@ -77,6 +84,7 @@ impl OwnQuota {
     pub fn find(
         &self,
         cx: &Context,
+        rules: &Rules,
         sender: Sender,
         descriptor: &SignedDescriptor,
     ) -> Result<Purse, UploadError> {
@@ -93,12 +101,16 @@ impl OwnQuota {
             Ok(Purse::Reserve)
         } else if !self.common.has_room(sender, quota(cx) - reserve(cx)) {
             Err(UploadError::Share("uploads for this period"))
-        } else if !retires || listed.is_some() {
+        } else if listed.is_some() {
             Ok(Purse::Common)
-        } else if (self.unlisted_retirements).has_room(sender, UNLISTED_RETIREMENTS) {
-            Ok(Purse::UnlistedRetirement)
+        } else if retires {
+            let has_room = (self.unlisted_retirements).has_room(sender, UNLISTED_RETIREMENTS);
+            let refusal = UploadError::Share("retirements of unlisted keys");
+            has_room.then_some(Purse::UnlistedRetirement).ok_or(refusal)
         } else {
-            Err(UploadError::Share("retirements of unlisted keys"))
+            let has_room = self.newcomers.has_room(sender, most_newcomers(cx, rules));
+            let refusal = UploadError::Share("new relays in this period");
+            has_room.then_some(Purse::Newcomer).ok_or(refusal)
         }
     }
 
@@ -112,6 +124,10 @@ impl OwnQuota {
                 self.reserved.insert((profile.identity.id(), retires));
             }
             Purse::Common => self.common.take(sender, 1),
+            Purse::Newcomer => {
+                self.common.take(sender, 1);
+                self.newcomers.take(sender, 1);
+            }
             Purse::UnlistedRetirement => {
                 self.common.take(sender, 1);
                 self.unlisted_retirements.take(sender, 1);

@@ -7,6 +7,8 @@
 
 use std::time::Duration;
 
+use lanternway_format::admission::params::Rules;
+
 use crate::context::Context;
 
 /// The speed of that link for one origin, for each entry of the list. At 8,000 relays it is 24 kB/s,
@@ -22,6 +24,15 @@ const SHORTEST_PLANNED_PERIOD: Duration = Duration::from_secs(60);
 /// The entries that shares are reckoned for.
 pub(super) fn entries(cx: &Context) -> usize {
     (cx.newest_body().map_or(0, |body| body.entries.len())).max(LEAST_ENTRIES)
+}
+
+/// How many unlisted keys an honest origin takes between two documents. Each makes every vote longer,
+/// and votes can't be sent before the cut. Nine origins together still let a list grow by half.
+pub(super) fn most_newcomers(cx: &Context, rules: &Rules) -> usize {
+    match rules.are_strict() && !rules.is_founding() {
+        true => entries(cx) / 16,
+        false => usize::MAX,
+    }
 }
 
 /// A speed at which uploads are reckoned to spread, in bytes a second.

@@ -6,13 +6,14 @@ use std::{
 };
 
 use lanternway_format::{
-    Digest, MAX_BATCH_LEAD, Period, PublicKey, Revoked, SignedDescriptor, Stamp,
+    Digest, MAX_BATCH_LEAD, Period, PublicKey, Revoked, SignedDescriptor, Stamp, Standing,
+    admission::params::Rules,
 };
 use lanternway_merge::CERTIFICATE_DOCUMENTS;
 
 use super::{
     Holdings, Spreader,
-    share::{Backlog, Rate},
+    share::{Backlog, Rate, most_newcomers},
 };
 use crate::{
     CertificateError, Certified, Message,
@@ -43,6 +44,8 @@ struct Account {
     backlog: Backlog,
     /// What makes up the backlog, oldest first.
     spreading: VecDeque<Spreading>,
+    /// The period that we last stamped for, and how many unlisted keys that added to its vote.
+    newcomers: (Period, usize),
 }
 
 struct Spreading {
@@ -108,6 +111,7 @@ impl Stamper {
         effects: &mut Effects,
         held: &mut Holdings,
         spreader: &mut Spreader,
+        rules: &Rules,
         next: Option<Period>,
     ) {
         let signer = next.and_then(|next| Some((next, cx.signer(next)?)));
@@ -120,14 +124,21 @@ impl Stamper {
                     let Some((next, (signer, seat))) = signer else {
                         break;
                     };
-                    let bytes = bytes_of(certified, unstamped(held, certified));
-                    let sending_time = Rate::of_an_origin(cx).time_for(bytes);
-                    if sending_time > account.backlog.room(cx) {
+                    let new: Vec<_> = unstamped(held, certified).collect();
+                    let sending_time =
+                        Rate::of_an_origin(cx).time_for(bytes_of(certified, new.iter().copied()));
+                    let before = Some(account.newcomers).filter(|(period, _)| *period == next);
+                    let newcomers = before.map_or(0, |(_, count)| count)
+                        + new.iter().filter(|each| is_newcomer(cx, each)).count();
+                    // A document comes between two cuts, so an honest origin may send two lots.
+                    let has_room = sending_time <= account.backlog.room(cx)
+                        && newcomers <= most_newcomers(cx, rules).saturating_mul(2);
+                    if !has_room {
                         effects.wake_at(cx.after(cx.timing.grace / 4));
                         break;
                     }
-                    let all = &certified.descriptors;
-                    let new = held.hold(cx, effects, certified, all, Some(next));
+                    account.newcomers = (next, newcomers);
+                    let new = held.hold(cx, effects, certified, new, Some(next));
                     let statement = Stamp::statement(cx.network(), certified.id, next);
                     let stamp = Stamp {
                         from: next,
@@ -205,8 +216,14 @@ pub(crate) fn is_too_far_ahead(cx: &Context, date: Date) -> bool {
     date.height > cx.height().after(MAX_BATCH_LEAD)
 }
 
+fn is_newcomer(cx: &Context, descriptor: &SignedDescriptor) -> bool {
+    let profile = descriptor.profile();
+    profile.standing != Standing::Retired
+        && (cx.newest_body()).is_none_or(|body| body.entry(&profile.identity).is_none())
+}
+
 fn unstamped<'a>(
-    held: &'a Holdings,
+    held: &Holdings,
     certified: &'a Certified,
 ) -> impl Iterator<Item = &'a SignedDescriptor> {
     certified.descriptors.iter().filter(|descriptor| {

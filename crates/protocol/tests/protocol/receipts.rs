@@ -218,17 +218,17 @@ fn sizes(rig: &Rig) -> Vec<usize> {
 }
 
 #[test]
-fn full_batches_go_at_once_and_others_20_ms_apart_for_each_under_way() {
+fn full_batches_go_at_once_and_others_50_ms_apart_for_each_under_way() {
     let (mut rig, _) = offering(2 * 64 + 63);
     assert_eq!(sizes(&rig), [64, 64]);
-    rig.assert_after(millis(40), |rig| sizes(rig) == [63, 64, 64]);
+    rig.assert_after(millis(100), |rig| sizes(rig) == [63, 64, 64]);
 }
 
 /// Uploads these one at a time, each when a batch of its own could go.
 fn trickle(rig: &mut Rig, relays: &[SignedDescriptor]) {
     for relay in relays {
         rig.post([relay]);
-        rig.wait(millis(100));
+        rig.wait(millis(150));
     }
 }
 

@@ -1,6 +1,6 @@
 //! Each limit on the way of an upload is divided, so whoever asks for too much loses only their own share.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddrV4};
 
 use lanternway_format::{PublicKey, Seat, SignedDescriptor, Standing};
 use lanternway_protocol::{Message, UploadError};
@@ -113,7 +113,7 @@ fn a_hundred_ranges_leave_room_in_the_quota_and_an_address_gets_a_256th_of_that(
         let flood = restatements(&rig, next..next + (free / 256 + 2).min(64));
         next += flood.len() as u32;
         free -= taken(&mut rig, address(at / 4, at as u8), &flood) as u32;
-        rig.wait(millis(20));
+        rig.wait(millis(50));
     }
     assert!((3000..4000).contains(&free), "{free}");
     let more = restatements(&rig, next..next + 64);
@@ -175,13 +175,67 @@ fn each_peer_has_room_of_its_own_for_32_retirements_of_unlisted_keys() {
     }
 }
 
+/// An authority of a real network that is past its founding.
+fn in_production() -> Rig {
+    Rig::with(|body| {
+        list(body, [0]);
+        body.params.insert("production-rules".parse().unwrap(), 1);
+    })
+}
+
+/// Unlisted relays, each in a wide range of its own.
+fn newcomers(rig: &Rig, numbers: std::ops::Range<u32>) -> Vec<SignedDescriptor> {
+    let at = |number: u32| {
+        Some(SocketAddrV4::new(
+            Ipv4Addr::from_bits((0x2000 + number) << 16 | 1),
+            9001,
+        ))
+    };
+    (numbers.map(|number| rig.profile(number, |profile| profile.ipv4 = at(number)))).collect()
+}
+
+#[test]
+fn an_origin_takes_500_newcomers_between_documents_and_16_of_them_from_an_address() {
+    let mut rig = in_production();
+    let all = newcomers(&rig, 1..601);
+    let mut receipts = |sender, uploads: &[SignedDescriptor]| {
+        rig.sender = sender;
+        uploads
+            .iter()
+            .filter(|each| rig.upload(each).is_ok())
+            .count()
+    };
+    assert_eq!(receipts(address(0, 1), &all[..20]), 16);
+    assert_eq!(receipts(None, &all[20..520]), 484);
+    rig.pass(1);
+    assert!(rig.upload(&all[599]).is_ok());
+}
+
+/// A liar may have saved their certificates up.
+#[test]
+fn a_thousand_newcomers_of_one_origin_are_stamped_for_one_cut() {
+    let mut rig = in_production();
+    for some in newcomers(&rig, 1..1001).chunks(50) {
+        assert_eq!(
+            rig.hold(&rig.certify(rig.batch(some))),
+            Ok(Some(rig.round().next()))
+        );
+    }
+    rig.wait_until(rig.next_cut() - RESEND);
+    let last = rig.certify(rig.batch(&newcomers(&rig, 1001..1002)));
+    assert_eq!(rig.hold(&last), Ok(None));
+    rig.wait(RESEND);
+    assert_eq!(rig.opened_vote().uploads.len(), 1000);
+    assert_eq!(count!(rig.sent(1), Message::Stamp { .. }), 1);
+}
+
 #[test]
 fn ranges_take_turns_in_a_batch() {
     let mut rig = unanswered(200);
     rig.wait_for_cut();
     for relay in 190..193 {
         rig.post(&[rig.revision(relay, 2)]);
-        rig.wait(millis(100));
+        rig.wait(millis(150));
     }
     for range in 0..20 {
         let flood = restatements(&rig, 64 * range..64 * range + 64);
@@ -210,7 +264,7 @@ fn a_batch_that_peers_have_turned_down_holds_no_place() {
         for seat in 1..=5 {
             rig.hear(seat, rig.accept(seat, &batch, 0)).unwrap();
         }
-        rig.wait(millis(100));
+        rig.wait(millis(150));
     }
 }
 
@@ -230,7 +284,7 @@ fn one_range_with_the_longest_descriptors_leaves_most_of_an_origins_share() {
         };
         let flood = Vec::from_iter((64 * host..64 * host + 63).map(long));
         taken(&mut rig, address(0, host as u8), &flood);
-        rig.wait(millis(100));
+        rig.wait(millis(150));
     }
     let holds = rig
         .sent(1)

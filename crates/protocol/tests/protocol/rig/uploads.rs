@@ -54,7 +54,7 @@ impl Rig {
     /// Uploads one descriptor, and waits for the reply.
     pub fn upload(&mut self, descriptor: &SignedDescriptor) -> Result<Receipt, UploadError> {
         let ticket = self.post([descriptor])[0];
-        self.wait(millis(20));
+        self.wait(millis(50));
         self.replies.remove(&ticket).expect("it has replied")
     }
 
