@@ -81,17 +81,24 @@ impl SignedDescriptor {
         let (content, signature) = bytes
             .split_last_chunk()
             .ok_or(DescriptorError::TooShort(bytes.len()))?;
-        let descriptor = match content {
-            [] => return Err(DescriptorError::TooShort(bytes.len())),
-            [VERSION, rest @ ..] => decode_exactly(rest)?,
-            [1, rest @ ..] => decode_exactly::<DescriptorV1>(rest)?.into(),
-            [version, ..] => return Err(DescriptorError::Version(*version)),
-        };
+        let descriptor = decode(content, Spelling::Unknown, bytes.len())?;
         Ok(Self {
             descriptor,
             digest: Digest::of(content),
             signature: Signature(*signature),
             bytes,
+        })
+    }
+
+    /// Reads all but the signature of a descriptor with this digest, as a certificate carries it.
+    /// Those who accepted it have checked its signature and its spelling. Its signature is left blank.
+    pub fn from_certificate(content: &[u8], digest: Digest) -> Result<Self, DescriptorError> {
+        let signature = Signature([0; 64]);
+        Ok(Self {
+            descriptor: decode(content, Spelling::Checked, content.len())?,
+            bytes: [content, &signature.0].concat().into(),
+            digest,
+            signature,
         })
     }
 
@@ -175,9 +182,27 @@ impl SignedDescriptor {
     }
 }
 
-fn decode_exactly<T: Serialize + DeserializeOwned>(bytes: &[u8]) -> Result<T, DescriptorError> {
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Spelling {
+    Unknown,
+    Checked,
+}
+
+fn decode(content: &[u8], spelling: Spelling, bytes: usize) -> Result<Descriptor, DescriptorError> {
+    match content {
+        [] => Err(DescriptorError::TooShort(bytes)),
+        [VERSION, rest @ ..] => decode_exactly(rest, spelling),
+        [1, rest @ ..] => decode_exactly::<DescriptorV1>(rest, spelling).map(Into::into),
+        [version, ..] => Err(DescriptorError::Version(*version)),
+    }
+}
+
+fn decode_exactly<T: Serialize + DeserializeOwned>(
+    bytes: &[u8],
+    spelling: Spelling,
+) -> Result<T, DescriptorError> {
     let value = binary::decode(bytes)?;
-    if binary::encode(&value) != bytes {
+    if spelling == Spelling::Unknown && binary::encode(&value) != bytes {
         return Err(DescriptorError::Spelling);
     }
     Ok(value)

@@ -239,8 +239,29 @@ pub fn verify_each_by_zip_215(items: &[(PublicKey, Statement, Signature)]) -> Ve
 pub struct Signature(pub [u8; 64]);
 
 /// A SHA-256 digest, spelled in hexadecimal.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Digest(pub [u8; 32]);
+
+impl Ord for Digest {
+    /// The order of the bytes, without a call for each comparison.
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        let halves = |digest: &Self| {
+            let (halves, _) = digest.0.as_chunks();
+            (
+                u128::from_be_bytes(halves[0]),
+                u128::from_be_bytes(halves[1]),
+            )
+        };
+        halves(self).cmp(&halves(other))
+    }
+}
+
+impl PartialOrd for Digest {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl Digest {
     /// The digest of these bytes.

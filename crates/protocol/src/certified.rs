@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use lanternway_format::{
     BatchHeader, Body, DescriptorError, Digest, EndorsementError, Epoch, Format, Height,
-    MAX_BATCH_DESCRIPTORS, MAX_BATCH_LEAD, MAX_DESCRIPTOR_BYTES, Period, Revoked, SignedDescriptor,
-    Trust, binary,
+    MAX_BATCH_DESCRIPTORS, MAX_BATCH_LEAD, MAX_DESCRIPTOR_BYTES, Period, Revoked, Signature,
+    SignedDescriptor, Trust, binary,
 };
 use lanternway_merge::CERTIFICATE_DOCUMENTS;
 use serde::{Deserialize, Serialize};
@@ -20,10 +20,6 @@ use crate::message::{Acceptance, Batch, Certificate};
 /// enough: a committee hands over only once one of its documents is final, and that lists the
 /// upload.
 const EPOCHS_OF_LIFE: u32 = 2;
-
-/// Stands in for a relay's signature, which ends its descriptor. Acceptances don't cover that, so a
-/// certificate doesn't carry it. Four honest authorities checked it when they accepted.
-const NO_SIGNATURE: [u8; 64] = [0; 64];
 
 /// When a batch was made. Its certificate's life is counted from each of the three.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -139,9 +135,9 @@ impl Certified {
         for bit in bits(mask) {
             let slot = batch.descriptors.get(bit).ok_or(CertificateError::Shape)?;
             if !slot.is_empty() {
-                slots[bit] = covered_part(slot, batch.header.descriptors[bit])?;
-                let blank = [&slots[bit][..], &NO_SIGNATURE].concat();
-                descriptors.push(SignedDescriptor::parse(blank.into())?);
+                let digest = batch.header.descriptors[bit];
+                slots[bit] = covered_part(slot, digest)?;
+                descriptors.push(SignedDescriptor::from_certificate(&slots[bit], digest)?);
             }
         }
         if descriptors.is_empty() {
@@ -221,9 +217,10 @@ pub(crate) fn revocations_on(parent: Height, batch: Height) -> Revoked {
     Revoked::BeforeBatch(batch.min(parent.after(MAX_BATCH_LEAD).next()))
 }
 
-/// A descriptor's bytes without the relay's signature.
+/// A descriptor's bytes without the relay's signature. Acceptances don't cover that, so a certificate
+/// doesn't carry it. Four honest authorities checked it when they accepted.
 pub(crate) fn without_signature(descriptor: &Bytes) -> Bytes {
-    descriptor.slice(..descriptor.len().saturating_sub(NO_SIGNATURE.len()))
+    descriptor.slice(..descriptor.len().saturating_sub(size_of::<Signature>()))
 }
 
 /// The part of a slot that has this digest. Stored certificates of earlier releases also have the
