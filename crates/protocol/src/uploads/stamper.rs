@@ -38,14 +38,38 @@ pub(crate) struct Stamper {
 
 #[derive(Default)]
 struct Account {
-    /// Certificates that wait for their stamps, each with the time when its origin gives up.
-    waiting: VecDeque<(Certified, Duration)>,
+    waiting: VecDeque<Waiting>,
     waiting_bytes: usize,
     backlog: Backlog,
     /// What makes up the backlog, oldest first.
     spreading: VecDeque<Spreading>,
     /// The period that we last stamped for, and how many unlisted keys that added to its vote.
     newcomers: (Period, usize),
+}
+
+/// A certificate that waits for its stamp.
+struct Waiting {
+    certified: Certified,
+    is_checked: bool,
+    /// When its origin stops waiting.
+    give_up: Duration,
+}
+
+impl Waiting {
+    /// Checks its signatures, unless we have stamped all its uploads before. Our word is then good
+    /// whatever they are. A document can drop those uploads, so this is asked again before the stamp.
+    fn check(&mut self, cx: &Context, held: &Holdings) -> Result<(), CertificateError> {
+        if !self.is_checked && unstamped(held, &self.certified).next().is_some() {
+            let revoked = Revoked::BeforeBatch(self.certified.date.height);
+            self.certified.verify(&cx.trust, revoked)?;
+            self.is_checked = true;
+        }
+        Ok(())
+    }
+
+    fn bytes(&self) -> usize {
+        bytes_of(&self.certified, &self.certified.descriptors)
+    }
 }
 
 struct Spreading {
@@ -90,17 +114,19 @@ impl Stamper {
         }
         let account = self.origins.entry(from).or_default();
         if account.waiting_bytes >= MAX_WAITING_BYTES
-            || (account.waiting.iter()).any(|(other, _)| other.id == certified.id)
+            || (account.waiting.iter()).any(|other| other.certified.id == certified.id)
         {
             return Ok(None);
         }
-        // If we have stamped all its uploads before, our word is good whatever its signatures are.
-        if from != cx.identity && unstamped(held, &certified).next().is_some() {
-            certified.verify(&cx.trust, Revoked::BeforeBatch(certified.date.height))?;
-        }
-        account.waiting_bytes += bytes_of(&certified, &certified.descriptors);
-        (account.waiting).push_back((certified, cx.after(cx.timing.upload)));
-        Ok(account.waiting.back().map(|(certified, _)| certified))
+        let mut waiting = Waiting {
+            certified,
+            is_checked: from == cx.identity,
+            give_up: cx.after(cx.timing.upload),
+        };
+        waiting.check(cx, held)?;
+        account.waiting_bytes += waiting.bytes();
+        account.waiting.push_back(waiting);
+        Ok(account.waiting.back().map(|waiting| &waiting.certified))
     }
 
     /// `next` is the next period that we vote in, if we are ready to stamp. Each certificate is stored
@@ -117,10 +143,14 @@ impl Stamper {
         let signer = next.and_then(|next| Some((next, cx.signer(next)?)));
         for (origin, account) in &mut self.origins {
             account.refund(cx, held);
-            while let Some((certified, give_up)) = account.waiting.front() {
-                let is_wanted = may_stamp(cx, certified.date, next.unwrap_or_default())
-                    && !effects.wait_until(*give_up);
+            while let Some(waiting) = account.waiting.front_mut() {
+                let is_wanted = may_stamp(cx, waiting.certified.date, next.unwrap_or_default())
+                    && !effects.wait_until(waiting.give_up)
+                    && (waiting.check(cx, held))
+                        .map_err(|error| effects.refuse(Some(*origin), error))
+                        .is_ok();
                 if is_wanted {
+                    let certified = &waiting.certified;
                     let Some((next, (signer, seat))) = signer else {
                         break;
                     };
@@ -149,8 +179,8 @@ impl Stamper {
                     spreader.tell_stamped(&new);
                     account.charge(cx, sending_time, new);
                 }
-                let (done, _) = account.waiting.pop_front().expect("seen above");
-                account.waiting_bytes -= bytes_of(&done, &done.descriptors);
+                let done = account.waiting.pop_front().expect("seen above");
+                account.waiting_bytes -= done.bytes();
             }
         }
     }

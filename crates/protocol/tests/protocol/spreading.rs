@@ -194,6 +194,22 @@ fn a_share_is_given_back_once_every_peer_holds_what_took_it() {
 }
 
 #[test]
+fn a_forged_certificate_is_not_stored_if_a_document_drops_the_true_one_while_it_waits() {
+    let mut rig = with_one_silent(Rig::with(|body| list(body, [999])));
+    let good = rig.certificate(rig.relay(999));
+    let mut forged = good.clone();
+    forged.acceptances[0].endorsement.signature.0[0] ^= 1;
+    rig.hold(&good).unwrap();
+    rig.wait_for_cut();
+    let mut all = certificates(&rig, 0..40);
+    all.push(forged);
+    assert!(hold_all(&mut rig, 1, &all) < 40);
+    rig.publish(|_| {});
+    rig.wait(GRACE);
+    assert_eq!(rig.fetch([rig.item(upload_of(&good))]), Ok(vec![]));
+}
+
+#[test]
 fn two_mebibytes_of_an_origins_certificates_wait_for_its_share() {
     let mut rig = Rig::voting();
     let batch = |at: u32| rig.certify(rig.batch(&rig.relays(at * 64..at * 64 + 64)));
