@@ -18,6 +18,7 @@ use crate::record::Recorder;
 use crate::report::Report;
 use crate::scenario::{Scenario, Servers};
 use crate::stage::{Launch, Stage};
+use crate::supervisor::flood;
 use crate::{files, mixes, plan, roles, simulation};
 
 #[derive(Subcommand)]
@@ -116,6 +117,11 @@ pub enum Command {
     Role {
         launch: PathBuf,
         role: String,
+    },
+    /// One flood of a run
+    #[command(hide = true)]
+    Flood {
+        order: String,
     },
 }
 
@@ -240,6 +246,7 @@ impl Command {
             Self::TorSizes(command) => lanternway_tor::sizes::run(&command)
                 .and_then(|report| output.report(&report, &report)),
             Self::Mixes(command) => command.run(output),
+            Self::Flood { order } => serde_json::from_str::<flood::Order>(&order)?.carry_out(),
             Self::Role { launch, role } => roles::run(&launch, serde_json::from_str(&role)?),
         }
     }

@@ -75,12 +75,7 @@ impl Child {
 
     pub fn start(&mut self, condition: Condition) -> anyhow::Result<()> {
         let (ours, theirs) = UnixStream::pair()?;
-        let program = std::env::current_exe()?;
-        let mut command = if self.yields {
-            lanternway_herd::link::yielding(program)
-        } else {
-            Command::new(program)
-        };
+        let mut command = own_program(self.yields)?;
         command
             .arg("role")
             .arg(&self.launch_file)
@@ -255,4 +250,13 @@ fn cpu(process: &Proc) -> Option<(u64, bool)> {
 
 fn cpu_ms(stat: &procfs::process::Stat) -> u64 {
     (stat.utime + stat.stime) * 1000 / procfs::ticks_per_second()
+}
+
+/// This program again. In a shaped run it `yields` the processor to the link.
+pub(super) fn own_program(yields: bool) -> std::io::Result<Command> {
+    let program = std::env::current_exe()?;
+    Ok(match yields {
+        true => lanternway_herd::link::yielding(program),
+        false => Command::new(program),
+    })
 }

@@ -4,6 +4,7 @@
 //! so a run needs no coordinator, on one machine or on a thousand.
 
 mod child;
+pub mod flood;
 mod links;
 mod observer;
 mod surroundings;

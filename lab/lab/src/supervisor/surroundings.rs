@@ -10,18 +10,17 @@ use std::time::Duration;
 use anyhow::Context;
 use lanternway_files::{config, merge_order};
 use lanternway_format::{KeyCertificate, MergeOrder, Period, SecretKey, Signer, Timestamp};
+use lanternway_herd::bad_cache;
 use lanternway_herd::bad_cache::Misconduct;
-use lanternway_herd::flood::{Flood, Target};
 use lanternway_herd::link::Link as ClientLink;
-use lanternway_herd::{Medium, bad_cache};
 use lanternway_liars::Lie;
-use lanternway_net::Clock;
 use lanternway_testnet::{Node, Ports};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use toml::{Table, toml};
 
+use super::flood::{self, Flooder};
 use super::links::{Conditions, Link, Links, Way};
 use super::observer::Observer;
 use crate::bodies::Bodies;
@@ -50,18 +49,8 @@ pub struct Surroundings {
     /// Its own public port, behind any proxy.
     public: SocketAddr,
     front: Front,
-    flood: Option<NotedFlood>,
+    flood: Option<Flooder>,
     pub tasks: JoinSet<anyhow::Result<()>>,
-}
-
-/// Dropping it ends the flood, and records what came of it.
-struct NotedFlood(Flood, Recorder);
-
-impl Drop for NotedFlood {
-    fn drop(&mut self) {
-        let what = self.0.to_string();
-        self.1.record(Event::Note { what });
-    }
 }
 
 enum Front {
@@ -184,15 +173,17 @@ impl Surroundings {
             _ => None,
         });
         if load.is_some() != self.flood.is_some() {
-            let target = Target {
-                network: self.stage.network.clone(),
-                address: self.public,
-                key: self.node.sealing_key()?.public(),
-                medium: Medium::Direct,
-                clock: Clock::system(),
-            };
-            self.flood =
-                load.map(|load| NotedFlood(Flood::start(load, target), self.recorder.clone()));
+            let (key, address) = (self.node.sealing_key()?.public(), self.public);
+            let network_file = self.stage.network_dir().join("network.toml");
+            let order = load.map(|load| flood::Order {
+                load,
+                network_file,
+                address,
+                key,
+            });
+            self.flood = order
+                .map(|order| order.start(self.stage.is_shaped(), self.recorder.clone()))
+                .transpose()?;
         }
         let stage = &self.stage;
         match &mut self.front {
