@@ -204,8 +204,12 @@ fn a_forged_certificate_is_not_stored_if_a_document_drops_the_true_one_while_it_
     let mut all = certificates(&rig, 0..40);
     all.push(forged);
     assert!(hold_all(&mut rig, 1, &all) < 40);
-    rig.publish(|_| {});
-    rig.wait(GRACE);
+    let document = rig.net.sign_by(rig.child(rig.round()), 0..9);
+    rig.give_all([lanternway_protocol::Input::Document(document)]);
+    assert_eq!(
+        count!(rig.events(), lanternway_protocol::Event::Refused { .. }),
+        1
+    );
     assert_eq!(rig.fetch([rig.item(upload_of(&good))]), Ok(vec![]));
 }
 
