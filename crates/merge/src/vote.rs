@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use lanternway_format::{
     Digest, Entry, Flags, Handover, KeyCertificate, MAX_ENTRIES, Profile, PublicKey,
-    RequiredVersion, Seat, Timestamp, Word,
+    RequiredVersion, Role, Seat, Timestamp, Word,
     binary::{self, BinaryError},
 };
 use serde::{
@@ -43,7 +43,15 @@ pub struct Vote {
 /// Whether a new profile is the same thing at the same address, so that opinions on one hold for
 /// the other.
 pub fn continues(old: &Profile, new: &Profile) -> bool {
-    old.role == new.role && old.address() == new.address()
+    place(old) == place(new)
+}
+
+/// What a profile is and where. An entry is judged anew when that changes.
+pub type Place = (Role, Option<SocketAddr>);
+
+/// The [`Place`] of a profile.
+pub fn place(profile: &Profile) -> Place {
+    (profile.role, profile.address())
 }
 
 /// An opinion on a key at an address where the parent doesn't list it.

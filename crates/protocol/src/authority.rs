@@ -448,7 +448,7 @@ impl Authority {
         // none that a peer with this document would refuse.
         effects.timed(document.period(), Work::Adopt, |effects| {
             self.held.prune(cx, effects);
-            self.spreader.tell_anew(effects, &self.held, &cx.peers());
+            self.spreader.handle_document(cx, effects, &self.held);
             self.ledger.handle_document(cx, effects, &self.held);
         });
         self.origin.handle_document();

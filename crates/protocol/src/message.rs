@@ -255,6 +255,8 @@ pub struct Certificate {
 pub struct Told {
     /// Whether all that it told before is to be forgotten, as it may have dropped that.
     pub is_anew: bool,
+    /// Whether it asks to be told anew in return, as a document has made it drop some of what it held.
+    pub asks_anew: bool,
     /// Those that its votes will name.
     pub stamped: Vec<Digest>,
     /// Those that a peer told it of as stamped.

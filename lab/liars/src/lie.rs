@@ -68,6 +68,10 @@ pub enum Lie {
     PaddedCertificates,
     /// Names what each peer alone holds, delivers nothing, and keeps closing its connections.
     HangUp,
+    /// Has each of its uploads stamped by one peer alone, in a certificate of its own.
+    LopsidedStamps,
+    /// Gives everybody such certificates, and one peer a short one to stamp just before the cut.
+    DearCertificates,
     /// Gives each peer a vote of its own that is as long as a leader will take, and fills its links.
     BulkyVote,
     /// Floods the peer links with junk, fetches, batches and claims for endless views and periods.
@@ -89,7 +93,7 @@ pub enum Lie {
 }
 
 impl Lie {
-    /// Every lie but those against budgets, which need a crowd of relays and the production rules.
+    /// Every lie but those against budgets and shares, which need a crowd of relays.
     pub const ALL: [Self; 35] = [
         Self::FalseOpinions,
         Self::InventedRelays,

@@ -8,7 +8,7 @@ use crate::{
     certified::{Dated, revocations_on},
     message::Certificate,
     offence::Offence,
-    uploads::{Bundle, RECOVERED, is_too_far_ahead},
+    uploads::{Bundle, Ground, RECOVERED, is_too_far_ahead},
 };
 
 impl Authority {
@@ -52,9 +52,16 @@ impl Authority {
         {
             let mut recovered = asked.clone();
             recovered.retain(|each| catch_up.handle_upload(dated(each.digest())));
-            (self.held).hold(cx, effects, &certified, recovered, Some(RECOVERED));
+            (self.held).hold(
+                cx,
+                effects,
+                &certified,
+                recovered,
+                Ground::Stamped(RECOVERED),
+            );
         }
-        self.held.hold(cx, effects, &certified, asked, None);
+        let ground = Ground::Fetched(cx.committee.seat_of(&from));
+        self.held.hold(cx, effects, &certified, asked, ground);
         if is_void {
             certified.verify(&cx.trust, revocations_on(cx.height(), date.height))?;
         }

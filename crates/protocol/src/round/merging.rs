@@ -45,11 +45,8 @@ impl Round {
 
     /// The votes that we would propose, once it is time to choose.
     fn choose_votes(&self, cx: &Context, effects: &mut Effects) -> Option<Vec<Signed>> {
-        let mut votes = self.usable_votes(cx);
-        // One vote with an order that too few can follow must not stop every view.
-        votes.retain(|vote| !self.votes.orders_unknown_merge(cx, vote));
-        // A liar with a vote for each leader would make followers fetch anew in every view.
-        votes.retain(|vote| !self.claims.is_two_faced(vote.seat()));
+        let fit = (self.latest_votes()).filter(|vote| self.votes.may_propose(cx, vote));
+        let votes = (self.votes).without_heavy(cx, fit.map(|vote| vote.signed).collect());
         if let Some(preview) = self.own_preview(cx)
             && preview.iter().all(|vote| votes.contains(vote))
         {
@@ -140,19 +137,13 @@ impl Round {
         }))
     }
 
-    /// The votes on our newest document for which we hold all that they name. We must be able to
-    /// give the followers whatever we propose, so a liar's dangling reference only keeps its own
-    /// vote out.
+    /// The votes from which some leader could make a proposal.
     pub(super) fn usable_votes(&self, cx: &Context) -> Vec<Signed> {
-        let parent = cx.newest().map(|document| document.id());
-        let on_parent = |signed: &Signed| {
-            self.votes
-                .signed(&signed.claim.subject)
-                .is_some_and(|vote| vote.parent == parent)
-        };
         let votes = self.claims.of(Step::Vote);
-        let complete = votes.filter(|signed| self.votes.is_complete(signed) && on_parent(signed));
-        self.votes.without_heavy(cx, complete.copied().collect())
+        let usable = votes.filter(|signed| {
+            self.votes.is_usable(cx, signed) && !self.claims.is_two_faced(signed.seat())
+        });
+        self.votes.without_heavy(cx, usable.copied().collect())
     }
 
     /// A later view may need this body from those who prepared it, even after they all restart.

@@ -3,12 +3,13 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use lanternway_format::{
-    Digest, DocumentId, Fingerprint, Height, Period, PublicKey, Seat, UnverifiedDocument,
+    Body, Digest, DocumentId, Fingerprint, Height, Period, PublicKey, Seat, UnverifiedDocument,
 };
-use lanternway_merge::Vote;
+use lanternway_merge::{Vote, place};
 
 use super::votes::is_on_older_parent;
 use crate::{
@@ -19,7 +20,7 @@ use crate::{
     fetch::{Fetcher, MAX_FETCH_ITEMS},
     message::{Date, Dated, Item, SignedVote},
     records::Record,
-    uploads::{Bundle, Holdings, Proof, is_shown, most_unspread_bytes},
+    uploads::{Bundle, Holdings, Proof, Upload, is_shown, most_unspread_bytes},
 };
 
 /// The least that a descriptor takes in a certificate.
@@ -32,6 +33,8 @@ pub(super) struct Wanted {
     pub signed: Signed,
     /// The leader that proposed it, and so should have it.
     pub leader: Option<Seat>,
+    /// Whether we have seen its seat contradict itself.
+    pub is_two_faced: bool,
 }
 
 #[derive(Default)]
@@ -62,11 +65,32 @@ struct Open {
     missing: Vec<Digest>,
     /// The relays whose entries its uploads would change.
     changed: BTreeSet<Fingerprint>,
-    /// The certificates and bytes of its uploads that we have not told our peers of.
-    untold: BTreeSet<Record>,
-    untold_bytes: usize,
+    /// Those of them that are new or have moved.
+    newcomers: BTreeSet<Fingerprint>,
+    untold: Untold,
+    /// When to see again how much of that we have told of since.
+    next_weighing: Duration,
     /// The vote's own length.
     bytes: usize,
+}
+
+/// The uploads of a vote that our peers may lack, and what they would take to send.
+#[derive(Default)]
+struct Untold {
+    descriptors: Vec<Digest>,
+    certificates: BTreeSet<Record>,
+    bytes: usize,
+}
+
+impl Untold {
+    fn count(&mut self, parent: Option<&Body>, descriptor: Digest, upload: &Upload, proof: &Proof) {
+        // Peers are not told of what is listed, and those who only fetched it have dropped it.
+        if !upload.is_told || is_shown(parent, upload) {
+            let is_another = self.certificates.insert(proof.record().clone());
+            self.bytes += upload.bytes + usize::from(is_another) * proof.overhead_bytes;
+            self.descriptors.push(descriptor);
+        }
+    }
 }
 
 impl Open {
@@ -76,8 +100,9 @@ impl Open {
             date: Date::oldest_on(body, signed.signed.claim.epoch),
             missing: vote.uploads.clone(),
             changed: BTreeSet::new(),
-            untold: BTreeSet::new(),
-            untold_bytes: 0,
+            newcomers: BTreeSet::new(),
+            untold: Untold::default(),
+            next_weighing: Duration::ZERO,
             bytes: signed.content.len(),
             vote,
             parent,
@@ -103,26 +128,47 @@ impl Open {
                 lacking.push(wanted);
                 continue;
             };
-            proofs.entry(wanted).or_insert_with(|| proof.clone());
+            proofs.insert(wanted, proof.clone());
             if !is_shown(parent, upload) {
                 self.changed.insert(upload.relay);
+                let listed = parent.and_then(|parent| parent.find(upload.relay));
+                if listed.is_none_or(|entry| place(&entry.profile) != upload.place) {
+                    self.newcomers.insert(upload.relay);
+                }
             }
-            if !upload.is_told {
-                let is_another = self.untold.insert(proof.record().clone());
-                self.untold_bytes += upload.bytes + usize::from(is_another) * proof.overhead_bytes;
-            }
+            self.untold.count(parent, descriptor, upload, proof);
         }
         (self.missing).extend(lacking.iter().rev().map(|wanted| wanted.descriptor));
         lacking
+    }
+
+    /// Counts the untold uploads again. An honest voter's are told on in time, with its own
+    /// certificates, even if a liar gave us dearer ones first.
+    fn weigh_again(
+        &mut self,
+        cx: &Context,
+        held: &Holdings,
+        proofs: &mut BTreeMap<Dated, Arc<Proof>>,
+    ) {
+        let parent = self.parent.as_ref().map(|it| &**it.unverified_body());
+        let height = parent.map_or(Height::ZERO, |parent| parent.height);
+        for descriptor in std::mem::take(&mut self.untold).descriptors {
+            let (date, upload) = (self.date, held.get(&descriptor));
+            let wanted = Dated { descriptor, date };
+            if let Some((upload, proof)) = upload.zip(held.prove(wanted, &cx.trust, height)) {
+                proofs.insert(wanted, proof.clone());
+                self.untold.count(parent, descriptor, upload, proof);
+            }
+        }
     }
 
     /// The bytes that followers may have to fetch from a leader that proposes this vote, beyond those
     /// of an honest vote for the same relays.
     fn weight(&self) -> usize {
         let relays = self.changed.len() + self.missing.len();
-        let newcomers = self.vote.newcomers.len().min(relays);
+        let newcomers = (self.vote.newcomers.len()).min(self.newcomers.len() + self.missing.len());
         let needed = Vote::most_bytes(self.vote.listed.len(), relays, newcomers);
-        self.untold_bytes
+        self.untold.bytes
             + self.missing.len() * LEAST_DESCRIPTOR_BYTES
             + self.bytes.saturating_sub(needed)
     }
@@ -180,15 +226,12 @@ impl Votes {
         wanted: &[Wanted],
         body: impl Fn(Digest) -> Option<&'a UnverifiedDocument>,
     ) {
-        let is_good = |open: &&Open| open.missing.is_empty() && open.is_light(cx);
-        let current = wanted
-            .iter()
-            .filter(|it| it.leader.is_none() && !is_on_older_parent(cx, &it.signed));
-        let good = current
-            .filter_map(|it| self.open(&it.signed))
-            .filter(|(_, open)| is_good(open));
-        let has_enough = good.count() >= cx.committee.quorum();
-        for Wanted { signed, leader } in wanted {
+        let is_good = |it: &&Wanted| {
+            (it.leader.is_none() && self.may_propose(cx, it))
+                && (self.open(&it.signed)).is_some_and(|(_, open)| open.is_light(cx))
+        };
+        let has_enough = wanted.iter().filter(is_good).count() >= cx.committee.quorum();
+        for Wanted { signed, leader, .. } in wanted {
             // A vote on an older parent is of use only to a leader that is still on that parent.
             if leader.is_none() && is_on_older_parent(cx, signed) {
                 continue;
@@ -230,6 +273,12 @@ impl Votes {
             }
             if let State::Open(open) = &mut held.state {
                 let missing = open.complete(cx, holdings, &mut self.proofs);
+                if open.untold.bytes > 0
+                    && !open.is_light(cx)
+                    && effects.every(&mut open.next_weighing, cx.timing.grace / 2)
+                {
+                    open.weigh_again(cx, holdings, &mut self.proofs);
+                }
                 // No honest leader will propose this vote, so its uploads aren't worth fetching.
                 if leader.is_none() && has_enough && !open.is_light(cx) {
                     continue;
@@ -250,9 +299,22 @@ impl Votes {
         }
     }
 
-    /// Whether the vote is checked, and all that it names is held.
-    pub fn is_complete(&self, signed: &Signed) -> bool {
-        self.complete(signed).is_some()
+    /// Whether the vote is on our newest document, and we hold all that it names. We must be able to
+    /// give the followers whatever we propose, so a liar's dangling reference only keeps its own
+    /// vote out.
+    pub fn is_usable(&self, cx: &Context, signed: &Signed) -> bool {
+        let parent = cx.newest().map(|document| document.id());
+        (self.complete(signed)).is_some_and(|(vote, _)| vote.parent == parent)
+    }
+
+    /// Whether we would propose this vote, but for its weight. One that we wouldn't must never stand
+    /// in for a heavy one, or we would be left with fewer than six.
+    pub fn may_propose(&self, cx: &Context, vote: &Wanted) -> bool {
+        // A liar with a vote for each leader would make followers fetch anew in every view. And one
+        // vote with an order that too few can follow must not stop every view.
+        self.is_usable(cx, &vote.signed)
+            && !vote.is_two_faced
+            && !self.orders_unknown_merge(cx, &vote.signed)
     }
 
     /// These complete votes, less those that would hold up the followers of whoever proposed them.
@@ -277,7 +339,7 @@ impl Votes {
     }
 
     /// Whether the vote carries an order for a merge version that this authority can't run.
-    pub fn orders_unknown_merge(&self, cx: &Context, signed: &Signed) -> bool {
+    fn orders_unknown_merge(&self, cx: &Context, signed: &Signed) -> bool {
         let order = self
             .complete(signed)
             .and_then(|(_, open)| open.vote.settings.merge.order.as_ref());

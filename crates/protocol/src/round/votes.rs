@@ -168,9 +168,20 @@ impl Round {
             .flatten();
         let led =
             led.flat_map(|(leader, votes)| votes.iter().map(move |vote| (vote, Some(leader))));
-        let latest = self.claims.of(Step::Vote).map(|vote| (vote, None));
-        let wanted = |(&signed, leader)| Wanted { signed, leader };
-        led.chain(latest).map(wanted).collect()
+        let led = led.map(|(vote, leader)| self.wanted(vote, leader));
+        led.chain(self.latest_votes()).collect()
+    }
+
+    pub(super) fn latest_votes(&self) -> impl Iterator<Item = Wanted> {
+        (self.claims.of(Step::Vote)).map(|vote| self.wanted(vote, None))
+    }
+
+    fn wanted(&self, vote: &Signed, leader: Option<Seat>) -> Wanted {
+        Wanted {
+            signed: *vote,
+            leader,
+            is_two_faced: self.claims.is_two_faced(vote.seat()),
+        }
     }
 }
 

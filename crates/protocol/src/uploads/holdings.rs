@@ -14,9 +14,10 @@ use std::{
 
 use bytes::Bytes;
 use lanternway_format::{
-    Body, Digest, Fingerprint, Height, Period, SignedDescriptor, Trust,
+    Body, Digest, Fingerprint, Height, Period, Seat, SignedDescriptor, Trust,
     binary::{self, BinaryError},
 };
+use lanternway_merge::{Place, place};
 
 use crate::{
     Certified, Stored,
@@ -33,6 +34,15 @@ const RECENT_DOCUMENTS: u64 = 3;
 /// What stands for the first period of a stamp that was given before a restart, or by a predecessor.
 pub(crate) const RECOVERED: Period = Period(0);
 
+/// Why we keep an upload.
+#[derive(Clone, Copy)]
+pub(crate) enum Ground {
+    /// Our votes name it from this period on.
+    Stamped(Period),
+    /// A peer named it. It came from this seat, if we know.
+    Fetched(Option<Seat>),
+}
+
 #[derive(Default)]
 pub(crate) struct Holdings {
     /// By the descriptor's digest.
@@ -46,12 +56,15 @@ pub(crate) struct Holdings {
 pub(crate) struct Upload {
     pub relay: Fingerprint,
     pub rank: u64,
+    pub place: Place,
     pub bytes: usize,
     /// Whether we have told our peers that we hold it.
     pub is_told: bool,
     /// A bit for each seat that has told us so.
     pub holders: u32,
-    /// Nearly always one. Another is added only if it lasts longer, or is the first to be stamped.
+    /// The peer that gave us the first of its certificates, if we fetched that.
+    pub supplier: Option<Seat>,
+    /// Nearly always one. We serve the first that will do, so that is the one that a share paid for.
     proofs: Vec<Arc<Proof>>,
 }
 
@@ -77,6 +90,10 @@ impl Proof {
         &self.record
     }
 
+    fn is_good(&self, cx: &Context) -> bool {
+        !self.is_suspect && self.date.outlasts(oldest(cx))
+    }
+
     /// Whether a vote that names this proof's descriptors keeps every promise made with the other.
     fn replaces(&self, other: &Self, next_round: Period) -> bool {
         let both = self.stamped_from.zip(other.stamped_from);
@@ -86,9 +103,14 @@ impl Proof {
 }
 
 impl Upload {
-    /// One of its certificates.
+    /// The first of its certificates.
     pub fn proof(&self) -> &Arc<Proof> {
         &self.proofs[0]
+    }
+
+    /// Whether that one would prove it in a vote on our newest document.
+    pub fn is_proven(&self, cx: &Context) -> bool {
+        self.proof().is_good(cx)
     }
 
     fn stamped(&self) -> impl Iterator<Item = &Arc<Proof>> {
@@ -136,41 +158,54 @@ impl Holdings {
         stored: &Stored,
     ) -> Result<Self, StartError> {
         let mut holdings = Self::default();
-        for (kind, stamped_from) in [(STAMPED, Some(RECOVERED)), (FETCHED, None)] {
+        let kinds = [
+            (STAMPED, Ground::Stamped(RECOVERED)),
+            (FETCHED, Ground::Fetched(None)),
+        ];
+        for (kind, ground) in kinds {
             for (record, certificate) in records::read_all::<Certificate>(stored, kind)? {
                 let Ok(certified) = Certified::unchecked(&certificate, cx.committee.quorum())
                 else {
                     return Err(record.unreadable(BinaryError::Content));
                 };
                 let all: Vec<_> = certified.descriptors.iter().collect();
-                holdings.index(cx, effects, &certified, &all, stamped_from, |_| record);
+                holdings.index(cx, effects, &certified, &all, ground, |_| record);
             }
         }
         Ok(holdings)
     }
 
-    /// Makes sure that the disk has these uploads. With a period, our votes name them from then on.
-    /// Returns the digests of those that it didn't have in that way.
+    /// Makes sure that the disk has these uploads. Returns the digests of those that it didn't have on
+    /// that ground.
     pub fn hold<'a>(
         &mut self,
         cx: &Context,
         effects: &mut Effects,
         certified: &Certified,
         descriptors: impl IntoIterator<Item = &'a SignedDescriptor>,
-        stamped_from: Option<Period>,
+        ground: Ground,
     ) -> Vec<Digest> {
         let is_new = |descriptor: &&SignedDescriptor| {
             let (descriptor, date) = (descriptor.digest(), certified.date);
-            match stamped_from {
-                Some(_) => !self.has_stamped(Dated { descriptor, date }),
-                None => !(self.proofs_of(Dated { descriptor, date })).any(|it| !it.is_suspect),
+            let is_borrowed = |from, it: &Upload| !it.is_told && it.supplier != from;
+            match ground {
+                Ground::Stamped(_) => !self.has_stamped(Dated { descriptor, date }),
+                Ground::Fetched(from) => {
+                    !(self.proofs_of(Dated { descriptor, date })).any(|it| !it.is_suspect)
+                        || self
+                            .get(&descriptor)
+                            .is_some_and(|it| is_borrowed(from, it))
+                }
             }
         };
         let new: Vec<_> = descriptors.into_iter().filter(is_new).collect();
         if !new.is_empty() {
-            let kind = stamped_from.map_or(FETCHED, |_| STAMPED);
+            let kind = match ground {
+                Ground::Stamped(_) => STAMPED,
+                Ground::Fetched(_) => FETCHED,
+            };
             let record = |sealed: &[u8]| kind.of(Digest::of(sealed));
-            let proof = self.index(cx, effects, certified, &new, stamped_from, record);
+            let proof = self.index(cx, effects, certified, &new, ground, record);
             effects.store_sealed(proof.record.clone(), proof.sealed.clone());
         }
         new.into_iter().map(SignedDescriptor::digest).collect()
@@ -182,9 +217,13 @@ impl Holdings {
         effects: &mut Effects,
         certified: &Certified,
         descriptors: &[&SignedDescriptor],
-        stamped_from: Option<Period>,
+        ground: Ground,
         record: impl FnOnce(&[u8]) -> Record,
     ) -> Arc<Proof> {
+        let (stamped_from, supplier) = match ground {
+            Ground::Stamped(from) => (Some(from), None),
+            Ground::Fetched(supplier) => (None, supplier),
+        };
         let digests = descriptors.iter().map(|each| each.digest()).collect();
         let certificate = certified.certificate().clone().carrying(digests);
         let sealed = Bytes::from(binary::seal(&certificate).into_boxed_slice());
@@ -196,6 +235,8 @@ impl Holdings {
             overhead_bytes: certificate.overhead_bytes(),
             sealed,
         });
+        // Two peers may give us the same bytes, and one record must have one proof.
+        let proof = (self.proofs.entry(proof.record.clone()).or_insert(proof)).clone();
         for descriptor in descriptors {
             let (digest, profile) = (descriptor.digest(), descriptor.profile());
             let upload = self.uploads.entry(digest).or_insert_with(|| {
@@ -203,19 +244,27 @@ impl Holdings {
                 Upload {
                     relay: profile.identity.id(),
                     rank: profile.rank(),
+                    place: place(profile),
                     bytes: without_signature(descriptor.bytes()).len(),
                     is_told: false,
                     holders: 0,
+                    supplier: None,
                     proofs: Vec::with_capacity(1),
                 }
             });
-            upload.proofs.push(proof.clone());
+            upload.proofs.retain(|other| !Arc::ptr_eq(other, &proof));
+            let is_better = proof.is_good(cx) && (stamped_from.is_some() || !upload.is_told);
+            if is_better || upload.proofs.first().is_none_or(|it| !it.is_good(cx)) {
+                upload.proofs.insert(0, proof.clone());
+                upload.supplier = supplier;
+            } else {
+                upload.proofs.push(proof.clone());
+            }
             upload.is_told |= stamped_from.is_some();
             if !is_shown(cx.newest_body(), upload) {
                 self.unlisted.insert(digest);
             }
         }
-        self.proofs.insert(proof.record.clone(), proof.clone());
         proof
     }
 
@@ -265,7 +314,10 @@ impl Holdings {
         for of_relay in best_first.chunk_by_mut(|(_, a), (_, b)| a.relay == b.relay) {
             let mut kept: Vec<Arc<Proof>> = Vec::new();
             for (_, upload) in of_relay {
-                upload.proofs.sort_by_key(|proof| Reverse(proof.date));
+                let stamped_date = |proof: &Arc<Proof>| proof.stamped_from.map(|_| proof.date);
+                upload
+                    .proofs
+                    .sort_by_key(|proof| Reverse(stamped_date(proof)));
                 upload.proofs.retain(|proof| {
                     let is_needed = !kept.iter().any(|other| other.replaces(proof, next_round));
                     if is_needed && proof.stamped_from.is_some() {
@@ -344,10 +396,17 @@ impl Holdings {
         all
     }
 
-    /// The stamped uploads that are unlisted, with those of one certificate together.
-    pub fn stamped_and_unlisted(&self) -> Vec<Digest> {
-        let stamped = |digest: &Digest| Some((*digest, self.uploads[digest].stamped().next()?));
-        let Bundle(bundle) = self.unlisted.iter().filter_map(stamped).collect();
+    /// Whether it is one that our newest document doesn't show, so that an honest vote may name it.
+    pub fn is_unlisted(&self, descriptor: &Digest) -> bool {
+        self.unlisted.contains(descriptor)
+    }
+
+    /// The unlisted uploads that we have told of, as stamped or as fetched. Those of one certificate
+    /// are together.
+    pub fn told(&self, is_stamped: bool) -> Vec<Digest> {
+        let all = self.unlisted.iter().map(|it| (*it, &self.uploads[it]));
+        let told = all.filter(|(_, it)| it.is_told && it.stamped().next().is_some() == is_stamped);
+        let Bundle(bundle) = told.map(|(digest, it)| (digest, it.proof())).collect();
         (bundle.into_values().flat_map(|(_, digests)| digests)).collect()
     }
 

@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// Revisions of one relay that may wait to be listed.
-const MAX_WAITING_REVISIONS: usize = 16;
+pub(super) const MAX_WAITING_REVISIONS: usize = 16;
 
 /// Retirements of unlisted keys that a peer may pass on between two documents. It is twice what an
 /// honest one takes, as its documents don't come at the same moment as ours.

@@ -27,7 +27,7 @@ use std::net::SocketAddr;
 use lanternway_format::PublicKey;
 
 pub(crate) use acceptor::Acceptor;
-pub(crate) use holdings::{Bundle, Holdings, Proof, RECOVERED, is_shown};
+pub(crate) use holdings::{Bundle, Ground, Holdings, Proof, RECOVERED, Upload, is_shown};
 pub(crate) use ledger::Ledger;
 pub(crate) use origin::Origin;
 pub(crate) use share::most_unspread_bytes;

@@ -6,6 +6,9 @@
 //! A liar can also claim to have stamped something, tell only the next leader, and name it in its own
 //! vote. So what we fetch on a peer's word we tell on, once, and within that peer's
 //! [share](super::share). A leader can then take all that it has told for spread.
+//!
+//! One upload's certificates can differ twentyfold in size. So a peer is charged only for a certificate
+//! that it gave us itself, and that is the one that we pass on.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -17,6 +20,7 @@ use lanternway_format::{Digest, PublicKey, Seat};
 
 use super::{
     Holdings,
+    ledger::MAX_WAITING_REVISIONS,
     share::{self, Backlog, Rate},
 };
 use crate::{
@@ -45,6 +49,8 @@ pub(crate) struct Spreader {
     due: Option<Duration>,
     /// For each peer, what it has stamped and what it has fetched.
     heard: BTreeMap<PublicKey, [Heard; 2]>,
+    /// For each peer, whether it has asked to be told anew, and when it may next be.
+    askers: BTreeMap<PublicKey, (bool, Duration)>,
 }
 
 /// What one peer has told us of and we have yet to deal with.
@@ -62,20 +68,29 @@ impl Spreader {
         self.news.stamped.extend(descriptors);
     }
 
-    /// Tells these peers of all that our next vote would name, in place of all that we told before.
+    /// Tells these peers of all that we have told of and still hold, in place of all that we told before.
     pub fn tell_anew(&self, effects: &mut Effects, held: &Holdings, peers: &[PublicKey]) {
+        send(effects, peers, all_told(held));
+    }
+
+    /// A peer that had the document first has told us anew already, while we held what we have now
+    /// dropped. So we ask each to do that again.
+    pub fn handle_document(&mut self, cx: &Context, effects: &mut Effects, held: &Holdings) {
+        self.news = Told::default();
         let told = Told {
-            is_anew: true,
-            stamped: held.stamped_and_unlisted(),
-            fetched: Vec::new(),
+            asks_anew: true,
+            ..all_told(held)
         };
-        send(effects, peers, told);
+        send(effects, &cx.peers(), told);
     }
 
     pub fn handle_told(&mut self, cx: &Context, held: &mut Holdings, from: PublicKey, told: Told) {
         let Some(seat) = cx.committee.seat_of(&from) else {
             return;
         };
+        self.askers.entry(from).or_default().0 |= told.asks_anew;
+        // What doesn't fit is never fetched, so there is room for all that can wait to be listed.
+        let most = MAX_WAITING_REVISIONS * share::entries(cx);
         let kinds = self.heard.entry(from).or_default().iter_mut();
         for (heard, descriptors) in kinds.zip([told.stamped, told.fetched]) {
             if told.is_anew {
@@ -83,7 +98,7 @@ impl Spreader {
             }
             for descriptor in descriptors {
                 // An honest origin's own copy is usually on its way, so we give that a grace.
-                if !note_holder(held, seat, descriptor) && heard.queue.len() < share::entries(cx) {
+                if !note_holder(held, seat, descriptor) && heard.queue.len() < most {
                     (heard.queue).push_back((descriptor, cx.after(cx.timing.grace)));
                 }
             }
@@ -99,22 +114,31 @@ impl Spreader {
     ) {
         (self.heard).retain(|peer, _| cx.committee.seat_of(peer).is_some());
         let date = Date::oldest_on(cx.newest_body(), cx.committee.epoch());
+        let mut lacking = Vec::new();
         for (peer, [stamped, fetched]) in &mut self.heard {
             let seat = cx.committee.seat_of(peer).expect("others were dropped");
             let kinds = [(stamped, Some(&mut self.news.fetched)), (fetched, None)];
             for (heard, tell_on) in kinds {
-                if !heard.settle(cx, held, seat, tell_on) {
-                    effects.wake_at(cx.after(cx.timing.grace));
-                    continue;
+                match heard.settle(cx, held, seat, tell_on) {
+                    Some(next) => lacking.push((*peer, next)),
+                    None => effects.wake_at(cx.after(cx.timing.grace)),
                 }
-                for &(descriptor, from) in heard.queue.iter().take(MAX_ASKED) {
-                    if !effects.wait_until(from) {
-                        break;
-                    } else if held.get(&descriptor).is_none() {
-                        let item = Item::Descriptor(Dated { descriptor, date });
-                        fetcher.want(cx, effects, item, *peer);
-                    }
+            }
+        }
+        for (peer, next) in lacking {
+            for (descriptor, from) in next {
+                // Another peer's share may just have paid for it.
+                let is_told = held.get(&descriptor).is_some_and(|it| it.is_told);
+                if !is_told && effects.wait_until(from) {
+                    let item = Item::Descriptor(Dated { descriptor, date });
+                    fetcher.want(cx, effects, item, peer);
                 }
+            }
+        }
+        for (peer, (has_asked, next)) in &mut self.askers {
+            if *has_asked && effects.every(next, cx.timing.resend) {
+                *has_asked = false;
+                send(effects, &[*peer], all_told(held));
             }
         }
         // One message for many batches keeps telling cheap.
@@ -122,46 +146,70 @@ impl Spreader {
             let due = *self.due.get_or_insert(cx.after(cx.timing.grace / 5));
             if effects.wait_until(due) {
                 self.due = None;
-                send(effects, &cx.peers(), mem::take(&mut self.news));
+                let mut news = mem::take(&mut self.news);
+                // No honest vote names what is listed, and any number of descriptors can say that.
+                news.stamped.retain(|it| held.is_unlisted(it));
+                news.fetched.retain(|it| held.is_unlisted(it));
+                send(effects, &cx.peers(), news);
             }
         }
     }
 }
 
 impl Heard {
-    /// Takes what has arrived off the front of the queue, and charges the peer for it. Returns
-    /// whether the peer's share has room for more.
+    /// Takes what has arrived out of the first of the queue, and charges the peer for it. Returns the
+    /// next to ask it for, unless its share has no room for more.
     fn settle(
         &mut self,
         cx: &Context,
         held: &mut Holdings,
         seat: Seat,
         mut tell_on: Option<&mut Vec<Digest>>,
-    ) -> bool {
-        while let Some(&(descriptor, _)) = self.queue.front() {
-            let is_told = note_holder(held, seat, descriptor);
-            let Some(upload) = held.get_mut(&descriptor) else {
-                break;
-            };
-            if !is_told {
-                let proof = upload.proof();
-                let is_another = self.last_proof.as_ref() != Some(proof.record());
-                let bytes = upload.bytes + usize::from(is_another) * proof.overhead_bytes;
-                let factor = tell_on.as_ref().map_or(FETCHED_RATE_FACTOR, |_| 1);
-                let sending_time = Rate::of_the_liars(cx).times(factor).time_for(bytes);
-                if sending_time > self.backlog.room(cx) {
-                    return false;
-                }
-                self.backlog.add(cx.now.monotonic, sending_time);
-                self.last_proof = Some(proof.record().clone());
-                if let Some(news) = &mut tell_on {
-                    upload.is_told = true;
-                    news.push(descriptor);
-                }
+    ) -> Option<Vec<(Digest, Duration)>> {
+        let (mut lacking, mut has_room) = (Vec::new(), true);
+        while has_room
+            && lacking.len() < MAX_ASKED
+            && let Some(next @ (descriptor, _)) = self.queue.pop_front()
+        {
+            if note_holder(held, seat, descriptor) {
+                continue;
             }
-            self.queue.pop_front();
+            let upload = match held.get_mut(&descriptor) {
+                Some(upload) if upload.supplier == Some(seat) => upload,
+                Some(upload) if upload.is_proven(cx) && tell_on.is_none() => continue,
+                _ => {
+                    lacking.push(next);
+                    continue;
+                }
+            };
+            let proof = upload.proof();
+            let is_another = self.last_proof.as_ref() != Some(proof.record());
+            let bytes = upload.bytes + usize::from(is_another) * proof.overhead_bytes;
+            let factor = tell_on.as_ref().map_or(FETCHED_RATE_FACTOR, |_| 1);
+            let sending_time = Rate::of_the_liars(cx).times(factor).time_for(bytes);
+            has_room = sending_time <= self.backlog.room(cx);
+            if !has_room {
+                lacking.push(next);
+                continue;
+            }
+            self.backlog.add(cx.now.monotonic, sending_time);
+            self.last_proof = Some(proof.record().clone());
+            if let Some(news) = tell_on.as_mut().filter(|_| upload.is_proven(cx)) {
+                upload.is_told = true;
+                news.push(descriptor);
+            }
         }
-        true
+        (lacking.iter().rev()).for_each(|each| self.queue.push_front(*each));
+        has_room.then_some(lacking)
+    }
+}
+
+fn all_told(held: &Holdings) -> Told {
+    Told {
+        is_anew: true,
+        asks_anew: false,
+        stamped: held.told(true),
+        fetched: held.told(false),
     }
 }
 
@@ -178,6 +226,7 @@ fn send(effects: &mut Effects, peers: &[PublicKey], mut told: Told) {
         let take = |all: &mut Vec<Digest>| all.drain(..all.len().min(MAX_TOLD / 2)).collect();
         let part = Told {
             is_anew: mem::take(&mut told.is_anew),
+            asks_anew: mem::take(&mut told.asks_anew),
             stamped: take(&mut told.stamped),
             fetched: take(&mut told.fetched),
         };

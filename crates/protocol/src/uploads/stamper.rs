@@ -12,7 +12,7 @@ use lanternway_format::{
 use lanternway_merge::CERTIFICATE_DOCUMENTS;
 
 use super::{
-    Holdings, Spreader,
+    Ground, Holdings, Spreader,
     share::{Backlog, Rate, most_newcomers},
 };
 use crate::{
@@ -168,7 +168,7 @@ impl Stamper {
                         break;
                     }
                     account.newcomers = (next, newcomers);
-                    let new = held.hold(cx, effects, certified, new, Some(next));
+                    let new = held.hold(cx, effects, certified, new, Ground::Stamped(next));
                     let statement = Stamp::statement(cx.network(), certified.id, next);
                     let stamp = Stamp {
                         from: next,
@@ -198,12 +198,13 @@ impl Account {
         }
     }
 
-    /// Gives back the share of uploads that every peer has told us it holds. Nothing of those is left
-    /// to spread, so while all nine work, an origin is as fast as the real links are.
+    /// Gives back the share of uploads that every peer has told us it holds, or that are listed. Nothing
+    /// of those is left to spread, so while all nine work, an origin is as fast as the real links are.
     fn refund(&mut self, cx: &Context, held: &Holdings) {
         let peers = cx.committee.members().len() as u32 - 1;
         let is_everywhere = |digest: &mut Digest| {
-            (held.get(digest)).is_none_or(|upload| upload.holders.count_ones() >= peers)
+            !held.is_unlisted(digest)
+                || (held.get(digest)).is_some_and(|upload| upload.holders.count_ones() >= peers)
         };
         let mut is_changed = false;
         while let Some(oldest) = self.spreading.front_mut() {

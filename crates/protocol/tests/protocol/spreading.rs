@@ -70,9 +70,9 @@ fn digests(all: &[Certificate]) -> Vec<Digest> {
 
 fn tell(rig: &mut Rig, seat: u8, stamped: &[Certificate], fetched: &[Certificate]) {
     let told = Told {
-        is_anew: false,
         stamped: digests(stamped),
         fetched: digests(fetched),
+        ..Told::default()
     };
     rig.hear(seat, Message::Told(told)).unwrap();
 }
@@ -357,4 +357,156 @@ fn once_six_votes_are_complete_a_heavy_one_has_nothing_more_fetched_unless_it_is
     rig.hear_proposal(&rig.proposal(0, digest(0), &votes))
         .unwrap();
     assert_eq!(count!(rig.fetched(3), Item::Descriptor(_)), 1024);
+}
+
+#[test]
+fn a_two_faced_vote_does_not_take_the_place_of_a_heavy_one_that_is_needed() {
+    let mut rig = next_leader();
+    rig.wait_for_cut();
+    let named = certificates(&rig, 0..100);
+    rig.hear_votes(8..=8);
+    rig.hear_vote(&rig.vote(8, |vote| vote.uploads = vec![digest(1)]));
+    rig.hear_votes(1..=4);
+    rig.hear_vote(&vote_naming(&rig, 5, &named));
+    serve(&mut rig, 5, &named);
+    rig.wait(2 * VIEW + GRACE);
+    assert_eq!(proposed(&rig), Some(vec![0, 1, 2, 3, 4, 5]));
+}
+
+#[test]
+fn dear_certificates_from_a_liar_do_not_make_an_honest_vote_heavy() {
+    let mut rig = next_leader();
+    let relays = rig.relays(0..128);
+    let dear: Vec<_> = (relays.iter().cloned().map(|it| rig.certificate(it))).collect();
+    let cheap: Vec<_> = (relays.chunks(64).map(|it| rig.certify(rig.batch(it)))).collect();
+    assert!(bytes(&cheap) < 2 * RATE);
+    tell(&mut rig, 8, &[], &dear);
+    rig.wait(GRACE);
+    serve(&mut rig, 8, &dear);
+    rig.wait_for_cut();
+    rig.hear_votes(1..=4);
+    rig.hear_vote(&vote_naming(&rig, 5, &dear));
+    tell(&mut rig, 5, &dear, &[]);
+    rig.wait(GRACE);
+    for certificate in cheap {
+        rig.hear(5, Message::Certificate(certificate)).unwrap();
+    }
+    rig.wait(2 * GRACE);
+    assert_eq!(proposed(&rig), Some(vec![0, 1, 2, 3, 4, 5]));
+}
+
+#[test]
+fn a_void_certificate_is_not_told_on_and_does_not_keep_a_good_one_from_being_fetched() {
+    let mut rig = Rig::new();
+    rig.publish_revocation(1);
+    rig.pass(4);
+    let void = certificates(&rig, 0..1);
+    tell(&mut rig, 1, &void, &[]);
+    rig.wait(GRACE);
+    serve(&mut rig, 1, &void);
+    tell(&mut rig, 2, &void, &[]);
+    rig.wait(2 * GRACE);
+    assert_eq!((told(&rig).fetched, rig.fetched(2).len()), (vec![], 1));
+}
+
+#[test]
+fn what_a_document_made_it_drop_is_not_told_afterwards() {
+    let mut rig = Rig::voting();
+    let all = certificates(&rig, 0..1);
+    tell(&mut rig, 1, &all, &[]);
+    rig.wait(GRACE);
+    serve(&mut rig, 1, &all);
+    rig.publish(|body| list(body, [0]));
+    rig.wait(GRACE);
+    assert_eq!(told(&rig), Told::default());
+}
+
+#[test]
+fn all_that_a_peer_has_stamped_within_the_liars_shares_is_fetched() {
+    let mut rig = Rig::new();
+    rig.pass(1);
+    let batch = |at: u32| rig.certify(rig.batch(&rig.relays(at * 64..at * 64 + 64)));
+    let all: Vec<_> = (0..130).map(batch).collect();
+    assert!(bytes(&all) < 2 * RATE * 50);
+    for certificate in &all {
+        let stamped = certificate.batch.header.descriptors.clone();
+        let told = Told {
+            stamped,
+            ..Told::default()
+        };
+        rig.hear(1, Message::Told(told)).unwrap();
+    }
+    rig.wait(GRACE);
+    assert_eq!(serve(&mut rig, 1, &all), all.len());
+}
+
+#[test]
+fn a_vote_that_names_what_the_parent_lists_is_heavy_as_peers_have_dropped_that() {
+    let mut rig = Rig::stopped(25, |_| {}).started();
+    let all = certificates(&rig, 0..300);
+    hold_all(&mut rig, 8, &all);
+    rig.publish(|body| list(body, 0..300));
+    rig.wait_for_cut();
+    rig.hear_vote(&vote_naming(&rig, 8, &all));
+    rig.hear_votes(1..=7);
+    rig.wait(GRACE);
+    assert_eq!(proposed(&rig), Some(Vec::from_iter(0..=7)));
+}
+
+#[test]
+fn a_vote_has_no_room_for_newcomers_on_account_of_relays_that_have_not_moved() {
+    let mut rig = Rig::stopped(26, |body| list(body, 0..3000)).started();
+    let revised: Vec<_> = (0..3000).map(|relay| rig.revision(relay, 9)).collect();
+    let all: Vec<_> = (revised.chunks(64).map(|it| rig.certify(rig.batch(it)))).collect();
+    hold_all(&mut rig, 1, &all);
+    rig.wait_for_cut();
+    let padded = rig.vote(8, |vote| {
+        let newcomer = |number| lanternway_merge::Newcomer {
+            identity: lanternway_format::PublicKey(digest(number).0),
+            address: None,
+            opinion: Default::default(),
+        };
+        vote.uploads = revised.iter().map(|it| it.digest()).collect();
+        vote.uploads.sort();
+        vote.newcomers = (0..8000).map(newcomer).collect();
+        vote.newcomers.sort_by_key(|newcomer| newcomer.identity);
+    });
+    rig.hear_vote(&padded);
+    rig.hear_votes(1..=7);
+    rig.wait(GRACE);
+    assert_eq!(proposed(&rig), Some(Vec::from_iter(0..=7)));
+}
+
+#[test]
+fn after_a_document_it_asks_its_peers_to_tell_anew_and_answers_them_once_a_second() {
+    let mut rig = Rig::new();
+    rig.script(1..=8, |peer| peer.tells = false);
+    let all = certificates(&rig, 0..1);
+    hold_all(&mut rig, 1, &all);
+    rig.publish(|_| {});
+    let ask = find!(rig.sent(7), Message::Told(told) if told.asks_anew => told).unwrap();
+    rig.forget();
+    for _ in 0..3 {
+        rig.hear(7, Message::Told(ask.clone())).unwrap();
+    }
+    assert_eq!(told(&rig).stamped, digests(&all));
+    rig.assert_after(RESEND, |rig| told(rig).stamped.len() == 2);
+}
+
+#[test]
+fn one_upload_that_a_peer_never_gives_holds_up_none_of_its_others() {
+    let mut rig = Rig::new();
+    let all = certificates(&rig, 0..300);
+    tell(&mut rig, 1, &all, &[]);
+    rig.wait(GRACE);
+    assert_eq!(serve(&mut rig, 1, &all[1..]), 299);
+}
+
+#[test]
+fn what_is_listed_already_is_not_told_of() {
+    let mut rig = Rig::with(|body| list(body, [0]));
+    let all = certificates(&rig, 0..2);
+    hold_all(&mut rig, 1, &all);
+    rig.wait(GRACE);
+    assert_eq!(told(&rig).stamped, digests(&all[1..]));
 }

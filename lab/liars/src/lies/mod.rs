@@ -17,6 +17,7 @@ mod hidden_document;
 mod hoarded_uploads;
 mod invented_relays;
 mod last_moment;
+mod lopsided_stamps;
 mod misdated_batches;
 mod oversized_vote;
 mod padded_certificates;
@@ -71,6 +72,9 @@ impl Lie {
             Self::ForgedOrders => Box::new(forged_orders::ForgedOrders),
             Self::PaddedCertificates => Box::<padded_certificates::PaddedCertificates>::default(),
             Self::HangUp => Box::<hang_up::HangUp>::default(),
+            Self::LopsidedStamps | Self::DearCertificates => {
+                Box::new(lopsided_stamps::LopsidedStamps::new(self))
+            }
             Self::BulkyVote => Box::<bulky_vote::BulkyVote>::default(),
             Self::Flood => Box::new(flood::Flood),
             Self::HiddenDocument => Box::new(hidden_document::HiddenDocument),

@@ -21,7 +21,7 @@ use lanternway_format::{
 };
 use lanternway_protocol::{
     Action, Authority, Event, Input, Message, Node, Now, Offence, Start, StartError, StoragePlace,
-    Stored, UploadError, Waiting,
+    Stored, UploadError, Waiting, message::Told,
 };
 
 pub use {documents::*, judge::Operator, rounds::*, uploads::*};
@@ -369,7 +369,10 @@ impl Rig {
             Message::Hold(certificate) if peer.stamps => {
                 self.stamp(seat, id_of(&certificate), self.round().next())
             }
-            Message::Told(told) if peer.tells => Message::Told(told),
+            Message::Told(told) if peer.tells => Message::Told(Told {
+                asks_anew: false,
+                ..told
+            }),
             _ => return None,
         })
     }
