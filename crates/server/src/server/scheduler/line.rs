@@ -61,9 +61,13 @@ impl<T> Line<T> {
         self.queues.iter().map(|queue| queue.bytes).sum()
     }
 
-    pub(super) fn recent_bytes_per_s(&self) -> f64 {
-        let recent_bytes = self.queues.iter().map(|queue| queue.recent_bytes);
-        recent_bytes.sum::<f64>() / RECENT_S
+    /// What the line has been sending: just now, and over the last several seconds.
+    pub(super) fn bytes_per_s(&self) -> [f64; 2] {
+        let sum = |bytes: fn(&Queue<T>) -> f64| self.queues.iter().map(bytes).sum::<f64>();
+        [
+            sum(|queue| queue.recent_bytes) / RECENT_S,
+            sum(|queue| queue.lasting_bytes) / LASTING_S,
+        ]
     }
 
     /// How long a new reply would wait, if the whole line is served at `bytes_per_s`.

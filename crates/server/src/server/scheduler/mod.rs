@@ -188,18 +188,26 @@ impl<T> Scheduler<T> {
     ) -> Result<Duration, Refusal> {
         self.advance(now);
         let place = self.place(party, class, 0, None);
-        let (bytes_per_s, max_waiting) = match place {
-            None => (self.bytes_per_s, MAX_WAITING),
+        let ([bytes_per_s, lasting_bytes_per_s], max_waiting) = match place {
+            None => ([self.bytes_per_s; 2], MAX_WAITING),
             Some(range) => {
                 let sharers = self.aside.len() + usize::from(!self.aside.contains_key(&range));
-                let unused = (self.bytes_per_s - self.common.recent_bytes_per_s()).max(0.0);
-                let bytes_per_s = self.shares.bytes_per_s(range) + unused / sharers as f64;
-                (bytes_per_s.min(self.bytes_per_s), MAX_WAITING / sharers)
+                let speed = |taken: f64| {
+                    let unused = (self.bytes_per_s - taken).max(0.0) / sharers as f64;
+                    (self.shares.bytes_per_s(range) + unused).min(self.bytes_per_s)
+                };
+                (self.common.bytes_per_s().map(speed), MAX_WAITING / sharers)
             }
         };
         let line = place.map_or(Some(&self.common), |range| self.aside.get(&range));
+        // A moment's burst, which may be the range's own, says little about the next minute.
+        let draining = if class.goes_whole() {
+            bytes_per_s
+        } else {
+            lasting_bytes_per_s
+        };
         let has_room =
-            |line: &Line<T>| line.fullness(class, bytes_per_s) <= room && line.len() < max_waiting;
+            |line: &Line<T>| line.fullness(class, draining) <= room && line.len() < max_waiting;
         if line.is_none_or(has_room) {
             let own_s = line.map_or(0.0, |line| line.wait_s(class, bytes_per_s));
             let common_s = self.common.wait_s(class, self.bytes_per_s);

@@ -254,6 +254,14 @@ fn one_address_can_have_all_of_an_idle_link_and_its_small_replies_still_go_first
 }
 
 #[test]
+fn one_address_is_not_refused_because_of_its_own_first_burst() {
+    let (mut link, proxy) = (Link::new(), client([10, 0, 0, 1]));
+    link.run(100, |link, _| {
+        (0..12).for_each(|_| _ = link.ask(proxy, Class::Large, SNAPSHOT_BYTES).unwrap());
+    });
+}
+
+#[test]
 fn half_of_the_clients_behind_ten_addresses_wait_little_longer() {
     let calm = Link::new().wave(anyone, |_, _| {});
     let half = |link: &mut Link, number: usize| match number % 2 {
