@@ -112,12 +112,14 @@ def lay_line(stack: ExitStack, lines: list[Line]) -> list[str]:
         ip route add 127.0.0.0/8 dev client src 192.0.2.2"""
     subprocess.run(["sh", "-ec", near_end], check=True)
     subprocess.run([*far, "sh", "-ec", far_end], check=True)
+    # The line breaks when the client's namespace ends.
+    stack.callback(setattr, threading, "excepthook", lambda _: None)
     threading.Thread(target=forward, args=(*ends, lines), daemon=True).start()
     return far
 
 
 def await_caches(folder: Path) -> str:
-    """The URL of a cache, once the list that it serves has the caches as running."""
+    """The URL of a cache, once the list that it serves has the caches and relays as running."""
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     while True:
         time.sleep(2)
@@ -126,7 +128,8 @@ def await_caches(folder: Path) -> str:
             text = opener.open(f"{url}/v1/document", timeout=10).read().decode()
         except OSError:
             continue
-        if sum(line.startswith("cache ") and "Running" in line for line in text.split("\n")) >= 10:
+        running = [line.split()[0] for line in text.split("\n") if "Running" in line]
+        if running.count("cache") >= 10 and running.count("relay") >= 7000:
             return url
 
 

@@ -317,19 +317,41 @@ fn one_first_flight_earns_only_a_part_of_the_body() {
     assert!((100_000..120_000).contains(&asked), "{asked}");
 }
 
+fn status(token: u8, wait_ms: u16) -> Vec<u8> {
+    let status = Status {
+        id: [1; 4],
+        token: [token; 8],
+        sent_below: 0,
+        verdict: Verdict::Wait(wait_ms),
+    };
+    status.to_bytes()
+}
+
 #[test]
-fn a_client_that_waits_keeps_its_lease_and_cancels_when_it_leaves() {
-    let (mut puller, pull) = proved(10_000);
-    let mut sender = Sender::new(Duration::from_millis(100), &pull);
-    for _ in 0..10 {
-        let now = puller.poll_timeout().unwrap();
-        assert!(now + LEASE / 2 < sender.expiry());
-        sender.handle(now, &Pull::parse(&puller.poll_transmit(now)[0].1).unwrap());
-    }
-    sender.handle(LEASE * 9, &Pull::parse(&puller.close(0).unwrap()).unwrap());
+fn a_client_with_a_place_waits_in_silence_and_cancels_when_it_leaves() {
+    let ((mut puller, pull), at) = (proved(8000), Duration::from_millis);
+    // The pull may have been lost.
+    assert!(puller.poll_timeout() < Some(at(1000)));
+    let mut sender = Sender::new(at(150), &pull);
+    puller.handle_datagram(at(200), 0, &status(1, 8000));
+    assert_eq!(puller.poll_timeout(), Some(at(8200)));
+    assert!(sender.take(at(8100)).is_some());
+    assert_eq!(sender.expiry(), at(8100) + LEASE);
+
+    sender.handle(at(8200), &Pull::parse(&puller.close(0).unwrap()).unwrap());
     // A pull that the cancellation overtook doesn't start it again.
-    sender.handle(LEASE * 9, &pull);
+    sender.handle(at(8200), &pull);
     assert_eq!(sender.due(), None);
+}
+
+#[test]
+fn tokens_that_are_never_taken_draw_no_stream_of_pulls() {
+    let ((mut puller, _), now) = (proved(0), Duration::from_millis(101));
+    let pulls = (2..100).map(|token| {
+        puller.handle_datagram(now, 0, &status(token, 0));
+        puller.poll_transmit(now).len()
+    });
+    assert!((1..=2).contains(&pulls.sum::<usize>()));
 }
 
 #[test]

@@ -19,6 +19,8 @@ const LEAST_ROUND_TRIP: Duration = Duration::from_millis(20);
 /// How many round trips of its rate a server may be asked for ahead. This is what bounds a
 /// queue that we build, and what a server sends after we have gone.
 const ROUND_TRIPS_AHEAD: f64 = 1.5;
+/// A router may forget a port that is silent for much longer.
+const MAX_SILENCE: Duration = Duration::from_secs(10);
 /// A rate is told again once it has changed by this factor.
 const NOTABLE_CHANGE: f64 = 1.1;
 
@@ -59,6 +61,10 @@ pub(super) struct Link {
     /// From when a piece is expected, and how often we have asked since one came.
     expected_from: Duration,
     repeats: u32,
+    /// How many new tokens have come since the last piece.
+    new_tokens: u32,
+    /// Whether the server has answered a proved pull, and so holds our place while we wait.
+    has_place: bool,
 }
 
 impl Link {
@@ -89,6 +95,8 @@ impl Link {
             last_sent: None,
             expected_from: Duration::ZERO,
             repeats: 0,
+            new_tokens: 0,
+            has_place: false,
         }
     }
 
@@ -147,7 +155,7 @@ impl Link {
         }
         self.asked.remove(&number);
         self.asked_bytes -= piece.len() as u32;
-        (self.expected_from, self.repeats) = (now, 0);
+        (self.expected_from, self.repeats, self.new_tokens) = (now, 0, 0);
         if self.is_proved() {
             (self.pace).handle_arrival(now, piece.len() as u32, line, self.round_trip());
         } else {
@@ -166,8 +174,13 @@ impl Link {
             self.first_flight(now).has_gap = has_gap;
         }
         self.handle_sent_below(now, sent_below);
-        // A pull with another token may have been ignored.
-        self.is_changed |= self.pull.token != status.token && !self.is_idle();
+        self.has_place = self.pull.token == status.token;
+        if !self.has_place {
+            // The last pull may have been ignored. But if a router gives each datagram another
+            // port, every token is refused, and only the timer may repeat it.
+            self.new_tokens += 1;
+            self.is_changed |= self.new_tokens <= 2 && !self.is_idle();
+        }
         self.pull.token = status.token;
         match status.verdict {
             Verdict::Wait(wait_ms) => {
@@ -175,7 +188,7 @@ impl Link {
             }
             Verdict::Busy | Verdict::Lacks => {
                 self.withdraw(0..u32::MAX);
-                self.is_changed = false;
+                (self.is_changed, self.has_place) = (false, false);
             }
         }
         Some(News::Verdict(status.verdict))
@@ -315,6 +328,12 @@ impl Link {
         let last_sent = self.last_sent?;
         match self.is_proved() {
             true if self.is_idle() => None,
+            true if self.has_place => {
+                let renewal = self
+                    .expected_from
+                    .clamp(last_sent + LEASE / 3, last_sent + MAX_SILENCE);
+                Some(self.silence_ends().min(renewal))
+            }
             true => Some(self.silence_ends().min(last_sent + LEASE / 3)),
             false => Some(self.silence_ends()),
         }

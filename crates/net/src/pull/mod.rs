@@ -32,7 +32,7 @@ pub use token::{Token, Tokens};
 
 /// What the first pull to a server earns: three pieces, and a quarter of the usual block.
 pub const FIRST_BYTES: u32 = 3584;
-/// A server forgets a client that it hasn't heard from for this long.
+/// Once it has begun to send, a server forgets a client that it hasn't heard from for this long.
 pub const LEASE: Duration = Duration::from_millis(1500);
 
 /// The kind, the [`Id`] and the number.

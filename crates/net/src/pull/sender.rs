@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::{LEASE, PIECE_BYTES, Pull, Run};
 use crate::datagram::DATAGRAM_BYTES;
+use crate::wire::MAX_PROMISE;
 
 /// Pieces go in bursts of this much of the client's rate, which saves the server most of its
 /// system calls and is too short to fill a router's queue.
@@ -61,9 +62,11 @@ impl Sender {
         self.owes_status = pull.status_after && !self.runs.is_empty();
     }
 
-    /// When the client counts as gone.
+    /// When the client counts as gone. It needn't speak while it waits for its first piece, or a
+    /// long queue would spend the link on statuses.
     pub fn expiry(&self) -> Duration {
-        self.heard + LEASE
+        let is_waiting = self.sent_below == 0 && !self.runs.is_empty();
+        self.heard + if is_waiting { MAX_PROMISE } else { LEASE }
     }
 
     /// When the client's rate allows the next burst. `None` while nothing is asked for.
@@ -94,6 +97,9 @@ impl Sender {
     pub fn take(&mut self, now: Duration) -> Option<Run> {
         let (due, length) = (self.due()?, self.burst_bytes() as u32);
         let run = self.runs.pop_front()?;
+        if self.sent_below == 0 {
+            self.heard = now;
+        }
         let burst = Run { length, ..run };
         self.sent_below = burst.number + burst.pieces(self.piece_bytes);
         if let Some(rest) = self.unsent(&run) {

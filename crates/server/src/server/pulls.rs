@@ -18,7 +18,7 @@ use super::scheduler::{Class, Party, Unqueued, datagram_cost};
 use super::sealed;
 
 /// Bounds the memory of proved clients' pulls, at about 2 kB each. Past it, the heaviest ranges lose some.
-const MAX_OPEN: usize = 8192;
+const MAX_OPEN: usize = 16_384;
 const EVICTED: usize = MAX_OPEN / 16;
 
 pub(super) struct Pulls<'a> {
@@ -179,9 +179,8 @@ impl<'a> Pulls<'a> {
             tokio::select! {
                 biased;
                 changed = pulls.changed() => {
-                    if changed.is_err() {
-                        return Ok(());
-                    }
+                    // It was evicted, and the client would otherwise go on waiting.
+                    changed.map_err(|_| Verdict::Busy)?;
                     pull = pulls.borrow_and_update().clone();
                     if !pull.fits(body.bytes.len()) {
                         return Err(Verdict::Lacks);
