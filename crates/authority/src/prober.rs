@@ -1,5 +1,6 @@
 //! Finds out which relays answer: each listed one once a [sweep](Sweep), and a newcomer when asked.
 
+mod connection;
 mod download;
 mod findings;
 mod sweep;
@@ -26,12 +27,13 @@ use lanternway_net::{
 };
 use lanternway_protocol::Timing;
 use tokio::{
-    net::{TcpSocket, TcpStream},
+    net::TcpStream,
     sync::{Semaphore, watch},
     time::timeout,
 };
 
 use crate::inbox::Source;
+use connection::Connection;
 pub use download::Downloads;
 pub use findings::Findings;
 pub use sweep::{Sweep, sweep_time};
@@ -170,7 +172,9 @@ impl Prober {
             return Outcome::Failed;
         }
         let both = async {
-            let answer = self.challenge(target, connect(agent).await?, agent).await;
+            let answer = self
+                .challenge(target, Connection::open(agent).await?, agent)
+                .await;
             // An agent beside a relay proves the key. `Running` also needs the relay's own port.
             if answer.is_some() && agent != at {
                 TcpStream::connect(at).await?;
@@ -187,7 +191,7 @@ impl Prober {
     async fn challenge(
         &self,
         target: Target,
-        stream: TcpStream,
+        stream: Connection,
         agent: SocketAddr,
     ) -> Option<Answer> {
         let nonce = Digest(rand::random());
@@ -210,18 +214,6 @@ impl Prober {
     fn timeout(&self) -> Duration {
         (self.network.schedule().length / 4).clamp(Duration::from_secs(1), Duration::from_secs(4))
     }
-}
-
-/// Most of a probe's cost is its packets. This connection sends the request in the handshake's
-/// last packet, and ends with one reset, after which neither host has anything to remember.
-async fn connect(agent: SocketAddr) -> io::Result<TcpStream> {
-    let socket = match agent {
-        SocketAddr::V4(_) => TcpSocket::new_v4()?,
-        SocketAddr::V6(_) => TcpSocket::new_v6()?,
-    };
-    socket.set_zero_linger()?;
-    rustix::net::sockopt::set_tcp_quickack(&socket, false)?;
-    socket.connect(agent).await
 }
 
 /// A failed connection counts against the relay, unless the fault is this host's, such as no free

@@ -6,7 +6,10 @@ use lanternway_format::{
 };
 use lanternway_net::Clock;
 use lanternway_server::Archive;
-use tokio::net::TcpListener;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpListener,
+};
 
 use super::*;
 
@@ -238,4 +241,18 @@ async fn certified_relays_are_probed_again_and_again_until_a_list_has_them() {
     swept.next_failures().await;
     swept.next_failures().await;
     assert_eq!(swept.unlisted.count(), 0);
+}
+
+#[tokio::test]
+async fn a_probe_ends_with_a_reset_and_nothing_before_it() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let target = at(PublicKey::default(), listener.local_addr().unwrap());
+    let probing = tokio::spawn(async move { prober(true).admit(Source::Uploads, target).await });
+    let (mut stream, _) = listener.accept().await.unwrap();
+    assert!(stream.read(&mut [0; 1024]).await.unwrap() > 0);
+    let reply = b"HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
+    stream.write_all(reply).await.unwrap();
+    assert!(!probing.await.unwrap());
+    let end = stream.read(&mut [0; 1]).await.unwrap_err();
+    assert_eq!(end.kind(), ErrorKind::ConnectionReset);
 }
