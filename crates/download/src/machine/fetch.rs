@@ -134,14 +134,16 @@ impl Fetch {
 
     /// When it is late, unless it makes progress or finishes.
     pub fn due(&self, session: &Session) -> Duration {
+        let expected = self.start + self.carrier.time_for(self.received_bytes, session);
         match self.received_bytes {
-            0 if self.is_answered && self.length > SMALL_BYTES as u64 => {
-                self.quiet_due + session.inflow.doubt()
-            }
-            0 => self.quiet_due,
-            bytes => (self.quiet_due)
-                .min(self.start + self.carrier.time_for(bytes, session) + session.patience()),
+            0 => self.silent_from(session),
+            _ => self.silent_from(session).min(expected + session.patience()),
         }
+    }
+
+    fn silent_from(&self, session: &Session) -> Duration {
+        let is_long = self.is_answered && self.length > SMALL_BYTES as u64;
+        self.quiet_due + session.inflow.queue_time() + session.inflow.doubt() * u32::from(is_long)
     }
 
     pub fn outlook(&self, is_link_full: bool, session: &Session) -> Outlook {
@@ -153,7 +155,7 @@ impl Fetch {
                 (true, _) => Stage::Flowing,
             };
             (self.promised_finish(session).max(now), stage)
-        } else if now >= self.quiet_due && !is_link_full {
+        } else if now >= self.silent_from(session) && !is_link_full {
             (NEVER, Stage::Stalled)
         } else {
             let left_bytes = self.length.saturating_sub(self.received_bytes);
@@ -169,9 +171,9 @@ impl Fetch {
         Outlook { finish, stage }
     }
 
-    /// Whether its first byte is more than a round trip away.
+    /// Whether its server has told of a wait that isn't over.
     pub fn is_queued(&self, session: &Session) -> bool {
-        self.start > session.now + session.round_trip() + GRACE
+        self.start > session.now + session.round_trip() * u32::from(!self.is_answered) + GRACE
     }
 
     pub fn bytes_per_s(&self, session: &Session) -> f64 {

@@ -13,41 +13,38 @@ const MEMORY: Duration = Duration::from_secs(3);
 /// No link is taken to be slower, so a trickle below half of this always leaves room.
 const SLOWEST_BYTES_PER_S: f64 = 4000.0;
 
+/// A slow link's queue is taken to hold this much.
+const QUEUE_BYTES: f64 = 65_536.0;
+
 #[derive(Default)]
 pub(super) struct Inflow {
     heard: Option<Duration>,
     /// The bytes that have come and the seconds that they took. Both fade with time.
     bytes: f64,
     seconds: f64,
-    busy_until: Duration,
-    unseen: Duration,
+    /// From then on the link has room, if nothing more comes.
+    pub busy_until: Duration,
 }
 
 impl Inflow {
     /// A gap longer than `patience` says nothing of the link, and counts as no longer.
     pub fn handle_bytes(&mut self, length: u64, now: Duration, patience: Duration) {
+        let patience = (patience + self.queue_time()).max(2 * self.time_for(length));
         // The time that the first bytes took on the link can't be seen, so they don't count.
         if let Some(heard) = self.heard.replace(now) {
-            self.unseen = self
-                .unseen
-                .saturating_sub((now - heard).saturating_sub(self.time_for(length)));
-            let gap = (now - heard).min(patience.max(2 * self.time_for(length)));
+            let gap = (now - heard).min(patience);
             let kept = (-gap.div_duration_f64(MEMORY)).exp();
             self.bytes = self.bytes * kept + length as f64;
             self.seconds = self.seconds * kept + gap.as_secs_f64();
         }
         let earned = 2 * self.time_for(length);
-        self.busy_until = (self.busy_until.max(now) + earned).min(now + patience.max(earned));
+        self.busy_until = (self.busy_until.max(now) + earned).min(now + patience);
     }
 
-    /// What is on its way to a link that has been closed still takes its time, but is never seen.
-    pub fn expect_unseen(&mut self, bytes: u64) {
-        self.unseen += self.time_for(bytes);
-    }
-
-    /// From when the link has room, if nothing more comes.
-    pub fn busy_until(&self) -> Duration {
-        self.busy_until + self.unseen
+    /// How long a reply may wait behind others in the link's queue, or behind a packet that the queue
+    /// has dropped. It is added to every patience. A trickle can't stretch it, as it fills no queue.
+    pub fn queue_time(&self) -> Duration {
+        self.time_for(self.bytes.min(QUEUE_BYTES) as u64)
     }
 
     /// How long a first packet could take the link, while nothing is known of it.

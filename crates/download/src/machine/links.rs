@@ -89,6 +89,11 @@ impl Links {
         }
     }
 
+    /// Whether two servers have accepted a connection, and none has answered a datagram.
+    pub fn are_datagrams_blocked(&self) -> bool {
+        !self.datagram_answered && self.only_connected.len() >= 2
+    }
+
     pub fn has_spare(&self, source: SourceId) -> bool {
         self.spares(source).next().is_some()
     }

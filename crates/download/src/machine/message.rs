@@ -145,6 +145,17 @@ pub enum Event {
     Failed(Offence),
 }
 
+impl Event {
+    /// How many bytes of a body it tells of.
+    pub(super) fn wire_bytes(&self) -> u64 {
+        match self {
+            Self::Bytes { wire_bytes, .. } => *wire_bytes as u64,
+            Self::Chunk { bytes, .. } => bytes.len() as u64,
+            _ => 0,
+        }
+    }
+}
+
 /// The head of a reply, sealed or plain. None of it is verified.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Answer {

@@ -112,11 +112,7 @@ impl<'a> Download<'a> {
             }
             event => event,
         };
-        let wire_bytes = match &event {
-            Event::Bytes { wire_bytes, .. } => *wire_bytes as u64,
-            Event::Chunk { bytes, .. } => bytes.len() as u64,
-            _ => 0,
-        };
+        let wire_bytes = event.wire_bytes();
         if wire_bytes > 0 {
             session.report.wire_bytes += wire_bytes;
             (session.inflow).handle_bytes(wire_bytes, session.now, session.patience());
@@ -175,6 +171,8 @@ impl<'a> Download<'a> {
         if self.outcome.is_some() {
             return;
         }
+        // Much is decided anew once the link has room.
+        session.is_past(session.inflow.busy_until);
         self.questions.handle_time(session);
         if is_last_call(session) {
             while let Some(source) = session.roster.next_unasked(session.now) {

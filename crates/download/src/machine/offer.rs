@@ -14,7 +14,7 @@ use lanternway_net::wire::{MAX_PROMISE, MAX_UPDATE_BYTES};
 
 use super::blocks::{BlockSet, Blocks, Mismatch};
 use super::fetch::{Carrier, Fetch};
-use super::links::{FIRST_WINDOW_BYTES, GRACE};
+use super::links::GRACE;
 use super::message::{Action, Answer, Event, Head, LinkId, Subject};
 use super::roster::{SourceId, SourceState};
 use super::session::{Delivery, Session, check_length};
@@ -37,6 +37,12 @@ pub(super) struct Offer {
     pub started: Option<Duration>,
     /// Whether it has been set aside, and no source has described it since.
     pub has_lost: bool,
+    /// When a block was last checked.
+    pub progressed: Duration,
+    /// When the first bytes came since it was taken up, and how many have.
+    pub flow: Option<(Duration, u64)>,
+    /// Whether the blocks that were spread have been taken back, as the link proved slow.
+    pub is_gathered: bool,
     pub survey: Survey,
     /// While the link is full, no block is asked for a second time before then.
     pub next_trial: Duration,
@@ -68,7 +74,7 @@ pub(super) struct Holder {
     /// Whether it was surveyed, and hasn't answered.
     pub is_silent: bool,
     pub lates: u32,
-    /// Whether it has brought a block in time that another was late with, and not been late since.
+    /// Whether it has brought a block in time while another was late, and not been late since.
     pub has_overtaken: bool,
     /// Its rate when it was last late. Until then there is no limit.
     pub bytes_per_s: f64,
@@ -101,6 +107,9 @@ impl Offer {
             suspects: Vec::new(),
             started: None,
             has_lost: false,
+            progressed: Duration::ZERO,
+            flow: None,
+            is_gathered: false,
             survey: Survey::default(),
             next_trial: Duration::ZERO,
             whole: None,
@@ -289,7 +298,13 @@ impl Offer {
     /// Takes these blocks back from a fetch, and closes it if it is left with none that is missing.
     /// A stream can't skip any, so it goes on as it was.
     pub fn withdraw(&mut self, index: usize, set: BlockSet, session: &mut Session) {
-        let is_link_full = self.is_link_full(session);
+        let source = self.fetches[index].source;
+        let others = self
+            .fetches
+            .iter()
+            .enumerate()
+            .filter(|(at, it)| *at != index && it.source == source);
+        let in_use = others.fold(0, |set, (_, other)| set | other.blocks);
         let (missing, fetch) = (self.missing(), &mut self.fetches[index]);
         let (id, is_done) = (fetch.link, fetch.blocks & missing & !set == 0);
         let set = if is_done {
@@ -297,16 +312,10 @@ impl Offer {
         } else {
             fetch.blocks & set
         };
-        if is_done && is_link_full && fetch.was_late {
-            let left_bytes = fetch.length.saturating_sub(fetch.received_bytes);
-            session
-                .inflow
-                .expect_unseen(left_bytes.min(FIRST_WINDOW_BYTES));
-        }
         if let Some((_, blocks)) = &mut self.blocks
             && (is_done || fetch.carrier == Carrier::Pull)
         {
-            blocks.forget_drafts(fetch.source, set);
+            blocks.forget_drafts(source, set & !in_use);
             fetch.blocks &= !set;
             fetch.length = fetch.length.saturating_sub(blocks.bytes_of(set));
             for range in blocks
@@ -540,7 +549,8 @@ impl Offer {
             }
             _ => return,
         };
-        let was_overdue = (self.fetches.iter()).any(|it| it.was_late && it.blocks & completed != 0);
+        self.progressed = session.now;
+        let was_overdue = (self.fetches.iter()).any(|it| it.was_late);
         if let Some(fetch) = fetch.map(|index| &mut self.fetches[index]) {
             let holders = self
                 .holders

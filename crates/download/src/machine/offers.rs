@@ -81,6 +81,9 @@ impl Offers {
             }
             return;
         };
+        if event.wire_bytes() > 0 {
+            offer.flow.get_or_insert((session.now, 0)).1 += event.wire_bytes();
+        }
         let is_answer = matches!(event, Event::Answer(_));
         if let Some(head) = offer.handle_event((id, source), event, session) {
             let told = Description {

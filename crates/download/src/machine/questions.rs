@@ -74,7 +74,7 @@ impl Questions {
             } = self.open[index];
             if session.is_past(asked + session.job.policy.silence_limit) {
                 self.abandon(index, session);
-            } else if state == State::OnTime && session.is_past(due) {
+            } else if state == State::OnTime && session.is_past(due + session.inflow.queue_time()) {
                 self.open[index].state = State::Late;
                 session.roster[source].state = SourceState::Late;
                 // In an outage the witnesses are swamped, and a stream would cost them far more.
@@ -119,8 +119,9 @@ impl Questions {
     /// Asks the sources that could beat `leader`, for which `outlook` holds.
     pub fn ask_opinions(&mut self, leader: &Offer, outlook: Outlook, session: &mut Session) {
         let (left, is_link_full) = (outlook.finish - session.now, leader.is_link_full(session));
-        let is_doubtful =
-            !is_link_full && outlook.stage != Stage::Flowing && leader.rests_on_failures();
+        let is_doubtful = !(is_link_full && leader.flow.is_some())
+            && outlook.stage != Stage::Flowing
+            && leader.rests_on_failures();
         let left = if is_doubtful { NEVER } else { left };
         let is_failing = is_doubtful || outlook.is_late() && !is_link_full;
         let carrier = leader
@@ -129,8 +130,11 @@ impl Questions {
             .map_or(Carrier::Stream, |fetch| fetch.carrier);
         let elsewhere = 2 * session.round_trip() + carrier.time_for(leader.left_bytes(), session);
         // If another source lacks the list, a queue may be a story to keep the client waiting.
-        let is_believed =
-            !is_failing && session.roster.denials() == 0 && (!is_link_full || left < VERY_SLOW);
+        let is_moving = match is_link_full {
+            true => left < VERY_SLOW * 3 / 2,
+            false => !is_failing || session.now < leader.progressed + SLOW / 3,
+        };
+        let is_believed = is_moving && session.roster.denials() == 0;
         loop {
             let is_guard = session.roster.has_unasked_guard();
             // Witnesses are few, so they aren't asked to save a moment.
@@ -146,6 +150,7 @@ impl Questions {
                 1
             };
             if !is_beaten
+                || is_link_full && !leader.is_measured(session)
                 || !is_turn
                 || is_believed && !is_guard && session.roster.has_heard_enough(leader.vouchers())
                 || !session.affords(cost)
@@ -179,7 +184,8 @@ impl Questions {
         let is_first = session.report.requests == 0;
         let by_datagram = matches!(session.update_request(source), Request::Sealed(..))
             && session.job.policy.datagrams
-            && !tries_stream;
+            && !tries_stream
+            && !session.links.are_datagrams_blocked();
         let is_doubtful =
             session.roster.guards.are_datagrams_dropped() && !session.links.datagram_answered;
         if by_datagram {

@@ -26,7 +26,7 @@ const STREAMS_AT_FIRST: u64 = 3;
 impl Offer {
     /// Takes the offer up. If it has hints, the first round trip finds out which have short queues.
     pub fn start(&mut self, session: &mut Session) {
-        self.started = Some(session.now);
+        (self.started, self.flow) = (Some(session.now), None);
         let mut hinted = Vec::new();
         for (hint, from) in std::mem::take(&mut self.hints) {
             if hinted.len() < HINTS_FOLLOWED
@@ -86,6 +86,7 @@ impl Offer {
     pub fn advance(&mut self, session: &mut Session) {
         self.drop_outdone(session);
         if session.is_past(self.survey.until) {
+            self.gather_pulls(session);
             self.ask_for_the_rest(session);
             self.ask_again(session);
         }
@@ -106,7 +107,9 @@ impl Offer {
         });
         if self.is_link_full(session) && self.fetches.iter().any(|fetch| fetch.was_late) {
             // The requests share the link, and each goes faster when another ends.
-            let rate = self.fetches.iter().map(|it| it.bytes_per_s(session)).sum();
+            let (since, bytes) = self.flow.unwrap_or((session.now, 0));
+            let rate = (bytes as f64 / (session.now - since).max(GRACE).as_secs_f64())
+                .min(session.inflow.bytes_per_s());
             worst = Some(Outlook {
                 finish: session.now + time_at_rate(self.left_bytes(), rate),
                 stage: Stage::Slow,
@@ -124,9 +127,15 @@ impl Offer {
         (1..self.fetches.len()).contains(&late.count())
     }
 
+    /// Whether its bytes have been coming for long enough to tell their rate.
+    pub fn is_measured(&self, session: &Session) -> bool {
+        self.flow
+            .is_none_or(|(since, _)| session.now >= since + 2 * session.patience())
+    }
+
     /// Whether the client's own link is what the rest of this update waits for.
     pub fn is_link_full(&self, session: &Session) -> bool {
-        session.now < session.inflow.busy_until()
+        session.now < session.inflow.busy_until
             && session.inflow.time_for(self.left_bytes()) > session.patience()
     }
 
@@ -176,7 +185,7 @@ impl Offer {
             }
         }
         // While bytes keep coming, one request's silence may be the others' doing.
-        let is_lost = |fetch: &&Fetch| session.now >= fetch.lost.max(session.inflow.busy_until());
+        let is_lost = |fetch: &&Fetch| session.now >= fetch.lost.max(session.inflow.busy_until);
         if let Some(fetch) = self.fetches.iter().find(is_lost) {
             let offence = Offence::Slow(session.now - fetch.asked);
             self.handle_failure(fetch.link, fetch.source, offence, session);
@@ -218,6 +227,31 @@ impl Offer {
         self.withdraw(index, set, session);
     }
 
+    /// A policer lets a first burst pass, so its link is taken for fast, and the blocks are spread. Once
+    /// it proves slow, each cache but one is left with the block that it is sending.
+    fn gather_pulls(&mut self, session: &mut Session) {
+        if self.is_gathered
+            || !self.is_link_full(session)
+            || !self.is_measured(session)
+            || session.inflow.time_for(self.left_bytes()) < SLOW
+        {
+            return;
+        }
+        self.is_gathered = true;
+        for index in (0..self.fetches.len()).rev() {
+            let Fetch {
+                blocks,
+                carrier,
+                received_bytes,
+                ..
+            } = self.fetches[index];
+            if carrier == Carrier::Pull && self.fetches.len() > 1 {
+                let kept = first_run(blocks, u32::from(received_bytes > 0));
+                self.withdraw(index, !kept, session);
+            }
+        }
+    }
+
     /// Shares out the blocks that nobody has been asked for, in order, so that a download which is
     /// cut short has a prefix to keep.
     fn ask_for_the_rest(&mut self, session: &mut Session) {
@@ -228,11 +262,7 @@ impl Offer {
         {
             self.survey.blocks = 0;
         }
-        let asked = self
-            .fetches
-            .iter()
-            .fold(self.survey.blocks, |set, it| set | it.blocks);
-        let mut rest = self.missing() & !asked;
+        let mut rest = self.unasked();
         while rest != 0 {
             let (has_stream, stream_bytes) = self.next_stream(session);
             let set = self.first_range(rest, 0, session);
@@ -260,6 +290,11 @@ impl Offer {
         {
             session.is_past(time);
         }
+    }
+
+    fn unasked(&self) -> BlockSet {
+        let asked = (self.fetches.iter()).fold(self.survey.blocks, |set, it| set | it.blocks);
+        self.missing() & !asked
     }
 
     /// Whether one more stream may be opened, and how much it should ask for at least.
@@ -298,7 +333,9 @@ impl Offer {
     /// Asks a second holder for the blocks of each request that it would beat.
     fn ask_again(&mut self, session: &mut Session) {
         let is_link_full = self.is_link_full(session);
-        let is_slow = is_link_full && self.outlook(session).finish > session.now + SLOW;
+        let is_slow = is_link_full
+            && self.is_measured(session)
+            && self.outlook(session).finish > session.now + SLOW;
         for (index, outlook, mut set) in self.ranked(session).into_iter().rev() {
             // A steady flow is the client's own link, or caches that trickle in step. One block
             // from a source that none of them chose tells which.
@@ -310,7 +347,9 @@ impl Offer {
                 if !session.is_past(self.next_trial) {
                     continue;
                 }
-                set = 1 << set.ilog2();
+                // A block that nobody has been asked for wastes nothing.
+                let unasked = self.unasked();
+                set = 1 << if unasked == 0 { set } else { unasked }.ilog2();
             }
             let Fetch {
                 source,
@@ -343,8 +382,8 @@ impl Offer {
                 beats(true, session)
             } {
                 session.report.hedges += 1;
-                let cost = 2 * session.inflow.time_for(FIRST_WINDOW_BYTES);
-                self.next_trial = session.now + cost.min(SLOW / 3);
+                let cost = session.inflow.time_for(FIRST_WINDOW_BYTES);
+                self.next_trial = session.now + cost;
                 self.ask(holder, set, session);
             }
         }
