@@ -65,13 +65,16 @@ impl Pace {
         sample.arrived_bytes += f64::from(bytes);
         let (elapsed_s, round_trip_s) =
             ((now - sample.since).as_secs_f64(), round_trip.as_secs_f64());
+        // Far below the last loss, the servers' pieces together are sample enough.
+        let is_far = self.threshold.is_none_or(|threshold| sample.speed < threshold);
+        let least_bytes = LEAST_SAMPLE_BYTES / if is_far { line.senders } else { 1.0 };
         if sample.lost_bytes > 0.0 {
             self.back_off(line);
             // Until a round trip has passed, losses are still those of the old rate.
             if elapsed_s >= round_trip_s {
                 self.begin(now, line);
             }
-        } else if sample.arrived_bytes >= LEAST_SAMPLE_BYTES && elapsed_s >= round_trip_s / 2.0 {
+        } else if sample.arrived_bytes >= least_bytes && elapsed_s >= round_trip_s / 2.0 {
             let arriving = sample.arrived_bytes / elapsed_s * line.senders;
             let speed = self.bytes_per_s(line) * line.senders;
             let careful = (speed + growth(line, round_trip_s) * elapsed_s).min(speed * MAX_GROWTH);
