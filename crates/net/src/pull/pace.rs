@@ -66,7 +66,9 @@ impl Pace {
         let (elapsed_s, round_trip_s) =
             ((now - sample.since).as_secs_f64(), round_trip.as_secs_f64());
         // Far below the last loss, the servers' pieces together are sample enough.
-        let is_far = self.threshold.is_none_or(|threshold| sample.speed < threshold);
+        let is_far = self
+            .threshold
+            .is_none_or(|threshold| sample.speed < threshold);
         let least_bytes = LEAST_SAMPLE_BYTES / if is_far { line.senders } else { 1.0 };
         if sample.lost_bytes > 0.0 {
             self.back_off(line);
