@@ -1,6 +1,9 @@
 //! Checks the batches that origins send, and signs which descriptors are accepted.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use lanternway_format::{BatchHeader, Digest, Period, PublicKey, Seat, SignedDescriptor};
 
@@ -33,6 +36,9 @@ pub(crate) struct Acceptor {
     /// An honest origin has no more of these than it has uploads open.
     probes_by_origin: BTreeMap<Seat, usize>,
     quotas: PeerQuotas,
+    /// The descriptors whose signatures we have checked since the newest document. A relay that uploads
+    /// to all nine, or an origin that asks again because we are slow, must not make us slower.
+    signed: BTreeSet<Digest>,
 }
 
 struct Open {
@@ -97,10 +103,11 @@ impl Acceptor {
         };
         if from == cx.identity {
             // Each was admitted on its way into the batch.
+            self.signed.extend(digests);
             open.mask = (0..digests.len()).fold(0, |mask, bit| mask | 1 << bit);
         } else {
             require(self.quotas.charge(cx, origin, digests), Offence::PastQuota)?;
-            for (bit, descriptor) in well_signed(cx, ledger, batch) {
+            for (bit, descriptor) in well_signed(cx, &mut self.signed, batch) {
                 let probes = self.probes_by_origin.entry(origin).or_default();
                 match (*probes < MAX_OPEN_UPLOADS)
                     .then(|| ledger.admit(cx, effects, &descriptor, false, open.source))
@@ -153,6 +160,7 @@ impl Acceptor {
 
     pub fn handle_document(&mut self) {
         self.quotas = PeerQuotas::default();
+        self.signed.clear();
     }
 
     pub fn tick(&mut self, cx: &Context, effects: &mut Effects) {
@@ -186,17 +194,22 @@ impl Acceptor {
 }
 
 /// The descriptors that are what the header names and whose signatures are good, with their bits.
-fn well_signed(cx: &Context, ledger: &Ledger, batch: &Batch) -> Vec<(usize, SignedDescriptor)> {
+fn well_signed(
+    cx: &Context,
+    signed: &mut BTreeSet<Digest>,
+    batch: &Batch,
+) -> Vec<(usize, SignedDescriptor)> {
     let named = |(bit, bytes): (usize, &bytes::Bytes)| {
         let descriptor = SignedDescriptor::parse(bytes.clone()).ok()?;
         (descriptor.digest() == batch.header.descriptors[bit]).then_some((bit, descriptor))
     };
     let parsed = batch.descriptors.iter().enumerate().filter_map(named);
-    // A relay that uploads to all nine has its signature checked once.
-    let (mut good, new): (Vec<_>, Vec<_>) = parsed.partition(|(_, each)| ledger.knows(each));
+    let (mut good, new): (Vec<_>, Vec<_>) =
+        parsed.partition(|(_, each)| signed.contains(&each.digest()));
     let descriptors: Vec<_> = new.iter().map(|(_, descriptor)| descriptor).collect();
     let verdicts = SignedDescriptor::verify_each(&descriptors, cx.network());
     let checked = new.into_iter().zip(verdicts);
     good.extend(checked.filter_map(|(each, verdict)| verdict.is_ok().then_some(each)));
+    signed.extend(good.iter().map(|(_, each)| each.digest()));
     good
 }

@@ -378,11 +378,6 @@ impl Ledger {
         self.budgets.rules()
     }
 
-    /// Whether we have accepted this very descriptor, or seen it certified, and it waits to be listed.
-    pub fn knows(&self, descriptor: &SignedDescriptor) -> bool {
-        (self.waiting.get(descriptor.profile())).is_some_and(|it| it.digest == descriptor.digest())
-    }
-
     /// Counts everything anew, from the newest document and what still waits to be listed.
     pub fn handle_document(&mut self, cx: &Context, effects: &mut Effects, held: &Holdings) {
         let Some(body) = cx.newest_body() else { return };

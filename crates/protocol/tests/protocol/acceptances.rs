@@ -1,7 +1,7 @@
 //! What the authority accepts of the batches that its peers pass on.
 
 use bytes::Bytes;
-use lanternway_format::{Epoch, Height, Period, Seat, testing};
+use lanternway_format::{Epoch, Height, Period, Seat, testing, work::Work};
 use lanternway_protocol::{CertificateError, Message, Offence};
 
 use crate::rig::*;
@@ -97,6 +97,19 @@ fn it_tells_an_origin_when_it_accepts_nothing_of_a_batch() {
         ),
         (1, 1)
     );
+}
+
+#[test]
+fn a_descriptors_signature_is_checked_once_however_many_origins_pass_it_on() {
+    let mut rig = Rig::with(|body| list(body, 0..32));
+    let mut batch = rig.batch(&rig.relays(0..64));
+    let checks = || Work::Check.done() + Work::BatchedCheck.done();
+    let before = checks();
+    for origin in (1..=8).chain(1..=8) {
+        batch.header.origin = Seat(origin);
+        assert_eq!(rig.offer(&batch), Ok(u64::MAX));
+    }
+    assert_eq!(checks() - before, 64);
 }
 
 #[test]
