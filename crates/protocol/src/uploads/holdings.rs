@@ -58,6 +58,8 @@ pub(crate) struct Upload {
     pub rank: u64,
     pub place: Place,
     pub bytes: usize,
+    /// The period of our newest document, and whether that shows it. Every vote that names it asks.
+    shown: (Period, bool),
     /// Whether we have told our peers that we hold it.
     pub is_told: bool,
     /// A bit for each seat that has told us so.
@@ -246,6 +248,10 @@ impl Holdings {
                     rank: profile.rank(),
                     place: place(profile),
                     bytes: without_signature(descriptor.bytes()).len(),
+                    shown: (
+                        cx.newest_period(),
+                        cx.newest_body().is_some_and(|it| it.supersedes(profile)),
+                    ),
                     is_told: false,
                     holders: 0,
                     supplier: None,
@@ -280,6 +286,7 @@ impl Holdings {
             // A stamp outlasts the document that lists it, until that can't be passed over.
             let is_listed = is_shown(newest, upload);
             let is_final = is_listed && is_shown(final_body(cx), upload);
+            upload.shown = (cx.newest_period(), is_listed);
             upload.proofs.retain(|proof| {
                 let is_needed = !(proof.stamped_from).map_or(is_listed, |_| is_final);
                 is_needed && alive.contains(&proof.record)
@@ -434,7 +441,10 @@ fn oldest(cx: &Context) -> Date {
 
 /// Whether a document shows this upload, or supersedes it.
 pub(crate) fn is_shown(body: Option<&Body>, upload: &Upload) -> bool {
-    body.is_some_and(|body| body.shows_rank(upload.relay, upload.rank))
+    body.is_some_and(|body| match upload.shown {
+        (period, is_shown) if period == body.period => is_shown,
+        _ => body.shows_rank(upload.relay, upload.rank),
+    })
 }
 
 /// Our newest document's parent, if we have it and every later document descends from it.
