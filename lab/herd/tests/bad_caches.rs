@@ -235,7 +235,12 @@ async fn truncated_and_silent_caches_complete_no_reply() {
 
 /// What comes of pulling the snapshot's first `length` bytes: the first status's verdict, and the
 /// bytes of the pieces until they stop.
-async fn pull(server: SocketAddr, period: u64, length: u32) -> (Verdict, Vec<u8>) {
+async fn pull(
+    server: SocketAddr,
+    period: u64,
+    length: u32,
+    mut patience: Duration,
+) -> (Verdict, Vec<u8>) {
     let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
     let mut pull = Pull {
         id: [1; 4],
@@ -258,7 +263,6 @@ async fn pull(server: SocketAddr, period: u64, length: u32) -> (Verdict, Vec<u8>
     let status = Status::parse(&buffer[..first.unwrap().unwrap()]).unwrap();
     pull.token = status.token;
     socket.send_to(&pull.to_bytes(), server).await.unwrap();
-    let mut patience = PATIENCE;
     while let Ok(length) = timeout(patience, socket.recv(&mut buffer)).await {
         let datagram = &buffer[..length.unwrap()];
         if Status::parse(datagram).is_none() {
@@ -274,8 +278,15 @@ async fn bad_caches_lie_in_pulls_too() {
     const LENGTH: u32 = 14_336;
     let of = |how| async move {
         let rig = rig(how).await;
-        let (true_one, false_one) =
-            tokio::join!(pull(rig.real, NOW, LENGTH), pull(rig.bad, NOW, LENGTH));
+        let patience = if how == BadCache::Trickling {
+            SILENCE
+        } else {
+            PATIENCE
+        };
+        let (true_one, false_one) = tokio::join!(
+            pull(rig.real, NOW, LENGTH, PATIENCE),
+            pull(rig.bad, NOW, LENGTH, patience)
+        );
         assert_eq!(true_one.1.len(), LENGTH as usize);
         let differences = true_one.1.iter().zip(&false_one.1).filter(|(a, b)| a != b);
         (false_one.0, false_one.1.len(), differences.count())
@@ -285,7 +296,7 @@ async fn bad_caches_lie_in_pulls_too() {
     assert_eq!(of(BadCache::FalseRange).await, (at_once, 14_336, 1));
     assert_eq!(of(BadCache::Corrupt).await, (at_once, 14_336, 14));
     assert_eq!(of(BadCache::Expanding).await.1, 4 * 14_336);
-    assert_eq!(of(BadCache::Trickling).await, (at_once, 1207, 0));
+    assert_eq!(of(BadCache::Trickling).await, (at_once, 0, 0));
     assert!((1..14_336).contains(&of(BadCache::Truncated).await.1));
     assert_eq!(of(BadCache::AlwaysBusy).await, (Verdict::Busy, 0, 0));
     assert_eq!(of(BadCache::Stale).await, (Verdict::Lacks, 0, 0));

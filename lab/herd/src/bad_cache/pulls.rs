@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use lanternway_net::datagram::DATAGRAM_BYTES;
 use lanternway_net::pull::{Pull, Run, Sender, Status, Token, Verdict};
 use lanternway_net::seal::{AnswerKind, PieceKey};
 use tokio::time::Instant;
@@ -61,12 +62,18 @@ pub(super) async fn handle(
         ));
         return Ok(());
     }
+    let was_idle = transfer.sender.due().is_none();
     let most = conduct.how.bytes_per_s().unwrap_or(u32::MAX);
     transfer.pull = Pull {
         bytes_per_s: pull.bytes_per_s.min(most),
         ..pull
     };
     (transfer.sender).handle(transfer.began.elapsed(), &transfer.pull);
+    if was_idle && let Some(rate) = conduct.how.bytes_per_s() {
+        // The first piece takes its time too, or a short delta wouldn't be slow at all.
+        let first_bytes = transfer.sender.left_bytes().min(DATAGRAM_BYTES);
+        transfer.next = Instant::now() + Duration::from_secs(first_bytes as u64) / rate;
+    }
     if conduct.how == BadCache::Truncated && transfer.left_bytes == usize::MAX {
         transfer.left_bytes = transfer.sender.left_bytes() / 2;
     }
