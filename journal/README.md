@@ -1,0 +1,107 @@
+# Design decisions
+
+Each entry records a problem, the options tried with their figures, and why one was chosen. An entry describes its own time, and a later one may
+overtake it. [The manual](../README.md#documentation) describes the product as it is.
+
+## Agreeing on a list
+
+- [All votes of an agreed set name one parent](one-parent-for-all-votes.md). An authority votes again when it learns of a newer document, so that no acknowledged upload is lost.
+- [Votes that name descriptors](votes-that-name-descriptors.md). Votes name uploads and not certificates, and uploads spread before the round.
+- [What counts as spread](what-counts-as-spread.md). A peer is charged only for the certificates that it gave, so liars can't make an honest vote look too large.
+- [Rounds open on a quorum's clocks](clocks-and-sitting-out.md). An authority's own clock opens a round, but is held back by its peers' clocks.
+- [Clocks that jump together](clocks-that-jump-together.md). How a running authority distrusts a jump, and why operators can declare periods void.
+- [Negotiating the merge's version](negotiating-the-merge.md). The version rises when all nine offer it, or on the operators' order.
+- [Telling a dead link from a slow one](telling-a-dead-link-from-a-slow-one.md). A new connection is dialled beside a stalled one, in place of a heartbeat.
+- [What the simulator found in the protocol](protocol-faults.md). The counter-examples, and the fix for each.
+
+## Keys and hand-overs
+
+- [One rule for signatures](one-rule-for-signatures.md). What an authority signs must be checkable by any stock library, with the same result.
+- [Offline keys that need no memory](offline-keys.md). An identity key restored from an old copy can still certify a signing key.
+- [A revocation must not divide the honest authorities](revocations-that-divide-nobody.md). Whether a signature counts never depends on when it was first seen.
+- [A hand-over takes effect on releases, not on a date](hand-overs-need-releases.md). The new committee starts only once six members have left the old one.
+- [A hand-over can be replaced until a document names it](replacing-a-hand-over.md). Drafts have a rank, and members confirm one before they leave.
+- [Replacing a sealing key](replacing-a-sealing-key.md). Clients learn a server's new key from the document.
+
+## Uploads and admission
+
+- [Budgets by range of addresses](budgets-by-range.md). Each range pays for the bytes that it makes clients download.
+- [Dividing the upload path](dividing-the-upload-path.md). A range may hold only a fraction of what is free in each queue.
+- [Dividing the whole list](dividing-the-whole-list.md). Neither a former tenant of an address nor a few ranges can shut others out.
+- [Retries must cost the peers nothing](upload-retries.md). Why repeated uploads swamped stalled authorities, and what stops that.
+- [When a relay asks the next authority](when-a-relay-asks-the-next-authority.md). It does so after 2 s, and leaves the first request open.
+- [Running beside a real relay](running-beside-a-real-relay.md). The agent answers probes on a port of its own.
+- [An agent beside Tor](an-agent-beside-tor.md). The agent runs as Tor's user, since Tor resets its keys' permissions.
+- [Two lists of versions](two-lists-of-versions.md). Relay software has its own list of recommended versions.
+
+## Weights
+
+- [Weight that is earned](weight-that-is-earned.md). A relay's own figure counts for more as it ages, up to its range's share.
+- [What an authority votes when it can't tell](weights-without-a-scanner.md). Losing a scanner doesn't cut fast relays down.
+- [Liars can't falsify a weight, but they can make it move](liars-and-the-median.md). Why two liars tripled a delta's size.
+- [Quiet votes](quiet-votes.md). An authority repeats the listed weight unless it has a new measurement.
+
+## Running an authority
+
+- [When a journal is believed](when-a-journal-is-believed.md). Only on tmpfs, and only if it is from this boot and the latest run.
+- [One flipped bit](one-flipped-bit.md). Checksums of our own catch damage that the database misses.
+- [What an authority spends](what-an-authority-spends.md). Its processor time and memory at 8,000 relays, and the choice of allocator.
+- [What probes cost, and where an authority's memory went](what-probes-cost.md). The same at 80,000 relays, where answers to probes are checked in batches.
+- [Who is to blame for a late round](who-is-to-blame-for-a-late-round.md). What the status measures each step from, so that a stalled reporter doesn't blame the rest.
+- [A health page that stays current](a-page-that-stays-current.md). A small script updates it, in place of reloading.
+
+## Documents and deltas
+
+- [A document and its annex](a-document-and-its-annex.md). What no path needs moves to a second text, which clients skip.
+- [Modelling the delta](modelling-the-delta.md). Each field has a statistical model of its own.
+
+## Caches
+
+- [How caches feed each other](how-caches-feed-each-other.md). Each waits on a few randomly drawn servers for the next document.
+- [Small replies first](small-replies-first.md). Replies are paced to the uplink, and deltas pass snapshots.
+- [Sharing the public port](sharing-the-public-port.md). A range that is over its share waits in a line of its own.
+- [Promising a minute](promising-a-minute.md). An overloaded cache states a long wait instead of refusing.
+- [Finding the real uplink](finding-the-real-uplink.md). How release 0.2's caches measured their own link. Release 0.3 [dropped that](sharing-the-public-port.md).
+- [A cache's core and memory](a-caches-core-and-memory.md). What limits replies a second, and why snapshots go by `sendfile`.
+
+## Downloading
+
+- [A download without sockets](a-download-without-sockets.md). The download is a state machine, which takes events and gives actions.
+- [Datagrams or streams](datagrams-or-streams.md). Clients ask by datagram, and fall back on TCP.
+- [Sealing in one round trip](sealing-in-one-round-trip.md). How a request is encrypted without a handshake.
+- [Pulling by datagram](pulling-by-datagram.md). Long replies go by datagram too, which saves round trips.
+- [Spreading cold starts over the caches](spreading-cold-starts.md). Fallbacks point new clients to other caches.
+- [Three ranges](three-ranges.md). How many pieces a cold client split a snapshot into.
+- [Hedging without choking a slow link](hedging-on-a-slow-link.md). When to ask a second cache for the same bytes.
+- [Waiting in long queues](waiting-in-long-queues.md). Clients believe a cache's stated wait, and don't keep asking.
+- [Late lists](late-lists.md). A client polls one guard, and asks the network file's servers only rarely.
+
+## The client
+
+- [Directory guards, and their bound](directory-guards.md). A client keeps to a few caches, whatever they do.
+- [What a client believes about time](what-a-client-believes-about-time.md). A signed document sets a floor under the clock, and a list from the future is checked.
+- [Paths that can be built](paths-that-can-be-built.md). A client draws 16 path guards at once, among those that its app can reach.
+- [A client's CPU, from bytes to a usable list](client-cpu.md). The steps that made decoding and verifying faster.
+- [The crates that an app links](the-crates-that-an-app-links.md). How the library was cut to under 90 crates, and why it has a C header.
+
+## Checking the promises
+
+- [Making the model and the simulator able to fail](checking-the-checks.md). How the model reached nine authorities, and how we know that the checks catch faults.
+- [Testing each rule of the protocol by itself](testing-each-rule.md). One real authority faces eight scripted peers.
+- [Searching for lies](searching-for-lies.md). The simulator charges for bytes and work, and searches for the costliest lie.
+- [Judging a history without trusting the product](judging-a-history.md). How the checker turns the promises' conditions into rules.
+- [A receipt that seemed to come before its vote](a-receipt-before-its-vote.md). The checker compared two machines' clocks, and now uses the origin's own record.
+- [Fuzzing past the signatures](fuzzing-past-the-signatures.md). The fuzzing build lets the fuzzer sign as one authority.
+
+## Measuring
+
+- [A lab without a coordinator](a-lab-without-a-coordinator.md). Every host works out the whole run from the scenario, the seed and the start.
+- [A network on one machine](a-network-on-one-machine.md). A delay line behind a TUN device gives each client its own round trip.
+- [Test networks that can be killed, resumed, and leave nothing](test-networks-that-leave-nothing.md). How nodes keep their ports, and die with their parent.
+- [Simulated relays that are as hard to encode as real ones](simulated-relays.md). The simulated population follows Tor's statistics.
+- [One instrument for the herd](one-instrument-for-the-herd.md). Scenarios became the only way to measure clients' waits.
+- [Simulating the herd](simulating-the-herd.md). The real client and server run in virtual time, over simulated sockets.
+- [The baseline's herd](baseline.md). The first figures, and why they mostly measured the link emulator.
+- [The herd](the-herd.md). The changes that followed, and what each gained.
+- [The stand-in on 730 machines](the-stand-in.md). The first runs at full size.
+- [Rehearsing the sealed herd](rehearsing-the-sealed-herd.md). Sealing and guards, tried on 76 machines.
