@@ -1,4 +1,4 @@
-"""The checks of docs/checker.md, written from the documents and sharing no code with the product."""
+"""The checks of checker/README.md, written from the documents and sharing no code with the product."""
 
 from pathlib import Path
 

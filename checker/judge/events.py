@@ -1,4 +1,4 @@
-"""The events of docs/history.md that the checks read. Each class has its event's field names."""
+"""The events of lab/history.md that the checks read. Each class has its event's field names."""
 
 from dataclasses import dataclass, field
 from typing import Any

@@ -1,4 +1,4 @@
-"""Reads the folder that docs/history.md describes."""
+"""Reads the folder that lab/history.md describes."""
 
 import json
 import math

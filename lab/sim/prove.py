@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Repeats the evidence in docs/simulator.md. With no step named, runs them all.
+"""Repeats the evidence in lab/simulator.md. With no step named, runs them all.
 
 Example: lab/sim/prove.py mutants --only no-lock
 """

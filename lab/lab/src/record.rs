@@ -1,4 +1,4 @@
-//! The events of a history, and the files that a role writes them to. See `docs/history.md`.
+//! The events of a history, and the files that a role writes them to. See `lab/history.md`.
 
 use std::collections::BTreeMap;
 use std::fs::File;

@@ -2,7 +2,7 @@
 //!
 //! A [`Family`] and a seed make a [`Plan`]: who lies and how, every fault, every upload.
 //! [`Plan::run`] plays it in virtual time on one thread, so the same plan always does exactly the
-//! same. A [`search`] makes plans of its own. `docs/simulator.md` describes the faults and the checks.
+//! same. A [`search`] makes plans of its own. `lab/simulator.md` describes the faults and the checks.
 
 mod check;
 mod costs;

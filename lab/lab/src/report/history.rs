@@ -1,4 +1,4 @@
-//! Merges hosts' records into the history that `docs/history.md` describes.
+//! Merges hosts' records into the history that `lab/history.md` describes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;

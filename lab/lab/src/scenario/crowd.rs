@@ -70,7 +70,7 @@ fn one() -> u32 {
     1
 }
 
-/// `docs/lab.md` defines each.
+/// `lab/lab.md` defines each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Figure {

@@ -1,4 +1,4 @@
-//! The scenario language. `docs/lab.md` is its manual.
+//! The scenario language. `lab/lab.md` is its manual.
 
 pub mod crowd;
 mod fault;

@@ -1,4 +1,4 @@
-//! Runs a scenario's clients and caches in virtual time, in one thread. `docs/herd.md` has the method.
+//! Runs a scenario's clients and caches in virtual time, in one thread. `lab/herd.md` has the method.
 //!
 //! The authorities' round isn't run: every document is signed beforehand, and reaches all servers
 //! a second after its cut, or after the faults that leave no quorum have ended.
