@@ -27,10 +27,15 @@ pub(crate) fn encode(base: Option<&Document>, target: &UnverifiedDocument) -> By
     lanternway_codec::encode(base.map(|base| &**base.body()), target).into()
 }
 
-pub(crate) fn decode(cx: &Context, encoded: &[u8]) -> Result<UnverifiedDocument, DecodeError> {
+/// Gives up once the new and changed entries take `limit_bytes` of text.
+pub(crate) fn decode(
+    cx: &Context,
+    encoded: &[u8],
+    limit_bytes: usize,
+) -> Result<UnverifiedDocument, DecodeError> {
     let period = lanternway_codec::peek(encoded)?.base;
     let base = cx
         .documents()
         .find(|document| Some(document.period()) == period);
-    lanternway_codec::decode(base.map(|base| &**base.body()), encoded)
+    lanternway_codec::decode_within(base.map(|base| &**base), encoded, limit_bytes)
 }

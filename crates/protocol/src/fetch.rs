@@ -29,6 +29,13 @@ pub(crate) struct Fetcher {
     requests: BTreeMap<PublicKey, Vec<Item>>,
     /// When each peer may next be asked for a document.
     next_body: BTreeMap<PublicKey, Duration>,
+    last_answers: BTreeMap<PublicKey, Answer>,
+}
+
+#[derive(Clone, Copy)]
+struct Answer {
+    asked: Duration,
+    came: Duration,
 }
 
 struct Want {
@@ -42,6 +49,8 @@ struct Want {
 struct Source {
     /// When it is to be asked, or asked again.
     due: Duration,
+    /// When it was last asked.
+    asked: Duration,
     times_asked: u32,
     owes_answer: bool,
 }
@@ -64,11 +73,20 @@ impl Fetcher {
             want.next_turn += cx.timing.grace / 2;
             Source {
                 due,
+                asked: Duration::ZERO,
                 times_asked: 0,
                 owes_answer: false,
             }
         });
         if !effects.wait_until(source.due) {
+            return;
+        }
+        // A peer answers in order. While its earlier answers are still coming, asking again would only
+        // fill a slow link with copies.
+        let is_ahead = |it: &&Answer| source.owes_answer && it.asked <= source.asked;
+        if let Some(last) = self.last_answers.get(&peer).filter(is_ahead)
+            && !effects.wait_until(last.came + cx.timing.resend)
+        {
             return;
         }
         let request = self.requests.entry(peer).or_default();
@@ -85,6 +103,7 @@ impl Fetcher {
         // The wait doubles, since a large answer may still be on its way.
         source.due = cx.after(cx.timing.resend * (1 << source.times_asked.min(3)));
         (source.times_asked, source.owes_answer) = (source.times_asked + 1, true);
+        source.asked = cx.now.monotonic;
         effects.wake_at(source.due);
     }
 
@@ -106,14 +125,20 @@ impl Fetcher {
     }
 
     /// Whether this is the first answer to a request of ours. Others aren't worth checking.
-    pub fn accept_answer(&mut self, item: Item, from: PublicKey) -> bool {
+    pub fn accept_answer(&mut self, cx: &Context, item: Item, from: PublicKey) -> bool {
         let want = self.wants.get_mut(&item);
         let source = want.and_then(|want| want.sources.get_mut(&from));
-        source.is_some_and(|source| mem::take(&mut source.owes_answer))
+        let Some(source) = source.filter(|source| source.owes_answer) else {
+            return false;
+        };
+        source.owes_answer = false;
+        let (asked, came) = (source.asked, cx.now.monotonic);
+        self.last_answers.insert(from, Answer { asked, came });
+        true
     }
 
     /// The same for a descriptor in a certificate of this date, which answers older requests too.
-    pub fn accept_descriptor(&mut self, got: Dated, from: PublicKey) -> bool {
+    pub fn accept_descriptor(&mut self, cx: &Context, got: Dated, from: PublicKey) -> bool {
         let (first, last) = got.and_older().into_inner();
         let wants = self
             .wants
@@ -122,7 +147,7 @@ impl Fetcher {
             |item: &Item| matches!(item, Item::Descriptor(it) if got.date.outlasts(it.date));
         let met: Vec<_> = wants.map(|(item, _)| *item).filter(is_met).collect();
         met.into_iter()
-            .fold(false, |any, item| self.accept_answer(item, from) | any)
+            .fold(false, |any, item| self.accept_answer(cx, item, from) | any)
     }
 
     /// Asks a peer for no document until four views have passed, since it sent one that was of no
@@ -133,6 +158,7 @@ impl Fetcher {
 
     /// Requests to this peer may have been lost.
     pub fn retry(&mut self, peer: PublicKey) {
+        self.last_answers.remove(&peer);
         let wants = self.wants.values_mut();
         for source in wants.filter_map(|want| want.sources.get_mut(&peer)) {
             if source.owes_answer {

@@ -74,6 +74,8 @@ pub enum Lie {
     DearCertificates,
     /// Gives each peer a vote of its own that is as long as a leader will take, and fills its links.
     BulkyVote,
+    /// The same with one vote for all, which it keeps from the honest authority in the last seat.
+    WithheldBulkyVote,
     /// Floods the peer links with junk, fetches, batches and claims for endless views and periods.
     Flood,
     /// Completes a document in secret, and shows it to some peers in the next round.

@@ -2,7 +2,7 @@
 
 use sha2::{Digest as _, Sha256};
 
-use crate::Digest;
+use crate::{Digest, work::Work};
 
 /// A piece of this size is still in the processor's cache when it is hashed.
 const PIECE_BYTES: usize = 16 << 10;
@@ -36,6 +36,7 @@ impl Hashed {
     }
 
     fn hash_piece(&mut self) {
+        Work::HashedByte.count(self.piece.len());
         self.hasher.update(&self.piece);
         self.hashed_bytes += self.piece.len();
         self.piece.clear();

@@ -225,7 +225,10 @@ impl Authority {
         encoded: &Bytes,
     ) -> Result<(), Offence> {
         // Decoding is costly, and a peer could send bodies without end.
-        if !self.fetcher.accept_answer(Item::Body(digest), from) {
+        if !self
+            .fetcher
+            .accept_answer(&self.cx, Item::Body(digest), from)
+        {
             return Ok(());
         }
         let is_useful = self.take_body(digest, encoded);
@@ -241,7 +244,8 @@ impl Authority {
 
     /// Returns whether we had any use for it.
     fn take_body(&mut self, asked: Digest, encoded: &[u8]) -> Result<bool, Offence> {
-        let body = bodies::decode(&self.cx, encoded)?;
+        let limit_bytes = self.round.most_body_bytes(&self.cx, asked);
+        let body = bodies::decode(&self.cx, encoded, limit_bytes)?;
         let got = body.digest();
         require(got == asked, Offence::OtherBody { asked, got })?;
         let is_awaited = self.round.awaits_body(asked);

@@ -38,7 +38,10 @@ impl Authority {
         let dated = |descriptor| Dated { descriptor, date };
         // Signatures are costly to check, so we take only what we asked this peer for.
         let asked: Vec<_> = (certified.descriptors.iter())
-            .filter(|each| self.fetcher.accept_descriptor(dated(each.digest()), from))
+            .filter(|each| {
+                self.fetcher
+                    .accept_descriptor(cx, dated(each.digest()), from)
+            })
             .collect();
         if asked.is_empty() {
             return Ok(());

@@ -47,10 +47,17 @@ impl Round {
     fn choose_votes(&self, cx: &Context, effects: &mut Effects) -> Option<Vec<Signed>> {
         let fit = (self.latest_votes()).filter(|vote| self.votes.may_propose(cx, vote));
         let votes = (self.votes).without_heavy(cx, fit.map(|vote| vote.signed).collect());
-        if let Some(preview) = self.own_preview(cx)
-            && preview.iter().all(|vote| votes.contains(vote))
-        {
-            return Some(preview.clone());
+        // A liar can spoil its own vote in our preview. We then add only what we must, or its
+        // accomplice could slip in a long vote that the followers have yet to fetch.
+        let is_previewed = |vote: &Signed| self.own_preview(cx).is_some_and(|it| it.contains(vote));
+        let (mut kept, mut others): (Vec<_>, Vec<_>) =
+            votes.iter().partition(|it| is_previewed(it));
+        if !kept.is_empty() && votes.len() >= cx.committee.quorum() {
+            others.sort_by_key(|vote| self.votes.bytes_to_send(vote));
+            others.truncate(cx.committee.quorum().saturating_sub(kept.len()));
+            kept.extend(others);
+            kept.sort_by_key(Signed::seat);
+            return Some(kept);
         }
         // Three authorities may be down, so we wait only a grace for more than six votes (promise
         // 2).

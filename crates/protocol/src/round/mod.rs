@@ -42,6 +42,9 @@ use claims::Claims;
 use tally::Votes;
 pub(crate) use votes::Carried;
 
+/// This much text is read on any peer's word. It takes a few hundredths of a second.
+const LEAST_BODY_LIMIT_BYTES: usize = 4 << 20;
+
 pub(crate) struct Round {
     progress: Progress,
     /// This authority takes part in the agreement once it has voted.
@@ -122,7 +125,7 @@ impl Round {
             .filter(|vote| round.is_for(&vote.signed.claim));
         for (record, encoded) in records::read_all::<Bytes>(stored, BODY)? {
             // A body coded against a document that the disk has lost is fetched again.
-            if let Ok(body) = bodies::decode(cx, &encoded) {
+            if let Ok(body) = bodies::decode(cx, &encoded, usize::MAX) {
                 round.bodies.insert(body.digest(), (body, None));
             }
             round.journaled_bodies.push(record);
@@ -307,6 +310,21 @@ impl Round {
                 None => Some(proposal.signed.claim.subject),
             });
         decided == Some(digest) || proposed == Some(digest)
+    }
+
+    /// How much new text we expand for a fetched body. A short delta can describe the longest list, and
+    /// reading that takes much of a view. So while the round can finish on our document, only a quorum's
+    /// word makes us read more than that document's length.
+    pub fn most_body_bytes(&self, cx: &Context, digest: Digest) -> usize {
+        let decided = (self.progress.decided.as_ref()).map(|decided| decided.claim.subject);
+        let locked = self.progress.new_view.as_ref().and_then(NewView::locked);
+        let is_needless = cx.is_round_running()
+            && ![decided, locked].contains(&Some(digest))
+            && self.usable_votes(cx).len() >= cx.committee.quorum();
+        match cx.newest().filter(|_| is_needless) {
+            Some(newest) => newest.body_bytes().max(LEAST_BODY_LIMIT_BYTES),
+            None => usize::MAX,
+        }
     }
 
     pub fn handle_body(&mut self, body: UnverifiedDocument) {

@@ -7,7 +7,8 @@ use std::{
 };
 
 use lanternway_format::{
-    Body, Digest, DocumentId, Fingerprint, Height, Period, PublicKey, Seat, UnverifiedDocument,
+    Digest, DocumentId, Fingerprint, Height, Period, PublicKey, Seat, UnverifiedDocument,
+    admission::params::Rules,
 };
 use lanternway_merge::{Vote, place};
 
@@ -20,7 +21,9 @@ use crate::{
     fetch::{Fetcher, MAX_FETCH_ITEMS},
     message::{Date, Dated, Item, SignedVote},
     records::Record,
-    uploads::{Bundle, Holdings, Proof, Upload, is_shown, most_unspread_bytes},
+    uploads::{
+        Bundle, Holdings, Proof, Upload, is_shown, most_unspread_bytes, most_unstamped_newcomers,
+    },
 };
 
 /// The least that a descriptor takes in a certificate.
@@ -67,6 +70,8 @@ struct Open {
     changed: BTreeSet<Fingerprint>,
     /// Those of them that are new or have moved.
     newcomers: BTreeSet<Fingerprint>,
+    /// How many more unlisted relays it may name that we haven't stamped, before they count as weight.
+    room_for_unstamped: usize,
     untold: Untold,
     /// When to see again how much of that we have told of since.
     next_weighing: Duration,
@@ -83,9 +88,9 @@ struct Untold {
 }
 
 impl Untold {
-    fn count(&mut self, parent: Option<&Body>, descriptor: Digest, upload: &Upload, proof: &Proof) {
+    fn count(&mut self, descriptor: Digest, upload: &Upload, proof: &Proof, is_shown: bool) {
         // Peers are not told of what is listed, and those who only fetched it have dropped it.
-        if !upload.is_told || is_shown(parent, upload) {
+        if !upload.is_told || is_shown {
             let is_another = self.certificates.insert(proof.record().clone());
             self.bytes += upload.bytes + usize::from(is_another) * proof.overhead_bytes;
             self.descriptors.push(descriptor);
@@ -94,13 +99,19 @@ impl Untold {
 }
 
 impl Open {
-    fn new(signed: &SignedVote, vote: Vote, parent: Option<UnverifiedDocument>) -> Self {
+    fn new(
+        cx: &Context,
+        signed: &SignedVote,
+        vote: Vote,
+        parent: Option<UnverifiedDocument>,
+    ) -> Self {
         let body = parent.as_ref().map(|parent| &**parent.unverified_body());
         Self {
             date: Date::oldest_on(body, signed.signed.claim.epoch),
             missing: vote.uploads.clone(),
             changed: BTreeSet::new(),
             newcomers: BTreeSet::new(),
+            room_for_unstamped: most_unstamped_newcomers(cx, &Rules::after(cx.network(), body)),
             untold: Untold::default(),
             next_weighing: Duration::ZERO,
             bytes: signed.content.len(),
@@ -129,14 +140,17 @@ impl Open {
                 continue;
             };
             proofs.insert(wanted, proof.clone());
-            if !is_shown(parent, upload) {
+            let listed = parent.and_then(|parent| parent.find(upload.relay));
+            let is_stranger = listed.is_none() && !held.has_stamped(wanted);
+            let is_shown = is_shown(parent, upload);
+            if !is_shown && (!is_stranger || self.room_for_unstamped > 0) {
+                self.room_for_unstamped -= usize::from(is_stranger);
                 self.changed.insert(upload.relay);
-                let listed = parent.and_then(|parent| parent.find(upload.relay));
                 if listed.is_none_or(|entry| place(&entry.profile) != upload.place) {
                     self.newcomers.insert(upload.relay);
                 }
             }
-            self.untold.count(parent, descriptor, upload, proof);
+            self.untold.count(descriptor, upload, proof, is_shown);
         }
         (self.missing).extend(lacking.iter().rev().map(|wanted| wanted.descriptor));
         lacking
@@ -157,7 +171,8 @@ impl Open {
             let wanted = Dated { descriptor, date };
             if let Some((upload, proof)) = upload.zip(held.prove(wanted, &cx.trust, height)) {
                 proofs.insert(wanted, proof.clone());
-                self.untold.count(parent, descriptor, upload, proof);
+                self.untold
+                    .count(descriptor, upload, proof, is_shown(parent, upload));
             }
         }
     }
@@ -263,7 +278,7 @@ impl Votes {
                             seat: signed.seat(),
                             versions: vote.settings.merge.versions.clone(),
                         });
-                        State::Open(Open::new(&held.signed, vote, parent))
+                        State::Open(Open::new(cx, &held.signed, vote, parent))
                     }
                     Err(error) => {
                         effects.refuse(Some(held.from), error);
@@ -336,6 +351,11 @@ impl Votes {
         });
         votes.sort_by_key(Signed::seat);
         votes
+    }
+
+    /// What a follower that lacks the vote would have to fetch.
+    pub fn bytes_to_send(&self, signed: &Signed) -> usize {
+        (self.open(signed)).map_or(usize::MAX, |(_, open)| open.bytes + open.untold.bytes)
     }
 
     /// Whether the vote carries an order for a merge version that this authority can't run.

@@ -30,7 +30,7 @@ pub(crate) use acceptor::Acceptor;
 pub(crate) use holdings::{Bundle, Ground, Holdings, Proof, RECOVERED, Upload, is_shown};
 pub(crate) use ledger::Ledger;
 pub(crate) use origin::Origin;
-pub(crate) use share::most_unspread_bytes;
+pub(crate) use share::{most_unspread_bytes, most_unstamped_newcomers};
 pub(crate) use spreader::Spreader;
 pub(crate) use stamper::{Stamper, is_too_far_ahead};
 

@@ -35,6 +35,12 @@ pub(super) fn most_newcomers(cx: &Context, rules: &Rules) -> usize {
     }
 }
 
+/// How many unlisted keys an honest vote names that an honest peer has not stamped: as many as are
+/// stamped from the liars for one cut. Telling of more is free, and would buy a liar a far longer vote.
+pub(crate) fn most_unstamped_newcomers(cx: &Context, rules: &Rules) -> usize {
+    most_newcomers(cx, rules).saturating_mul(2 * cx.committee.liars().max(1))
+}
+
 /// A speed at which uploads are reckoned to spread, in bytes a second.
 #[derive(Clone, Copy)]
 pub(crate) struct Rate(u64);

@@ -156,3 +156,76 @@ fn a_leader_leaves_out_the_vote_of_a_seat_that_it_has_seen_cast_two() {
     rig.wait(GRACE);
     assert_eq!(last_preview(&rig).unwrap(), [0, 1, 2, 3, 5, 6, 7, 8]);
 }
+
+#[test]
+fn a_liar_that_spoils_its_previewed_vote_gets_no_unseen_one_proposed_in_its_place() {
+    let mut rig = voting_in(26);
+    rig.hear_votes(1..=4);
+    rig.hear_votes(7..=7);
+    rig.wait(GRACE);
+    assert_eq!(last_preview(&rig).unwrap(), [0, 1, 2, 3, 4, 7]);
+    rig.hear_votes(8..=8);
+    let long = rig.vote(5, |vote| {
+        pad(vote, 400);
+    });
+    rig.hear_vote(&long);
+    rig.hear_vote(&rig.vote(7, |vote| vote.uploads = vec![digest(1)]));
+    rig.hear_requests(1..=6, 1);
+    let proposed = find!(rig.sent(1), Message::Propose(proposal) => seats(&proposal.votes));
+    assert_eq!(proposed.unwrap(), [0, 1, 2, 3, 4, 8]);
+}
+
+/// A child of its document with 45 MB of text, nearly all of it one policy again and again.
+fn swollen(rig: &Rig) -> lanternway_format::Body {
+    let ports: Vec<_> = (0..160).map(|at| (10_000 + 2 * at).to_string()).collect();
+    let mut entry = lanternway_format::testing::entry(0);
+    entry.profile.policy = format!("accept:{}", ports.join(",")).parse().unwrap();
+    let mut body = rig.child(rig.round());
+    body.entries = vec![entry; 40_000];
+    for (number, entry) in body.entries.iter_mut().enumerate() {
+        entry.profile.identity.0 = digest(number).0;
+    }
+    body.entries.sort_by_key(lanternway_format::Entry::id);
+    body
+}
+
+#[test]
+fn while_six_vote_on_its_document_a_peers_word_alone_makes_it_expand_no_huge_one() {
+    let mut rig = Rig::voting();
+    rig.script(1..=8, |peer| peer.tells_time = false);
+    rig.hear_votes(1..=5);
+    let document = rig.net.sign(swollen(&rig));
+    let (id, signatures) = (document.id(), Vec::new());
+    let (claim, body) = (
+        Message::Published { id, signatures },
+        body_message(&document),
+    );
+    rig.hear(1, claim).unwrap();
+    let before = lanternway_format::work::Work::HashedByte.done();
+    let _ = rig.hear(1, body.clone());
+    let hashed = lanternway_format::work::Work::HashedByte.done() - before;
+    assert!(hashed < 5_000_000, "{hashed} bytes");
+
+    // It is asked for again once the round's time is over.
+    rig.wait_until(rig.schedule().deadline(rig.round()));
+    rig.hear(1, body).unwrap();
+    assert_eq!(rig.newest().id(), id);
+}
+
+#[test]
+fn a_peer_that_is_still_answering_is_not_asked_again_for_what_is_on_its_way() {
+    let mut rig = Rig::voting();
+    let mut all: Vec<_> = (rig.relays(0..20).into_iter().map(|it| rig.certificate(it))).collect();
+    all.sort_by_key(upload_of);
+    rig.hear_vote(&rig.vote(1, |vote| vote.uploads = all.iter().map(upload_of).collect()));
+    rig.forget();
+    for certificate in &all[1..] {
+        rig.wait(GRACE);
+        rig.hear(1, Message::Certificate(certificate.clone()))
+            .unwrap();
+    }
+    assert_eq!(rig.fetched(1), []);
+    rig.assert_after(RESEND, |rig| {
+        rig.fetched(1) == [rig.item(upload_of(&all[0]))]
+    });
+}

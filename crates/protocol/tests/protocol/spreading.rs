@@ -313,13 +313,7 @@ fn a_leader_leaves_out_a_vote_that_is_longer_than_its_uploads_need() {
     let mut rig = next_leader();
     rig.wait_for_cut();
     let padded = rig.vote(8, |vote| {
-        let newcomer = |number| lanternway_merge::Newcomer {
-            identity: lanternway_format::PublicKey(digest(number).0),
-            address: None,
-            opinion: Default::default(),
-        };
-        vote.newcomers = (0..4000).map(newcomer).collect();
-        vote.newcomers.sort_by_key(|newcomer| newcomer.identity);
+        pad(vote, 4000);
     });
     rig.hear_vote(&padded);
     rig.hear_votes(1..=7);
@@ -461,15 +455,9 @@ fn a_vote_has_no_room_for_newcomers_on_account_of_relays_that_have_not_moved() {
     hold_all(&mut rig, 1, &all);
     rig.wait_for_cut();
     let padded = rig.vote(8, |vote| {
-        let newcomer = |number| lanternway_merge::Newcomer {
-            identity: lanternway_format::PublicKey(digest(number).0),
-            address: None,
-            opinion: Default::default(),
-        };
         vote.uploads = revised.iter().map(|it| it.digest()).collect();
         vote.uploads.sort();
-        vote.newcomers = (0..8000).map(newcomer).collect();
-        vote.newcomers.sort_by_key(|newcomer| newcomer.identity);
+        pad(vote, 8000);
     });
     rig.hear_vote(&padded);
     rig.hear_votes(1..=7);

@@ -21,7 +21,18 @@ const NEWCOMER_BYTES: usize = 33;
 
 #[derive(Default)]
 pub(super) struct BulkyVote {
+    /// Whether all get the same vote, but for the last victim, who gets none.
+    is_withheld: bool,
     asked: Vec<PublicKey>,
+}
+
+impl BulkyVote {
+    pub fn withheld() -> Self {
+        Self {
+            is_withheld: true,
+            asked: Vec::new(),
+        }
+    }
 }
 
 impl Behaviour for BulkyVote {
@@ -49,7 +60,11 @@ impl Behaviour for BulkyVote {
                 .is_none_or(|topic| topic == Topic::Document)
                 .then_some(letter);
         }
-        let face = cabal.trust.committee().seat_of(&letter.to)?.0;
+        let face = match self.is_withheld {
+            true if cabal.victims().last() == Some(&letter.to) => return None,
+            true => 0,
+            false => cabal.trust.committee().seat_of(&letter.to)?.0,
+        };
         Some(cabal.rewrite_vote(letter, (Lie::BulkyVote, face), pad))
     }
 }

@@ -76,6 +76,7 @@ impl Lie {
                 Box::new(lopsided_stamps::LopsidedStamps::new(self))
             }
             Self::BulkyVote => Box::<bulky_vote::BulkyVote>::default(),
+            Self::WithheldBulkyVote => Box::new(bulky_vote::BulkyVote::withheld()),
             Self::Flood => Box::new(flood::Flood),
             Self::HiddenDocument => Box::new(hidden_document::HiddenDocument),
             Self::Selective => Box::new(selective::Selective),

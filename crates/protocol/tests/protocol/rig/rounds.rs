@@ -2,8 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use lanternway_format::{Digest, Document, Period, Seat, Signer, UnverifiedDocument};
-use lanternway_merge::{Opinion, Vote};
+use lanternway_format::{Digest, Document, Period, PublicKey, Seat, Signer, UnverifiedDocument};
+use lanternway_merge::{Newcomer, Opinion, Vote};
 use lanternway_protocol::{
     Claim, Evidence, Message, Quorum, Signed, Topic, View, leader,
     message::{Item, NewView, Proposal, Request, SignedVote, ViewChange},
@@ -219,6 +219,17 @@ impl Rig {
         let items = |message| find!([message], Message::Fetch { items, .. } => items);
         (self.sent(seat).into_iter().filter_map(items).flatten()).collect()
     }
+}
+
+/// Lengthens a vote with opinions on this many relays that don't exist.
+pub fn pad(vote: &mut Vote, count: usize) {
+    let newcomer = |number| Newcomer {
+        identity: PublicKey(super::digest(number).0),
+        address: None,
+        opinion: Opinion::default(),
+    };
+    vote.newcomers = (0..count).map(newcomer).collect();
+    vote.newcomers.sort_by_key(|newcomer| newcomer.identity);
 }
 
 /// A document as the answer to a fetch.
