@@ -102,7 +102,7 @@ impl Addresses {
                 return Err(admission::AdmissionError::Address(first).into());
             }
             found.retain(may_dial);
-            // A name with several records keeps its place, in whatever order they come.
+            // Prefer the address already in use, so that a name's records can come in any order.
             found.sort_by_key(|each| (each.is_ipv6(), !self.current.contains(each), *each));
             found.dedup_by_key(|each| each.is_ipv6());
             chosen.extend(found);

@@ -278,7 +278,7 @@ impl Agent {
 
     /// Tries every authority, and once more if they ask for a higher revision.
     async fn upload(&mut self) -> Result<Acknowledgement, NoReceipt> {
-        // Either way, since the clock may have been ahead when it was signed.
+        // Sign again if the date is off in either direction, since the clock may have been ahead before.
         let (now, published) = (system_time(), self.signed.descriptor().published);
         if now.since(published).max(published.since(now)) > MAX_DATE_ERROR / 8 {
             self.revise_above(self.revision());

@@ -206,8 +206,8 @@ impl NoReceipt {
         revisions
     }
 
-    /// How long to stay away, if more authorities ask for that than can lie. It is no longer than
-    /// an honest one asked for, or liars could keep a relay out.
+    /// How long to wait before uploading again, if more authorities ask for a wait than can be lying. The
+    /// longest waits are ignored, so that liars can't keep a relay out.
     pub fn wait(&self, trust: &Trust) -> Option<Duration> {
         let wait = |(_, error): &(Word, UploadError)| match error {
             UploadError::Postponed { wait, .. } => Some(*wait),

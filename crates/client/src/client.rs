@@ -230,7 +230,8 @@ impl Client {
         let forsaken_after = saved.forsaken_after;
         let write = move || {
             forsaken_after.map_or(Ok(()), |last| store.forget(|period| period > last))?;
-            // First, so that no stale document is ever on disk without the mark against naming it.
+            // The memory says which stale document a request must not name, so it is saved before the
+            // documents.
             changed.map_or(Ok(()), |memory| store.save_memory(&memory))?;
             let mut unsaved = current
                 .iter()

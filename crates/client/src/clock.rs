@@ -74,7 +74,8 @@ impl Clock {
                 || newest.is_none() && machine < schedule.genesis
         };
         times.retain(|time| said.len() > 1 || is_borne_out(*time));
-        // More than half are at least as late as the first, and more than half as early as the second.
+        // A majority of the servers give `late` or a later time, and a majority give `early` or an earlier
+        // one.
         let majority = said.len() / 2 + 1;
         let (late, early) = (
             times.len().checked_sub(majority).map(|index| times[index]),

@@ -50,7 +50,8 @@ impl Client {
         let via = documents.last().map(|(_, via)| *via);
         for (document, _) in documents {
             let period = document.period();
-            // Unless another server had the wanted list, giving this one was no fault.
+            // A server that gave this list early is at fault only if another server had the list that we
+            // wanted.
             report.faults.retain(|fault| {
                 report.outcome == Outcome::Current
                     || !matches!(fault.offence, Offence::Premature(given) if given == period)

@@ -135,7 +135,7 @@ impl Distribution for Nibble {
     #[inline]
     fn interval(&self, symbol: u16) -> (u16, u16) {
         let symbol = usize::from(symbol) & 15;
-        // Before symbol 0 comes symbol 15, whose last quantile is the last of all.
+        // For symbol 0 the index wraps to symbol 15, which ends at `TOTAL - 1`, so the start wraps to 0.
         let start = (self.last[(symbol + 15) & 15] as u16 + 1) % TOTAL;
         (start, self.last[symbol] as u16 + 1 - start)
     }

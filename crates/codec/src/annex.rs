@@ -29,7 +29,7 @@ pub fn encode_annex(base: Option<&Body>, target: &UnverifiedDocument) -> Vec<u8>
     if body.format == Format::V1 {
         return Vec::new();
     }
-    // Only a body that has no text of its own can fail here, and then decoding refuses what is written.
+    // This fails only for a body that can't be written as text. Decoding then refuses the output.
     let _ = code(
         &mut encoder,
         base.unwrap_or(&Body::default()),

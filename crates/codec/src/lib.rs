@@ -191,7 +191,7 @@ fn write(
     let old = base.unwrap_or(&nothing);
     let mut encoder = Encoder::default();
     let annex = target.annex_digest().unwrap_or_default();
-    // Only a body that has no text of its own can fail here, and then decoding refuses what is written.
+    // This fails only for a body that can't be written as text. Decoding then refuses the output.
     let _ = header::code(&mut encoder, (old, digest), body.period, (&body, annex))
         .and_then(|_| entries::encode(&mut encoder, &old.entries, &mut body.entries));
     let summary = Summary {

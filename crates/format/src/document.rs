@@ -247,7 +247,8 @@ impl PositionWeights {
     /// The share that a relay with these flags gives to this position.
     pub fn share(&self, flags: Flags, position: Position) -> u16 {
         if flags.contains(Flags::BAD_EXIT) && position == Position::Middle {
-            // What it no longer gives to the ends goes nowhere, or being caught would gain it paths.
+            // A bad exit's shares for the first and last hop must not move to the middle, or a relay would
+            // gain paths by being caught.
             let kinds = [Flags::GUARD, Flags::EXIT, Flags::GUARD | Flags::EXIT];
             let shares = kinds.map(|kind| self.share(kind, position));
             return shares.into_iter().fold(Self::SCALE, u16::min);

@@ -37,7 +37,8 @@ pub(crate) fn merge<'a>(
         opinions: Vec::new(),
         scratch: Vec::new(),
     };
-    // Few rounds need it: only an upload with a new key or address, and a new shared value too.
+    // Built lazily, as it is needed only to price an upload that has both a new key or address and a new
+    // policy, version or family.
     let vocabulary = LazyCell::new(|| Vocabulary::of(&old.entries));
     let mut size = Size::of(&old.entries);
     let most = old.entries.len()
@@ -76,7 +77,7 @@ pub(crate) fn merge<'a>(
             (Some(before), None) => before.clone(),
             (None, None) => continue,
         };
-        // After a move back from a later version, these rules can't keep what that one added true.
+        // Drop any fields that a later merge version added, since these rules can't keep them up to date.
         (entry.extension, entry.annex_extension) = Default::default();
         claims.push(merger.vote_on(parent, &mut entry));
         entries.push(entry);

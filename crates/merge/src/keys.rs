@@ -42,8 +42,9 @@ pub(crate) fn merge(
         }
     }
 
-    // A key counts for batches from the time of the first revocation that covers it. So a revocation
-    // is kept until every batch that the next one spares has expired, or that one would revive keys.
+    // Each revocation spares the batches dated up to shortly after it. So an earlier revocation is kept until
+    // all that the next one spares have expired. Otherwise the keys that it revoked would count again for
+    // those batches.
     let latest = records.values().filter_map(KeyRecord::revocation);
     let mut all: Vec<_> = old
         .revocations()

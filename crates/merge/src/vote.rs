@@ -184,7 +184,8 @@ impl Vote {
 
     /// The most bytes that [`encode`](Self::encode) writes for this many entries, uploads and newcomers.
     pub const fn most_bytes(entries: usize, uploads: usize, newcomers: usize) -> usize {
-        // Keys, hand-overs, settings and an order; the columns; a digest; a key and an address.
+        // The terms are: the keys, hand-overs, settings and order; the opinions on each entry; each upload's
+        // digest; and each newcomer's key and address.
         (16 << 10) + 6 * (entries + newcomers) + 32 * uploads + 53 * newcomers
     }
 

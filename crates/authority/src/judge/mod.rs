@@ -92,7 +92,8 @@ impl Judge {
             let alike = outcomes.filter(move |(_, outcome)| **outcome == Some(answered));
             alike.filter_map(|(subject, _)| subject.listed.filter(|entry| passed_before(entry)))
         };
-        // Keys are free and weight isn't. By heads, a crowd that stopped together would be spared.
+        // Compare weights, not numbers of relays. Keys are free, so a party could otherwise stop many relays
+        // at once and make us doubt our own network instead of marking them down.
         let weight = |answered: bool| -> u64 {
             (those_that(answered).map(|entry| u64::from(entry.weight.max(1)))).sum()
         };
@@ -269,7 +270,8 @@ impl Policy {
             (Role::Cache, _) if rules.are_strict() => match case.serves {
                 Some(true) => up_to(case.own_figure, earned),
                 None if case.stays() => None,
-                // Only listed addresses are tested, so one that kept moving would never be.
+                // Only listed addresses get a test download. A cache that has moved gets no capacity, or it
+                // could avoid the test for ever by moving again.
                 Some(false) | None => Some(0),
             },
             (Role::Cache, _) => up_to(case.own_figure, earned),

@@ -138,8 +138,9 @@ struct Grouping {
     shares: Shares,
     /// Each prefix's claims, by index.
     groups: Vec<Vec<usize>>,
-    /// What the median prefix wants. A network on few prefixes can't hold each to a small share,
-    /// and trying would take every weight to nothing, so old entries keep this much.
+    /// The total weight that the old entries of the median prefix ask for. Those of any prefix may keep this
+    /// much. With few prefixes, all would otherwise be over their shares, and every weight would shrink to
+    /// nothing.
     ordinary: f64,
 }
 

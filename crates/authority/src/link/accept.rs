@@ -68,8 +68,8 @@ async fn admit(socket: TcpStream, shared: Arc<Shared>) -> io::Result<()> {
     });
     let channel = channel.ok_or_else(|| io::Error::other("it names an unknown lane"))?;
 
-    // A new connection replaces the old. A thief who kept dialling could so keep the owner from being
-    // heard, and its revocation with it.
+    // A new connection replaces the old one. So a revoked key must be refused here, or its thief could keep
+    // dialling to cut off the owner, who could then never deliver the revocation.
     let key = credential.certificate;
     if key.serial < channel.revoked_below.fetch_max(key.revokes(), Relaxed) {
         return Err(io::Error::other("its owner has revoked its signing key"));

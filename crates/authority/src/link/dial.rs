@@ -193,7 +193,8 @@ impl Dialler<'_> {
                 () = sleep_until(self.next_dial) => {
                     let long = started % DIALS_PER_LONG_DIAL == 0;
                     let limit = if long { LONG_DIAL_TIMEOUT } else { DIAL_TIMEOUT };
-                    // By turns, since something else may answer at the address that a peer has left.
+                    // Try the addresses in turn, since another program may answer at one that the peer has
+                    // left.
                     if let Some(address) = self.addresses.first().cloned() {
                         attempts.push(timeout(limit, async move { Tcp.connect(&address).await }));
                         self.addresses.rotate_left(1);

@@ -69,7 +69,7 @@ pub fn seat(state: &State, now: Timestamp) -> Result<(), String> {
     };
     let (epoch, newest) = (epoch.unwrap_or(Epoch(0)), trust.committee());
     let has_been_seated = (0..epoch.0).map(Epoch).any(is_in);
-    // A document reaches the list a moment before its hand-over reaches the record.
+    // We hold a new document a moment before we record its hand-over, so go by the earlier epoch.
     if is_in(epoch.min(newest.epoch())) {
         Ok(())
     } else if is_in(newest.epoch()) {

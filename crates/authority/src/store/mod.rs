@@ -178,7 +178,8 @@ fn open_journal(folder: &Path, is_believed: impl Fn(&Label) -> bool) -> Result<T
     if journal.label().is_some_and(is_believed) && journal.commits() > 0 {
         let count = checked::read(&folder.join(COUNT_FILE), MAX_COUNT_BYTES).ok();
         let count = count.and_then(|count| binary::open::<u64>(&count).ok());
-        // One more than the count is a commit that a kill kept from being acted on.
+        // The journal may be one commit ahead of the count, if we were killed between writing the two. That
+        // is safe, as nothing was sent for that commit.
         if count.is_none_or(|count| journal.commits() < count) {
             journal.discard_as_damaged("it may lack its latest records")?;
         }

@@ -74,7 +74,7 @@ impl Model {
             11 => Some(*successor),
             _ => None,
         };
-        // Between strangers a common port is the likelier reason for a match.
+        // If the two relays are unrelated, equal ports are more likely a popular port than a copy.
         let first = if matches!(likeness, Likeness::Nothing | Likeness::Provider) {
             0
         } else {

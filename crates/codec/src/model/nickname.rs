@@ -84,7 +84,8 @@ impl Model {
         let mut text = [0; Nickname::MAX_BYTES];
         text[..length].copy_from_slice(like.get(..length).ok_or(DecodeError::Invalid("nickname"))?);
 
-        // Where `relay7` parts from `relay6`, the character that it replaces says most.
+        // The first character that differs is best predicted by the one that it replaces, as `7` is by `6`
+        // when `relay7` follows `relay6`.
         let mut context = if length == 0 {
             0
         } else {

@@ -15,7 +15,7 @@ use crate::{
 
 pub(crate) fn encode(target: &UnverifiedDocument) -> Vec<u8> {
     let (mut encoder, body) = (Encoder::default(), target.unverified_body());
-    // Only a body that has no text of its own can fail here, and then decoding refuses what is written.
+    // This fails only for a body that can't be written as text. Decoding then refuses the output.
     let _ = header::code(&mut encoder, body.period, body)
         .and_then(|_| entries::code(&mut encoder, body.height, &body.entries));
     let summary = Summary {

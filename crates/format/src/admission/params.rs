@@ -149,8 +149,8 @@ impl Rules {
         }
     }
 
-    /// The height from which an entry's age counts in that document. Documents in which it was idle
-    /// don't count, or a party could ripen keys that never served anyone.
+    /// The height from which an entry's age counts in that document. Documents in which it was idle don't
+    /// count, or a party could let keys grow old enough for `Guard` without running relays.
     pub fn aging_since(&self, entry: &Entry) -> Height {
         // The founders' heights must stay, as they say when the founding ended.
         let idle_since = entry

@@ -60,7 +60,8 @@ struct Fetched {
 
 pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
     let client = options.client()?;
-    // Before, in case this run is cut short, and after, in case it takes long.
+    // Remove an expired `--out` file before the refresh, in case we are killed during it. Check again if the
+    // refresh fails, since the list may have expired meanwhile.
     let mut expiry = options.expiry(&client);
     options.withdraw_if_expired(&client, &mut expiry)?;
     let refresh = client.refresh().await;
@@ -69,7 +70,7 @@ pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
     }
     let refresh = refresh?;
     refresh.log();
-    // The list first, or withholding the annex would keep an old one in the file.
+    // Write the list first. Otherwise a server could keep an old list in the file by withholding the annex.
     let summary = options.deliver(&refresh.directory)?;
     let annex = options
         .deliver_annex(&client, &refresh.directory, &mut None)

@@ -165,7 +165,8 @@ impl Init {
             keys.display()
         );
 
-        // The secrets that are never made twice come last: if a path is wrong, nothing is left that blocks a second try.
+        // The identity and signing keys are never overwritten, so write them last. A wrong path then leaves
+        // no file that would block a second try.
         create_private_dir(keys)?;
         identity_file.parent().map(create_private_dir).transpose()?;
         let public_text = founding::public_text(&member, Some(sealing_key(keys)?));

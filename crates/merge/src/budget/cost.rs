@@ -68,8 +68,9 @@ impl Vocabulary {
         }
     }
 
-    /// Stops counting on the values that an entry is about to give up. Otherwise a party could have
-    /// one document drop its policies and the next spell them all again, for the price of references.
+    /// Forgets that an entry holds the values that it is about to give up. Otherwise a party could drop its
+    /// policies in one document and bring them back in the next. Clients would download them in full, while
+    /// it paid only for references.
     pub fn give_up(&mut self, old: &Profile, new: &Profile) {
         for (old, new) in Shared::of(old).into_iter().zip(Shared::of(new)) {
             if let Some(holders) = self.0.get_mut(&old).filter(|_| old != new) {
@@ -135,8 +136,9 @@ pub(crate) fn draw_allowance(
 
 /// An entry's allowance once the merge has listed a new profile for it.
 ///
-/// Admission priced the upload against an earlier list, which may have had values that this one
-/// lacks. So if the price doesn't fit now, it is drawn without their spelling: it must not go unrecorded.
+/// Admission priced the upload against an earlier list, which may have had shared values that this one lacks.
+/// If the price no longer fits, the allowance is charged without the cost of spelling those out, so that the
+/// upload is still charged.
 pub(crate) fn allowance_after(
     rules: &Rules,
     vocabulary: &impl Deref<Target = Vocabulary>,

@@ -118,8 +118,9 @@ impl Change<'_> {
     }
 }
 
-/// An entry that has long been idle may be dropped while an upload waits. Its own upload would then
-/// come back as a new entry, and its policy be spelled again, so no budget counts on it.
+/// Whether an entry is sure to stay listed while an upload waits. One that has long been idle may be dropped
+/// meanwhile. Clients would then download it and its policy anew, so prices don't assume that they have
+/// either.
 fn lasts(rules: &Rules, entry: &Entry) -> bool {
     outlasts_a_certificate(entry, rules.height().before(1))
 }
