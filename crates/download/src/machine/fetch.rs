@@ -43,6 +43,7 @@ pub(super) struct Fetch {
     pub has_delivered: bool,
     pub was_late: bool,
     guessed_wait: Duration,
+    latest_start: Duration,
     /// When its first byte is expected, or came.
     start: Duration,
     /// When it is late, unless it makes progress.
@@ -93,6 +94,7 @@ impl Fetch {
             has_delivered: false,
             was_late: false,
             guessed_wait: Duration::ZERO,
+            latest_start: NEVER,
             start: NEVER,
             quiet_due: NEVER,
             lost: NEVER,
@@ -113,12 +115,16 @@ impl Fetch {
         self.start += self.guessed_wait;
     }
 
-    /// Only the first promise counts, or a server could put a request off for ever.
+    /// A pull's server repeats its estimate, which grows when small replies come later and still go
+    /// first. It is believed up to three times the first, or it could put a request off for ever.
     pub fn handle_promise(&mut self, wait: Duration, session: &Session) {
+        let (now, wait) = (session.now, wait.min(MAX_PROMISE));
         if !std::mem::replace(&mut self.is_answered, true) {
-            // A promise is an estimate: small replies that come later still go first.
-            self.expect_at(session.now + wait.min(MAX_PROMISE) * 5 / 4, session);
-            self.start = session.now + wait.min(MAX_PROMISE);
+            self.latest_start = now + 3 * wait;
+        }
+        if self.received_bytes == 0 && now <= self.latest_start {
+            self.expect_at((now + wait * 5 / 4).min(self.latest_start), session);
+            self.start = now + wait;
         }
     }
 

@@ -58,6 +58,7 @@ pub(super) struct Survey {
     /// The blocks that those datagrams should fill, and when the first cache answered.
     pub blocks: BlockSet,
     pub answered: Option<Duration>,
+    pub pulls: Vec<(LinkId, Range<u64>)>,
 }
 
 pub(super) struct Holder {
@@ -206,10 +207,14 @@ impl Offer {
     /// A probe or a pull was answered, or a connection opened.
     pub fn handle_sign_of_life(&mut self, source: SourceId, event: &Event, session: &Session) {
         let now = session.now;
+        let is_awaited = (self.fetches.iter()).any(|it| it.source == source && !it.is_answered);
         let Some(holder) = self.holder(source) else {
             return;
         };
-        if let Event::Queue(wait) = event {
+        // After its first word, a cache tells what is left of this client's own wait.
+        if let Event::Queue(wait) = event
+            && (is_awaited || holder.wait.is_none())
+        {
             holder.wait = Some(*wait);
         }
         // The survey is of the hinted caches, and the source of the outline was heard before.

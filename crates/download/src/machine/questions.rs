@@ -8,6 +8,7 @@ use std::time::Duration;
 use lanternway_format::Period;
 use lanternway_net::http::HttpError;
 use lanternway_net::seal::{SealError, lags};
+use lanternway_net::wire::SMALL_BYTES;
 
 use super::fetch::{Carrier, NEVER, Outlook, Stage};
 use super::message::{Action, Answer, Event, Head, LinkId, Request, Subject};
@@ -18,12 +19,14 @@ use super::session::{MARGIN, SLOW, Session, VERY_SLOW, WITNESS_COST, check_lengt
 use crate::{Offence, Way, Witnesses};
 
 /// A period's changes in a time of much churn. A delta is expected to have this much for each period
-/// that it spans, and once more. Too little padding costs a round trip, and too much a datagram or two.
+/// that it spans, and twice more. Too little padding costs a round trip, and too much a datagram or two.
 const PERIOD_BYTES: usize = 1750;
 
 #[derive(Default)]
 pub(super) struct Questions {
     open: Vec<Question>,
+    /// Who has been asked again on a stream, after a refusal by datagram.
+    streamed: Vec<SourceId>,
     /// How many sources have refused since one was asked in their place. Silence costs its own time.
     unpaid: u32,
 }
@@ -138,7 +141,9 @@ impl Questions {
         loop {
             let is_guard = session.roster.has_unasked_guard();
             // Witnesses are few, so they aren't asked to save a moment.
-            let is_beaten = match !is_link_full && (is_guard || is_failing) {
+            let is_beaten = match !is_link_full
+                && (is_guard && leader.left_bytes() > SMALL_BYTES as u64 || is_failing)
+            {
                 true => left > elsewhere + MARGIN / 2,
                 false => left > SLOW,
             };
@@ -176,9 +181,11 @@ impl Questions {
     /// Asks `source` for the update. Unless it `wants_bytes`, the datagrams pay for little more
     /// than a description.
     pub fn ask(&mut self, source: SourceId, wants_bytes: bool, session: &mut Session) {
-        // Anyone on the path can forge a refusal by datagram, so the next try is on a stream.
-        let tries_stream =
-            (self.open.iter()).any(|it| it.source == source && it.state == State::Refused);
+        // Anyone on the path can forge a refusal by datagram, so one retry at each source is on a stream.
+        let tries_stream = (self.open.iter())
+            .any(|it| it.source == source && it.state == State::Refused)
+            && !self.streamed.contains(&source);
+        self.streamed.extend(tries_stream.then_some(source));
         self.leave(source, session);
         session.report.hedges += u32::from(self.open.len() > self.count(State::Refused));
         let is_first = session.report.requests == 0;
@@ -246,7 +253,7 @@ impl Questions {
         let held = session.job.base.unwrap_or_default().0;
         // The path can count the datagrams, so their number follows only the lag's bucket.
         let lag = *lags(session.job.wanted.0.saturating_sub(held).min(1000)).end() as usize;
-        let expected_bytes = PERIOD_BYTES * (1 + lag * usize::from(wants_bytes && held > 0));
+        let expected_bytes = PERIOD_BYTES * if wants_bytes && held > 0 { lag + 2 } else { 1 };
         let server = session.roster[source].server.clone();
         let action = |id| Action::Datagram {
             id,
@@ -332,6 +339,7 @@ impl Questions {
         session.links.close(id);
         // A cache that is swamped with datagrams says this too, so the next source is asked as well.
         let is_swamped = matches!(offence, Offence::Seal(SealError::Unreadable));
+        self.unpaid += u32::from(is_swamped);
         self.repeat_on_stream(
             source,
             if is_swamped {

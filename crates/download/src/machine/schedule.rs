@@ -10,7 +10,7 @@ use lanternway_net::pull::FIRST_BYTES;
 use super::blocks::{BlockSet, first_run};
 use super::fetch::{Carrier, Fetch, NEVER, Outlook, Stage, time_at_rate};
 use super::links::{FIRST_WINDOW_BYTES, GRACE};
-use super::message::{Request, Subject};
+use super::message::{Action, Request, Subject};
 use super::offer::{Holder, Offer, Survey};
 use super::roster::SourceState;
 use super::session::{MARGIN, SLOW, Session, VERY_SLOW};
@@ -69,7 +69,9 @@ impl Offer {
                 if range.end == rest.end || range.end.is_multiple_of(blocks.block_bytes()) {
                     self.survey.blocks |= blocks.block_at(range.start);
                 }
-                holder.link = Some(session.pull(None, holder.source, *subject, range));
+                let link = session.pull(None, holder.source, *subject, range.clone());
+                holder.link = Some(link);
+                self.survey.pulls.push((link, range));
             }
         }
     }
@@ -233,7 +235,7 @@ impl Offer {
         if self.is_gathered
             || !self.is_link_full(session)
             || !self.is_measured(session)
-            || session.inflow.time_for(self.left_bytes()) < SLOW
+            || !self.is_link_slow(SLOW, session)
         {
             return;
         }
@@ -261,6 +263,12 @@ impl Offer {
             && session.is_past(self.survey.answered.map_or(Duration::ZERO, |at| at + grace))
         {
             self.survey.blocks = 0;
+        }
+        if self.survey.blocks == 0 {
+            // A busy cache holds these datagrams in its queue, and would send them long after.
+            for (id, range) in std::mem::take(&mut self.survey.pulls) {
+                session.links.push(Action::Withdraw { id, range });
+            }
         }
         let mut rest = self.unasked();
         while rest != 0 {
@@ -415,6 +423,18 @@ impl Offer {
             && !(self.fetches.iter()).any(|it| it.source == holder.source && is_held_up(it))
     }
 
+    fn longest_wait(&self) -> Duration {
+        let waits = self.holders.iter().filter_map(|holder| holder.wait);
+        waits.max().unwrap_or_default()
+    }
+
+    /// Whether the rest would take the link longer than `limit`. Where every cache has a queue, a
+    /// thin flow may be their doing, and says nothing of the link.
+    fn is_link_slow(&self, limit: Duration, session: &Session) -> bool {
+        let waits = self.holders.iter().filter_map(|holder| holder.wait);
+        session.inflow.time_for(self.left_bytes()) > limit && waits.min() < Some(GRACE)
+    }
+
     fn finish_at(&self, holder: &Holder, bytes: u64, session: &Session) -> Duration {
         let is_connected = match holder.carrier {
             Carrier::Pull => holder.link.is_some(),
@@ -422,16 +442,16 @@ impl Offer {
         };
         // A source of outlines serves many cold clients. Any other that hasn't told its queue is
         // taken to have none, so that it gets a try.
-        let untold = if holder.vouches {
-            2 * MARGIN
-        } else {
-            Duration::ZERO
+        let untold = match (holder.is_silent, holder.vouches) {
+            // One that hasn't even answered is more likely to be the fullest.
+            (true, _) => self.longest_wait(),
+            (false, true) => 2 * MARGIN,
+            (false, false) => Duration::ZERO,
         };
         let fetches = self.fetches.iter().filter(|it| it.source == holder.source);
         let backlog = fetches.map(|it| it.length.saturating_sub(it.received_bytes));
         // On a slow link one cache is as quick as several, and sends the blocks in order.
-        let is_spread = holder.carrier == Carrier::Stream
-            || session.inflow.time_for(self.left_bytes()) < SLOW / 3;
+        let is_spread = holder.carrier == Carrier::Stream || !self.is_link_slow(SLOW / 3, session);
         // Whoever gave a hint may have chosen caches that are all alike.
         let late_hints = self.holders.iter().filter(|it| !it.vouches && it.lates > 0);
         let kin = if holder.vouches || holder.has_overtaken {
