@@ -266,3 +266,19 @@ fn nothing_that_a_guard_does_while_it_delivers_is_remembered() {
     assert_eq!(remembered(Honest, 300), untouched);
     assert_eq!(remembered(StreamsOnly, 20), untouched);
 }
+
+#[test]
+fn a_guard_that_understates_a_deltas_length_does_not_make_the_true_one_too_long() {
+    let run = Net::of(&[Understating, Honest, Honest, Honest, Honest]).warm(0);
+    assert_eq!(run.report.outcome, Outcome::Current);
+    assert_eq!(run.seen_by.len(), 2);
+}
+
+#[test]
+fn a_guard_that_calls_a_delta_a_snapshot_does_not_decide_what_others_are_asked() {
+    let mut net = Net::of(&[Miscalling, Honest, Honest, Honest, Honest]);
+    let run = net.download(Some(LARGE_BASE), 0);
+    assert_eq!(run.report.outcome, Outcome::Current);
+    let mut of_others = run.requests.iter().filter(|(_, cache, _)| *cache != 0);
+    assert!(!of_others.any(|(.., request)| matches!(request, Request::Range(_))));
+}

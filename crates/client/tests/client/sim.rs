@@ -56,6 +56,10 @@ pub enum Conduct {
     ForgedRanges(u64),
     /// Honest, but the path answers each plain range with a head of this length, and no body.
     ForgedLength(u64),
+    /// Sends nothing but zeros, and just under half as many as a usual delta has bytes.
+    Understating,
+    /// Gives the true outline of a delta, and calls it a snapshot's.
+    Miscalling,
     /// Sends a body with no length and no end.
     Endless,
     /// Promises this wait for a long body, and keeps to it.
@@ -455,6 +459,9 @@ impl<'a> Wire<'a> {
                 return self.tell(at, id, Event::Failed(Offence::Status(404)));
             }
             _ if period <= held => Answer::Unchanged(Some(Period(period))),
+            Request::Sealed(..) if conduct == Conduct::Miscalling => {
+                Answer::Outline(Outline::of_parts(period, &body, 0, &[]))
+            }
             Request::Outline | Request::Sealed(0, _) => {
                 Answer::Outline(self.outline(number, period, &body))
             }
@@ -497,6 +504,7 @@ impl<'a> Wire<'a> {
             Conduct::Dripping | Conduct::Endless => (self.net.wanted, vec![0; 2 << 20].into()),
             Conduct::DrippingAs(period) => (period, vec![0; 16 << 20].into()),
             Conduct::Dribbling => (self.net.wanted, vec![0; FIRST_WINDOW_BYTES].into()),
+            Conduct::Understating => (self.net.wanted, vec![0; DELTA_BYTES / 2 - 5].into()),
             Conduct::Frozen(period) => (period, update(held, period)),
             _ => (self.net.wanted, update(held, self.net.wanted)),
         }

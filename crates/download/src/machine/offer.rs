@@ -20,6 +20,10 @@ use super::roster::{SourceId, SourceState};
 use super::session::{Delivery, Session, check_length};
 use crate::{Offence, Way};
 
+/// Deltas differ a little in length, by their signatures. So an offer's length, which is the first
+/// source's word, may be this far from what another source described.
+pub(super) const LEEWAY_BYTES: u64 = 1024;
+
 pub(super) struct Offer {
     pub period: Option<Period>,
     pub length: Option<u64>,
@@ -512,7 +516,7 @@ impl Offer {
             (None, None, None) => head.length.unwrap_or(most_bytes).min(most_bytes),
             // A newer delta may have come out since this one was described.
             (None, None, Some(told)) => (head.length)
-                .filter(|length| *length <= most_bytes.min(2 * told))
+                .filter(|length| *length <= most_bytes.min(2 * (told + LEEWAY_BYTES)))
                 .ok_or(Offence::WrongRange)?,
             _ => return Err(Offence::WrongRange),
         };

@@ -10,7 +10,7 @@ use lanternway_net::wire::SMALL_BYTES;
 use super::blocks::Blocks;
 use super::fetch::{Carrier, Fetch, Outlook};
 use super::message::{Event, Head, LinkId, Subject};
-use super::offer::Offer;
+use super::offer::{LEEWAY_BYTES, Offer};
 use super::roster::{AUTHORITY_WITNESSES, Source, SourceId, SourceState};
 use super::session::{MARGIN, SLOW, Session, VERY_SLOW};
 use crate::{Offence, Way};
@@ -154,11 +154,15 @@ impl Offers {
         session: &Session,
     ) -> usize {
         let is_same = |offer: &Offer| {
-            // Deltas differ a little in length, by their signatures.
             let lengths = offer.length.zip(head.length);
-            let own = offer.blocks.as_ref().map(|(_, blocks)| &blocks.outline);
-            (offer.period, own) == (head.period, outline.as_ref().map(|(_, it)| it))
-                && lengths.is_some_and(|(a, b)| a.abs_diff(b) < 1024)
+            // The subject counts, or the first source would choose what the others are asked for.
+            let own = (offer.blocks.as_ref()).map(|(subject, blocks)| (subject, &blocks.outline));
+            (offer.period, own)
+                == (
+                    head.period,
+                    outline.as_ref().map(|(subject, it)| (subject, it)),
+                )
+                && lengths.is_some_and(|(a, b)| a.abs_diff(b) < LEEWAY_BYTES)
         };
         self.0.iter().position(is_same).unwrap_or_else(|| {
             let mut blocks = outline.map(|(subject, outline)| (subject, Blocks::new(outline)));
