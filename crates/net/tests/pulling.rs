@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use lanternway_net::datagram::DATAGRAM_BYTES;
 use lanternway_net::pull::{
-    FIRST_BYTES, LEASE, News, Pull, Puller, Sender, Status, Tokens, Verdict,
+    FIRST_BYTES, FirstFlight, LEASE, News, Pull, Puller, Sender, Status, Tokens, Verdict,
 };
+use lanternway_net::seal::{Ask, Blocks, Outline, Question, SealingKey};
 
 const BODY_BYTES: u32 = 480_000;
 const SERVERS: u32 = 6;
@@ -370,4 +371,41 @@ fn a_token_proves_one_address_for_a_minute_or_two() {
     assert!(tokens.proves(token, own, at(119)) && !tokens.proves(token, own, at(120)));
     assert!(!tokens.proves(token, other_port, at(59)));
     assert!(!Tokens::generate().proves(token, own, at(59)));
+}
+
+/// Otherwise a server could refuse, take that back at once and be given the same blocks, for ever.
+#[test]
+fn after_a_refusal_a_server_is_not_heard_until_more_is_wanted_of_it() {
+    let ((mut puller, _), now) = (proved(0), Duration::from_millis(101));
+    let busy = Status {
+        verdict: Verdict::Busy,
+        ..Status::parse(&status(1, 0)).unwrap()
+    };
+    assert!(puller.handle_datagram(now, 0, &busy.to_bytes()).is_some());
+    for again in [busy.to_bytes(), status(1, 0)] {
+        assert_eq!(puller.handle_datagram(now, 0, &again), None);
+    }
+    puller.want(0, 0..1000);
+    assert!(puller.handle_datagram(now, 0, &status(1, 0)).is_some());
+}
+
+#[test]
+fn a_delta_that_is_offered_without_a_token_can_still_be_pulled() {
+    let (key, now) = (SealingKey::from_secret([1; 32]), Duration::from_millis(100));
+    let question = Question::new(&key.public(), &Ask::update(1)).unwrap();
+    let blocks = Blocks {
+        outline: Outline::of_parts(2, &[0; 100], 0, &[]),
+        wait_ms: 0,
+        token: [0; 8],
+        range: 0..0,
+    };
+    let (mut puller, mut flight) = (Puller::default(), FirstFlight::new(Duration::ZERO, now));
+    flight.add(now, DATAGRAM_BYTES);
+    puller.open_sealed(0, [1; 4]);
+    puller.handle_answer(now, 0, &question, &blocks, flight);
+    puller.want(0, 0..100);
+    let pull = Pull::parse(&puller.poll_transmit(now)[0].1).unwrap();
+    let piece_key = key.open(&pull.question).unwrap().piece_key(&blocks.outline);
+    let piece = pull.runs[0].datagrams(pull.id, &[0; 100], Some(&piece_key));
+    assert!(puller.handle_datagram(now, 0, &piece).is_some());
 }

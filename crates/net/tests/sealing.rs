@@ -207,6 +207,30 @@ fn an_outline_tells_a_false_range_from_a_true_one() {
     }
 }
 
+#[test]
+fn an_outline_that_is_padded_anew_is_that_of_the_padded_bytes() {
+    for length in [1, 14_336, 40_000, 900_000] {
+        let delta = body(length);
+        let mut outline = Outline::of_parts(7, &delta, 0, b"!");
+        for padding in [1, 14_336, 100_000, 0, 5] {
+            outline = outline.with_padding(&delta, padding);
+            let padded = [&delta[..], &vec![0; padding]].concat();
+            assert_eq!(outline, Outline::of_parts(7, &padded, padding, b"!"));
+        }
+    }
+}
+
+/// A client sets memory aside for a whole block when the first byte of it comes.
+#[test]
+fn an_outline_whose_blocks_are_longer_than_they_need_be_is_refused() {
+    let outline = Outline {
+        length: 96 << 20,
+        block_bytes: 96 << 20,
+        ..Outline::of(7, b"one block")
+    };
+    assert!(Outline::from_bytes(&outline.to_bytes()).is_err());
+}
+
 /// The bytes that the format page shows under this name. They were worked out from the page and
 /// the RFCs, by other code than this crate's.
 fn example(name: &str) -> Vec<u8> {

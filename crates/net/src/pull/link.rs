@@ -65,6 +65,8 @@ pub(super) struct Link {
     new_tokens: u32,
     /// Whether the server has answered a proved pull, and so holds our place while we wait.
     has_place: bool,
+    /// Whether the server has refused, and nothing has been wanted of it since.
+    has_refused: bool,
 }
 
 impl Link {
@@ -97,6 +99,7 @@ impl Link {
             repeats: 0,
             new_tokens: 0,
             has_place: false,
+            has_refused: false,
         }
     }
 
@@ -110,6 +113,7 @@ impl Link {
     }
 
     pub fn want(&mut self, range: Range<u32>) {
+        self.has_refused &= range.is_empty();
         match self.wanted.back_mut() {
             _ if range.is_empty() => {}
             Some(last) if last.end == range.start => last.end = range.end,
@@ -167,7 +171,8 @@ impl Link {
     }
 
     fn handle_status(&mut self, now: Duration, status: Status) -> Option<News> {
-        self.last_sent?;
+        // A server that could take a refusal back would be given the same blocks again and again.
+        self.last_sent.filter(|_| !self.has_refused)?;
         let sent_below = status.sent_below.min(self.next_number);
         if !self.is_proved() {
             let has_gap = self.asked.range(..sent_below).next().is_some();
@@ -188,7 +193,7 @@ impl Link {
             }
             Verdict::Busy | Verdict::Lacks => {
                 self.withdraw(0..u32::MAX);
-                (self.is_changed, self.has_place) = (false, false);
+                (self.is_changed, self.has_place, self.has_refused) = (false, false, true);
             }
         }
         Some(News::Verdict(status.verdict))

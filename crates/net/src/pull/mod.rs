@@ -155,9 +155,14 @@ impl Run {
     /// # Panics
     /// If the run doesn't [fit](Pull::fits) in `body`.
     pub fn datagrams(&self, id: Id, body: &[u8], key: Option<&PieceKey>) -> Vec<u8> {
+        self.datagrams_of(id, &body[self.bytes()], key)
+    }
+
+    /// The same, given only the run's own bytes.
+    pub fn datagrams_of(&self, id: Id, bytes: &[u8], key: Option<&PieceKey>) -> Vec<u8> {
         let piece_bytes = piece_bytes(key.is_some());
         let mut datagrams = Vec::with_capacity(self.pieces(piece_bytes) as usize * DATAGRAM_BYTES);
-        for (piece, index) in body[self.bytes()].chunks(piece_bytes as usize).zip(0..) {
+        for (piece, index) in bytes.chunks(piece_bytes as usize).zip(0..) {
             datagrams.push(PIECE);
             datagrams.extend(id);
             datagrams.extend((self.number + index).to_be_bytes());

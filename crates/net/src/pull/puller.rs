@@ -67,7 +67,11 @@ impl FirstFlight {
     pub fn add(&mut self, now: Duration, arrived_bytes: usize) {
         match self.first_bytes {
             0 => (self.began, self.first_bytes) = (now, arrived_bytes),
-            first => (self.spread, self.later_bytes) = (now - self.began, arrived_bytes - first),
+            // A flight that an answer began has counted more than the bytes of the body.
+            first => {
+                (self.spread, self.later_bytes) =
+                    (now - self.began, arrived_bytes.saturating_sub(first))
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 //! What a client needs to fetch a long body in checked blocks, from several servers at once.
 
+use std::cell::LazyCell;
 use std::net::SocketAddr;
 
 use lanternway_format::{Digest, PublicKey, binary};
@@ -65,7 +66,7 @@ impl Outline {
     /// If `shared` is longer than 4 GiB.
     pub fn of_parts(period: u64, shared: &[u8], padding: usize, tail: &[u8]) -> Self {
         let length = shared.len();
-        let block_bytes = length.div_ceil(MAX_BLOCKS * BLOCK_STEP_BYTES).max(1) * BLOCK_STEP_BYTES;
+        let block_bytes = block_bytes_for(length);
         Self {
             period,
             length: length.try_into().expect("under 4 GiB"),
@@ -74,6 +75,36 @@ impl Outline {
             tail: tail.to_vec(),
             hints: Vec::new(),
             padding: padding as u32,
+        }
+    }
+
+    /// This outline of `delta`, with another `padding`. The asker chooses that, so only the blocks
+    /// that differ are hashed.
+    #[must_use]
+    pub fn with_padding(&self, delta: &[u8], padding: usize) -> Self {
+        let length = delta.len() + padding;
+        let block_bytes = block_bytes_for(length);
+        let is_known = |end| end <= delta.len() && block_bytes == self.block_bytes as usize;
+        let digest_of = |bytes: &[u8], length| {
+            let mut block = bytes.to_vec();
+            block.resize(length, 0);
+            block_digest(&block)
+        };
+        let zeros = LazyCell::new(|| digest_of(&[], block_bytes));
+        let blocks = (0..length).step_by(block_bytes).map(|start| {
+            let rest = delta.get(start..).unwrap_or_default();
+            match block_bytes.min(length - start) {
+                _ if is_known(start + block_bytes) => self.blocks[start / block_bytes],
+                bytes if bytes == block_bytes && rest.is_empty() => *zeros,
+                bytes => digest_of(&rest[..rest.len().min(bytes)], bytes),
+            }
+        });
+        Self {
+            length: length as u32,
+            block_bytes: block_bytes as u32,
+            blocks: blocks.collect(),
+            padding: padding as u32,
+            ..self.clone()
         }
     }
 
@@ -103,9 +134,8 @@ impl Outline {
 
     pub(super) fn is_well_formed(&self) -> bool {
         (1..=MAX_UPDATE_BYTES).contains(&(self.length as usize))
-            && (BLOCK_STEP_BYTES..=MAX_UPDATE_BYTES).contains(&(self.block_bytes as usize))
+            && self.block_bytes as usize == block_bytes_for(self.length as usize)
             && self.blocks.len() == self.length.div_ceil(self.block_bytes) as usize
-            && self.blocks.len() <= MAX_BLOCKS
             && self.hints.len() <= MAX_HINTS
             && self.padding <= self.length
     }
@@ -126,6 +156,11 @@ pub(super) mod with_padding {
         let padding = u32::from_be_bytes(padding);
         Ok(Outline { padding, ..outline })
     }
+}
+
+/// A reader takes no other length, as it sets a block's memory aside on the block's first byte.
+fn block_bytes_for(length: usize) -> usize {
+    length.div_ceil(MAX_BLOCKS * BLOCK_STEP_BYTES).max(1) * BLOCK_STEP_BYTES
 }
 
 /// Short, because it only saves time: the signatures decide what is used.

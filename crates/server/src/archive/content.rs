@@ -9,10 +9,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::Padded;
+
 /// A body, or what is left of one. Cloning is cheap.
 #[derive(Clone)]
 pub(crate) enum Content {
-    Memory(Bytes),
+    Memory(Padded),
     File(Arc<File>, Range<usize>),
 }
 
@@ -36,7 +38,11 @@ impl Content {
     /// Removes the first `length` bytes, and gives them.
     pub(crate) fn take(&mut self, length: usize) -> io::Result<Bytes> {
         match self {
-            Self::Memory(bytes) => Ok(bytes.split_to(length)),
+            Self::Memory(bytes) => {
+                let first = bytes.read(0..length);
+                *bytes = bytes.slice(length..bytes.len());
+                Ok(first)
+            }
             Self::File(file, range) => {
                 let mut bytes = vec![0; length];
                 file.read_exact_at(&mut bytes, range.start as u64)?;
@@ -49,12 +55,12 @@ impl Content {
 
 impl From<Bytes> for Content {
     fn from(bytes: Bytes) -> Self {
-        Self::Memory(bytes)
+        Self::Memory(bytes.into())
     }
 }
 
 impl From<Vec<u8>> for Content {
     fn from(bytes: Vec<u8>) -> Self {
-        Self::Memory(bytes.into())
+        Bytes::from(bytes).into()
     }
 }

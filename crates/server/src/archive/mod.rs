@@ -25,6 +25,7 @@ use tokio::sync::{oneshot, watch};
 pub(crate) use content::Content;
 use disk::Disk;
 pub(crate) use hints::Hints;
+pub(crate) use padded::Padded;
 pub(crate) use replies::{Finished, Form, Item};
 pub use shared::Worker;
 use shared::{DOCUMENTS_IN_MEMORY, Index, Job, Shared};

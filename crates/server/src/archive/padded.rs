@@ -1,7 +1,7 @@
 //! Deltas padded to a length that doesn't show which period they start from.
 
-use std::ops::RangeInclusive;
-use std::sync::{Arc, Weak};
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use lanternway_format::Period;
@@ -13,49 +13,69 @@ use super::{Archive, Finished, Form, Item};
 /// Beyond that each would be a build of its own, and the oldest are all but always the longest.
 const MEASURED_BASES: usize = 6;
 
-/// A delta before its signatures, and then zeros.
+/// Bytes and then zeros. The zeros are only counted: each asker chooses its own padding, and a
+/// padded copy for each would let one address fill the memory.
+#[derive(Clone)]
 pub(crate) struct Padded {
-    pub(crate) bytes: Bytes,
-    pub(crate) outline: Arc<Outline>,
+    bytes: Bytes,
+    zeros: usize,
 }
 
-/// How a delta was last padded. The copy with the zeros is kept only while it is being sent.
-#[derive(Default)]
-pub(super) struct LastPadded {
-    outline: Option<Arc<Outline>>,
-    copy: Weak<Vec<u8>>,
+impl Padded {
+    pub(crate) fn len(&self) -> usize {
+        self.bytes.len() + self.zeros
+    }
+
+    pub(crate) fn slice(&self, part: Range<usize>) -> Self {
+        let end = self.bytes.len();
+        let bytes = self.bytes.slice(part.start.min(end)..part.end.min(end));
+        let zeros = part.len() - bytes.len();
+        Self { bytes, zeros }
+    }
+
+    /// Spells out a part that is about to be sent.
+    pub(crate) fn read(&self, part: Range<usize>) -> Bytes {
+        match self.slice(part) {
+            Self { bytes, zeros: 0 } => bytes,
+            Self { bytes, zeros } => [&bytes[..], &vec![0; zeros]].concat().into(),
+        }
+    }
+}
+
+impl From<Bytes> for Padded {
+    fn from(bytes: Bytes) -> Self {
+        Self { bytes, zeros: 0 }
+    }
 }
 
 impl Archive {
-    /// The delta `item`, padded to the longest of those from `bases`.
+    /// The delta `item` before its signatures, padded to the longest of those from `bases`.
     pub(crate) async fn padded(
         &self,
         item: Item,
         delta: &Finished,
         bases: RangeInclusive<u64>,
-    ) -> Padded {
+    ) -> (Padded, Arc<Outline>) {
         let (shared, tail) = split(item, delta);
         let mut length = shared.len();
         for other in self.alike(item, bases) {
             let finished = self.finished(other).await;
             length = length.max(finished.map_or(0, |finished| split(other, &finished).0.len()));
         }
-        let mut last = delta.padded.lock().expect("no panic under the lock");
-        let LastPadded { outline, copy } = &mut *last;
-        outline.take_if(|outline| outline.length as usize != length);
-        let padding = length - shared.len();
-        let bytes = if padding == 0 {
-            shared
-        } else {
-            let pad = || Arc::new([&shared[..], &vec![0; padding]].concat());
-            let known = copy.upgrade().filter(|known| known.len() == length);
-            let padded = known.unwrap_or_else(pad);
-            *copy = Arc::downgrade(&padded);
-            Bytes::from_owner(Shared(padded))
-        };
-        let describe = || Arc::new(Outline::of_parts(item.target.0, &bytes, padding, &tail));
-        let outline = outline.get_or_insert_with(describe).clone();
-        Padded { bytes, outline }
+        let zeros = length - shared.len();
+        let mut last = delta.last_outline.lock().expect("no panic under the lock");
+        let describe = || Arc::new(Outline::of_parts(item.target.0, &shared, 0, &tail));
+        let outline = last.get_or_insert_with(describe);
+        if outline.padding as usize != zeros {
+            *outline = Arc::new(outline.with_padding(&shared, zeros));
+        }
+        (
+            Padded {
+                bytes: shared,
+                zeros,
+            },
+            outline.clone(),
+        )
     }
 
     /// The deltas that `item` must not be told from. They don't depend on which of `bases` it has.
@@ -88,12 +108,4 @@ fn split(item: Item, delta: &Finished) -> (Bytes, Bytes) {
     };
     let at = signatures.unwrap_or(delta.bytes.len());
     (delta.bytes.slice(..at), delta.bytes.slice(at..))
-}
-
-struct Shared(Arc<Vec<u8>>);
-
-impl AsRef<[u8]> for Shared {
-    fn as_ref(&self) -> &[u8] {
-        &self.0
-    }
 }

@@ -11,7 +11,6 @@ use lanternway_net::seal::Outline;
 use tokio::sync::watch;
 
 use super::Content;
-use super::padded::LastPadded;
 
 /// Names a reply's body.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -41,7 +40,7 @@ pub(crate) struct Finished {
     pub(crate) period: HeaderValue,
     file: OnceLock<File>,
     outline: OnceLock<Outline>,
-    pub(super) padded: Mutex<LastPadded>,
+    pub(super) last_outline: Mutex<Option<Arc<Outline>>>,
 }
 
 #[derive(Default)]
@@ -80,7 +79,7 @@ impl Finished {
             period: period.0.into(),
             file: OnceLock::new(),
             outline: OnceLock::new(),
-            padded: Mutex::default(),
+            last_outline: Mutex::default(),
         })
     }
 

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use bytes::Bytes;
 use lanternway_format::Period;
 use lanternway_net::accept::heaviest_first;
 use lanternway_net::pull::{LEASE, Pull, Run, Sender, Status, Token, Tokens, Verdict};
@@ -16,10 +15,13 @@ use super::downloads::Downloads;
 use super::port::{DatagramPort, Peer};
 use super::scheduler::{Class, Party, Unqueued, datagram_cost};
 use super::sealed;
+use crate::archive::Padded;
 
 /// Bounds the memory of proved clients' pulls, at about 2 kB each. Past it, the heaviest ranges lose some.
 const MAX_OPEN: usize = 16_384;
 const EVICTED: usize = MAX_OPEN / 16;
+/// A place in the queue is good for a body and its losses. Whoever pulls more goes to the back.
+const BODIES_PER_PLACE: usize = 2;
 
 pub(super) struct Pulls<'a> {
     port: &'a DatagramPort,
@@ -32,9 +34,15 @@ pub(super) struct Pulls<'a> {
 
 /// What a pull is of.
 struct Body {
-    bytes: Bytes,
+    bytes: Padded,
     key: Option<PieceKey>,
     class: Class,
+}
+
+impl Body {
+    fn datagrams(&self, pull: &Pull, run: Run) -> Vec<u8> {
+        run.datagrams_of(pull.id, &self.bytes.read(run.bytes()), self.key.as_ref())
+    }
 }
 
 impl<'a> Pulls<'a> {
@@ -67,7 +75,7 @@ impl<'a> Pulls<'a> {
         if verdict == Verdict::Busy {
             return self.advise(peer, &pull, verdict);
         }
-        let pieces = run.datagrams(pull.id, &body.bytes, None);
+        let pieces = body.datagrams(&pull, run);
         let status = self.status(peer, &pull, run.next_number(), verdict);
         let mut place = self.downloads.uplink.join(Party::Unproved, Class::Unproved);
         (place.turn(datagram_cost(pieces.len()) + datagram_cost(status.len()))).await;
@@ -75,7 +83,7 @@ impl<'a> Pulls<'a> {
         self.port.send(peer, &status);
     }
 
-    /// Gives an unproved address only its token and a verdict, if such advice has room.
+    /// Gives an address only its token and a verdict, if such advice has room.
     pub(super) fn advise(&self, peer: Peer, pull: &Pull, verdict: Verdict) {
         let status = self.status(peer, pull, 0, verdict);
         if (self.downloads.uplink).charge(Unqueued::Refusal, datagram_cost(status.len())) {
@@ -126,11 +134,24 @@ impl<'a> Pulls<'a> {
         mut pulls: watch::Receiver<Pull>,
         opened: Option<Arc<Opened>>,
     ) {
-        if let Err(verdict) = self.transfer(peer, &mut pulls, opened).await {
-            let status = self.status(peer, &pulls.borrow(), 0, verdict);
-            self.send_status(peer, status).await;
+        let mut entry = pulls.clone();
+        let work = async {
+            if let Err(verdict) = self.transfer(peer, &mut pulls, opened).await {
+                let status = self.status(peer, &pulls.borrow(), 0, verdict);
+                self.send_status(peer, status).await;
+            }
+        };
+        // One that is evicted or replaced ends at once, whatever it waits for, so that the table
+        // bounds them all. Its client would otherwise go on waiting, and is told.
+        let is_removed = tokio::select! {
+            biased;
+            _ = entry.wait_for(|_| false) => true,
+            () = work => false,
+        };
+        if is_removed {
+            self.advise(peer, &pulls.borrow(), Verdict::Busy);
         }
-        drop(pulls);
+        drop((pulls, entry));
         let mut open = self.open();
         if open
             .get(&peer.address)
@@ -160,6 +181,7 @@ impl<'a> Pulls<'a> {
         }
         let mut starts = Instant::now() + place.ticket.expected_wait;
         let mut sender = Sender::new(self.started.elapsed(), &pull);
+        let mut spent_bytes = 0;
         let mut owes_status = pull.status_now || !place.ticket.expected_wait.is_zero();
         loop {
             if std::mem::take(&mut owes_status) {
@@ -173,14 +195,13 @@ impl<'a> Pulls<'a> {
                     sleep_until(due).await;
                 }
                 place.ticket.turn_bytes = datagram_cost(sender.burst_datagram_bytes());
-                let left_bytes = sender.left_bytes().max(place.ticket.turn_bytes);
-                Some(place.turn(left_bytes).await)
+                // Runs may overlap, and a pull must weigh no more in the queue than its body does.
+                let left_bytes = sender.left_bytes().min(body.bytes.len());
+                Some(place.turn(left_bytes.max(place.ticket.turn_bytes)).await)
             };
             tokio::select! {
                 biased;
-                changed = pulls.changed() => {
-                    // It was evicted, and the client would otherwise go on waiting.
-                    changed.map_err(|_| Verdict::Busy)?;
+                Ok(()) = pulls.changed() => {
                     pull = pulls.borrow_and_update().clone();
                     if !pull.fits(body.bytes.len()) {
                         return Err(Verdict::Lacks);
@@ -192,7 +213,11 @@ impl<'a> Pulls<'a> {
                 }
                 Some(_) = turn => {
                     if let Some(run) = sender.take(self.started.elapsed()) {
-                        self.send(peer, &run.datagrams(pull.id, &body.bytes, body.key.as_ref()));
+                        self.send(peer, &body.datagrams(&pull, run));
+                        spent_bytes += place.ticket.turn_bytes;
+                        if spent_bytes > BODIES_PER_PLACE * datagram_cost(body.bytes.len()) {
+                            (place, spent_bytes) = (uplink.join(peer.party(), body.class), 0);
+                        }
                         (starts, owes_status) = (self.started, sender.owes_status());
                     }
                 }
@@ -215,15 +240,15 @@ impl<'a> Pulls<'a> {
         let finished = archive.finished(item).await.ok_or(Verdict::Busy)?;
         let body = match opened {
             Some(opened) => {
-                let padded = archive.padded(item, &finished, opened.ask.bases()).await;
+                let (bytes, outline) = archive.padded(item, &finished, opened.ask.bases()).await;
                 Body {
-                    key: Some(opened.piece_key(&padded.outline)),
-                    class: sealed::class(item, padded.bytes.len()),
-                    bytes: padded.bytes,
+                    key: Some(opened.piece_key(&outline)),
+                    class: sealed::class(item, bytes.len()),
+                    bytes,
                 }
             }
             None => Body {
-                bytes: finished.bytes.clone(),
+                bytes: finished.bytes.clone().into(),
                 key: None,
                 class: Class::Large,
             },

@@ -14,7 +14,7 @@ use lanternway_net::seal::{
 use super::body::Paced;
 use super::downloads::Downloads;
 use super::scheduler::{Class, Party};
-use crate::archive::{Form, Item};
+use crate::archive::{Content, Form, Item, Padded};
 
 /// If the rest of a delta must wait longer, its start isn't sent with the answer. The client will
 /// try other servers, and each would send those bytes again.
@@ -30,7 +30,7 @@ enum Offer {
 /// The bytes of a delta that were asked for.
 struct Delta {
     item: Item,
-    bytes: Bytes,
+    bytes: Padded,
     /// If they are padded: the outline of all, and where these start.
     of_blocks: Option<(Outline, u32)>,
 }
@@ -61,7 +61,7 @@ pub(super) async fn reply(
             downloads.metrics.deltas.inc();
             (
                 delta.announce(Duration::ZERO, Token::default()),
-                delta.bytes,
+                delta.read(),
             )
         }
         Offer::Delta(delta) => match downloads.uplink.admit(party, delta.class()) {
@@ -69,7 +69,7 @@ pub(super) async fn reply(
                 downloads.metrics.deltas.inc();
                 let kind = delta.announce(transfer.ticket.expected_wait, Token::default());
                 let start = opened.begin_reply(&answer(downloads, kind));
-                let body = Paced::new(delta.bytes, Some(transfer), sent_bytes);
+                let body = Paced::new(Content::Memory(delta.bytes), Some(transfer), sent_bytes);
                 return Response::new(body.sealed(start));
             }
             Err(_) => (busy(downloads, Vec::new()), Bytes::new()),
@@ -103,7 +103,7 @@ pub(super) async fn reply_for_datagrams(
         downloads.metrics.deltas.inc();
         return reply(
             delta.announce(Duration::ZERO, Token::default()),
-            &delta.bytes,
+            &delta.read(),
         );
     }
     let wait = downloads.uplink.expected_wait(party, delta.class());
@@ -124,12 +124,12 @@ pub(super) async fn reply_for_datagrams(
         Err(_) => return reply(busy(downloads, Vec::new()), &[]),
     };
     downloads.metrics.deltas.inc();
-    delta.bytes.truncate(if wait > MAX_WAIT_WITH_START {
-        0
-    } else {
-        room_bytes
-    });
-    reply(delta.announce(wait, token), &delta.bytes)
+    let sent_bytes = match wait > MAX_WAIT_WITH_START {
+        true => 0,
+        false => room_bytes.min(delta.bytes.len()),
+    };
+    delta.bytes = delta.bytes.slice(0..sent_bytes);
+    reply(delta.announce(wait, token), &delta.read())
 }
 
 /// The body that `ask` is after, if there is one.
@@ -174,21 +174,25 @@ async fn offer(downloads: &Downloads, ask: &Ask, is_short: impl Fn(usize) -> boo
     let Some(extent) = ask.extent.as_ref().filter(|extent| !goes_bare(extent)) else {
         return Offer::Delta(Delta {
             item,
-            bytes: finished.bytes.clone(),
+            bytes: finished.bytes.clone().into(),
             of_blocks: None,
         });
     };
-    let padded = archive.padded(item, &finished, ask.bases()).await;
-    let end = extent.range.end.min(padded.outline.length);
+    let (padded, outline) = archive.padded(item, &finished, ask.bases()).await;
+    let end = extent.range.end.min(outline.length);
     let start = extent.range.start.min(end);
     Offer::Delta(Delta {
         item,
-        bytes: padded.bytes.slice(start as usize..end as usize),
-        of_blocks: Some((Outline::clone(&padded.outline), start)),
+        bytes: padded.slice(start as usize..end as usize),
+        of_blocks: Some((Outline::clone(&outline), start)),
     })
 }
 
 impl Delta {
+    fn read(&self) -> Bytes {
+        self.bytes.read(0..self.bytes.len())
+    }
+
     /// The answer that its bytes follow.
     fn announce(&self, wait: Duration, token: Token) -> AnswerKind {
         let (length, wait_ms) = (self.bytes.len() as u32, wait.as_millis() as u32);

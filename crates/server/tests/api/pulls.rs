@@ -22,8 +22,12 @@ use crate::support::*;
 
 const NOW: u64 = 15;
 
-/// Sixty relays join in each period, but for one in which all of them are away.
 fn host() -> Host {
+    host_with(Limits::default())
+}
+
+/// Sixty relays join in each period, but for one in which all of them are away.
+fn host_with(limits: Limits) -> Host {
     let test = network_at(NOW as u32, |_| {});
     let (entries, mut documents) = (relays(1500), Vec::<Document>::new());
     for period in 1..=NOW {
@@ -31,7 +35,7 @@ fn host() -> Host {
         let entries = entries[..count as usize].to_vec();
         documents.push(test.sign(test.body(Period(period), documents.last(), entries)));
     }
-    Host::open(&test, &documents, Limits::default())
+    Host::open(&test, &documents, limits)
 }
 
 async fn plain(host: &Host, held: u64) -> Bytes {
@@ -294,5 +298,43 @@ async fn a_server_stops_when_its_client_cancels_or_has_gone() {
         }
         // Ten go in a second, and sixty were asked for.
         assert!(pieces <= if cancels { 8 } else { 17 }, "{pieces}");
+    }
+}
+
+#[tokio::test]
+async fn a_pull_that_never_ends_does_not_keep_the_front_of_the_queue() {
+    let host = host_with(Limits {
+        capacity_kb_s: 100,
+        ..Limits::default()
+    });
+    let socket = UdpSocket::bind("127.66.0.1:0").await.unwrap();
+    socket.connect(host.address).await.unwrap();
+    let mut pull = Pull {
+        bytes_per_s: u32::MAX,
+        ..pull(prove(&socket).await, 1)
+    };
+    let mut ask_for_more = async || {
+        let numbers = (0..64).map(|index| (pull.serial * 64 + index) * 100);
+        let run = |number| Run {
+            number,
+            start: 0,
+            length: 60_000,
+        };
+        pull.runs = numbers.map(run).collect();
+        // Having asked for far more than it still wants, it looks like a long download near its end.
+        pull.runs.truncate(if pull.serial == 1 { 64 } else { 2 });
+        pull.serial += 1;
+        socket.send(&pull.to_bytes()).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    };
+    ask_for_more().await;
+    let greed = async {
+        loop {
+            ask_for_more().await;
+        }
+    };
+    tokio::select! {
+        reply = fetch(host.address, "/v1/update/0") => assert_eq!(reply.status(), 200),
+        () = greed => {}
     }
 }
