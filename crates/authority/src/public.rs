@@ -1,6 +1,6 @@
 //! The public port's routes, other than the downloads that every cache serves too.
 
-use std::sync::Arc;
+use std::{net::SocketAddr, sync::Arc};
 
 use bytes::Bytes;
 use http::{HeaderValue, Method, Request, Response, StatusCode, header};
@@ -16,6 +16,7 @@ pub struct Routes {
 
 impl Routes {
     pub async fn reply(self: Arc<Self>, request: Request<Bytes>) -> Response<Bytes> {
+        let peer: &SocketAddr = (request.extensions().get()).expect("the server adds it");
         match (request.method(), request.uri().path()) {
             (&Method::POST, wire::UPLOAD_PATH) => self.upload(&request).await,
             (_, wire::UPLOAD_PATH) => {
@@ -27,7 +28,7 @@ impl Routes {
             }
             (&Method::GET | &Method::HEAD, _) => self
                 .monitor
-                .reply(request.uri())
+                .reply(request.uri(), peer.ip())
                 .await
                 .unwrap_or_else(not_found),
             _ => not_found(),

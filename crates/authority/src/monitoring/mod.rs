@@ -25,6 +25,7 @@ mod status;
 mod tests;
 pub(crate) mod vigil;
 
+use std::net::IpAddr;
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
@@ -79,7 +80,7 @@ pub(crate) struct Allowances {
 
 impl Monitor {
     /// The reply to a `GET`, or `None` if the path is not one of these routes.
-    pub async fn reply(self: &Arc<Self>, uri: &Uri) -> Option<Response<Bytes>> {
+    pub async fn reply(self: &Arc<Self>, uri: &Uri, asker: IpAddr) -> Option<Response<Bytes>> {
         let path = uri.path();
         let route = match path {
             HEALTH_PATH => return Some(self.health()),
@@ -96,12 +97,23 @@ impl Monitor {
             },
         };
         let busy = || text_reply(StatusCode::SERVICE_UNAVAILABLE, "busy");
-        if !self.allowance(&route).admit() {
+        if !self.allowance(&route).admit(asker) {
             return Some(busy());
         }
         let monitor = self.clone();
-        let work = async move { monitor.allowance(&route).charge(|| monitor.answer(&route)) };
-        Some(self.runtime.spawn(work).await.unwrap_or_else(|_| busy()))
+        let work = async move {
+            monitor
+                .allowance(&route)
+                .charge(asker, || monitor.answer(&route))
+        };
+        Some(
+            self.runtime
+                .spawn(work)
+                .await
+                .ok()
+                .flatten()
+                .unwrap_or_else(busy),
+        )
     }
 
     fn allowance(&self, route: &Route) -> &Allowance {
