@@ -17,8 +17,10 @@ use crate::{
     state::State,
 };
 
-/// How long inputs are handled before their actions are taken.
-const TURN: Duration = Duration::from_millis(2);
+/// How long inputs are handled before a tick. A turn is longer after a slow tick, or ticks would
+/// take most of the time just when there is a backlog.
+const SHORTEST_TURN: Duration = Duration::from_millis(2);
+const LONGEST_TURN: Duration = Duration::from_millis(40);
 
 /// The system clock may step, so a wait is never longer than this.
 const MAX_WAIT: Duration = Duration::from_secs(1);
@@ -70,11 +72,13 @@ pub fn since_boot() -> Duration {
 impl Driver {
     /// Runs until the inbox is closed or the committer is gone.
     pub fn run(mut self) -> Result<(), Closed> {
-        let mut wait = Duration::ZERO;
+        let (mut wait, mut turn) = (Duration::ZERO, SHORTEST_TURN);
         loop {
             let mut ordered = Vec::new();
-            self.handle_inputs(wait, &mut ordered)?;
+            self.handle_inputs(wait, turn, &mut ordered)?;
+            let started = since_boot();
             self.node.handle(Input::Tick, self.clock.now());
+            turn = (4 * (since_boot() - started)).clamp(SHORTEST_TURN, LONGEST_TURN);
             self.take_actions(Source::Uploads, &mut ordered);
             if !ordered.is_empty() {
                 self.ordered.send(ordered).map_err(|_| Closed)?;
@@ -90,10 +94,11 @@ impl Driver {
     fn handle_inputs(
         &mut self,
         mut patience: Duration,
+        turn: Duration,
         ordered: &mut Vec<Action>,
     ) -> Result<(), Closed> {
         let mut spent = Duration::ZERO;
-        while spent < TURN
+        while spent < turn
             && let Some(item) = self.state.inbox.pop(patience)?
         {
             let now = self.clock.now();

@@ -12,7 +12,7 @@ use std::{
     time::Duration,
 };
 
-use lanternway_format::{DocumentId, MAX_ENTRIES, Period, PublicKey};
+use lanternway_format::{Digest, DocumentId, MAX_ENTRIES, Period, PublicKey};
 
 use crate::{
     Message,
@@ -23,6 +23,9 @@ use crate::{
     offence::{Offence, require},
     uploads::Holdings,
 };
+
+/// How many uploads are wanted from one peer at a time. Each tick goes through them all.
+const UPLOADS_AT_ONCE: usize = 256;
 
 pub(crate) struct CatchUp {
     nonce: u64,
@@ -39,6 +42,28 @@ struct Answer {
     missing: BTreeSet<Dated>,
     /// When to ask anew, since the peer may have dropped what it named.
     stale: Duration,
+}
+
+impl Answer {
+    /// Peers name much the same uploads. Each is asked from its own place among the digests, so
+    /// that they send different ones.
+    fn next_missing(&self, place: usize, places: usize) -> impl Iterator<Item = Dated> {
+        let descriptor = Digest([(256 * place / places) as u8; 32]);
+        let start = self.missing.first().map(|first| Dated {
+            descriptor,
+            ..*first
+        });
+        let around = |start| {
+            self.missing
+                .range(start..)
+                .chain(self.missing.range(..start))
+        };
+        start
+            .into_iter()
+            .flat_map(around)
+            .take(UPLOADS_AT_ONCE)
+            .copied()
+    }
 }
 
 impl CatchUp {
@@ -110,7 +135,8 @@ impl CatchUp {
         let began = *self.began.get_or_insert(cx.now.monotonic);
         let asking = effects.every(&mut self.ask_again, cx.timing.resend);
         let (mut complete, mut partial, mut silent) = (0, 0, 0);
-        for peer in cx.peers() {
+        let peers = cx.peers();
+        for (place, &peer) in peers.iter().enumerate() {
             match self.answers.get(&peer) {
                 Some(answer)
                     if answer.missing.is_empty() && answer.newest <= cx.newest_period() =>
@@ -122,15 +148,10 @@ impl CatchUp {
                     // We fetch its certificates only once we have a document as new as its own.
                     // Before that, they may look too far ahead, or be of a committee that we don't
                     // know.
-                    let missing = answer
-                        .missing
-                        .iter()
-                        .filter(|_| answer.newest <= cx.newest_period());
-                    for upload in missing
-                        .take(4 * crate::fetch::MAX_FETCH_ITEMS)
-                        .collect::<Vec<_>>()
-                    {
-                        fetcher.want(cx, effects, Item::Descriptor(*upload), peer);
+                    if answer.newest <= cx.newest_period() {
+                        for upload in answer.next_missing(place, peers.len()) {
+                            fetcher.want(cx, effects, Item::Descriptor(upload), peer);
+                        }
                     }
                     if asking && answer.stale <= cx.now.monotonic {
                         self.ask(effects, peer);

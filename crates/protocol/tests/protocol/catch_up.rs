@@ -172,11 +172,19 @@ pub fn a_peer_names_at_most_two_certificates_for_each_entry_that_a_list_can_have
 }
 
 #[test]
-fn it_fetches_2048_of_a_peers_certificates_at_a_time() {
+fn it_fetches_256_uploads_at_a_time_from_each_peer_and_different_ones() {
     let mut rig = answered_by(4);
-    rig.hear(5, holdings(&rig, None, (0..2049).map(invented).collect()))
+    for seat in 5..=8 {
+        rig.hear(
+            seat,
+            holdings(&rig, None, (0..8000).map(invented).collect()),
+        )
         .unwrap();
-    assert_eq!(rig.fetched(5).len(), 2048);
+    }
+    let asked = [5, 6, 7, 8].map(|seat| rig.fetched(seat));
+    assert_eq!(asked.each_ref().map(Vec::len), [256; 4]);
+    let different = std::collections::BTreeSet::from_iter(asked.concat());
+    assert_eq!(different.len(), 4 * 256);
 }
 
 #[test]
