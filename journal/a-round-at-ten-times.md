@@ -24,7 +24,7 @@ went on certificates. Votes that name descriptors (f251fd3) removed that.
 - **Followers merge while the leader does,** and a later leader reuses the merge (c18d354).
 - **The profile's first line was page faults** (49305fd). The merge sized its list for the parent, so each newcomer past that copied 25 MB. With that
   and a table that is now built only when needed, the merge went from 0.35 to 0.14 s on two cores.
-- Finding an id by interpolation was meant to speed the check of votes, and made no difference that could be measured: 0.22 s before, and 0.20 after.
+- Finding an id by interpolation was meant to speed the check of votes, and made no difference that could be measured: 0.22 s before, and 0.20 after. It was taken out again.
 
 | 80,000 relays | 17d6d49 | 49305fd |
 |---|---|---|

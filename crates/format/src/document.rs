@@ -147,24 +147,8 @@ impl<E: Listed> Body<E> {
             .filter(|entry| entry.role() == Role::Cache)
     }
 
-    /// Ids are spread evenly, so two guesses by their value land beside the entry. In a long list
-    /// that takes a third of the cache misses of a binary search, which is left for uneven ids.
     fn position(&self, id: Fingerprint) -> Option<usize> {
-        const MARGIN: usize = 24;
-        let last = self.entries.len().checked_sub(1)?;
-        let share = |id: Fingerprint| {
-            let [a, b, c, d, ..] = id.0;
-            ((u64::from(u32::from_be_bytes([a, b, c, d])) * last as u64) >> 32) as usize
-        };
-        let first = share(id);
-        let second = (first + first)
-            .saturating_sub(share(self.entries[first].id()))
-            .min(last);
-        let (from, to) = (second.saturating_sub(MARGIN), last.min(second + MARGIN));
-        let is_near = (self.entries[from].id()..=self.entries[to].id()).contains(&id);
-        let (from, to) = if is_near { (from, to) } else { (0, last) };
-        let found = self.entries[from..=to].binary_search_by_key(&id, E::id);
-        Some(from + found.ok()?)
+        self.entries.binary_search_by_key(&id, E::id).ok()
     }
 }
 

@@ -382,29 +382,3 @@ fn the_longest_signature_lines_of_the_largest_committee_have_room() {
     let signed = document.with_signatures(vec![longest; 32]);
     assert!(signed.text().len() - document.text().len() <= MAX_SIGNATURES_BYTES);
 }
-
-#[test]
-fn every_entry_is_found_by_its_id_however_the_ids_are_spread() {
-    for (count, shared_bytes) in [(0, 0), (1, 0), (5000, 0), (5000, 1), (5000, 6)] {
-        let with_number = |number: u32| {
-            let mut key = lanternway_format::Digest::of_value(&number).0;
-            key[..shared_bytes].fill(0x80);
-            PublicKey(key)
-        };
-        let (mut body, model) = (
-            lanternway_format::Body::default(),
-            lanternway_format::testing::entry(0),
-        );
-        for number in 0..count {
-            body.entries.push(model.clone());
-            body.entries[number as usize].profile.identity = with_number(number);
-        }
-        body.entries.sort_by_key(lanternway_format::Entry::id);
-        for number in 0..count + 100 {
-            let found = body
-                .entry(&with_number(number))
-                .map(|entry| entry.profile.identity);
-            assert_eq!(found, (number < count).then(|| with_number(number)));
-        }
-    }
-}
