@@ -18,6 +18,8 @@ pub(super) struct Claims {
     latest: BTreeMap<(Step, Seat), Checked<Signed>>,
     /// The seats that have contradicted themselves in this round.
     two_faced: BTreeSet<Seat>,
+    /// The seats that have told us of their votes themselves.
+    voters_heard: BTreeSet<Seat>,
 }
 
 impl Round {
@@ -96,6 +98,9 @@ impl Claims {
             if parent < cx.newest_period() {
                 revoked = Revoked::ForGood;
             }
+            if cx.committee.seat_of(&from) == Some(signed.seat()) {
+                self.voters_heard.insert(signed.seat());
+            }
         }
         let known = self.get(step, signed.seat()).copied();
         if known.as_ref() == Some(signed) {
@@ -128,6 +133,10 @@ impl Claims {
         }
         self.latest.insert((step, signed.seat()), checked);
         Ok(true)
+    }
+
+    pub fn has_heard_voter(&self, seat: Seat) -> bool {
+        self.voters_heard.contains(&seat)
     }
 
     pub fn is_two_faced(&self, seat: Seat) -> bool {

@@ -38,6 +38,8 @@ pub(super) struct Wanted {
     pub leader: Option<Seat>,
     /// Whether we have seen its seat contradict itself.
     pub is_two_faced: bool,
+    /// Whether its seat has told us of a vote itself. Until then the vote may be on its way.
+    pub has_heard_voter: bool,
 }
 
 #[derive(Default)]
@@ -246,14 +248,19 @@ impl Votes {
                 && (self.open(&it.signed)).is_some_and(|(_, open)| open.is_light(cx))
         };
         let has_enough = wanted.iter().filter(is_good).count() >= cx.committee.quorum();
-        for Wanted { signed, leader, .. } in wanted {
+        let mut asked_leaders = BTreeSet::new();
+        for vote @ Wanted { signed, leader, .. } in wanted {
             // A vote on an older parent is of use only to a leader that is still on that parent.
             if leader.is_none() && is_on_older_parent(cx, signed) {
                 continue;
             }
             let source = cx.identity_of(leader.unwrap_or(signed.seat()));
             let Some(held) = self.held.get_mut(&signed.claim.subject) else {
-                fetcher.want(cx, effects, Item::Vote(signed.claim.subject), source);
+                // Most votes that we lack are still on their way from their voters. Copies of those
+                // would hold up the one that isn't, so a leader is asked for one at a time.
+                if leader.map_or(vote.has_heard_voter, |leader| asked_leaders.insert(leader)) {
+                    fetcher.want(cx, effects, Item::Vote(signed.claim.subject), source);
+                }
                 continue;
             };
             if let State::Sealed = held.state {

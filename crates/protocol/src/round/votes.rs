@@ -5,7 +5,7 @@ use lanternway_merge::{Newcomer, Opinion, Settings, Vote, continues};
 
 use super::{Round, tally::Wanted};
 use crate::{
-    Message, Signed, Step, Subject, Topic, Work,
+    Message, Signed, Step, Subject, Topic, View, Work,
     context::Context,
     effects::Effects,
     message::SignedVote,
@@ -159,16 +159,22 @@ impl Round {
             // A leader on an older parent will have caught up by its turn.
             let is_current =
                 |votes: &&Vec<Signed>| !votes.iter().any(|vote| is_on_older_parent(cx, vote));
-            Some((leader, self.previews.get(&leader).filter(is_current)?))
+            Some((view, self.previews.get(&leader).filter(is_current)?))
         };
         let (view, proposal) = (self.progress.view, self.proposal.as_ref());
-        let proposed = proposal.map(|proposal| (proposal.signed.seat(), &proposal.votes));
+        let proposed = proposal.map(|proposal| (view, &proposal.votes));
         let led = [proposed.or(preview(view)), preview(view.next())]
             .into_iter()
             .flatten();
-        let led =
-            led.flat_map(|(leader, votes)| votes.iter().map(move |vote| (vote, Some(leader))));
-        let led = led.map(|(vote, leader)| self.wanted(vote, leader));
+        // The two leaders are asked from opposite ends, so that they send us different votes.
+        let led = led.flat_map(|(view, votes): (View, &Vec<Signed>)| {
+            let leader = Some(self.leader(cx, view));
+            let mut all: Vec<_> = votes.iter().map(|it| self.wanted(it, leader)).collect();
+            if view.0 % 2 == 1 {
+                all.reverse();
+            }
+            all
+        });
         led.chain(self.latest_votes()).collect()
     }
 
@@ -180,6 +186,7 @@ impl Round {
         Wanted {
             signed: *vote,
             leader,
+            has_heard_voter: self.claims.has_heard_voter(vote.seat()),
             is_two_faced: self.claims.is_two_faced(vote.seat()),
         }
     }

@@ -229,3 +229,25 @@ fn a_peer_that_is_still_answering_is_not_asked_again_for_what_is_on_its_way() {
         rig.fetched(1) == [rig.item(upload_of(&all[0]))]
     });
 }
+
+#[test]
+fn each_leader_is_asked_for_one_vote_at_a_time_and_a_voter_only_once_it_has_spoken() {
+    let mut rig = Rig::voting();
+    let mut votes = rig.hear_votes(1..=4);
+    votes.extend((5..=8).map(|seat| rig.vote(seat, |_| {})));
+    let item = |seat: usize| Item::Vote(votes[seat - 1].signed.claim.subject);
+    let (leader, next) = (rig.leader(0), rig.leader(1));
+    rig.hear_proposal(&rig.proposal(0, digest(0), &votes))
+        .unwrap();
+    let claims = votes.iter().map(|vote| vote.signed).collect();
+    rig.hear(next, Message::Preview(claims)).unwrap();
+    rig.wait(GRACE);
+    let asked = [leader, next, 6].map(|seat| rig.fetched(seat));
+    assert_eq!(asked, [vec![item(5)], vec![item(8)], vec![]]);
+
+    rig.hear(6, Message::Claim(votes[5].signed)).unwrap();
+    rig.hear(leader, Message::Vote(votes[4].clone())).unwrap();
+    rig.wait(GRACE / 2);
+    let asked = [leader, 6].map(|seat| rig.fetched(seat));
+    assert_eq!(asked, [vec![item(5), item(6)], vec![item(6)]]);
+}
