@@ -8,6 +8,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [All votes of an agreed set name one parent](one-parent-for-all-votes.md). An authority votes again when it learns of a newer document, so that no acknowledged upload is lost.
 - [Votes that name descriptors](votes-that-name-descriptors.md). Votes name uploads and not certificates, and uploads spread before the round.
 - [What counts as spread](what-counts-as-spread.md). A peer is charged only for the certificates that it gave, so liars can't make an honest vote look too large.
+- [A bound on the round, in bytes and seconds](a-bound-on-the-round.md). How long a liar can make each wait, and the rules that keep the sum under the deadline.
+- [Two cases that promise 2 excused, and merge orders](closing-two-excuses.md). A hand-over that arrives just before a round no longer costs a period, and nor does being behind on a revocation.
+- [The round at 80,000 relays](a-round-at-ten-times.md). Most of the time went on fetching certificates, and not on the merge.
 - [Rounds open on a quorum's clocks](clocks-and-sitting-out.md). An authority's own clock opens a round, but is held back by its peers' clocks.
 - [Clocks that jump together](clocks-that-jump-together.md). How a running authority distrusts a jump, and why operators can declare periods void.
 - [Negotiating the merge's version](negotiating-the-merge.md). The version rises when all nine offer it, or on the operators' order.
@@ -29,6 +32,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Dividing the upload path](dividing-the-upload-path.md). A range may hold only a fraction of what is free in each queue.
 - [Dividing the whole list](dividing-the-whole-list.md). Neither a former tenant of an address nor a few ranges can shut others out.
 - [Retries must cost the peers nothing](upload-retries.md). Why repeated uploads swamped stalled authorities, and what stops that.
+- [What a burst of uploads costs](what-a-burst-of-uploads-costs.md). Where the time goes, and why the aim of 12,000 receipts a second was missed.
 - [When a relay asks the next authority](when-a-relay-asks-the-next-authority.md). It does so after 2 s, and leaves the first request open.
 - [Running beside a real relay](running-beside-a-real-relay.md). The agent answers probes on a port of its own.
 - [An agent beside Tor](an-agent-beside-tor.md). The agent runs as Tor's user, since Tor resets its keys' permissions.
@@ -70,6 +74,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Datagrams or streams](datagrams-or-streams.md). Clients ask by datagram, and fall back on TCP.
 - [Sealing in one round trip](sealing-in-one-round-trip.md). How a request is encrypted without a handshake.
 - [Pulling by datagram](pulling-by-datagram.md). Long replies go by datagram too, which saves round trips.
+- [What a stranger chooses, in pulls and offers](what-a-stranger-chooses.md). Numbers that a stranger picks no longer decide for honest sources or clients.
 - [Spreading cold starts over the caches](spreading-cold-starts.md). Fallbacks point new clients to other caches.
 - [Three ranges](three-ranges.md). How many pieces a cold client split a snapshot into.
 - [Hedging without choking a slow link](hedging-on-a-slow-link.md). When to ask a second cache for the same bytes.
