@@ -141,9 +141,9 @@ impl Questions {
         loop {
             let is_guard = session.roster.has_unasked_guard();
             // Witnesses are few, so they aren't asked to save a moment.
-            let is_beaten = match !is_link_full
-                && (is_guard && leader.left_bytes() > SMALL_BYTES as u64 || is_failing)
-            {
+            let has_others =
+                is_guard && leader.left_bytes() > SMALL_BYTES as u64 || leader.lacks_hints();
+            let is_beaten = match !is_link_full && (has_others || is_failing) {
                 true => left > elsewhere + MARGIN / 2,
                 false => left > SLOW,
             };

@@ -24,9 +24,20 @@ const RANGES: u64 = 12;
 const STREAMS_AT_FIRST: u64 = 3;
 
 impl Offer {
-    /// Takes the offer up. If it has hints, the first round trip finds out which have short queues.
+    /// Takes the offer up.
     pub fn start(&mut self, session: &mut Session) {
         (self.started, self.flow) = (Some(session.now), None);
+        self.follow_hints(session);
+    }
+
+    /// Whether it is a snapshot that no hinted cache helps with.
+    pub fn lacks_hints(&self) -> bool {
+        matches!(self.blocks, Some((Subject::Snapshot { .. }, _)))
+            && self.holders.iter().all(|it| it.vouches)
+    }
+
+    /// Adds the hinted caches as holders, and takes a round trip to find out which have short queues.
+    fn follow_hints(&mut self, session: &mut Session) {
         let mut hinted = Vec::new();
         for (hint, from) in std::mem::take(&mut self.hints) {
             if hinted.len() < HINTS_FOLLOWED
@@ -87,6 +98,9 @@ impl Offer {
     /// Drops the requests that are outdone, and makes those that are due.
     pub fn advance(&mut self, session: &mut Session) {
         self.drop_outdone(session);
+        if self.lacks_hints() && !self.hints.is_empty() {
+            self.follow_hints(session);
+        }
         if session.is_past(self.survey.until) {
             self.gather_pulls(session);
             self.ask_for_the_rest(session);
