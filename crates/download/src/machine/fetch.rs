@@ -32,6 +32,8 @@ pub(super) struct Fetch {
     /// How many bytes it is to bring, and has brought.
     pub length: u64,
     pub received_bytes: u64,
+    /// What a new link brings at once whatever the queue. It isn't the start of the body.
+    pub early_bytes: u64,
     /// Where in the update a stream's next byte belongs.
     pub offset: u64,
     /// The body of an update that has no blocks.
@@ -87,6 +89,7 @@ impl Fetch {
             blocks,
             length,
             received_bytes: 0,
+            early_bytes: 0,
             offset: 0,
             whole: Vec::new(),
             asked: session.now,
@@ -129,6 +132,11 @@ impl Fetch {
     }
 
     pub fn handle_bytes(&mut self, wire_bytes: u64, session: &Session) {
+        if self.early_bytes > 0 {
+            self.early_bytes = self.early_bytes.saturating_sub(wire_bytes);
+            self.length = self.length.saturating_sub(wire_bytes);
+            return;
+        }
         if self.received_bytes == 0 {
             self.start = session.now;
         }

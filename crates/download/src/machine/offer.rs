@@ -326,7 +326,7 @@ impl Offer {
         {
             blocks.forget_drafts(source, set & !in_use);
             fetch.blocks &= !set;
-            fetch.length = fetch.length.saturating_sub(blocks.bytes_of(set));
+            fetch.length = fetch.received_bytes + blocks.bytes_of(fetch.blocks & missing);
             for range in blocks
                 .ranges(set)
                 .filter(|_| fetch.carrier == Carrier::Pull)

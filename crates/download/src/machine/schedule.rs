@@ -281,7 +281,13 @@ impl Offer {
         if self.survey.blocks == 0 {
             // A busy cache holds these datagrams in its queue, and would send them long after.
             for (id, range) in std::mem::take(&mut self.survey.pulls) {
-                session.links.push(Action::Withdraw { id, range });
+                let block = self
+                    .blocks
+                    .as_ref()
+                    .map_or(0, |it| it.1.block_at(range.start));
+                if !(self.fetches.iter()).any(|it| it.link == id && it.blocks & block != 0) {
+                    session.links.push(Action::Withdraw { id, range });
+                }
             }
         }
         let mut rest = self.unasked();
@@ -491,6 +497,7 @@ impl Offer {
         let (mut offset, mut length) = (0, self.bytes_of(set));
         let holder = &mut self.holders[holder];
         let (source, carrier) = (holder.source, holder.carrier);
+        let is_unproved = carrier == Carrier::Pull && holder.link.is_none();
         let link = match (&self.blocks, carrier) {
             (None, _) if holder.ignores_ranges => session.ask(source, Request::Plain(0)),
             (None, _) => session.ask(source, session.update_request(source)),
@@ -518,6 +525,7 @@ impl Offer {
         };
         let mut fetch = Fetch::new((link, source, carrier), set, length, session);
         fetch.offset = offset;
+        fetch.early_bytes = if is_unproved { FIRST_BYTES.into() } else { 0 };
         fetch.expect_wait(holder.wait.unwrap_or_default());
         session.is_past(fetch.due(session));
         self.fetches.push(fetch);

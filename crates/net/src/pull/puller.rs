@@ -222,10 +222,10 @@ impl<K: Copy + Ord> Puller<K> {
         let measured = speeds.get(speeds.len().saturating_sub(1) / 3);
         let fading = now.saturating_sub(self.recent.0).div_duration_f64(RECENT);
         let arriving = self.recent.1 * (-fading).exp() / RECENT.as_secs_f64();
+        // One server's heavy loss may be its own link's, and mustn't slow the others down.
+        let overruns = self.links.values().filter(|link| link.has_overrun());
         let (speed, gain) = match measured.filter(|speed| **speed > 0.0) {
-            Some(&speed) if self.links.values().any(Link::has_overrun) => {
-                (speed.min(arriving), 1.25)
-            }
+            Some(&speed) if overruns.count() >= 2 => (speed.min(arriving), 1.25),
             // Doubling a true measurement would only overflow the line's queue.
             Some(&speed) => (speed, 1.25),
             // This is how TCP starts.
