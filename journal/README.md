@@ -71,6 +71,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 ## Downloading
 
 - [A download without sockets](a-download-without-sockets.md). The download is a state machine, which takes events and gives actions.
+- [One scheduler of checked blocks](one-scheduler-of-blocks.md). Every long update is fetched as checked blocks, by one scheduler.
 - [Datagrams or streams](datagrams-or-streams.md). Clients ask by datagram, and fall back on TCP.
 - [Sealing in one round trip](sealing-in-one-round-trip.md). How a request is encrypted without a handshake.
 - [Pulling by datagram](pulling-by-datagram.md). Long replies go by datagram too, which saves round trips.
