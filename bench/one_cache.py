@@ -84,7 +84,9 @@ def running(cpus: str, *command: str | Path) -> Iterator[int]:
 class Rig:
     """An origin, and a cache that follows it on a core of its own."""
 
-    def __init__(self, stack: ExitStack, first_cpu: int, periods: int, capacity: int, relays: int = 8000) -> None:
+    def __init__(
+        self, stack: ExitStack, first_cpu: int, periods: int, capacity: int, relays: int = 8000
+    ) -> None:
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         self.server_cpu, self.load_cpus = (
             str(first_cpu),
