@@ -258,7 +258,8 @@ def test_clients_and_servers_of_0_2_and_this_release_work_together(bare: Testnet
         with release(clients):
             answer = net.fetch("client", *words)
         assert (answer["via"], answer["faults"]) == (via, [])
-        assert answer["file"] == net.authorities[0].document(answer["period"])
+        # On a busy machine, two servers may have chosen different signatures.
+        assert answer["file"] in [node.document(answer["period"]) for node in net.nodes]
 
     def let_pass(periods: int) -> None:
         for _ in range(periods):

@@ -20,6 +20,21 @@ fn one_period_behind() -> Site {
     site
 }
 
+/// What the path saw, with each question once. A client that is one period behind sends it in two
+/// parts, which must come from one port and differ only in their number.
+fn exchanges(site: &Site) -> Vec<Seen> {
+    let is_second =
+        |seen: &Seen| matches!(seen, Seen::Datagram { bytes, .. } if bytes[..2] == [1, 1]);
+    let (seconds, rest): (Vec<_>, Vec<_>) = site.seen().into_iter().partition(is_second);
+    for mut second in seconds {
+        if let Seen::Datagram { bytes, .. } = &mut second {
+            bytes[1] = 0;
+        }
+        assert!(rest.contains(&second));
+    }
+    rest
+}
+
 /// Checks that all is sealed, and is the same for every client but for its question. Returns those.
 fn questions(site: &Site) -> Vec<Vec<u8>> {
     let question = |seen| match seen {
@@ -50,7 +65,7 @@ fn questions(site: &Site) -> Vec<Vec<u8>> {
     };
     // A probe holds nothing but a random id.
     let is_probe = |seen: &Seen| matches!(seen, Seen::Datagram { bytes, .. } if matches!(Incoming::parse(bytes), Some(Incoming::Probe(_))));
-    let seen = site.seen().into_iter();
+    let seen = exchanges(site).into_iter();
     seen.filter(|seen| !is_probe(seen)).map(question).collect()
 }
 
@@ -79,7 +94,7 @@ fn a_running_client_asks_from_a_new_port_each_time() {
         Seen::Datagram { port, .. } => Some(port),
         Seen::Stream { .. } => None,
     };
-    let ports: Vec<_> = site.seen().into_iter().filter_map(port).collect();
+    let ports: Vec<_> = exchanges(&site).into_iter().filter_map(port).collect();
     // The system may draw a port again by chance.
     let distinct = HashSet::<_>::from_iter(&ports).len();
     assert!(distinct >= 2 && distinct > ports.len() / 2, "{ports:?}");

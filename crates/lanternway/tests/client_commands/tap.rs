@@ -28,7 +28,7 @@ pub enum OnStreams {
 }
 
 /// One datagram from the client, or one connection's request and reply.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Seen {
     Datagram { port: u16, bytes: Vec<u8> },
     Stream { request: Vec<u8>, reply: Vec<u8> },

@@ -5,9 +5,14 @@
 //! out every keeper, the design promises nothing, and the receipt is counted as excused. A seat
 //! that is handed over has lost its disk.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use lanternway_format::{BatchHeader, Digest, Document, Height, Period, Receipt, SignedDescriptor};
+use lanternway_format::{
+    BatchHeader, Digest, Document, Height, Period, PublicKey, Receipt, SignedDescriptor, Standing,
+};
 use lanternway_protocol::{Certified, UploadError, message::Certificate};
 
 use super::{documents::IDLE_DOCUMENTS, facts::Facts};
@@ -31,6 +36,8 @@ pub(crate) struct Receipts {
     /// origin need ever have handed out.
     stamps: BTreeMap<Digest, (Certified, BTreeMap<usize, Period>)>,
     promises: BTreeMap<(Digest, Digest), Promise>,
+    /// The keys whose retirement was certified.
+    retired: BTreeSet<PublicKey>,
     /// By the selection that was stamped.
     keepers: BTreeMap<Digest, Keepers>,
     /// By host, the latest period named in a receipt that it gave since it last voted.
@@ -108,6 +115,9 @@ impl Receipts {
         let Ok(certified) = Certified::check(certificate, &facts.trust) else {
             return;
         };
+        let profiles = certified.descriptors.iter().map(SignedDescriptor::profile);
+        let retirements = profiles.filter(|profile| profile.standing == Standing::Retired);
+        (self.retired).extend(retirements.map(|profile| profile.identity));
         // An origin's own stamp never travels.
         if facts.is_honest(host) {
             self.keepers
@@ -227,8 +237,12 @@ impl Receipts {
                 .map(|entry| entry.profile.revision);
             let may_be_gone = !facts.relays.is_running(&profile.identity, facts.now)
                 && body.height > promise.height.after(IDLE_DOCUMENTS);
+            let is_shown =
+                profile.standing != Standing::Retired && listed >= Some(profile.revision);
+            let is_retired = self.retired.contains(&profile.identity)
+                && body.retired.contains_key(&profile.identity.id());
             ensure!(
-                body.supersedes(profile) || may_be_gone,
+                is_shown || is_retired || may_be_gone,
                 ReceiptHonoured,
                 "{} has a receipt for revision {} from period {}, kept by {:?}, and period {} lists {listed:?}",
                 profile.nickname,
