@@ -47,6 +47,9 @@ measurement supports, and they did worst on far and policed lines (51 s against 
   third of the caches failing, the cold p99 was 14.7 s. It is 7.0 s without those three, where 0.2 has 8.3 s (`--shrink 4 --seed 7301`, ea09062).
 - **A question's padding was sized for a calm hour.** A delta of 5 kB then needed a pull, whose wait sent the client to all its guards.
   In a rush that made 6.7 requests and 3.4 s, against 2.6 and 1.8 s with a second datagram.
+- **One congested cache slowed all the others.** Its losses marked the whole line as policed, so every cache was then asked for one datagram a round
+  trip. It now takes two (3d5bd76). Trying another source whenever 2 s were left, in place of 6, also cured that load (3.1 s against 8.8 s), but took clients
+  at 100 kB/s from 5.6 to 8.7 s, so it was dropped.
 - **Spreading blocks over caches leaves no prefix.** A slow link is now served by one cache, in order.
 
 ## What a client remembers
@@ -59,5 +62,5 @@ A prefix is used only under the very outline that it came with, and is kept only
 
 ## What it didn't buy
 
-The machine has 26 constants, but is longer than before, since it now has two carriers, blocks and resuming. A policed line's p99 is 27 s
+The machine has 26 constants, but is longer than before, since it now has two carriers, blocks and resuming. A policed line's p99 is 24 s
 where its median is 16 s: after the first burst is dropped, a pull's rate can stay at a third of the line for several seconds.

@@ -155,3 +155,18 @@ fn guards_are_drawn_by_capacity() {
     };
     assert!((700..800).contains(&(0..1000).filter(asks_the_larger).count()));
 }
+
+#[test]
+fn a_hinted_cache_is_not_told_the_period_of_a_list_that_is_too_old_for_deltas() {
+    use lanternway_download::machine::Request;
+
+    let mut net = Net::without_guards(&[Honest, Frozen(300)]);
+    (net.wanted, net.listed, net.snapshots_only) = (400, Vec::new(), true);
+    net.hints.insert(1, vec![0]);
+    let requests = net.download(Some(5), 0).requests;
+    let mut to_hinted = requests.iter().filter(|(_, cache, _)| *cache == 0);
+    assert!(matches!(
+        to_hinted.next(),
+        Some((.., Request::Sealed(0, _)))
+    ));
+}

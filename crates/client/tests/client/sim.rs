@@ -143,6 +143,8 @@ pub struct Net {
     /// Whether caches take pulls and describe long deltas, which those of release 0.2 don't.
     pub pulls: bool,
     pub prefix: Option<Prefix>,
+    /// Whether caches lack the period held, and so answer as to a cold client.
+    pub snapshots_only: bool,
 }
 
 pub struct Run {
@@ -189,6 +191,7 @@ impl Net {
             held_bytes: 32 << 20,
             pulls: PULLS.get(),
             prefix: None,
+            snapshots_only: false,
         }
     }
 
@@ -425,6 +428,10 @@ impl<'a> Wire<'a> {
     fn answer(&mut self, id: LinkId, request: Request, by_datagram: bool, at: Duration) {
         let number = self.links[&id].0;
         self.requests.push((self.now, number, request.clone()));
+        let request = match request {
+            Request::Sealed(_, key) if self.net.snapshots_only => Request::Sealed(0, key),
+            request => request,
+        };
         let Some(conduct) = self
             .conduct(number)
             .filter(|conduct| *conduct != Conduct::Silent)

@@ -250,7 +250,7 @@ impl Questions {
     }
 
     fn send_datagram(&mut self, source: SourceId, wants_bytes: bool, session: &mut Session) {
-        let held = session.job.base.unwrap_or_default().0;
+        let held = session.period_to_name(source);
         // The path can count the datagrams, so their number follows only the lag's bucket.
         let lag = *lags(session.job.wanted.0.saturating_sub(held).min(1000)).end() as usize;
         let expected_bytes = PERIOD_BYTES * if wants_bytes && held > 0 { lag + 2 } else { 1 };

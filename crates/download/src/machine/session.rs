@@ -115,9 +115,18 @@ impl<'a> Session<'a> {
         period.is_some_and(|period| period < self.job.wanted)
     }
 
+    /// A hinted cache is another server's choice, and may have no key. It is only asked for a snapshot.
+    pub fn period_to_name(&self, source: SourceId) -> u64 {
+        let base = self
+            .job
+            .base
+            .filter(|_| self.roster.guide(source).is_none());
+        base.unwrap_or_default().0
+    }
+
     /// How to ask `source` for the update on a stream. A known key is never done without.
     pub fn update_request(&self, source: SourceId) -> Request {
-        let held = self.job.base.unwrap_or_default().0;
+        let held = self.period_to_name(source);
         let key = self.roster[source]
             .server
             .key
