@@ -25,7 +25,7 @@ The rows were measured as the work went on, so compare within a column only roug
 | Three ranges, new scheduler | | 3.04 | 10.6 * | 37.4 * |
 | Twelve ranges at once | | 2.78 | | |
 | Eight ranges at once | | 2.78 | 9.6 * | 42.0 * |
-| Twelve ranges, three until the link is measured or a queue is told (kept) | | 2.91 | 9.7 *, then 6.6 | 33.8 *, then 29.2 |
+| Twelve ranges, three until the link is measured or a queue is told (kept) | | 2.91 | 9.7 *, then 6.6 | 33.8 *, then 28 to 34 |
 | Pulled by datagram (kept) | 1.68 | | | |
 
 \* Before the patience allowed for the link's queue (2a34309).
@@ -60,7 +60,29 @@ The order of the guards remains too: a guard can only make itself be asked later
 
 A prefix is used only under the very outline that it came with, and is kept only if two sources gave that outline, or nobody else answered.
 
+## On a fresh seed
+
+`lanternway-lab simulate scenarios/herd/NAME.toml --seed 4242 --shrink K` at 3d5bd76, beside 0.2's machine against this release's first server scheduler.
+The delta has 2.9 kB, or 5.6 kB in the rush, and the snapshot 481 kB. The figures are warm and cold p99s in seconds.
+
+| Load | K | 0.2's machine | This one |
+|---|---|---|---|
+| `default` | 2 | 0.50, 2.94 | 0.49, 2.08 |
+| `bad-busiest` | 2 | 0.66, 6.59 | 0.63, 3.65 |
+| `streams` | 2 | 0.74, 3.23 | 0.75, 3.30 |
+| `rush` | 4 | 1.23, 5.12 | **2.72**, 4.67 |
+| `overload` | 8 | 8.83, 23.8; goodput 84% | 8.96, 20.0; **goodput 75%** |
+
+The two in bold are worse, and their cause isn't known. Giving unproved datagrams the server's whole link changed neither.
+
+## Switching rules off
+
+Of 26 rules switched off one at a time, the scheduler's tests caught 14. Two more have a simulated load that is worse without them: the queue's time, and
+gathering blocks on a policed line (a median of 20 s against 16 s). Each of the other ten answered a fault seen in a trace, but nothing now shows that it is
+needed by itself: earning budget by a block, renewing a promise, a new link's early bytes, following later hints, doubled patience while nothing is heard,
+a holder's remembered rate, doubting hints of one kind, keeping a late request on a full link, sparing an offer with a new request, and the floor on an overdue finish.
+
 ## What it didn't buy
 
-The machine has 26 constants, but is longer than before, since it now has two carriers, blocks and resuming. A policed line's p99 is 24 s
+The machine has 26 constants in place of 58, but 3,850 lines in place of 3,165, since it now has two carriers, blocks and resuming. A policed line's p99 is 24 s
 where its median is 16 s: after the first burst is dropped, a pull's rate can stay at a third of the line for several seconds.
