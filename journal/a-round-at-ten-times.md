@@ -43,6 +43,9 @@ At 8,000 relays on two cores, six had decided after 0.42 s in both of two period
 | 8,000, two cores | 0.030 | 0.020 | 0.016 | 0.007 | 0.012 | 0.023 | 0.062 |
 | 80,000, two cores | 0.35 | 0.20 | 0.14 | 0.09 | 0.15 | 0.22 | 0.59 |
 | 80,000, 32 cores | 0.21 | 0.11 | 0.09 | 0.06 | 0.09 | 0.20 | 0.37 |
+| 96,000, 32 cores, at 2b0f00d | 0.26 | 0.15 | 0.11 | 0.09 | 0.13 | 0.27 | 0.61 |
+
+The last row is from three runs of one period of 40 s, with one authority down. Six signatures took 1.14 to 1.38 s.
 
 ## What stops it next
 
@@ -55,3 +58,6 @@ targets were met. The period's processor time goes on probes and on the signatur
 In the run with faults, an authority that had been down for a period took 77 s to catch up, and served the next list 10.7 s after its deadline.
 Each tick went through the same 2,048 wanted uploads for each of eight peers, and the driver ticked after every 2 ms of input. I found that by reading, and
 have no profile of it. It now wants 256 different ones from each peer, and handles input for longer after a slow tick. `scenarios/ten-times-restart.toml` is that case.
+
+In those runs at 96,000 relays, an authority that had been down for 33 s caught up in 12.0 to 14.4 s at 49305fd, and in 5.1 to 6.0 s at 2b0f00d.
+The case was not run again on two cores.
