@@ -152,7 +152,8 @@ pub(super) async fn open(
     for endpoint in super::endpoints(server) {
         sockets.push(transport.datagrams(&endpoint).await);
     }
-    // Longer than a name's addresses get. Every distant client would otherwise draw each reply twice.
+    // The next address is tried only after the full patience, which is longer than the delay between one
+    // name's addresses. Otherwise a distant client would ask at both, and be sent every reply twice.
     race::datagrams(sockets, Policy::DIRECT.patience).map_err(unreachable)
 }
 

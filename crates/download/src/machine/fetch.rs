@@ -174,7 +174,8 @@ impl Fetch {
         } else {
             let left_bytes = self.length.saturating_sub(self.received_bytes);
             let left = time_at_rate(left_bytes, self.bytes_per_s(session));
-            // Otherwise a cache could send most at once, and then be nearly done for minutes.
+            // The later a request is, the longer we expect it still to take. Otherwise a cache could send
+            // most of a body at once and then stall, and we would think for minutes that it was nearly done.
             let least = if is_link_full {
                 Duration::ZERO
             } else {
@@ -206,8 +207,8 @@ impl Fetch {
 }
 
 impl Carrier {
-    /// How long a body should take from its first byte. No length earns more than three patiences
-    /// besides its round trips, or a cache could buy time by stating a long one.
+    /// How long a body should take from its first byte. Apart from round trips, this is at most three times
+    /// the client's patience, or a cache could buy time by stating a great length.
     pub fn time_for(self, bytes: u64, session: &Session) -> Duration {
         // TCP doubles what it sends with each round trip.
         let flights = match self {

@@ -256,7 +256,7 @@ impl<'a> Download<'a> {
         }
         if is_premature {
             session.premature.push(period);
-            // The authorities are publishing, so there is no outage to spare the witnesses in.
+            // Witnesses are asked sparingly only in an outage, and this list shows that there is none.
             session.roster.ask_all_witnesses();
             return session.blame(source, Offence::Premature(period));
         }
@@ -268,7 +268,8 @@ impl<'a> Download<'a> {
         if period >= session.job.wanted {
             self.outcome = Some(Outcome::Current);
         } else if sender.state == SourceState::Offered && sender.server.key.is_some() {
-            // Under its seal it offered the wanted list. This came in plain text, so may be the path's.
+            // The server's sealed reply offered the wanted list. This older one came in plain text, so
+            // someone on the path may have sent it, and it doesn't show that the server is stale.
             session.blame(source, Offence::WrongRange);
         } else if session.roster[source].state != SourceState::Absent(Some(period)) {
             session.blame(
@@ -287,7 +288,8 @@ impl<'a> Download<'a> {
         for (_, blocks) in outlined.filter(|(_, blocks)| blocks.missing == 0) {
             self.prefix.take_if(|prefix| blocks.is_source_of(prefix));
         }
-        // A download that is quick has little to lose, and isn't held up for the disk.
+        // Only a slow download saves its progress. A quick one has little to lose, and shouldn't wait for the
+        // disk.
         let leader = self
             .offers
             .leader(session)

@@ -414,7 +414,8 @@ impl Offer {
         let is_surveyed = index.is_none() && matches!(subject, Subject::Snapshot { .. });
         let sender = Some(source).filter(|_| !is_surveyed);
         if is_surveyed && self.survey.answered.is_none() && session.now <= self.survey.until {
-            // On a slow link the caches' word on their queues comes behind these datagrams.
+            // On a slow link the caches' reports of their queues arrive behind these datagrams, so wait
+            // longer for them.
             self.survey.until = self.survey.until.max(session.now + session.patience());
         }
         self.add_bytes(sender, index, offset, bytes, session);

@@ -106,7 +106,8 @@ impl Questions {
                 self.ask(source, true, session);
                 continue;
             }
-            // Others have answered, so the silent aren't worth waiting out. Their places go to others.
+            // Once some source has said that it lacks the list, a long-silent one is dropped to make room for
+            // another.
             let (is_denied, patience) = (session.roster.denials() > 0, session.patience());
             let is_hopeless = |it: &Question| {
                 is_denied && it.state == State::Late && session.is_past(it.due + patience)
@@ -132,7 +133,8 @@ impl Questions {
             .first()
             .map_or(Carrier::Stream, |fetch| fetch.carrier);
         let elsewhere = 2 * session.round_trip() + carrier.time_for(leader.left_bytes(), session);
-        // If another source lacks the list, a queue may be a story to keep the client waiting.
+        // If another source lacks the list, this one may lack it too, and claim a queue only to keep us
+        // waiting.
         let is_moving = match is_link_full {
             true => left < VERY_SLOW * 3 / 2,
             false => !is_failing || session.now < leader.progressed + SLOW / 3,

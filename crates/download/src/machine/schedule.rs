@@ -65,7 +65,8 @@ impl Offer {
                 session.probe(source);
             }
         }
-        // Each cache sends the next few datagrams of the snapshot, so the survey wastes none.
+        // We learn each hinted cache's queue by asking it for a few of the snapshot's datagrams. Each is
+        // asked for different ones, so none is wasted.
         let Some(mut rest) = blocks.ranges(blocks.missing).next() else {
             return;
         };
@@ -196,11 +197,12 @@ impl Offer {
                         holder.carrier = Carrier::Stream;
                     }
                 }
-                // What the others said of their queues is as old as that promise.
+                // The other caches reported their queues when this promise was made, so those reports are
+                // outdated too.
                 holder.wait.take_if(|_| is_broken_promise);
             }
         }
-        // While bytes keep coming, one request's silence may be the others' doing.
+        // A silent request isn't given up while the others fill our link, since they may be crowding it out.
         let is_lost = |fetch: &&Fetch| session.now >= fetch.lost.max(session.inflow.busy_until);
         if let Some(fetch) = self.fetches.iter().find(is_lost) {
             let offence = Offence::Slow(session.now - fetch.asked);
@@ -328,7 +330,8 @@ impl Offer {
     /// Whether one more stream may be opened, and how much it should ask for at least.
     fn next_stream(&self, session: &Session) -> (bool, u64) {
         let streams = (self.fetches.iter()).filter(|it| it.carrier == Carrier::Stream);
-        // The link can't be measured from a queue, and the rest mustn't wait in a second one.
+        // A request that waits in a cache's queue tells nothing of our link. So the others go out now, or
+        // they would begin their own waits only when this one's had ended.
         let most = match streams.clone().any(|fetch| fetch.is_queued(session)) {
             true => u64::MAX,
             // As many first windows as the link has been seen to carry in a moment.
@@ -365,8 +368,8 @@ impl Offer {
             && self.is_measured(session)
             && self.outlook(session).finish > session.now + SLOW;
         for (index, outlook, mut set) in self.ranked(session).into_iter().rev() {
-            // A steady flow is the client's own link, or caches that trickle in step. One block
-            // from a source that none of them chose tells which.
+            // If bytes come slowly but steadily, either our own link is full or the caches are trickling them
+            // in collusion. To tell which, we fetch one block from a source that none of them recommended.
             let is_trial = is_link_full && outlook.is_late();
             if set == 0 || outlook.stage == Stage::Flowing || is_trial && !is_slow {
                 continue;

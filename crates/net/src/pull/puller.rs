@@ -173,7 +173,8 @@ impl<K: Copy + Ord> Puller<K> {
                     link.first_flight(now).add(now, self.arrived_bytes);
                 }
             }
-            // A policer passes the first of the first flights, and drops the others a moment later.
+            // A line that enforces a rate lets the earliest server's first flight through, and drops the
+            // others' a moment later. So wait that moment before judging the line.
             News::Verdict(_) => _ = self.settles.get_or_insert(now + link.round_trip() / 16),
         }
         Some(news)

@@ -329,8 +329,8 @@ impl Votes {
         (self.complete(signed)).is_some_and(|(vote, _)| vote.parent == parent)
     }
 
-    /// Whether we would propose this vote, but for its weight. One that we wouldn't must never stand
-    /// in for a heavy one, or we would be left with fewer than six.
+    /// Whether we would propose this vote, leaving aside whether it is heavy. A vote that fails this must not
+    /// count as a replacement for a heavy one, or we could be left with fewer than six.
     pub fn may_propose(&self, cx: &Context, vote: &Wanted) -> bool {
         // A liar with a vote for each leader would make followers fetch anew in every view. And one
         // vote with an order that too few can follow must not stop every view.

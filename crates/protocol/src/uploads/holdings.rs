@@ -283,7 +283,8 @@ impl Holdings {
         });
         let alive: BTreeSet<_> = alive.map(|proof| &proof.record).collect();
         for upload in self.uploads.values_mut() {
-            // A stamp outlasts the document that lists it, until that can't be passed over.
+            // A stamped upload is kept until the document that lists it is final, since until then that
+            // document could be passed over.
             let is_listed = is_shown(newest, upload);
             let is_final = is_listed && is_shown(final_body(cx), upload);
             upload.shown = (cx.newest_period(), is_listed);

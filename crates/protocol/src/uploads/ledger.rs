@@ -265,7 +265,8 @@ impl Ledger {
         if self.limited(change).next().is_none() {
             return self.waiting.add(upload);
         }
-        // It pays for any batch that we would take now, so retries are free for a few documents.
+        // The payment covers batches up to the greatest height that we would take now, so sending the upload
+        // again is free for a few documents.
         let upload = WaitingUpload {
             height: cx.height().after(MAX_BATCH_LEAD),
             origin: source.origin(cx),
