@@ -252,3 +252,32 @@ fn a_relay_that_uploads_long_before_genesis_is_usable_in_the_first_list() {
     });
     assert!(first.body().relays().any(Entry::is_usable));
 }
+
+#[test]
+fn a_postponed_relay_asks_only_once_a_period() {
+    let net = Net::start(0);
+    for authority in &net.authorities {
+        let settings = toml::toml! { params = { founding-documents = 1, narrow-burst-bytes = 120, narrow-rate-bytes = 10 } };
+        authority.configure(settings).unwrap();
+    }
+    net.upload_once("founder", "");
+    net.await_document(&net.authorities[0], "the budget", |document| {
+        document.body().param("narrow-rate-bytes").is_some()
+            && document.body().relays().count() == 1
+    });
+    // The burst holds one newcomer, so the second must wait.
+    let [_first, second] = [("a", 2), ("b", 3)].map(|(name, relays)| {
+        let agent = Agent::start(&net, name, "");
+        net.await_document(&net.authorities[0], "one more relay", |document| {
+            document.body().relays().count() == relays
+        });
+        agent
+    });
+    let log = second.log();
+    let is_wait = |line: &&str| line.contains("postponed") && line.contains("trying again at 2");
+    // The budget has room again after three periods. Without the wait, it would ask four times in each.
+    assert!(
+        (1..=4).contains(&log.lines().filter(is_wait).count()),
+        "{log}"
+    );
+}
