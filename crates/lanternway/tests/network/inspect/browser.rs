@@ -230,8 +230,11 @@ async fn browse(browser: &Client, url: &str, relay: &str) {
 fn the_health_page_works_in_a_browser() {
     let mut net = Net::start(0);
     let all = net.authorities.clone();
-    let (relay, from) = net.upload_once("heron", "");
-    net.await_document(&all[0], "the relay", |document| document.period() >= from);
+    let _running = net.start_relay("heron");
+    let document = net.await_document(&all[0], "the relay", |document| {
+        document.body().relays().any(|relay| relay.is_usable())
+    });
+    let relay = document.body().entries[0].profile.identity;
     net.cluster.process(&all[8]).unwrap().pause();
     await_alert(&net, &all[0], "authority9 was missing");
 
