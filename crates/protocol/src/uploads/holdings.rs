@@ -420,17 +420,32 @@ impl Holdings {
 
     /// What a peer must hold to have caught up with us: all that we stamped and is unlisted, or was
     /// listed so lately that its document may yet be passed over.
+    ///
+    /// A liar can have us stamp one relay under any number of descriptors and dates, and the peer would
+    /// have to fetch them all. So this leaves out what another upload of that relay stands in for.
     pub fn for_catch_up(&self, cx: &Context) -> Vec<Dated> {
+        let is_open = |(_, upload): &(&Digest, &Upload)| !is_shown(final_body(cx), upload);
+        let mut best_first: Vec<_> = self.uploads.iter().filter(is_open).collect();
+        best_first.sort_by_key(|(_, upload)| (upload.relay, Reverse(upload.rank)));
         let mut all = Vec::new();
-        for (&descriptor, upload) in &self.uploads {
-            let is_owed = |date: &Date| {
-                date.height.after(RECENT_DOCUMENTS) >= cx.height()
-                    || self.unlisted.contains(&descriptor)
-            };
-            let good = upload.stamped().filter(|proof| !proof.is_suspect);
-            let dates = good.map(|proof| proof.date).filter(is_owed);
-            all.extend(dates.map(|date| Dated { descriptor, date }));
+        for of_relay in best_first.chunk_by(|(_, a), (_, b)| a.relay == b.relay) {
+            let first = all.len();
+            for &(&descriptor, upload) in of_relay {
+                let is_owed = |date: &Date| {
+                    date.height.after(RECENT_DOCUMENTS) >= cx.height()
+                        || self.unlisted.contains(&descriptor)
+                };
+                let good = upload.stamped().filter(|proof| !proof.is_suspect);
+                let mut dates: Vec<_> = good.map(|proof| proof.date).filter(is_owed).collect();
+                dates.sort_unstable_by_key(|date| Reverse(*date));
+                for date in dates {
+                    if !(all[first..].iter()).any(|named: &Dated| named.date.outlasts(date)) {
+                        all.push(Dated { descriptor, date });
+                    }
+                }
+            }
         }
+        all.sort_unstable();
         all
     }
 }

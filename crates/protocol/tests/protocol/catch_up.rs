@@ -223,3 +223,21 @@ fn only_a_member_is_told_what_it_holds_and_once_a_grace() {
         assert_eq!(count!(rig.sent(1), Message::Holdings { .. }), answers);
     }
 }
+
+#[test]
+fn however_often_a_relay_is_restated_a_peer_is_asked_to_hold_it_once_and_not_once_it_is_final() {
+    for (documents, named) in [(0, 1), (2, 0)] {
+        let mut rig = Rig::with(|body| list(body, [0]));
+        rig.pass(documents);
+        let restated = |age| rig.descriptor(0, |it| it.published = it.published - RESEND * age);
+        let all: Vec<_> = (0..64).map(restated).collect();
+        for lead in 0..3 {
+            let mut batch = rig.batch(&all);
+            batch.header.height = batch.header.height.after(lead);
+            assert!(rig.hold(&rig.certify(batch)).unwrap().is_some());
+        }
+        rig.hear(2, Message::CatchUp { nonce: 7 }).unwrap();
+        let uploads = find!(rig.sent(2), Message::Holdings { uploads, .. } => uploads.len());
+        assert_eq!(uploads, Some(named));
+    }
+}
