@@ -37,7 +37,10 @@ use crate::{
 const MAX_TOLD: usize = 4096;
 
 /// How many uploads are asked for at once, of each kind that a peer has told us of.
-const MAX_ASKED: usize = 128;
+///
+/// A request may end in the middle of a certificate, which then comes twice. So we ask for more only
+/// when half have come. If each answer drew a request, certificates would come in ever more pieces.
+const MAX_ASKED: usize = 256;
 
 /// An honest peer tells on what both liars told it, and some of what honest ones did.
 const FETCHED_RATE_FACTOR: u64 = 3;
@@ -56,11 +59,24 @@ pub(crate) struct Spreader {
 /// What one peer has told us of and we have yet to deal with.
 #[derive(Default)]
 struct Heard {
-    /// Each with the time from which it is worth fetching.
-    queue: VecDeque<(Digest, Duration)>,
+    queue: VecDeque<Entry>,
+    /// How many of the first in the queue we are asking for.
+    asked: usize,
+    /// Whether we stopped asking short of the queue's end.
+    is_cut: bool,
     backlog: Backlog,
     /// The certificate of the last upload. Its next ones come with it.
     last_proof: Option<Record>,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    descriptor: Digest,
+    /// The time from which it is worth fetching.
+    from: Duration,
+    /// Whether the request before ended just before it. If that split its certificate, the peer is not
+    /// to blame, and an honest peer's share has no room to pay twice.
+    follows_cut: bool,
 }
 
 impl Spreader {
@@ -95,11 +111,16 @@ impl Spreader {
         for (heard, descriptors) in kinds.zip([told.stamped, told.fetched]) {
             if told.is_anew {
                 heard.queue.clear();
+                (heard.asked, heard.is_cut) = (0, false);
             }
             for descriptor in descriptors {
                 // An honest origin's own copy is usually on its way, so we give that a grace.
                 if !note_holder(held, seat, descriptor) && heard.queue.len() < most {
-                    (heard.queue).push_back((descriptor, cx.after(cx.timing.grace)));
+                    heard.queue.push_back(Entry {
+                        descriptor,
+                        from: cx.after(cx.timing.grace),
+                        follows_cut: false,
+                    });
                 }
             }
         }
@@ -126,7 +147,10 @@ impl Spreader {
             }
         }
         for (peer, next) in lacking {
-            for (descriptor, from) in next {
+            for Entry {
+                descriptor, from, ..
+            } in next
+            {
                 // Another peer's share may just have paid for it.
                 let is_told = held.get(&descriptor).is_some_and(|it| it.is_told);
                 if !is_told && effects.wait_until(from) {
@@ -165,12 +189,15 @@ impl Heard {
         held: &mut Holdings,
         seat: Seat,
         mut tell_on: Option<&mut Vec<Digest>>,
-    ) -> Option<Vec<(Digest, Duration)>> {
-        let (mut lacking, mut has_room) = (Vec::new(), true);
-        while has_room
-            && lacking.len() < MAX_ASKED
-            && let Some(next @ (descriptor, _)) = self.queue.pop_front()
-        {
+    ) -> Option<Vec<Entry>> {
+        let (mut lacking, mut has_room, mut asks_more) = (Vec::new(), true, false);
+        while has_room && lacking.len() < MAX_ASKED {
+            asks_more |= self.asked == 0 && lacking.len() <= MAX_ASKED / 2;
+            let Some(mut next) = self.queue.pop_front_if(|_| self.asked > 0 || asks_more) else {
+                break;
+            };
+            self.asked = self.asked.saturating_sub(1);
+            let descriptor = next.descriptor;
             if note_holder(held, seat, descriptor) {
                 continue;
             }
@@ -178,12 +205,13 @@ impl Heard {
                 Some(upload) if upload.supplier == Some(seat) => upload,
                 Some(upload) if upload.is_proven(cx) && tell_on.is_none() => continue,
                 _ => {
+                    next.follows_cut |= asks_more && mem::take(&mut self.is_cut);
                     lacking.push(next);
                     continue;
                 }
             };
             let proof = upload.proof();
-            let is_another = self.last_proof.as_ref() != Some(proof.record());
+            let is_another = !next.follows_cut && self.last_proof.as_ref() != Some(proof.record());
             let bytes = upload.bytes + usize::from(is_another) * proof.overhead_bytes;
             let factor = tell_on.as_ref().map_or(FETCHED_RATE_FACTOR, |_| 1);
             let sending_time = Rate::of_the_liars(cx).times(factor).time_for(bytes);
@@ -199,6 +227,8 @@ impl Heard {
                 news.push(descriptor);
             }
         }
+        self.asked += lacking.len();
+        self.is_cut |= lacking.len() == MAX_ASKED && !self.queue.is_empty();
         (lacking.iter().rev()).for_each(|each| self.queue.push_front(*each));
         has_room.then_some(lacking)
     }

@@ -1,11 +1,15 @@
 //! Uploads spread between rounds, within shares, so that no vote can make a round wait for long.
 
-use std::{ops::Range, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    ops::Range,
+    time::Duration,
+};
 
 use lanternway_format::{Digest, Height, Period, Seat};
 use lanternway_protocol::{
     Message, StoragePlace, Topic, View,
-    message::{Certificate, Item, SignedVote, Told},
+    message::{Batch, Certificate, Item, SignedVote, Told},
 };
 
 use crate::rig::*;
@@ -228,8 +232,8 @@ fn two_mebibytes_of_an_origins_certificates_wait_for_its_share() {
 fn a_peer_has_twice_an_origins_share_told_on_and_six_times_fetched() {
     for is_stamped in [true, false] {
         let mut rig = Rig::voting();
-        let all = certificates(&rig, 0..400);
-        let (stamped, fetched) = all.split_at(if is_stamped { 400 } else { 0 });
+        let all = certificates(&rig, 0..600);
+        let (stamped, fetched) = all.split_at(if is_stamped { 600 } else { 0 });
         tell(&mut rig, 1, stamped, fetched);
         rig.wait(GRACE);
         let served = serve(&mut rig, 1, &all);
@@ -238,7 +242,7 @@ fn a_peer_has_twice_an_origins_share_told_on_and_six_times_fetched() {
             assert_fill(&all[..told(&rig).fetched.len()], 2 * RATE + 2 * RATE / 10);
         }
         // Beyond the share comes at most what was asked for at once.
-        assert!(bytes(&all[..served - 128]) <= 6 * RATE, "{served}");
+        assert!(bytes(&all[..served - 256]) <= 6 * RATE, "{served}");
     }
 }
 
@@ -249,7 +253,7 @@ fn a_peer_that_tells_of_what_does_not_exist_holds_up_no_other() {
     tell(&mut rig, 1, &all[1..], &[]);
     tell(&mut rig, 2, &all[..1], &[]);
     rig.wait(GRACE);
-    assert_eq!((rig.fetched(1).len(), serve(&mut rig, 2, &all)), (128, 1));
+    assert_eq!((rig.fetched(1).len(), serve(&mut rig, 2, &all)), (256, 1));
 }
 
 #[test]
@@ -497,4 +501,44 @@ fn what_is_listed_already_is_not_told_of() {
     hold_all(&mut rig, 1, &all);
     rig.wait(GRACE);
     assert_eq!(told(&rig).stamped, digests(&all[1..]));
+}
+
+#[test]
+fn a_peer_pays_once_for_a_certificate_that_is_asked_for_in_pieces() {
+    let mut rig = Rig::new();
+    let relays = rig.relays(0..4000);
+    let all: Vec<_> = (relays.chunks(47).map(|it| rig.certify(rig.batch(it)))).collect();
+    let just_enough = Duration::from_millis((1000 * bytes(&all) / (2 * RATE)) as u64);
+    rig.wait_until(rig.next_cut() - just_enough);
+    let stamped = relays.iter().map(|it| it.digest()).collect();
+    let news = Told {
+        stamped,
+        ..Told::default()
+    };
+    rig.hear(5, Message::Told(news)).unwrap();
+    rig.wait(GRACE);
+
+    // As an honest peer does, it answers each request with a part of each certificate.
+    let mut answers = VecDeque::new();
+    loop {
+        let asked = BTreeSet::from_iter(rig.fetched(5));
+        rig.forget();
+        for mut part in all.iter().cloned() {
+            let Batch {
+                header,
+                descriptors,
+            } = &mut part.batch;
+            for (slot, digest) in descriptors.iter_mut().zip(&header.descriptors) {
+                slot.truncate(slot.len() * usize::from(asked.contains(&rig.item(*digest))));
+            }
+            let is_asked = descriptors.iter().any(|slot| !slot.is_empty());
+            answers.extend(is_asked.then_some(part));
+        }
+        let Some(part) = answers.pop_front() else {
+            break;
+        };
+        rig.hear(5, Message::Certificate(part)).unwrap();
+    }
+    rig.wait(GRACE);
+    assert_eq!(told(&rig).fetched.len(), 4000);
 }
