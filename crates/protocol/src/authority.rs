@@ -448,6 +448,7 @@ impl Authority {
         // none that a peer with this document would refuse.
         effects.timed(document.period(), Work::Adopt, |effects| {
             self.held.prune(cx, effects);
+            self.stamper.handle_document(cx, &self.held);
             self.spreader.handle_document(cx, effects, &self.held);
             self.ledger.handle_document(cx, effects, &self.held);
         });

@@ -70,6 +70,8 @@ pub enum Lie {
     HangUp,
     /// Has each of its uploads stamped by one peer alone, in a certificate of its own.
     LopsidedStamps,
+    /// The same, and it is always the same peer.
+    PiledStamps,
     /// Gives everybody such certificates, and one peer a short one to stamp just before the cut.
     DearCertificates,
     /// Gives each peer a vote of its own that is as long as a leader will take, and fills its links.

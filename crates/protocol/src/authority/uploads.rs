@@ -74,13 +74,19 @@ impl Authority {
 
     /// Answers a request for descriptors, with each certificate once.
     pub(super) fn serve_descriptors(&mut self, to: PublicKey, wanted: impl Iterator<Item = Dated>) {
+        let wanted: Vec<_> = wanted.collect();
+        for each in &wanted {
+            if let Some(upload) = self.held.get_mut(&each.descriptor) {
+                upload.is_served = true;
+            }
+        }
         let cx = &self.cx;
         let prove = |wanted: Dated| {
             let in_round = self.round.proof(wanted);
             let proof = in_round.or_else(|| self.held.prove(wanted, &cx.trust, cx.height()))?;
             Some((wanted.descriptor, proof))
         };
-        for certificate in Bundle::from_iter(wanted.filter_map(prove)).certificates() {
+        for certificate in Bundle::from_iter(wanted.into_iter().filter_map(prove)).certificates() {
             self.effects.send(to, Message::Certificate(certificate));
         }
     }

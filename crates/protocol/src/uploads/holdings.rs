@@ -64,6 +64,8 @@ pub(crate) struct Upload {
     pub is_told: bool,
     /// A bit for each seat that has told us so.
     pub holders: u32,
+    /// Whether a peer has fetched it from us.
+    pub is_served: bool,
     /// The peer that gave us the first of its certificates, if we fetched that.
     pub supplier: Option<Seat>,
     /// Nearly always one. We serve the first that will do, so that is the one that a share paid for.
@@ -254,6 +256,7 @@ impl Holdings {
                     ),
                     is_told: false,
                     holders: 0,
+                    is_served: false,
                     supplier: None,
                     proofs: Vec::with_capacity(1),
                 }
@@ -301,7 +304,7 @@ impl Holdings {
         for (digest, upload) in &mut self.uploads {
             // Our peers have dropped things too, so only what we tell them again counts as told.
             let is_stamped = upload.stamped().next().is_some();
-            upload.is_told = is_stamped;
+            (upload.is_told, upload.holders) = (is_stamped, 0);
             used.extend(upload.proofs.iter().map(Arc::as_ptr));
             if !is_shown(newest, upload) {
                 self.unlisted.insert(*digest);

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    mem,
     time::Duration,
 };
 
@@ -43,6 +44,8 @@ struct Account {
     backlog: Backlog,
     /// What makes up the backlog, oldest first.
     spreading: VecDeque<Spreading>,
+    /// The uploads that we stamped for it and our votes may still name, with what each lot was charged.
+    unlisted: Vec<(Duration, Vec<Digest>)>,
     /// The period that we last stamped for, and how many unlisted keys that added to its vote.
     newcomers: (Period, usize),
 }
@@ -129,6 +132,25 @@ impl Stamper {
         Ok(account.waiting.back().map(|waiting| &waiting.certified))
     }
 
+    /// Charges each origin again for what the document has left unlisted, since our peers charge us
+    /// again when we tell of it anew. Otherwise liars that kept our vote out of some documents could
+    /// have it name a share for each of them.
+    pub fn handle_document(&mut self, cx: &Context, held: &Holdings) {
+        let is_listed = |relay| cx.newest_body().is_some_and(|it| it.find(relay).is_some());
+        for account in self.origins.values_mut() {
+            (account.backlog, account.spreading) = Default::default();
+            let mut newcomers = 0;
+            for (sending_time, mut descriptors) in mem::take(&mut account.unlisted) {
+                descriptors.retain(|digest| held.is_unlisted(digest));
+                let uploads = descriptors.iter().filter_map(|digest| held.get(digest));
+                newcomers += uploads.filter(|upload| !is_listed(upload.relay)).count();
+                account.charge(cx, held, sending_time, descriptors);
+            }
+            let period = account.newcomers.0.max(cx.newest_period().next());
+            account.newcomers = (period, newcomers);
+        }
+    }
+
     /// `next` is the next period that we vote in, if we are ready to stamp. Each certificate is stored
     /// and stamped in one step, so no vote can come between.
     pub fn tick(
@@ -177,7 +199,7 @@ impl Stamper {
                     let selection = certified.id;
                     effects.send(*origin, Message::Stamp { selection, stamp });
                     spreader.tell_stamped(&new);
-                    account.charge(cx, sending_time, new);
+                    account.charge(cx, held, sending_time, new);
                 }
                 let done = account.waiting.pop_front().expect("seen above");
                 account.waiting_bytes -= done.bytes();
@@ -187,7 +209,16 @@ impl Stamper {
 }
 
 impl Account {
-    fn charge(&mut self, cx: &Context, sending_time: Duration, descriptors: Vec<Digest>) {
+    fn charge(
+        &mut self,
+        cx: &Context,
+        held: &Holdings,
+        sending_time: Duration,
+        descriptors: Vec<Digest>,
+    ) {
+        if descriptors.iter().any(|digest| held.is_unlisted(digest)) {
+            self.unlisted.push((sending_time, descriptors.clone()));
+        }
         if !descriptors.is_empty() {
             self.backlog.add(cx.now.monotonic, sending_time);
             self.spreading.push_back(Spreading {
@@ -200,11 +231,15 @@ impl Account {
 
     /// Gives back the share of uploads that every peer has told us it holds, or that are listed. Nothing
     /// of those is left to spread, so while all nine work, an origin is as fast as the real links are.
+    ///
+    /// A peer that fetched an upload from us has charged us for it, and gives nothing back. So neither
+    /// do we, or we would stamp more than that peer tells on.
     fn refund(&mut self, cx: &Context, held: &Holdings) {
         let peers = cx.committee.members().len() as u32 - 1;
         let is_everywhere = |digest: &mut Digest| {
             !held.is_unlisted(digest)
-                || (held.get(digest)).is_some_and(|upload| upload.holders.count_ones() >= peers)
+                || (held.get(digest))
+                    .is_some_and(|upload| !upload.is_served && upload.holders.count_ones() >= peers)
         };
         let mut is_changed = false;
         while let Some(oldest) = self.spreading.front_mut() {

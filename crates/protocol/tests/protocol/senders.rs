@@ -230,6 +230,17 @@ fn a_thousand_newcomers_of_one_origin_are_stamped_for_one_cut() {
 }
 
 #[test]
+fn newcomers_that_a_document_leaves_unlisted_count_for_the_next_cut_too() {
+    let mut rig = in_production();
+    for some in newcomers(&rig, 1..1001).chunks(50) {
+        rig.hold(&rig.certify(rig.batch(some))).unwrap();
+    }
+    rig.pass(1);
+    let last = rig.certify(rig.batch(&newcomers(&rig, 1001..1002)));
+    assert_eq!(rig.hold(&last), Ok(None));
+}
+
+#[test]
 fn ranges_take_turns_in_a_batch() {
     let mut rig = unanswered(200);
     rig.wait_for_cut();

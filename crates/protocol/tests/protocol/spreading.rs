@@ -504,6 +504,29 @@ fn what_is_listed_already_is_not_told_of() {
 }
 
 #[test]
+fn what_a_document_leaves_unlisted_takes_its_origins_share_again() {
+    let mut rig = with_one_silent(Rig::voting());
+    rig.publish(|_| {});
+    let all = certificates(&rig, 0..2000);
+    let (first, second) = all.split_at(1000);
+    assert_eq!(hold_all(&mut rig, 1, first), 1000);
+    rig.publish(|_| {});
+    let stamped = hold_all(&mut rig, 1, second);
+    assert_fill(&all[..1000 + stamped], 61 * RATE);
+}
+
+#[test]
+fn a_share_is_not_given_back_for_what_a_peer_had_to_fetch() {
+    let mut rig = Rig::voting();
+    let all = certificates(&rig, 0..120);
+    let at_once = hold_all(&mut rig, 1, &all);
+    let items: Vec<_> = (all.iter().map(|it| rig.item(upload_of(it)))).collect();
+    assert_eq!(rig.fetch(items).unwrap().len(), at_once);
+    rig.wait(GRACE);
+    assert!(bytes(&all[..at_once + stamps(&rig, 1).len()]) <= RATE + RATE / 2);
+}
+
+#[test]
 fn a_peer_pays_once_for_a_certificate_that_is_asked_for_in_pieces() {
     let mut rig = Rig::new();
     let relays = rig.relays(0..4000);

@@ -66,10 +66,10 @@ impl LopsidedStamps {
     fn hand_out(&mut self, cabal: &mut Cabal, accepted: &Accepted) -> Vec<Letter> {
         let (victims, places) = (cabal.victims(), accepted.places());
         let stamper = victims[self.batches % victims.len()];
-        self.batches += 1;
+        self.batches += usize::from(self.lie != Lie::PiledStamps);
         let dear = |place: &usize| alone(cabal, accepted, *place);
         let dear: Vec<_> = places.iter().filter_map(dear).collect();
-        if self.lie == Lie::LopsidedStamps {
+        if self.lie != Lie::DearCertificates {
             let hold = |certificate| Letter::new(stamper, Message::Hold(certificate));
             return dear.into_iter().map(hold).collect();
         }

@@ -72,7 +72,7 @@ impl Lie {
             Self::ForgedOrders => Box::new(forged_orders::ForgedOrders),
             Self::PaddedCertificates => Box::<padded_certificates::PaddedCertificates>::default(),
             Self::HangUp => Box::<hang_up::HangUp>::default(),
-            Self::LopsidedStamps | Self::DearCertificates => {
+            Self::LopsidedStamps | Self::PiledStamps | Self::DearCertificates => {
                 Box::new(lopsided_stamps::LopsidedStamps::new(self))
             }
             Self::BulkyVote => Box::<bulky_vote::BulkyVote>::default(),
