@@ -35,7 +35,7 @@ fn reserve(cx: &Context) -> usize {
     RESERVED_FOR_AN_ENTRY * cx.newest_body().map_or(0, |body| body.entries.len())
 }
 
-fn quota(cx: &Context) -> usize {
+pub(super) fn quota(cx: &Context) -> usize {
     LEAST_QUOTA.max(2 * reserve(cx))
 }
 

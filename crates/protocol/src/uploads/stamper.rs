@@ -14,6 +14,7 @@ use lanternway_merge::CERTIFICATE_DOCUMENTS;
 
 use super::{
     Ground, Holdings, Spreader,
+    quota::quota,
     share::{Backlog, Rate, most_newcomers},
 };
 use crate::{
@@ -48,6 +49,9 @@ struct Account {
     unlisted: Vec<(Duration, Vec<Digest>)>,
     /// The period that we last stamped for, and how many unlisted keys that added to its vote.
     newcomers: (Period, usize),
+    /// How many listed uploads we have stored for it since the newest document. They take no share, and
+    /// its quota counts a descriptor once, under however many dates it is certified.
+    restated: usize,
 }
 
 /// A certificate that waits for its stamp.
@@ -138,7 +142,7 @@ impl Stamper {
     pub fn handle_document(&mut self, cx: &Context, held: &Holdings) {
         let is_listed = |relay| cx.newest_body().is_some_and(|it| it.find(relay).is_some());
         for account in self.origins.values_mut() {
-            (account.backlog, account.spreading) = Default::default();
+            (account.backlog, account.spreading, account.restated) = Default::default();
             let mut newcomers = 0;
             for (sending_time, mut descriptors) in mem::take(&mut account.unlisted) {
                 descriptors.retain(|digest| held.is_unlisted(digest));
@@ -182,14 +186,19 @@ impl Stamper {
                     let before = Some(account.newcomers).filter(|(period, _)| *period == next);
                     let newcomers = before.map_or(0, |(_, count)| count)
                         + new.iter().filter(|each| is_newcomer(cx, each)).count();
+                    let is_listed = |each: &&&SignedDescriptor| {
+                        (cx.newest_body()).is_some_and(|body| body.supersedes(each.profile()))
+                    };
+                    let restated = account.restated + new.iter().filter(is_listed).count();
                     // A document comes between two cuts, so an honest origin may send two lots.
                     let has_room = sending_time <= account.backlog.room(cx)
-                        && newcomers <= most_newcomers(cx, rules).saturating_mul(2);
+                        && newcomers <= most_newcomers(cx, rules).saturating_mul(2)
+                        && restated <= quota(cx);
                     if !has_room {
                         effects.wake_at(cx.after(cx.timing.grace / 4));
                         break;
                     }
-                    account.newcomers = (next, newcomers);
+                    (account.newcomers, account.restated) = ((next, newcomers), restated);
                     let new = held.hold(cx, effects, certified, new, Ground::Stamped(next));
                     let statement = Stamp::statement(cx.network(), certified.id, next);
                     let stamp = Stamp {

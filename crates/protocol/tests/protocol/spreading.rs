@@ -565,3 +565,22 @@ fn a_peer_pays_once_for_a_certificate_that_is_asked_for_in_pieces() {
     rig.wait(GRACE);
     assert_eq!(told(&rig).fetched.len(), 4000);
 }
+
+#[test]
+fn an_origin_has_no_more_listed_uploads_stamped_between_documents_than_its_quota() {
+    let mut rig = Rig::with(|body| list(body, [0]));
+    let restated = |age| rig.descriptor(0, |it| it.published = it.published - RESEND * age);
+    let all: Vec<_> = (0..1024).map(restated).collect();
+    let mut stamped = 0;
+    for (height, period) in (0..7).flat_map(|height| (0..7).map(move |period| (height, period))) {
+        for some in all.chunks(64) {
+            let mut batch = rig.batch(some);
+            batch.header.height = Height(START - 3 + height);
+            batch.header.period = Period(START - 2 + period);
+            stamped += 64 * usize::from(rig.hold(&rig.certify(batch)).unwrap().is_some());
+        }
+    }
+    assert_eq!(stamped, 32_768);
+    rig.pass(1);
+    assert!(rig.hold(&rig.certificate(rig.relay(0))).unwrap().is_some());
+}
