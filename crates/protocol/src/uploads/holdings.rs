@@ -319,6 +319,8 @@ impl Holdings {
     /// Drops each stamped proof whose promise another keeps, by naming the same descriptor or one
     /// that the merge prefers. The other must last as long, or a liar could push out a stamped
     /// upload with a later revision whose certificate is about to lapse.
+    ///
+    /// A fetched proof goes if another of that descriptor lasts as long. Liars can supply any number.
     fn drop_replaced(&mut self, next_round: Period) {
         let mut best_first: Vec<_> = self.uploads.iter_mut().collect();
         best_first.sort_by_key(|(_, upload)| (upload.relay, Reverse(upload.rank)));
@@ -329,11 +331,16 @@ impl Holdings {
                 upload
                     .proofs
                     .sort_by_key(|proof| Reverse(stamped_date(proof)));
+                let mut dates: Vec<Date> = Vec::new();
                 upload.proofs.retain(|proof| {
-                    let is_needed = !kept.iter().any(|other| other.replaces(proof, next_round));
+                    let is_needed = match proof.stamped_from {
+                        Some(_) => !kept.iter().any(|other| other.replaces(proof, next_round)),
+                        None => !dates.iter().any(|date| date.outlasts(proof.date)),
+                    };
                     if is_needed && proof.stamped_from.is_some() {
                         kept.push(proof.clone());
                     }
+                    dates.extend(Some(proof.date).filter(|_| is_needed));
                     is_needed
                 });
             }

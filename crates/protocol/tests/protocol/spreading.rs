@@ -584,3 +584,29 @@ fn an_origin_has_no_more_listed_uploads_stamped_between_documents_than_its_quota
     rig.pass(1);
     assert!(rig.hold(&rig.certificate(rig.relay(0))).unwrap().is_some());
 }
+
+#[test]
+fn a_document_drops_the_certificates_that_two_liars_gave_in_turn_for_one_upload() {
+    let mut rig = Rig::new();
+    let (relay, mut turns) = (rig.relay(0), 0);
+    for (other, seat) in (1..=20).zip([7, 8].into_iter().cycle()) {
+        let another = rig.certify(rig.batch(&[relay.clone(), rig.relay(other)]));
+        let [told, untold] = [vec![relay.digest()], vec![]].map(|stamped| {
+            let is_anew = true;
+            Message::Told(Told {
+                is_anew,
+                stamped,
+                ..Told::default()
+            })
+        });
+        rig.forget();
+        rig.hear(seat, told).unwrap();
+        rig.wait(GRACE);
+        turns += rig.fetched(seat).len();
+        let answers = [Message::Certificate(another), untold];
+        rig.give_all(answers.map(|message| rig.message(seat, &message)));
+    }
+    assert_eq!(rig.records(StoragePlace::Disk, "fetched-"), turns);
+    rig.pass(1);
+    assert_eq!(rig.records(StoragePlace::Disk, "fetched-"), 1);
+}
