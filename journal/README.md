@@ -8,6 +8,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [All votes of an agreed set name one parent](one-parent-for-all-votes.md). An authority votes again when it learns of a newer document, so that no acknowledged upload is lost.
 - [Votes that name descriptors](votes-that-name-descriptors.md). Votes name uploads and not certificates, and uploads spread before the round.
 - [What counts as spread](what-counts-as-spread.md). A peer is charged only for the certificates that it gave, so liars can't make an honest vote look too large.
+- [A second reading](a-second-reading.md). A stamper's count of a share and its peers' count could drift apart, and that stopped a period. What is still open.
 - [A bound on the round, in bytes and seconds](a-bound-on-the-round.md). How long a liar can make each wait, and the rules that keep the sum under the deadline.
 - [Two cases that promise 2 excused, and merge orders](closing-two-excuses.md). A hand-over that arrives just before a round no longer costs a period, and nor does being behind on a revocation.
 - [The round at 80,000 relays](a-round-at-ten-times.md). Most of the time went on fetching certificates, and not on the merge.
