@@ -62,3 +62,56 @@ The first version played about 6 scripts a second on five cores, and its best sc
 
 These changes were made with the three faults in mind, and each search's first script now gives the liars a batch of their own. So
 the results above flatter it somewhat.
+
+## An hour on the fixed protocol
+
+Twenty searches played 39,752 scripts in 3,644 s, and two found a failure. In both, an uploader with no liar's help had a listed
+relay's new key refused. The worst readings of the scripts that passed were these.
+
+| Period | Cut to sixth signature | An honest upload | Memory at one authority |
+|---|---|---|---|
+| 60 s | 8.7 s | 1.0 s | 104 MB |
+| 120 s | 11.1 s | 8.1 s | 40 MB |
+| 300 s | 38.4 s | 0.6 s | 52 MB |
+| 3,600 s | 40.9 s | 0.6 s | 27 MB |
+
+Further searches asked whether it finds the known faults when they are put back.
+
+| Code | Result |
+|---|---|
+| Only the fetcher's fix off | No failure in 30 minutes on 3 cores (9,060 scripts) |
+| Only the quota's fix off | One refusal of a listed relay's key, after 1,496 s, of 7,535 scripts in all. It renews dates, and is not the retirements |
+| The mutant `uploads-dont-spread` | It fails trivially, as votes name a descriptor twice. So it says nothing about the search |
+| 0.2's protocol, for 35 more minutes on 3 cores | One missed period by hanging up (34 s), and three refusals by one uploader (181 to 424 s). Never the padding |
+
+So a clean hour is weak evidence: the search misses faults that we know are there.
+
+### The link was a queue that nobody had divided
+
+On 7d51167 `revised-newcomers.toml` still failed. `full-link.toml` passed, but its honest upload took 8.1 s of the 10 allowed.
+They have one cause. Ranges take turns in the origin's queue, but 48 full batches may be under way, and each goes twice to eight
+peers. That is many seconds of a 10 Mbit/s link, which sends in order. Resends begin after 1.5 s and add to it.
+My first guess, that the share of stamps had run out near the cut, was wrong. Both floods bite just after a document.
+
+The fix is a *window*: 96 kB of descriptors in batches that await receipts, divided by address and range like the other limits.
+The rest wait in the queue. A lower limit on batches was not tried, since it would also slow test networks and ignore sizes.
+The window alone let a long queue hurry out many small batches, and a rig test's honest upload was then kept waiting.
+So a queue that is held back doesn't count as a full batch.
+
+| Script | Slowest honest upload | Refused for no quorum | Bytes outside rounds' own |
+|---|---|---|---|
+| `full-link`, without and with the window | 8.1 s, 0.9 s | 10,320, 0 | 115 MB, 19 MB |
+| `revised-newcomers`, without and with it | Refused, 1.5 s | 7,074, 1 | 283 MB, 149 MB |
+
+### That fault hid one in the round
+
+With the window, `withheld-bulky-vote.toml` misses its deadline. Without it the script's flood defeats itself: 5,123 uploads get
+receipts, against 7,831 with it, and so votes are shorter. The same script with `pace_ms` at 10 or 20 fails on 7d51167, which has no window.
+It is kept as `open/paced-bulky-vote.toml`. With the window that variant passes, and an earlier form of the window passed the original.
+So the round is at the edge under this load, and timing decides which script fails.
+
+In the trace the follower whose link is full of junk is still fetching votes when both honest views end, and never prepares.
+Only five do, and three bad leaders come next. The follower asks again each second and is sent the same vote again, and two leaders
+send it the same one. Sending each vote only once is the first thing to try. The window can't be merged until this round is on time.
+
+The lesson is to check that a script's load arrives. A worst case whose uploads are refused is not the worst case.
