@@ -110,5 +110,6 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Simulating the herd](simulating-the-herd.md). The real client and server run in virtual time, over simulated sockets.
 - [The baseline's herd](baseline.md). The first figures, and why they mostly measured the link emulator.
 - [The herd](the-herd.md). The changes that followed, and what each gained.
+- [The new download on real sockets](the-new-download-on-real-sockets.md). Cold starts gained a third, some loads got worse, and why it was kept.
 - [The stand-in on 730 machines](the-stand-in.md). The first runs at full size.
 - [Rehearsing the sealed herd](rehearsing-the-sealed-herd.md). Sealing and guards, tried on 76 machines.
