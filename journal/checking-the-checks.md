@@ -45,3 +45,11 @@ unification away from a release. So it was not built, and the soak edits a copy 
 Checks on one authority's own words (`NoContradiction`, `SignsInTurn`) catch most mutants long before
 two documents exist, which is why they are there: a forgetful voter is a fault even in a run where
 the liars fail to use it.
+
+## The campaign for release 0.3
+
+The first run, at 2440692 with seed 2947, shared its machine with builds and was stopped after 34 runs. Four of them missed deadlines, all while starved of processor
+time, and probably of the disk too: one thread does every sync, so a prepare waits behind uploads' stamps. In one of the four, three lists came out after the next cut,
+when the lab no longer asks for them, and so also failed the check of exact bytes. The second run, at 9a5ba18 with the same seed, had the machine to itself after its first
+minutes. Three of those four passed. `unmeasured-weight` failed again, by 89 ms in one of 45 periods. Ten runs at once now starve each other now and then, as they did not
+under 0.2. Whether authorities cost more at small sizes has not been measured.
