@@ -2,7 +2,6 @@
 
 import os
 import re
-import shutil
 import subprocess
 import tomllib
 from dataclasses import dataclass
@@ -60,24 +59,25 @@ class Scratch:
 
     def __init__(self, folder: Path) -> None:
         self.folder = folder
-        self.originals: dict[str, str] = {}
-        folder.mkdir(parents=True, exist_ok=True)
+        trees = [path for name in ("crates", "lab") for path in (ROOT / name).rglob("*")]
+        files = [path for path in [*trees, *ROOT.glob("Cargo.*")] if path.is_file()]
+        self.sources = {str(path.relative_to(ROOT)): path.read_bytes() for path in files}
         for name in ("crates", "lab"):
-            shutil.rmtree(folder / name, ignore_errors=True)
-            shutil.copytree(ROOT / name, folder / name, copy_function=shutil.copy)
-        for manifest in ROOT.glob("Cargo.*"):
-            shutil.copy2(manifest, folder)
+            for path in (folder / name).rglob("*"):
+                if path.is_file() and str(path.relative_to(folder)) not in self.sources:
+                    path.unlink()
 
     def build(self, patches: list[Patch]) -> Path:
         """Builds with exactly these patches, and returns the simulator's path."""
-        edits = [edit for patch in patches for edit in patch.edits]
-        for edit in edits:
-            self.originals.setdefault(edit.file, (self.folder / edit.file).read_text())
-        for file, text in self.originals.items():
-            for edit in edits:
-                text = edit.apply(text) if edit.file == file else text
-            if text != (self.folder / file).read_text():
-                (self.folder / file).write_text(text)
+        sources = dict(self.sources)
+        for edit in (edit for patch in patches for edit in patch.edits):
+            sources[edit.file] = edit.apply(sources[edit.file].decode()).encode()
+        # Cargo goes by the time of the last write, so an unchanged file is left alone.
+        for name, content in sources.items():
+            path = self.folder / name
+            if not path.exists() or path.read_bytes() != content:
+                path.parent.mkdir(parents=True, exist_ok=True)
+                path.write_bytes(content)
         settings = {
             "CARGO_TARGET_DIR": str(self.folder / "target"),
             "CARGO_PROFILE_RELEASE_LTO": "off",

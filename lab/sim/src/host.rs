@@ -94,6 +94,9 @@ pub(crate) struct Storage {
     pub synced: Image,
     unsynced: Vec<((StoragePlace, String), Option<Bytes>)>,
     backups: Vec<Image>,
+    /// The size of the synced records, and the most that it has been.
+    bytes: usize,
+    pub most_bytes: usize,
 }
 
 impl Storage {
@@ -128,6 +131,11 @@ impl Storage {
     }
 
     pub fn restore(&mut self, restart: Restart, rng: &mut impl Rng) {
+        self.lose(restart, rng);
+        self.bytes = self.synced.records.values().map(Bytes::len).sum();
+    }
+
+    fn lose(&mut self, restart: Restart, rng: &mut impl Rng) {
         if restart.reboots {
             self.synced
                 .records
@@ -151,20 +159,15 @@ impl Storage {
         self.synced.document = image.document;
     }
 
-    pub fn bytes(&self) -> u64 {
-        self.synced
-            .records
-            .values()
-            .map(|value| value.len() as u64)
-            .sum()
-    }
-
     fn apply_unsynced(&mut self) {
         for (key, value) in self.unsynced.drain(..) {
-            match value {
+            self.bytes += value.as_ref().map_or(0, Bytes::len);
+            let old = match value {
                 Some(value) => self.synced.records.insert(key, value),
                 None => self.synced.records.remove(&key),
             };
+            self.bytes -= old.map_or(0, |old| old.len());
         }
+        self.most_bytes = self.most_bytes.max(self.bytes);
     }
 }

@@ -49,8 +49,11 @@ impl Relays {
 
     /// Takes an upload of one of a script's honest relays.
     pub fn register(&mut self, descriptor: &SignedDescriptor) {
-        let sent = (u32::MAX, vec![descriptor.clone()]);
-        self.sent.insert(descriptor.profile().identity, sent);
+        let known = self.sent.entry(descriptor.profile().identity);
+        known
+            .or_insert((u32::MAX, Vec::new()))
+            .1
+            .push(descriptor.clone());
     }
 
     fn first_profile(&self, identity: &PublicKey) -> Option<&Profile> {

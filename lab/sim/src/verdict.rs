@@ -42,7 +42,11 @@ pub enum Check {
     UploadSucceeds,
     /// A /24 adds no more to deltas than is promised, and an honest operator's relays get in.
     Budgets,
-    /// No panic, busy loop, unreadable message, unanswered upload or unbounded storage.
+    /// An honest origin answers each upload once, and in time.
+    Answers,
+    /// What an honest authority stores and holds in memory stays within its limits.
+    Space,
+    /// No panic, busy loop or unreadable message.
     Robust,
 }
 

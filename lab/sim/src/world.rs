@@ -210,21 +210,26 @@ impl<'a> World<'a> {
         while let Some(((at, _), happening)) = self.agenda.pop_first()
             && at <= round_ends(Period(plan.periods))
             && !self.is_too_long()
-            && !self.is_script_over()
+            && !(at.as_secs() > self.facts.now.as_secs() && self.is_over())
         {
             self.facts.now = at;
             self.gauges.effort += EFFORT_OF_A_HAPPENING;
             self.happen(*happening)?;
         }
-        self.checks.finish(&self.facts, &self.gauges)
+        self.checks.finish(&self.facts, &mut self.gauges)
     }
 
     fn is_too_long(&self) -> bool {
         (self.facts.plan.most_effort).is_some_and(|most| self.gauges.effort > most)
     }
 
-    /// Whether all that a script's run is owed has come.
-    fn is_script_over(&self) -> bool {
+    fn is_over(&self) -> bool {
+        self.is_script_over() && self.checks.receipts.owed(&self.facts).next().is_none()
+    }
+
+    /// Whether a script's last document and its honest relays' receipts have come. Its uploaders then
+    /// stop, and it ends when they have their answers.
+    pub fn is_script_over(&self) -> bool {
         let Facts { plan, hosts, .. } = &self.facts;
         let is_owing = |host: &usize| self.facts.is_honest(*host) && !plan.down.contains(*host);
         plan.script.is_some()

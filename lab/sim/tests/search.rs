@@ -128,6 +128,22 @@ fn an_uploaders_relays_get_receipts_only_if_they_answer() {
 }
 
 #[test]
+fn a_script_lasts_many_rounds_and_restarts_any_of_the_last_six_honest_authorities() {
+    let restart = |seat, at_ms, is_wiped| {
+        format!(
+            "[[moves]]\nmove = 'restart'\nseat = {seat}\nspan.from_ms = {at_ms}\nis_wiped = {is_wiped}\n"
+        )
+    };
+    let moves = restart(3, 20_000, false) + &restart(4, 90_000, true);
+    let outcome = play(&script(&format!("down = [2]\nrounds = 5\n{moves}")));
+    let counts = outcome.result.unwrap().counts;
+    assert_eq!(counts.get(Counter::Starts), 8 + 2);
+    assert_eq!(counts.get(Counter::Documents), 5);
+    assert!(counts.get(Counter::Receipts) >= 5 * 9);
+    assert!(counts.get(Counter::MostBytesStored) > 0);
+}
+
+#[test]
 fn a_search_replays_exactly_and_finds_a_later_signature() {
     let search = || {
         let mut search = Search::new(SEED);

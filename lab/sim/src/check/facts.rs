@@ -67,6 +67,14 @@ impl Facts<'_> {
         honest.count() + self.plan.liars.count() >= QUORUM
     }
 
+    /// Those that owe a receipt for an upload that was posted then.
+    pub fn owing_receipts(&self, posted: Duration) -> Hosts {
+        self.connected(
+            Hosts::ALL,
+            &(posted.saturating_sub(self.plan.settle())..self.now),
+        )
+    }
+
     /// The candidates that, throughout a span, were among six honest ones, all well and connected.
     pub(super) fn connected(&self, candidates: Hosts, during: &Range<Duration>) -> Hosts {
         let well =

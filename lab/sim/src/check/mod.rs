@@ -8,9 +8,9 @@ mod operators;
 mod receipts;
 mod signatures;
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
-use lanternway_format::{Document, Network, Period, Receipt};
+use lanternway_format::{Digest, Document, Network, Period, Receipt};
 use lanternway_protocol::{Event, Message, UploadError};
 
 use crate::{
@@ -20,8 +20,12 @@ use crate::{
 };
 pub(crate) use facts::Facts;
 
-/// The most that an honest authority may store for nine relays, whatever the liars send.
+/// The most that an honest authority may store at any moment besides documents, whatever the liars send.
 const MAX_STORED_BYTES: u64 = 1 << 20;
+
+/// What a script may add to that for each descriptor that an origin passes on. It is room for two
+/// certificates of the dearest kind, one stamped and one fetched, and for the descriptor's charge.
+const MAX_STORED_BYTES_AN_UPLOAD: u64 = 12 << 10;
 
 /// The most that its protocol may hold in memory, with up to 8,000 relays.
 const MAX_MEMORY_BYTES: u64 = 256 << 20;
@@ -36,6 +40,8 @@ pub(crate) struct Checks {
     deadline: deadline::Deadline,
     /// Those for whom a cache had a document when they last started.
     had_cache: Hosts,
+    /// The descriptors that origins have passed on in a script's run.
+    passed_on: HashSet<Digest>,
 }
 
 impl Checks {
@@ -49,6 +55,7 @@ impl Checks {
             signatures: signatures::Signatures::default(),
             deadline: deadline::Deadline::default(),
             had_cache: Hosts::default(),
+            passed_on: HashSet::new(),
         }
     }
 
@@ -68,6 +75,9 @@ impl Checks {
     pub fn sent(&mut self, facts: &Facts, host: usize, message: &Message) -> Verdict {
         if let Message::Hold(certificate) = message {
             self.receipts.offered(facts, host, certificate);
+        }
+        if let (Message::Admit(batch), Some(_)) = (message, &facts.plan.script) {
+            self.passed_on.extend(&batch.header.descriptors);
         }
         if !facts.is_honest(host) {
             return Ok(());
@@ -189,33 +199,17 @@ impl Checks {
 
     pub fn at_deadline(&mut self, facts: &Facts, period: Period) -> Verdict {
         self.counts.add(Counter::Periods, 1);
-        for (host, machine) in facts
-            .hosts
-            .iter()
-            .enumerate()
-            .filter(|(host, _)| facts.is_honest(*host))
-        {
-            let bytes = machine.storage.bytes();
-            self.counts.raise(Counter::MostBytesStored, bytes);
-            ensure!(
-                bytes <= MAX_STORED_BYTES || facts.plan.script.is_some(),
-                Robust,
-                "host {host} stores {bytes} bytes"
-            );
-        }
         self.deadline
             .on_time(facts, &self.documents, period, &mut self.counts)
     }
 
     pub fn at_end_of_round(&mut self, facts: &Facts, period: Period) -> Verdict {
-        if facts.plan.script.is_none() {
-            self.receipts.all_answered(facts)?;
-        }
+        self.receipts.all_answered(facts)?;
         self.deadline
             .recovered(facts, &self.documents, period, &mut self.counts)
     }
 
-    pub fn finish(&mut self, facts: &Facts, gauges: &Gauges) -> Verdict {
+    pub fn finish(&mut self, facts: &Facts, gauges: &mut Gauges) -> Verdict {
         self.counts.add(Counter::Runs, 1);
         self.counts.add(Counter::Messages, self.messages);
         self.counts.add(
@@ -230,8 +224,18 @@ impl Checks {
         self.counts.raise(Counter::MostMemory, memory);
         ensure!(
             memory <= MAX_MEMORY_BYTES,
-            Robust,
+            Space,
             "an authority holds {memory} bytes of memory"
+        );
+        let honest = Hosts::ALL.filter(|host| facts.is_honest(host)).iter();
+        let stored = honest.map(|host| facts.hosts[host].storage.most_bytes as u64);
+        let (stored, uploads) = (stored.max().unwrap_or(0), self.passed_on.len() as u64);
+        self.counts.raise(Counter::MostBytesStored, stored);
+        gauges.raise("bytes stored at one authority", stored);
+        ensure!(
+            stored <= MAX_STORED_BYTES + uploads * MAX_STORED_BYTES_AN_UPLOAD,
+            Space,
+            "an authority stores {stored} bytes for {uploads} of a script's uploads"
         );
         self.judge_receipts(facts)
     }

@@ -52,6 +52,22 @@ pub(crate) struct Request {
     pub descriptor: SignedDescriptor,
 }
 
+impl Request {
+    fn is_owed(&self, facts: &Facts) -> bool {
+        facts.is_honest(self.origin) && facts.hosts[self.origin].is_well(&(self.at..facts.now))
+    }
+
+    fn is_in_time(&self, facts: &Facts, ticket: u64) -> Verdict {
+        let (origin, wait) = (self.origin, facts.now - self.at);
+        ensure!(
+            wait < ANSWER_WITHIN || !self.is_owed(facts),
+            Answers,
+            "host {origin} has left upload {ticket} unanswered for {wait:.1?}"
+        );
+        Ok(())
+    }
+}
+
 /// An upload that an honest origin turned down.
 pub(crate) struct Refusal {
     pub request: Request,
@@ -99,14 +115,17 @@ impl Receipts {
     /// Returns the upload's ticket.
     pub fn uploaded(&mut self, facts: &Facts, origin: usize, descriptor: SignedDescriptor) -> u64 {
         self.tickets += 1;
-        self.open.insert(
-            self.tickets,
-            Request {
-                origin,
-                at: facts.now,
-                descriptor,
-            },
-        );
+        if facts.hosts[origin].process.is_some() {
+            let at = facts.now;
+            self.open.insert(
+                self.tickets,
+                Request {
+                    origin,
+                    at,
+                    descriptor,
+                },
+            );
+        }
         self.tickets
     }
 
@@ -180,10 +199,11 @@ impl Receipts {
     ) -> Verdict<Option<Refusal>> {
         let Some(request) = self.open.remove(&ticket) else {
             return Err((
-                crate::Check::Robust,
+                crate::Check::Answers,
                 format!("host {host} answers upload {ticket} twice"),
             ));
         };
+        request.is_in_time(facts, ticket)?;
         let receipt = match result {
             Ok(receipt) => receipt,
             Err(error) => return Ok(facts.is_honest(host).then_some(Refusal { request, error })),
@@ -257,17 +277,14 @@ impl Receipts {
         Ok(())
     }
 
+    /// The open uploads that are owed an answer, oldest first.
+    pub fn owed(&self, facts: &Facts) -> impl Iterator<Item = (&u64, &Request)> {
+        (self.open.iter()).filter(|(_, request)| request.is_owed(facts))
+    }
+
     pub fn all_answered(&self, facts: &Facts) -> Verdict {
-        for (ticket, Request { origin, at, .. }) in &self.open {
-            let is_owed =
-                facts.is_honest(*origin) && facts.hosts[*origin].is_well(&(*at..facts.now));
-            ensure!(
-                !is_owed || facts.now < *at + ANSWER_WITHIN,
-                Robust,
-                "host {origin} never answers upload {ticket}"
-            );
-        }
-        Ok(())
+        (self.owed(facts).next())
+            .map_or(Ok(()), |(ticket, oldest)| oldest.is_in_time(facts, *ticket))
     }
 
     pub fn lost_disk(&mut self, host: usize) {

@@ -80,7 +80,7 @@ impl Dice {
             rounds: if self.period_s > 120 {
                 1
             } else {
-                self.pick(&[1, 1, 2])
+                self.pick(&[1, 1, 1, 2, 2, 3, 4])
             },
             // A long list is slow to play, so a search starts on a short one.
             relays: match self.vocabulary.is_empty() {

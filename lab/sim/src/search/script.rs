@@ -21,8 +21,8 @@ pub(crate) const PREBUILT: Period = Period(1);
 /// By then every authority has started and caught up.
 const FIRST_MOVE: Duration = Duration::from_secs(5);
 
-/// A network, and what liars and uploaders do to it. Six honest authorities stay connected throughout,
-/// so every document and every honest relay's receipt is owed.
+/// A network, and what liars and uploaders do to it. Six honest authorities stay connected, so every
+/// document and every honest relay's receipt is owed, unless a restart leaves fewer just then.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Script {
@@ -61,7 +61,7 @@ pub enum Move {
     Stall(Links),
     /// A stranger uploads.
     Upload(Uploader),
-    /// An honest authority restarts as the span begins, if six others are there.
+    /// An authority dies as the span begins, and starts again a second later.
     Restart {
         span: Span,
         seat: usize,
@@ -117,7 +117,7 @@ impl Script {
             script: Some(self.clone()),
             ..Plan::default()
         };
-        let (mut lies, mut may_restart) = (Vec::new(), liars.count() + plan.down.count() < 3);
+        let mut lies = Vec::new();
         for each in &self.moves {
             match each {
                 Move::Lie { lie } => lies.push(*lie),
@@ -136,7 +136,7 @@ impl Script {
                     span,
                     seat,
                     is_wiped,
-                } if std::mem::take(&mut may_restart) => {
+                } => {
                     let disk = if *is_wiped { Disk::Empty } else { Disk::Kept };
                     let fault = Fault::Crash {
                         host: seat % SEATS,
@@ -149,7 +149,7 @@ impl Script {
                     };
                     plan.faults.push((plan.times(*span), fault));
                 }
-                Move::Restart { .. } | Move::Send(_) | Move::Upload(_) => {}
+                Move::Send(_) | Move::Upload(_) => {}
             }
         }
         plan.lies = vec![lies; plan.periods as usize + 2];

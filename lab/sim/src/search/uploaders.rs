@@ -120,7 +120,7 @@ pub(crate) enum Post {
         slot: u32,
         time: u32,
     },
-    /// An honest relay's attempt with this number.
+    /// An honest relay's attempt with this number. Past the last relay, the first has a new key again.
     Honest { relay: u32, attempt: usize },
 }
 
@@ -164,7 +164,7 @@ impl<'a> World<'a> {
                 );
             }
         }
-        let mut relays = 0..population::HONEST;
+        let mut relays = 0..;
         for period in (PREBUILT.0 + 1..=plan.periods).map(Period) {
             let (begin, cut) = (plan.cut(period.previous()), plan.cut(period));
             let spread =
@@ -200,13 +200,14 @@ impl<'a> World<'a> {
                     return Ok(());
                 };
                 ensure!(
-                    now < *since + RECEIPT_WITHIN,
+                    now < *since + RECEIPT_WITHIN || self.facts.owing_receipts(*since).count() == 0,
                     UploadSucceeds,
                     "a listed relay has had no receipt for its new key since {since:.3?}"
                 );
                 *next += 1;
-                let (key, mut descriptor) = population::listed(relay, ORIGIN + *since);
-                renew(&mut descriptor, 1);
+                let (key, mut descriptor) =
+                    population::listed(relay % population::HONEST, ORIGIN + *since);
+                renew(&mut descriptor, 1 + relay / population::HONEST);
                 let sender = descriptor.profile.ipv4.map(|address| *address.ip());
                 let descriptor = descriptor.sign(&self.network, key);
                 self.facts.relays.register(&descriptor);
@@ -258,7 +259,7 @@ impl<'a> World<'a> {
             }
             (_, Err(error)) => {
                 ensure!(
-                    !self.facts.hosts[host].is_well(&(posted.saturating_sub(plan.settle())..now)),
+                    !self.facts.owing_receipts(posted).contains(host),
                     UploadSucceeds,
                     "host {host} refuses a listed relay's new key of {posted:.3?}: {error}"
                 );
@@ -294,7 +295,8 @@ impl<'a> World<'a> {
         time: u32,
     ) -> Option<(SignedDescriptor, Ipv4Addr)> {
         let (plan, uploader) = (self.facts.plan, self.uploader(index));
-        let span = Some(plan.times(uploader.span)).filter(|span| self.facts.now < span.end)?;
+        let span = Some(plan.times(uploader.span))
+            .filter(|span| self.facts.now < span.end && !self.is_script_over())?;
         let ranges = (uploader
             .open
             .div_ceil(OPEN_PER_ADDRESS)
