@@ -3,6 +3,7 @@
 //! The next is asked when the last has refused, failed or used up its time, and while an update is
 //! on its way, when a source that hasn't been asked could beat it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lanternway_format::Period;
@@ -94,8 +95,9 @@ impl Questions {
     /// Asks as many sources as are due, while no update is on its way. Returns whether anything may
     /// still come of it.
     pub fn advance(&mut self, session: &mut Session) -> bool {
-        // Each source that lacks the list makes it likelier that the next does too.
-        while self.count(State::OnTime) < session.roster.denials().max(1) {
+        // Each source that is silent or lacks the list makes it likelier that the next is no better.
+        let at_once = session.roster.denials().max(session.roster.silent().min(2));
+        while self.asked_in_time() < at_once.max(1) {
             let cost = self.unpaid.min(1);
             if !session.affords(cost) {
                 return true;
@@ -304,7 +306,7 @@ impl Questions {
         session: &mut Session,
     ) {
         // While nothing at all has been heard, the client's own path may be a long one.
-        let is_far = self.count(State::Late) > 0 && session.links.measured_round_trip.is_none();
+        let is_far = session.roster.silent() > 1 && session.links.measured_round_trip.is_none();
         let due = session.now + session.patience() * (1 + u32::from(is_far));
         session.is_past(due);
         let (way, asked) = (session.way_of(id), session.now);
@@ -463,6 +465,12 @@ impl Questions {
         }
         session.blame(question.source, Offence::Busy);
         Ok(())
+    }
+
+    /// How many sources still have time to answer.
+    fn asked_in_time(&self) -> usize {
+        let on_time = self.open.iter().filter(|it| it.state == State::OnTime);
+        BTreeSet::from_iter(on_time.map(|it| it.source)).len()
     }
 
     fn count(&self, state: State) -> usize {

@@ -18,6 +18,8 @@ use crate::{Caches, Guards, Job, Server, Witnesses};
 
 /// No hint is followed once this many servers have seen the client.
 pub const MAX_SEEN_BY: usize = 12;
+/// How many of an outline's hints are followed. The rest of `MAX_SEEN_BY` is for witnesses.
+pub(super) const HINTS_FOLLOWED: usize = 8;
 /// A network with this many fallbacks has witnesses enough, and an outage spares its authorities.
 const FALLBACKS_ENOUGH: usize = 3;
 /// With only some witnesses to ask, this many guards are heard first, in case one merely lags.
@@ -34,7 +36,7 @@ const RETRIES_IN_AN_OUTAGE: u32 = 2;
 /// Caches keep deltas from this far back. A client that is further behind starts as a cold one does.
 const MAX_WARM_PERIODS: u64 = 168;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct SourceId(usize);
 
 pub(super) struct Source {
@@ -190,7 +192,11 @@ impl<'a> Roster<'a> {
             false => server,
         };
         let role = Role::HintedBy(self.guide(from).unwrap_or(from));
-        (self.sources.len() < MAX_SEEN_BY).then(|| self.add(server, role, false))
+        // Witnesses that failed don't use up the places of hinted caches, or the snapshot would have to
+        // come from the authorities.
+        let hinted = self.sources.len() - self.independent().count();
+        (hinted < HINTS_FOLLOWED || self.sources.len() < MAX_SEEN_BY)
+            .then(|| self.add(server, role, false))
     }
 
     /// Whether the client would ask this server without any hint.
@@ -214,6 +220,12 @@ impl<'a> Roster<'a> {
         self.independent()
             .filter(|source| source.is_absent())
             .count()
+    }
+
+    /// How many sources have let their time pass, or have failed.
+    pub fn silent(&self) -> usize {
+        let is_silent = |it: &&Source| matches!(it.state, SourceState::Late | SourceState::Failed);
+        self.independent().filter(is_silent).count()
     }
 
     /// Whether no more witnesses are asked about an update that keeps its times. When the queues are

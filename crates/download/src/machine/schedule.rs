@@ -12,12 +12,10 @@ use super::fetch::{Carrier, Fetch, NEVER, Outlook, Stage, time_at_rate};
 use super::links::{FIRST_WINDOW_BYTES, GRACE};
 use super::message::{Action, Request, Subject};
 use super::offer::{Holder, Offer, Survey};
-use super::roster::SourceState;
+use super::roster::{HINTS_FOLLOWED, SourceState};
 use super::session::{MARGIN, SLOW, Session, VERY_SLOW};
 use crate::Offence;
 
-/// How many of an outline's hints are followed. The rest of `MAX_SEEN_BY` is for witnesses.
-const HINTS_FOLLOWED: usize = 8;
 /// A snapshot is shared out in this many ranges. TCP brings a usual one in two flights.
 const RANGES: u64 = 12;
 /// More first windows than this at once overflow the queue of a slow link.
