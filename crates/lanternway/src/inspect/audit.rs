@@ -6,8 +6,8 @@ use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand};
 use lanternway_files::config;
 use lanternway_format::{
-    Digest, Document, Epoch, MAX_DESCRIPTOR_BYTES, Period, Receipt, SignedDescriptor, Trust, Word,
-    binary,
+    Digest, Document, Epoch, MAX_DESCRIPTOR_BYTES, Period, Receipt, SignedDescriptor, Standing,
+    Trust, Word, binary,
 };
 use lanternway_net::wire::PROOF_PREFIX;
 use lanternway_protocol::Equivocation;
@@ -259,7 +259,8 @@ async fn receipt(options: &source::Options, relay: &Path, output: &Output) -> an
     let trust = source.trust_at(&newest);
     descriptor.verify(&source.network)?;
     let from = receipt.verify(&trust, descriptor.digest())?;
-    let (id, revision) = (descriptor.profile().identity, descriptor.profile().revision);
+    let profile = descriptor.profile();
+    let (id, revision) = (profile.identity, profile.revision);
     let report = |verdict, period: Option<Period>, text: String| {
         let object = json!({
             "verdict": verdict, "id": id, "revision": revision, "listed_from": from,
@@ -277,11 +278,20 @@ async fn receipt(options: &source::Options, relay: &Path, output: &Output) -> an
 
     let due = first_from(&source, newest, from).await?;
     let period = due.period();
-    let listed = due.body().entry(&id).map(|entry| entry.profile.revision);
-    if let Some(listed) = listed.filter(|listed| *listed >= revision) {
-        let text = format!(
-            "The receipt was honoured: it promises revision {revision} from period {from}, and period {period} lists revision {listed}"
-        );
+    let promised = match profile.standing {
+        Standing::Retired => format!("retire {id}"),
+        Standing::Active | Standing::Leaving => format!("list revision {revision} of {id}"),
+    };
+    let found = match due.body().entry(&id) {
+        _ if due.body().retired.contains_key(&id.id()) => "its key as retired".into(),
+        Some(entry) => format!("revision {}", entry.profile.revision),
+        None => "no such relay".into(),
+    };
+    let facts = format!(
+        "promised to {promised} from period {from}, and the signed document of period {period} has {found}"
+    );
+    if due.body().supersedes(profile) {
+        let text = format!("The receipt was honoured: the authorities {facts}");
         return report("honoured", Some(period), text);
     }
     let committee = trust
@@ -291,13 +301,8 @@ async fn receipt(options: &source::Options, relay: &Path, output: &Output) -> an
         .stamps
         .iter()
         .filter_map(|stamp| committee.member(stamp.endorsement.seat));
-    bail!(
-        "the receipt was not honoured: {} promised to list revision {revision} of {id} from period {from}, and the signed document of period {period} has {}",
-        joined(stampers.map(|member| &member.name)),
-        listed.map_or("no such relay".into(), |listed| format!(
-            "revision {listed}"
-        )),
-    )
+    let names = joined(stampers.map(|member| &member.name));
+    bail!("the receipt was not honoured: {names} {facts}")
 }
 
 /// The first document of this period or later. Its parent's period shows that it is the first.
