@@ -14,8 +14,7 @@ use hyper_util::rt::TokioIo;
 use lanternway_announce::{Agent, Description, Event, upload_order};
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{
-    BatchHeader, Digest, Document, Entry, Epoch, Flags, Height, Period, Receipt, Seat,
-    SignedDescriptor, Stamp, Standing, Trust,
+    Digest, Document, Entry, Flags, Period, SignedDescriptor, Standing, Trust,
 };
 use lanternway_net::{Connecting, Endpoint, Stream, Transport, system_time, wire};
 
@@ -106,29 +105,8 @@ impl Authorities {
     }
 
     fn receipt(&self, descriptor: Digest, stamps: u8) -> Full<Bytes> {
-        let batch = BatchHeader {
-            epoch: Epoch(0),
-            origin: Seat(0),
-            period: LISTED_FROM,
-            height: Height(4),
-            descriptors: vec![descriptor],
-        };
-        let statement = Stamp::statement(
-            &self.network.network,
-            BatchHeader::selection(batch.digest(), 1),
-            LISTED_FROM,
-        );
-        let stamp = |seat| Stamp {
-            from: LISTED_FROM,
-            endorsement: self.network.signers[usize::from(seat)].endorse(Seat(seat), &statement),
-        };
-        Receipt {
-            batch,
-            mask: 1,
-            stamps: (0..stamps).map(stamp).collect(),
-        }
-        .to_bytes()
-        .into()
+        let receipt = (self.network).receipt(descriptor, LISTED_FROM, stamps.into());
+        receipt.to_bytes().into()
     }
 }
 

@@ -7,9 +7,10 @@ use std::{
 };
 
 use crate::{
-    Body, Descriptor, Digest, Document, Entry, ExitPolicy, Flags, Height, KeyCertificate,
-    KeyRecord, Member, Network, NetworkFile, Period, PositionWeights, Profile, PublicKey, Purpose,
-    Role, Seat, SecretKey, Signer, Standing, Timestamp, Trust, UnverifiedDocument,
+    BatchHeader, Body, Descriptor, Digest, Document, Entry, Epoch, ExitPolicy, Flags, Height,
+    KeyCertificate, KeyRecord, Member, Network, NetworkFile, Period, PositionWeights, Profile,
+    PublicKey, Purpose, Receipt, Role, Seat, SecretKey, Signer, Stamp, Standing, Timestamp, Trust,
+    UnverifiedDocument,
 };
 
 /// The key for a label and a number.
@@ -170,6 +171,28 @@ impl TestNetwork {
                 .statement(Purpose::Document, unsigned.period(), unsigned.digest());
         let sign = |seat: u8| self.signers[usize::from(seat)].endorse(Seat(seat), &statement);
         unsigned.with_signatures(seats.into_iter().map(sign).collect())
+    }
+
+    /// A receipt for this descriptor from seat 0, which the first few seats have stamped.
+    pub fn receipt(&self, descriptor: Digest, from: Period, stamps: usize) -> Receipt {
+        let batch = BatchHeader {
+            epoch: Epoch(0),
+            origin: Seat(0),
+            period: from,
+            height: Height(from.0 - 1),
+            descriptors: vec![descriptor],
+        };
+        let selection = BatchHeader::selection(batch.digest(), 1);
+        let statement = Stamp::statement(&self.network, selection, from);
+        let stamp = |(signer, seat): (&Signer, u8)| Stamp {
+            from,
+            endorsement: signer.endorse(Seat(seat), &statement),
+        };
+        Receipt {
+            batch,
+            mask: 1,
+            stamps: self.signers[..stamps].iter().zip(0..).map(stamp).collect(),
+        }
     }
 
     /// The body with every signature.

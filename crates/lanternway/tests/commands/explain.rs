@@ -1,91 +1,16 @@
 //! Causes that a running network takes too long to reach, explained from a saved folder.
 
-use std::fs;
-use std::time::Duration;
-
 use lanternway_format::admission::params::PER_IPV4;
-use lanternway_format::testing::{self, TestNetwork};
-use lanternway_format::{Body, Document, Entry, Epoch, Flags, Height, Period, binary};
-use lanternway_merge::{Opinion, Settings, Vote};
-use lanternway_net::system_time;
-use lanternway_protocol::message::SignedVote;
-use lanternway_protocol::{Claim, Evidence};
+use lanternway_format::{Body, Entry, Flags, Height, testing};
 use serde_json::Value;
 
+use crate::saved::{PARENT, SAVED, Saved};
 use crate::support::succeed;
-
-/// The period, and the height, of the document that is voted on.
-const PARENT: u64 = 100;
 
 /// What `explain` says of `relay` after a round in which all nine vote `flags` for every entry.
 fn explain(relay: &str, flags: Flags, edit_parent: impl FnOnce(&mut Body)) -> Value {
-    let net = TestNetwork::new(system_time(), Duration::from_secs(60));
-    let grandparent = net.sign(net.body(Period(PARENT - 1), None, Vec::new()));
-    let mut body = net.body(Period(PARENT), Some(&grandparent), Vec::new());
-    body.height = Height(PARENT);
-    edit_parent(&mut body);
-    body.entries.sort_by_key(|entry| entry.profile.identity);
-    let parent = net.sign(body);
-    let evidence = unanimous(&net, &parent, flags);
-    let merged = evidence.recompute(&net.trust(), Some(&parent)).unwrap();
-    let child = net.sign(Body::clone(merged.document.unverified_body()));
-
-    let folder = tempfile::tempdir().unwrap();
-    let save = |name: &str, bytes: &[u8]| fs::write(folder.path().join(name), bytes).unwrap();
-    save("network.toml", net.network.file().to_toml().as_bytes());
-    for document in [&parent, &child] {
-        save(&format!("{}.txt", document.period()), document.text());
-        save(
-            &format!("{}.annex", document.period()),
-            &document.annex_text(),
-        );
-    }
-    let name = format!("{}.evidence", child.period());
-    save(&name, &binary::seal(&evidence));
-    let line = format!("explain --network network.toml --saved . {relay}");
-    succeed(folder.path(), &line)
-}
-
-fn unanimous(net: &TestNetwork, parent: &Document, flags: Flags) -> Evidence {
-    let (period, entries) = (parent.period().next(), &parent.body().entries);
-    let opinion = Opinion {
-        known: Flags::all(),
-        set: flags,
-        ..Opinion::default()
-    };
-    let seats = net.network.founders().seats().zip(&net.signers);
-    let votes = seats.map(|(seat, signer)| {
-        let vote = Vote {
-            certificate: signer.certificate,
-            handover: None,
-            next_handover: None,
-            revocations: Vec::new(),
-            uploads: Vec::new(),
-            listed: vec![opinion; entries.len()],
-            newcomers: Vec::new(),
-            settings: Settings::default(),
-        };
-        let content = vote.encode(entries);
-        let claim = Claim {
-            topic: lanternway_protocol::Topic::Vote {
-                parent: parent.period(),
-            },
-            epoch: Epoch(0),
-            period,
-
-            subject: SignedVote::subject(seat, period, Some(parent.id()), &content),
-        };
-        SignedVote {
-            signed: claim.sign(&net.network, signer, seat),
-            parent: Some(parent.id()),
-            content: content.into(),
-        }
-    });
-    Evidence {
-        period,
-        votes: votes.collect(),
-        certificates: Vec::new(),
-    }
+    let saved = Saved::round(flags, edit_parent);
+    succeed(saved.dir(), &format!("explain {SAVED} {relay}"))
 }
 
 #[test]

@@ -8,6 +8,9 @@ use tempfile::tempdir;
 
 use crate::support::{fail, run, succeed};
 
+#[path = "../support/ahead.rs"]
+mod ahead;
+
 pub const NAMES: [&str; 9] = ["a", "b", "c", "d", "e", "f", "g", "h", "i"];
 const ASSEMBLE: &str = "network assemble --name demo --genesis 2026-01-01T00:00:00Z";
 
@@ -274,6 +277,26 @@ fn each_new_key_outranks_the_last_and_keeps_its_revocation() {
         1,
         "its keys are those of",
     );
+}
+
+#[test]
+fn a_revocation_into_an_empty_folder_passes_a_key_from_a_clock_that_was_ahead() {
+    let folder = tempdir().unwrap();
+    let (dir, identity) = (folder.path(), "a/offline/identity.key");
+    succeed(dir, &init("a"));
+    ahead::rotate_a_year_ahead(&dir.join(identity), &dir.join("a/keys"));
+    let make = |verb: &str, keys: &str| {
+        succeed(
+            dir,
+            &format!("keys {verb} --identity {identity} --keys {keys}"),
+        );
+        Keyring::new(dir.join(keys)).signer().unwrap().certificate
+    };
+    let in_use = make("rotate", "a/keys");
+    fs::create_dir(dir.join("empty")).unwrap();
+    let revoking = make("revoke", "empty");
+    assert!(revoking.revokes_below > in_use.serial);
+    assert!(revoking.from <= lanternway_net::system_time().as_secs());
 }
 
 #[test]

@@ -3,14 +3,16 @@ use std::path::Path;
 
 use lanternway_files::keyring::Keyring;
 use lanternway_files::{config, founding};
-use lanternway_format::{Document, KeyCertificate, Period, Seat, SecretKey, Signer, Timestamp};
-use lanternway_net::system_time;
+use lanternway_format::{Document, KeyCertificate, Period, Seat, Timestamp};
 use lanternway_testnet::{AuthorityPlan, Node, Ports, Process};
 
 use crate::net::{Net, await_document, await_some, relay_command, request, sleep_until};
 use crate::support::{command, fail, succeed};
 
-const YEAR: std::time::Duration = std::time::Duration::from_secs(365 * 24 * 3600);
+#[path = "../support/ahead.rs"]
+mod ahead;
+use ahead::rotate_a_year_ahead;
+
 const FETCH: &str = "fetch --network network.toml --state client";
 
 fn certify(net: &Net, verb: &str, node: &Node, options: &str) -> KeyCertificate {
@@ -249,34 +251,8 @@ fn an_authority_moves_to_another_address() {
     net.upload_once("relay", "--authority authority1");
 }
 
-/// Adds the key that `keys rotate` makes on a machine whose clock is a year ahead.
-fn rotate_a_year_ahead(node: &Node) {
-    add_key_made_at(node, system_time() + YEAR, false);
-}
-
-/// Adds the key that a machine makes when its clock reads `then` and it remembers no other.
-fn add_key_made_at(node: &Node, then: Timestamp, revokes: bool) -> u32 {
-    let identity = config::read_key(&node.identity_file()).unwrap();
-    let key = SecretKey::generate();
-    let serial = then.as_secs() as u32;
-    let below = if revokes { serial } else { 0 };
-    let signer = Signer {
-        identity: identity.public(),
-        certificate: KeyCertificate::issue(
-            &identity,
-            key.public(),
-            serial,
-            below,
-            then..then + YEAR,
-        ),
-        key,
-    };
-    node.keyring().add_signer(&signer).unwrap();
-    serial
-}
-
 /// Runs a `keys` command into an empty folder, and copies the file that it names to `server`.
-fn certify_afresh(net: &Net, words: &str, file: &str, server: &Node) -> u32 {
+fn certify_afresh(net: &Net, words: &str, file: &str, server: &Node) {
     let folder = tempfile::tempdir().unwrap();
     let made = succeed(
         net.dir(),
@@ -288,7 +264,6 @@ fn certify_afresh(net: &Net, words: &str, file: &str, server: &Node) -> u32 {
     let file = Path::new(made[file].as_str().unwrap());
     let content = fs::read(file).unwrap();
     config::create_secret(&server.keys_dir().join(file.file_name().unwrap()), &content).unwrap();
-    made["serial"].as_u64().unwrap() as u32
 }
 
 fn revokes(document: &Document, key: &KeyCertificate) -> bool {
@@ -297,35 +272,6 @@ fn revokes(document: &Document, key: &KeyCertificate) -> bool {
 
 fn forget_serials(node: &Node) {
     fs::remove_file(node.identity_file().with_added_extension("newest.toml")).unwrap();
-}
-
-#[test]
-fn a_revocation_into_an_empty_folder_passes_a_key_from_a_clock_that_was_ahead() {
-    let net = Net::start(0);
-    let all = &net.authorities;
-    rotate_a_year_ahead(&all[0]);
-    let in_use = certify(&net, "rotate", &all[0], "");
-    net.await_document(&all[1], "the key", |document| {
-        signed_with(document, &in_use)
-    });
-    certify_afresh(&net, "revoke", "signing_file", &all[0]);
-    net.await_document(&all[1], "the revocation", |document| {
-        revokes(document, &in_use)
-    });
-}
-
-#[test]
-fn a_usable_key_is_used_though_one_that_is_not_has_a_higher_serial() {
-    let mut net = Net::start(0);
-    let all = net.authorities.clone();
-    net.cluster.kill(&all[..1]);
-    fs::remove_file(all[0].keys_dir().join("signing-1.key")).unwrap();
-    rotate_a_year_ahead(&all[0]);
-    let serial = certify_afresh(&net, "rotate", "signing_file", &all[0]);
-    net.cluster.start(&all[..1]).unwrap();
-    net.await_document(&all[1], "the proper key", |document| {
-        (document.signatures().iter()).any(|each| each.certificate.serial == serial)
-    });
 }
 
 fn await_missed_revocation(node: &Node) {
@@ -338,27 +284,10 @@ fn await_missed_revocation(node: &Node) {
 }
 
 #[test]
-fn a_revocation_from_a_clock_that_was_behind_is_reported_though_a_document_records_it() {
-    let net = Net::start(0);
-    let all = &net.authorities;
-    let in_use = certify(&net, "rotate", &all[0], "");
-    net.await_document(&all[1], "the key", |document| {
-        document.body().keys[0].certificate == in_use
-    });
-    net.await_everyone(&all[0]);
-    let serial = add_key_made_at(&all[0], system_time() - 2 * YEAR, true);
-    net.await_document(&all[0], "the revocation", |document| {
-        document.body().keys[0].revoked_below == serial
-    });
-    net.await_everyone(&all[0]);
-    await_missed_revocation(&all[0]);
-}
-
-#[test]
 fn a_revocation_that_misses_is_reported_and_then_works_without_its_authority() {
     let mut net = Net::start(0);
     let all = net.authorities.clone();
-    rotate_a_year_ahead(&all[0]);
+    rotate_a_year_ahead(&all[0].identity_file(), &all[0].keys_dir());
     let in_use = certify(&net, "rotate", &all[0], "");
     let current = net.await_document(&all[1], "the key", |document| {
         document.body().keys[0].certificate == in_use

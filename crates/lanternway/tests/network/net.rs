@@ -35,6 +35,15 @@ impl Net {
         Self::start_as(&plan, ports)
     }
 
+    /// One authority, for what needs no document.
+    pub fn alone() -> Self {
+        let mut ports = Ports::default();
+        let plan = Plan::loopback(PERIOD, 0, &mut ports).unwrap();
+        let mut net = Self::found(&plan, ports);
+        net.cluster.start(&net.authorities[..1]).unwrap();
+        net
+    }
+
     /// With no node started.
     pub fn found(plan: &Plan, ports: Ports) -> Self {
         let folder = tempfile::tempdir().unwrap();

@@ -32,6 +32,7 @@ fn paused_authorities_are_named_with_their_step_and_for_how_long() {
     let all = net.authorities.clone();
     net.await_everyone(&all[0]);
     assert_eq!(get(&all[0], "/health").0, 200);
+    check_names_of_metrics(&all[0]);
 
     net.cluster.process(&all[8]).unwrap().pause();
     await_status(&net, &all[0], "a whole round without it", |status| {
@@ -164,11 +165,8 @@ fn lagging_caches_expiring_keys_pending_handovers_and_bad_files_are_reported() {
     );
 }
 
-#[test]
-fn the_example_alerts_and_the_manual_use_metrics_that_exist() {
-    let net = Net::start(0);
-    let node = &net.authorities[0];
-    net.await_everyone(node);
+/// The example alerts use only metrics that exist, and the manual has all that do.
+fn check_names_of_metrics(node: &lanternway_testnet::Node) {
     let is_name = |c: char| c.is_ascii_alphanumeric() || c == '_';
     let names = |text: &str| -> BTreeSet<String> {
         let words = text.split(|c| !is_name(c));
@@ -194,7 +192,7 @@ fn the_example_alerts_and_the_manual_use_metrics_that_exist() {
 
 #[test]
 fn a_flood_of_one_route_is_refused_and_leaves_the_others_working() {
-    let net = Net::start(0);
+    let net = Net::alone();
     let node = &net.authorities[0];
     let is_refused = |_| get(node, "/?q=a") == (503, "busy\n".into());
     std::thread::scope(|scope| {
@@ -216,7 +214,7 @@ fn a_flood_of_one_route_is_refused_and_leaves_the_others_working() {
 
 #[test]
 fn a_servers_text_cannot_drive_the_terminal() {
-    let net = Net::start(0);
+    let net = Net::alone();
     let mut status: Value =
         serde_json::from_str(&get(&net.authorities[0], "/v1/status").1).unwrap();
     status["alerts"] =

@@ -1,0 +1,131 @@
+use std::{sync::Arc, time::Duration};
+
+use lanternway_format::testing::{self, TestNetwork};
+use lanternway_format::{Epoch, Handover, Seat};
+use lanternway_net::Clock;
+
+use super::*;
+use crate::Config;
+
+const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// The authority of seat 0, with an empty folder of keys.
+struct Operator {
+    net: TestNetwork,
+    state: Arc<State>,
+    folder: KeyFolder,
+    dir: tempfile::TempDir,
+}
+
+impl Operator {
+    fn new() -> Self {
+        let net = TestNetwork::new(Clock::system().now(), Duration::from_secs(60));
+        let (dir, port) = (tempfile::tempdir().unwrap(), "127.0.0.1:9".parse().unwrap());
+        let config = Config::new(
+            "network".into(),
+            dir.path().into(),
+            "data".into(),
+            port,
+            port,
+        );
+        let signer = net.signers[0].clone();
+        Self {
+            state: State::new(net.network.clone(), signer, config, Clock::system()),
+            folder: KeyFolder::new(dir.path().into()),
+            net,
+            dir,
+        }
+    }
+
+    /// Adds the key that a machine makes when its clock reads `then` and it remembers no other.
+    fn add_key_made_at(&self, then: Timestamp, revokes: bool) -> KeyCertificate {
+        let (identity, serial) = (&self.net.identities[0], then.as_secs() as u32);
+        let below = if revokes { serial } else { 0 };
+        let mut signer = testing::signer(identity, serial, below);
+        let key = signer.key.public();
+        signer.certificate = KeyCertificate::issue(identity, key, serial, below, then..then + YEAR);
+        Keyring::new(self.dir.path()).add_signer(&signer).unwrap();
+        signer.certificate
+    }
+
+    /// Gives it a document that lists this key, and revokes the serials below that one.
+    fn publish(&self, certificate: KeyCertificate, revoked_below: u32) -> Trust {
+        let mut body = self.net.body(Period(1), None, Vec::new());
+        body.keys[0].certificate = certificate;
+        body.keys[0].revoked_below = revoked_below;
+        let mut trust = self.net.trust();
+        let document = trust.verify(self.net.sign_by(body, 1..9)).unwrap();
+        trust.learn(&document);
+        self.state.list.send_replace(Some(document.body().clone()));
+        trust
+    }
+
+    fn poll_keys(&mut self, trust: &Trust) -> Result<(), FileError> {
+        self.folder.poll_signers(&self.state, trust)?;
+        self.folder.poll_revocations(&self.state, trust)
+    }
+
+    /// What it has given to the protocol since the last call.
+    fn given(&self) -> Vec<Input> {
+        let next = || self.state.inbox.pop(Duration::ZERO).ok().flatten();
+        std::iter::from_fn(next)
+            .flat_map(|item| item.inputs)
+            .collect()
+    }
+}
+
+#[test]
+fn a_usable_key_is_used_though_one_that_is_not_has_a_higher_serial() {
+    let mut operator = Operator::new();
+    let now = operator.state.clock.now();
+    operator.add_key_made_at(now + YEAR, false);
+    let usable = operator.add_key_made_at(now - YEAR / 2, false);
+    operator.poll_keys(&operator.net.trust()).unwrap();
+
+    assert_eq!(operator.state.signer.borrow().certificate, usable);
+    let is_it = |input: &Input| matches!(input, Input::NewKey(key) if key.certificate == usable);
+    assert!(operator.given().iter().any(is_it));
+}
+
+#[test]
+fn a_revocation_from_a_clock_that_was_behind_is_reported_though_a_document_records_it() {
+    let mut operator = Operator::new();
+    let now = operator.state.clock.now();
+    let in_use = operator.add_key_made_at(now - YEAR / 2, false);
+    let before = operator.publish(in_use, 0);
+    operator.poll_keys(&before).unwrap();
+
+    let revocation = operator.add_key_made_at(now - 2 * YEAR, true);
+    let assert_reported = |outcome: Result<(), FileError>| {
+        assert!(
+            outcome
+                .unwrap_err()
+                .to_string()
+                .contains("has not taken effect")
+        );
+    };
+    assert_reported(operator.poll_keys(&before));
+    let after = operator.publish(in_use, revocation.serial);
+    assert_reported(operator.poll_keys(&after));
+}
+
+#[test]
+fn a_damaged_handover_is_reported_and_holds_up_no_other() {
+    let mut operator = Operator::new();
+    let handover = Handover {
+        epoch: Epoch(1),
+        from: Period(9),
+        seat: Seat(2),
+        member: testing::member(9, &testing::key("newcomer", 9)),
+        approvals: Vec::new(),
+    };
+    Keyring::new(operator.dir.path())
+        .add_past_handover(&operator.net.network, &handover)
+        .unwrap();
+    std::fs::write(operator.dir.path().join("handover-2.toml"), "form").unwrap();
+
+    let error = operator.folder.poll_handovers(&operator.state).unwrap_err();
+    assert!(error.path.ends_with("handover-2.toml"));
+    let given = operator.given();
+    assert!(matches!(&given[..], [Input::Handover(ranked)] if ranked.handover == handover));
+}

@@ -1,0 +1,131 @@
+//! Audits of a saved history, true and doctored.
+
+use std::fs;
+use std::path::Path;
+
+use lanternway_format::{Body, Descriptor, Flags, Period, Receipt, Standing, binary, testing};
+use lanternway_net::system_time;
+use lanternway_protocol::Evidence;
+
+use crate::saved::{PARENT, SAVED, Saved};
+use crate::support::{fail, succeed};
+
+/// A round that lists relay 1.
+fn listing() -> Saved {
+    Saved::round(Flags::RUNNING | Flags::VALID, |body| {
+        body.entries.push(testing::entry(1));
+    })
+}
+
+#[test]
+fn a_merge_is_repeated_and_doctored_votes_or_documents_are_caught() {
+    let saved = listing();
+    let (dir, line) = (saved.dir(), format!("audit merge {SAVED}"));
+    let audit = succeed(dir, &line);
+    assert_eq!(audit["digest"], saved.child.digest().to_string());
+    assert_eq!(audit["repeated"], true);
+
+    let bytes = binary::seal(&saved.evidence);
+    let refused = |cause, edit: fn(&mut Evidence)| {
+        let mut evidence: Evidence = binary::open(&bytes).unwrap();
+        edit(&mut evidence);
+        saved.put_evidence(&binary::seal(&evidence));
+        fail(dir, &line, 1, cause);
+    };
+    refused("not what was signed", |it| {
+        it.votes[0].content = it.votes[1].content.clone()
+    });
+    refused("not the votes that the document names", |it| {
+        it.votes.truncate(8)
+    });
+    refused("signatures are not good", |it| it.votes.truncate(5));
+    saved.put_evidence(&bytes[..100]);
+    fail(dir, &line, 1, "cut short");
+    saved.put_evidence(&bytes);
+
+    saved.put(&saved.doctored(&saved.child, |body| body.entries[0].weight = 777_000));
+    fail(dir, &line, 1, "is not the merge of its votes");
+    fail(dir, &line, 1, " 777000 ");
+    let both = format!("{line} --from localhost:1");
+    fail(dir, &both, 2, "cannot be used with");
+}
+
+#[test]
+fn the_chain_is_walked_and_a_fork_a_forgery_or_a_hole_is_caught() {
+    let saved = listing();
+    let (dir, line) = (saved.dir(), format!("audit chain {SAVED} --to {PARENT}"));
+    let chain = succeed(dir, &line);
+    assert!(chain["documents"] == 2 && chain["reaches_first"] == false);
+
+    let fork = saved.doctored(&saved.parent, |body| body.entries.clear());
+    saved.put(&fork);
+    fail(dir, &line, 1, "the chain forks");
+    saved.put(&fork.with_signatures(saved.parent.signatures().to_vec()));
+    fail(dir, &line, 1, "signature");
+    saved.put(&saved.parent);
+
+    saved.put(&saved.doctored(&saved.child, |body| body.height = body.height.after(5)));
+    fail(dir, &line, 1, "their heights are");
+    fs::remove_file(dir.join(format!("{PARENT}.txt"))).unwrap();
+    fail(dir, &line, 1, "whose parent is not to be had");
+}
+
+/// Leaves in the folder a descriptor of this relay, and six stamps that promise it from that period.
+fn promise(saved: &Saved, relay: u32, from: Period, edit: fn(&mut Descriptor)) -> Receipt {
+    let network = &saved.net.network;
+    let mut descriptor = testing::descriptor(relay, system_time());
+    edit(&mut descriptor);
+    let descriptor = descriptor.sign(network, &testing::key("relay", relay.into()));
+    let receipt = saved.net.receipt(descriptor.digest(), from, 6);
+    saved.write("descriptor", descriptor.bytes());
+    saved.write("receipt", receipt.to_bytes());
+    receipt
+}
+
+#[test]
+fn a_receipt_is_found_honoured_pending_broken_or_forged() {
+    let saved = listing();
+    let (dir, line) = (saved.dir(), format!("audit receipt {SAVED} ."));
+    let due = saved.child.period();
+    promise(&saved, 1, due.next(), |_| {});
+    assert_eq!(succeed(dir, &line)["verdict"], "pending");
+
+    let mut backdated = promise(&saved, 1, due.next(), |_| {});
+    (backdated.stamps.iter_mut()).for_each(|stamp| stamp.from = due);
+    saved.write("receipt", backdated.to_bytes());
+    fail(dir, &line, 1, "stamps are not good");
+
+    promise(&saved, 1, due, |it| it.profile.revision += 1);
+    fail(dir, &line, 1, "the receipt was not honoured: authority");
+    promise(&saved, 1, due, |_| {});
+    assert_eq!(succeed(dir, &line)["verdict"], "honoured");
+    saved.put(&saved.doctored(&saved.child, |body| body.entries.clear()));
+    fail(dir, &line, 1, "has no such relay");
+}
+
+#[test]
+fn a_retirement_is_honoured_by_retiring_the_key_and_not_by_any_revision() {
+    let retire_2 = |body: &mut Body| {
+        body.entries.push(testing::entry(1));
+        body.retired.insert(testing::entry(2).id(), 0);
+    };
+    let saved = Saved::round(Flags::RUNNING | Flags::VALID, retire_2);
+    let (dir, line) = (saved.dir(), format!("audit receipt {SAVED} ."));
+    let retire = |it: &mut Descriptor| it.profile.standing = Standing::Retired;
+
+    promise(&saved, 2, saved.child.period(), retire);
+    assert_eq!(succeed(dir, &line)["verdict"], "honoured");
+    promise(&saved, 1, saved.child.period(), retire);
+    fail(dir, &line, 1, "promised to retire");
+}
+
+#[test]
+fn evidence_saved_in_format_1_is_still_checked() {
+    let dir = Path::new(concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/fixtures/evidence-v1"
+    ));
+    let audit = succeed(dir, &format!("audit merge {SAVED}"));
+    assert_eq!(audit["voters"].as_array().unwrap().len(), 9);
+    assert!(audit["uploads"].as_u64() > Some(0));
+}

@@ -1,0 +1,126 @@
+//! A folder such as `--save` writes, with a history that no network had to run for.
+
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use lanternway_format::testing::TestNetwork;
+use lanternway_format::{Body, Document, Epoch, Flags, Height, Period, UnverifiedDocument, binary};
+use lanternway_merge::{Opinion, Settings, Vote};
+use lanternway_net::system_time;
+use lanternway_protocol::message::SignedVote;
+use lanternway_protocol::{Claim, Evidence};
+use tempfile::TempDir;
+
+/// The period, and the height, of the document that is voted on.
+pub const PARENT: u64 = 100;
+
+/// The options that read the folder.
+pub const SAVED: &str = "--network network.toml --saved .";
+
+pub struct Saved {
+    pub net: TestNetwork,
+    pub parent: Document,
+    pub evidence: Evidence,
+    /// What the evidence merges to.
+    pub child: Document,
+    folder: TempDir,
+}
+
+impl Saved {
+    /// One round, in which all nine vote `flags` for every entry.
+    pub fn round(flags: Flags, edit_parent: impl FnOnce(&mut Body)) -> Self {
+        let net = TestNetwork::new(system_time(), Duration::from_secs(60));
+        let grandparent = net.sign(net.body(Period(PARENT - 1), None, Vec::new()));
+        let mut body = net.body(Period(PARENT), Some(&grandparent), Vec::new());
+        body.height = Height(PARENT);
+        edit_parent(&mut body);
+        body.entries.sort_by_key(|entry| entry.profile.identity);
+        let parent = net.sign(body);
+        let evidence = unanimous(&net, &parent, flags);
+        let merged = evidence.recompute(&net.trust(), Some(&parent)).unwrap();
+        let saved = Self {
+            child: net.sign(Body::clone(merged.document.unverified_body())),
+            net,
+            parent,
+            evidence,
+            folder: tempfile::tempdir().unwrap(),
+        };
+        saved.write("network.toml", saved.net.network.file().to_toml());
+        saved.put(&saved.parent);
+        saved.put(&saved.child);
+        saved.put_evidence(&binary::seal(&saved.evidence));
+        saved
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.folder.path()
+    }
+
+    pub fn write(&self, name: &str, bytes: impl AsRef<[u8]>) {
+        fs::write(self.dir().join(name), bytes).unwrap();
+    }
+
+    /// Saves a document, in place of any other of its period.
+    pub fn put(&self, document: &UnverifiedDocument) {
+        let period = document.period();
+        self.write(&format!("{period}.txt"), document.text());
+        self.write(&format!("{period}.annex"), document.annex_text());
+    }
+
+    pub fn put_evidence(&self, bytes: &[u8]) {
+        self.write(&format!("{}.evidence", self.child.period()), bytes);
+    }
+
+    /// What a quorum of liars could sign in place of a true document.
+    pub fn doctored(
+        &self,
+        true_one: &Document,
+        edit: impl FnOnce(&mut Body),
+    ) -> UnverifiedDocument {
+        let mut body = Body::clone(true_one.body());
+        edit(&mut body);
+        self.net.sign_by(body, 0..6)
+    }
+}
+
+fn unanimous(net: &TestNetwork, parent: &Document, flags: Flags) -> Evidence {
+    let (period, entries) = (parent.period().next(), &parent.body().entries);
+    let opinion = Opinion {
+        known: Flags::all(),
+        set: flags,
+        ..Opinion::default()
+    };
+    let seats = net.network.founders().seats().zip(&net.signers);
+    let votes = seats.map(|(seat, signer)| {
+        let vote = Vote {
+            certificate: signer.certificate,
+            handover: None,
+            next_handover: None,
+            revocations: Vec::new(),
+            uploads: Vec::new(),
+            listed: vec![opinion; entries.len()],
+            newcomers: Vec::new(),
+            settings: Settings::default(),
+        };
+        let content = vote.encode(entries);
+        let claim = Claim {
+            topic: lanternway_protocol::Topic::Vote {
+                parent: parent.period(),
+            },
+            epoch: Epoch(0),
+            period,
+            subject: SignedVote::subject(seat, period, Some(parent.id()), &content),
+        };
+        SignedVote {
+            signed: claim.sign(&net.network, signer, seat),
+            parent: Some(parent.id()),
+            content: content.into(),
+        }
+    });
+    Evidence {
+        period,
+        votes: votes.collect(),
+        certificates: Vec::new(),
+    }
+}
