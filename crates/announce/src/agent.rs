@@ -87,15 +87,6 @@ impl Agent {
         self.probes.clone()
     }
 
-    /// [`run`](Self::run) for ever, with each event written to the log.
-    pub async fn run_and_log(self, newest: impl Fn() -> Option<Document>) -> Infallible {
-        let log = |event: Event<'_>| {
-            event.log();
-            ControlFlow::Continue(())
-        };
-        self.run(newest, log).await
-    }
-
     /// Runs until `report` breaks.
     ///
     /// `newest` gives the newest verified document, if there is one yet. From it the agent

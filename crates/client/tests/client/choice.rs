@@ -155,6 +155,8 @@ fn a_path_has_three_different_relays_and_keeps_its_guard() {
         directory.path_avoiding(&all[..1], 443).unwrap().guard.id,
         all[1]
     );
+    let own = directory.relay(all[2]).unwrap().unwrap();
+    assert_eq!(directory.path_from(own, 443).unwrap().guard.id, all[2]);
     assert_eq!(
         directory.path_avoiding(&all, 443).unwrap_err(),
         ChoiceError::NoGuard
