@@ -25,7 +25,7 @@ const PAUSE: Duration = Duration::from_millis(250);
 const HEAD_TIMEOUT: Duration = Duration::from_millis(1500);
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The most deltas that are verified before the wave. Others are verified when they first come.
-const MAX_REHEARSED: usize = 24;
+const MAX_REHEARSED: usize = 48;
 
 pub(crate) struct Preloader {
     library: Arc<Library>,

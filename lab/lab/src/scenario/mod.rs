@@ -186,7 +186,8 @@ impl Scenario {
             .map(|round| settings(round).with_context(|| format!("in period {round}")));
         let rounds: Vec<_> = rounds.collect::<anyhow::Result<_>>()?;
         let waves = rounds.iter().filter(|round| round.clients.count > 0);
-        let generators = waves.map(|round| round.clients.shards()).max().unwrap_or(0);
+        let generators = waves.map(|round| round.clients.shards().max(run.generators));
+        let generators = generators.max().unwrap_or(0);
         for (number, fault) in (1..).zip(&faults) {
             fault
                 .check(&run)

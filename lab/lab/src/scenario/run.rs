@@ -13,6 +13,7 @@ use super::Length;
 const MAX_ROUNDS: u32 = 100_000;
 const MAX_HISTORY: u32 = 1000;
 const MAX_CACHES: usize = 4000;
+const MAX_GENERATORS: usize = 256;
 
 /// What stays the same throughout.
 #[derive(Debug, Deserialize)]
@@ -31,6 +32,8 @@ pub struct Run {
     pub relays: usize,
     pub caches: usize,
     pub fallbacks: usize,
+    /// The least number of load generators on one machine, for clients that are much work each.
+    pub generators: usize,
     /// One long-running real client for each, with its clock off by this much.
     pub watchers: Vec<Length>,
     /// Each period's relays come from a Tor consensus named on the command line.
@@ -68,6 +71,7 @@ impl Default for Run {
             relays: 8000,
             caches: 3,
             fallbacks: 40,
+            generators: 1,
             watchers: vec![Length::ZERO, Length::Periods(3.75)],
             replay: false,
             quick: false,
@@ -104,6 +108,7 @@ impl Run {
         limit("relays", self.relays, 1, MAX_ENTRIES / 2)?;
         limit("caches", self.caches, 1, MAX_CACHES)?;
         limit("fallbacks", self.fallbacks, 1, MAX_CACHES)?;
+        limit("generators", self.generators, 1, MAX_GENERATORS)?;
         ensure!(
             !self.replay || self.history == 0,
             "run.replay needs run.history = 0"
