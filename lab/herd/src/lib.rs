@@ -15,6 +15,7 @@ mod histogram;
 mod library;
 mod light;
 pub mod link;
+mod meter;
 mod path;
 mod preload;
 mod prepare;

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 use crate::Via;
 use crate::assignment::Assignment;
 use crate::library::Library;
+use crate::meter::Metered;
 use crate::tally::{Effort, Ending};
 
 /// Follows the directory until a list of the assignment's period or a later one is in use.
@@ -29,6 +30,7 @@ pub(crate) async fn run(
         if let Ok(ending) = tokio::time::timeout(time, life).await {
             return ending;
         }
+        effort.add_metered();
         effort.count("stopped", 1);
     }
 }
@@ -41,7 +43,7 @@ async fn follow(
 ) -> Ending {
     let (visit, clock) = (assignment.visit, assignment.clock.clone());
     let mut builder = Client::builder(library.network.clone())
-        .transport(assignment.path.clone())
+        .transport(Metered(assignment.path.clone(), effort.meter.clone()))
         .policy(assignment.policy())
         .clock(move || visit.own_time(clock.now()));
     if let Some(folder) = folder {

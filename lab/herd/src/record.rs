@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +47,8 @@ pub struct Class {
     pub requests: u64,
     /// Bytes received, the wasted ones included.
     pub wire_bytes: u64,
+    /// The processor time that light clients skipped, which is part of their waits.
+    pub added_work: Duration,
 }
 
 /// A number of clients that ended with the same file in the same way.
@@ -135,6 +138,7 @@ impl Class {
         }
         self.requests += other.requests;
         self.wire_bytes += other.wire_bytes;
+        self.added_work += other.added_work;
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use lanternway_download::{Fault, Offence, Report, Way};
@@ -10,6 +11,7 @@ use lanternway_format::{Digest, Period};
 use tokio::time::Instant;
 
 use crate::assignment::Assignment;
+use crate::meter::Meter;
 use crate::visit::Kind;
 use crate::{Refreshes, Via, WaveRecord};
 
@@ -25,9 +27,11 @@ pub(crate) struct Ending {
     pub parts: Vec<(Instant, u64)>,
 }
 
-/// What a client's downloads cost, up to the last one that ended.
+/// What a client's downloads cost. One that is cut off counts only if its path has the meter.
 #[derive(Default)]
 pub(crate) struct Effort {
+    /// What has passed since the last report.
+    pub meter: Arc<Meter>,
     requests: u64,
     wire_bytes: u64,
     faults: BTreeMap<&'static str, u64>,
@@ -37,6 +41,7 @@ pub(crate) struct Effort {
 
 impl Effort {
     pub fn add(&mut self, report: &Report) {
+        self.meter.take();
         self.requests += u64::from(report.requests);
         self.wire_bytes += report.wire_bytes;
         self.transport = report.way.map(Way::name).or(self.transport);
@@ -44,14 +49,21 @@ impl Effort {
         self.add_faults(&report.faults);
     }
 
+    /// Adds a download that was cut off, and so gave no report.
+    pub fn add_metered(&mut self) {
+        let (sockets, bytes) = self.meter.take();
+        self.requests += sockets;
+        self.wire_bytes += bytes;
+    }
+
     pub fn add_request(&mut self, wire_bytes: u64) {
         self.requests += 1;
         self.wire_bytes += wire_bytes;
     }
 
-    /// Adds a download of which only the failed requests are known.
+    /// Adds a download that reports only its failed requests.
     pub fn add_failure(&mut self, faults: &[Fault]) {
-        self.requests += faults.len() as u64;
+        self.add_metered();
         self.add_faults(faults);
     }
 
@@ -95,7 +107,8 @@ pub(crate) struct Finish {
 }
 
 impl Tally {
-    pub fn add(&mut self, assignment: &Assignment, effort: Effort, finish: Option<Finish>) {
+    pub fn add(&mut self, assignment: &Assignment, mut effort: Effort, finish: Option<Finish>) {
+        effort.add_metered();
         let record = &mut self.record;
         let class = match assignment.held {
             None => &mut record.cold,
@@ -122,6 +135,7 @@ impl Tally {
         let Some(Finish { ending, top, .. }) = finish else {
             return;
         };
+        class.added_work += ending.skipped_work;
         for (time, bytes) in ending.parts {
             record.add_goodput((time - top).as_secs() as usize, bytes);
         }

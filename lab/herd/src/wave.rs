@@ -130,15 +130,13 @@ impl Wave {
             } else {
                 due
             };
-            let skipped = match self.setup.medium.is_simulated() {
-                true => Duration::ZERO,
-                false => {
-                    ending.skipped_work + self.prepared.work * assignment.path.agreements_taken()
-                }
-            };
+            ending.skipped_work += self.prepared.work * assignment.path.agreements_taken();
+            if self.setup.medium.is_simulated() {
+                ending.skipped_work = Duration::ZERO;
+            }
             Finish {
+                wait: (Instant::now() + ending.skipped_work).saturating_duration_since(since),
                 ending,
-                wait: (Instant::now() + skipped).saturating_duration_since(since),
                 top: self.setup.instant(top),
             }
         });

@@ -50,6 +50,40 @@ fn the_figures_follow_from_the_seed() {
 }
 
 #[test]
+fn a_wave_is_void_if_over_one_client_in_a_hundred_is_started_late() {
+    // A client whose clock is ahead by more than the warm-up is due before the generator has begun.
+    for (clock_offset, is_void) in [("2s", false), ("4s", true)] {
+        let scenario = format!(
+            "run = {{ quick = true, periods = 1, relays = 500, warm_up = '3s' }}
+            clients = {{ count = 500, cold = 0.0, window = '0s', clock_offset = '{clock_offset}' }}"
+        );
+        assert_eq!(simulate(&scenario, 1)["void"], is_void, "{clock_offset}");
+    }
+}
+
+#[test]
+fn downloads_that_are_cut_off_are_counted() {
+    let scenario = "run = { quick = true, periods = 1, relays = 2000, history = 1 }
+        [clients]
+        count = 4
+        cold = 1.0
+        real = 1.0
+        round_trip_ms = [50, 50]
+        speeds = [{ downlink = 8, share = 1.0 }]
+        stopped_every = '2s'
+        patience_periods = 0.15";
+    let period = simulate(scenario, 1);
+    let cold = |figure: &str| period["waits"]["cold"][figure].as_f64().unwrap();
+    assert_eq!(cold("unfinished"), 4.0);
+    assert!(cold("requests_a_client") >= 5.0, "{period}");
+    // In its 9 s the line carries 72 kB.
+    assert!(
+        (5_000.0..72_000.0).contains(&cold("bytes_a_client")),
+        "{period}"
+    );
+}
+
+#[test]
 fn on_idle_links_a_delta_takes_one_round_trip_by_datagram_and_two_by_stream() {
     for (streams_only, round_trips) in [(false, 1.0), (true, 2.0)] {
         let scenario = format!(

@@ -5,7 +5,7 @@
 
 use lanternway_format::PublicKey;
 
-use super::{ASK_BYTES, Agreement, KEY_BYTES, SealingKey, TAG_BYTES, suite};
+use super::{ASK_BYTES, Agreement, KEY_BYTES, SealingKey, TAG_BYTES};
 
 impl Agreement {
     /// Hides nothing, and lets anyone forge the reply. `id` must differ for each question.
@@ -19,17 +19,14 @@ impl Agreement {
 }
 
 impl SealingKey {
-    /// The same key, which also opens questions from [`Agreement::dangerously_unsealed`].
+    /// The same key, which opens only questions from [`Agreement::dangerously_unsealed`].
     #[must_use]
     pub fn dangerously_unsealed(self) -> Self {
         Self {
             open: |key, question| {
                 let (id, rest) = question.split_first_chunk::<KEY_BYTES>()?;
                 let (ask, tag) = rest.split_first_chunk::<ASK_BYTES>()?;
-                match key.public.0.starts_with(tag) {
-                    true => Some((*ask, *id)),
-                    false => suite::open_question(&key.secret, question),
-                }
+                key.public.0.starts_with(tag).then_some((*ask, *id))
             },
             ..self
         }

@@ -37,7 +37,8 @@ pub struct Network {
 }
 
 struct State {
-    events: Schedule<Event>,
+    /// Each with its exact time, which orders those of one tick.
+    events: Schedule<(Duration, Event)>,
     /// Connections that have something to send. They send when the tick ends, so that a reply and
     /// the close that follows it share a packet, as the server arranges with the kernel.
     to_flush: Vec<(Connection, usize)>,
@@ -97,8 +98,9 @@ impl Network {
                 connection.flush(&self, side, then);
             }
             let now = self.now();
-            while let Some((_, events)) = { self.take_due(now) } {
-                for event in events {
+            while let Some((_, mut events)) = { self.take_due(now) } {
+                events.sort_by_key(|(due, _)| *due);
+                for (_, event) in events {
                     self.handle(event, now);
                 }
             }
@@ -131,7 +133,7 @@ impl Network {
         Agreement::dangerously_unsealed(server, self.state().rng.random())
     }
 
-    fn take_due(&self, now: Duration) -> Option<(Duration, Vec<Event>)> {
+    fn take_due(&self, now: Duration) -> Option<(Duration, Vec<(Duration, Event)>)> {
         self.state().events.take_due(now)
     }
 
@@ -163,14 +165,20 @@ impl Network {
         let Some(route) = self.paths.route(ends, is_udp, packet.wire_bytes(), now) else {
             return;
         };
-        let mut state = self.state();
-        if route.loss == 0.0 || !state.rng.random_bool(route.loss) {
-            (state.events).hold(route.due, Event::Packet(packet, route.downlink));
+        // Tasks run only at whole ticks. A flood, whose path takes no time, would otherwise always come
+        // before a tick's other packets or always after, and a full queue admits whoever is first.
+        let (host, port) = (packet.from.ip().to_bits(), packet.from.port());
+        let due = match route.due == now {
+            true => now + TICK.mul_f64(Draw::Path.rng(host.into(), port.into()).random()),
+            false => route.due,
+        };
+        if route.loss == 0.0 || !self.state().rng.random_bool(route.loss) {
+            self.schedule(due, Event::Packet(packet, route.downlink));
         }
     }
 
     fn schedule(&self, due: Duration, event: Event) {
-        self.state().events.hold(due, event);
+        self.state().events.hold(due, (due, event));
     }
 
     fn port(&self, address: SocketAddrV4) -> Option<Arc<Port>> {

@@ -43,6 +43,8 @@ pub struct Waits {
 pub struct Cost {
     pub requests_a_client: f64,
     pub bytes_a_client: f64,
+    /// The real client's processor time, which was added to the waits of light ones.
+    pub added_s_a_client: f64,
     /// How many clients finished over each.
     pub transports: BTreeMap<String, u64>,
 }
@@ -127,6 +129,7 @@ impl Waits {
             let cost = Cost {
                 requests_a_client: class.requests as f64 / clients,
                 bytes_a_client: class.wire_bytes as f64 / clients,
+                added_s_a_client: class.added_work.as_secs_f64() / clients,
                 transports: class.transports.clone(),
             };
             let floor = floor.map(|floor| floor.quantile(0.99));

@@ -1,0 +1,72 @@
+//! Counts a real client's traffic at its sockets, since a download that is cut off reports nothing.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use lanternway_format::PublicKey;
+use lanternway_net::seal::{Agreement, SealError};
+use lanternway_net::{Connecting, Datagrams, Endpoint, Moving, Opening, Transport};
+use tokio_util::io::InspectReader;
+
+use crate::path::Path;
+
+/// It counts a little more than a report does: probes, unused connections and the heads of replies.
+#[derive(Default)]
+pub(crate) struct Meter {
+    sockets: AtomicU64,
+    read_bytes: AtomicU64,
+}
+
+/// A path, or one of its sockets, with a meter.
+pub(crate) struct Metered<T>(pub T, pub Arc<Meter>);
+
+impl Meter {
+    /// The sockets opened and the bytes read since it was last taken.
+    pub fn take(&self) -> (u64, u64) {
+        (
+            self.sockets.swap(0, Relaxed),
+            self.read_bytes.swap(0, Relaxed),
+        )
+    }
+
+    fn add(&self, bytes: usize) {
+        self.read_bytes.fetch_add(bytes as u64, Relaxed);
+    }
+}
+
+impl Transport for Metered<Path> {
+    fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
+        let meter = self.1.clone();
+        meter.sockets.fetch_add(1, Relaxed);
+        Box::pin(async move {
+            let count = move |bytes: &[u8]| meter.add(bytes.len());
+            Ok(Box::new(InspectReader::new(self.0.connect(server).await?, count)) as _)
+        })
+    }
+
+    fn carries_datagrams(&self) -> bool {
+        self.0.carries_datagrams()
+    }
+
+    fn datagrams<'a>(&'a self, server: &'a Endpoint) -> Opening<'a> {
+        self.1.sockets.fetch_add(1, Relaxed);
+        Box::pin(async {
+            let socket = self.0.datagrams(server).await?;
+            Ok(Box::new(Metered(socket, self.1.clone())) as _)
+        })
+    }
+
+    fn agree(&self, server: &PublicKey) -> Result<Agreement, SealError> {
+        self.0.agree(server)
+    }
+}
+
+impl Datagrams for Metered<Box<dyn Datagrams>> {
+    fn send<'a>(&'a self, datagram: &'a [u8]) -> Moving<'a> {
+        self.0.send(datagram)
+    }
+
+    fn recv<'a>(&'a self, buffer: &'a mut [u8]) -> Moving<'a> {
+        Box::pin(async { (self.0.recv(buffer).await).inspect(|length| self.1.add(*length)) })
+    }
+}
