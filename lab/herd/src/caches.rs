@@ -77,6 +77,13 @@ impl Caches {
         self.uplinks[ranks(count, Draw::Uplink, seed)[index] % self.uplinks.len()]
     }
 
+    /// The uplink that the authorities share, in kB/s. A herd is a tenth of the network or less, so
+    /// it gets about one authority's.
+    pub fn authorities_uplink(&self) -> u32 {
+        let sum: u64 = self.uplinks.iter().copied().map(u64::from).sum();
+        (sum / self.uplinks.len() as u64) as u32
+    }
+
     /// The capacity that cache `index` of `count` is configured with, in kB/s.
     pub fn advertised(&self, index: usize, count: usize, seed: u64) -> u32 {
         (f64::from(self.uplink(index, count, seed)) * self.advertised).ceil() as u32

@@ -183,6 +183,12 @@ impl Stage {
         how.map_or(honest, |how| how.advertised(honest))
     }
 
+    /// What each authority is configured to send on shaped links: its part of their one uplink.
+    pub fn authority_capacity(&self) -> u32 {
+        let uplink = self.scenario.settings(1).caches.authorities_uplink();
+        uplink.div_ceil(self.scenario.run.authorities as u32)
+    }
+
     pub fn millis(&self, length: Length) -> i64 {
         length.millis(self.scenario.run.period)
     }

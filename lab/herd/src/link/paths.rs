@@ -27,7 +27,7 @@ pub struct Paths {
 struct Shape {
     clients: Clients,
     uplinks: HashMap<SocketAddr, Uplink>,
-    /// Shared by the authorities, so that falling back on them brings no free bandwidth.
+    /// Shared by the authorities.
     others: Uplink,
 }
 
@@ -77,6 +77,7 @@ impl Paths {
     pub fn configure(&self, clients: &Clients, caches: &Caches, addresses: &[SocketAddr]) {
         let mut shape = self.shape.write().expect("no holder panics");
         shape.clients = clients.clone();
+        shape.others.kb_per_second = caches.authorities_uplink();
         for (index, address) in addresses.iter().enumerate() {
             shape.uplinks.entry(*address).or_default().kb_per_second =
                 caches.uplink(index, addresses.len(), self.seed);

@@ -84,7 +84,7 @@ pub(super) async fn run(world: World, role: Role, episodes: Vec<Episode>) -> any
 
         let capacity = match role {
             Role::Cache(index) => stage.capacity(index, now, bad.map(|bad| bad.how)),
-            _ => Limits::default().capacity_kb_s,
+            _ => stage.authority_capacity(),
         };
         running.take_if(|(old, _)| *old != capacity || has(Kind::kills));
         if running.is_none() && !has(Kind::kills) {

@@ -108,6 +108,10 @@ impl Surroundings {
                 }
                 let inner = inner.to_string();
                 node.configure(toml! { peer_listen = inner  peer_addresses = peer_addresses })?;
+                if stage.is_shaped() {
+                    let capacity = stage.authority_capacity();
+                    node.configure(toml! { download_capacity = capacity })?;
+                }
                 Front::Authority {
                     seat,
                     links,
