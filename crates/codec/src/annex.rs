@@ -2,7 +2,7 @@
 //!
 //! No client waits for it, so its models are plain.
 
-use std::{borrow::Borrow, collections::BTreeMap};
+use std::collections::BTreeMap;
 
 use lanternway_format::{
     Allowance, AnnexEntry, Body, Contact, Extension, Fingerprint, Format, Height, LeanBody,
@@ -25,17 +25,18 @@ use crate::{
 ///
 /// A document of format 1 needs none, and gets no bytes.
 pub fn encode_annex(base: Option<&Body>, target: &UnverifiedDocument) -> Vec<u8> {
-    let (mut encoder, body) = (Encoder::default(), target.unverified_body());
-    if body.format == Format::V1 {
-        return Vec::new();
+    let body = target.unverified_body();
+    match body.format {
+        Format::V1 => Vec::new(),
+        Format::V2 => write(base, &body.lean(), body),
     }
+}
+
+/// `lean` is what clients get of `body`, under any names for its families.
+pub(crate) fn write(base: Option<&Body>, lean: &LeanBody, body: &Body) -> Vec<u8> {
+    let mut encoder = Encoder::default();
     // This fails only for a body that can't be written as text. Decoding then refuses the output.
-    let _ = code(
-        &mut encoder,
-        base.unwrap_or(&Body::default()),
-        (&body.with_entries(Vec::new()), body.lines()),
-        body,
-    );
+    let _ = code(&mut encoder, base.unwrap_or(&Body::default()), lean, body);
     let summary = Summary {
         period: body.period,
         base: base.map(|base| base.period),
@@ -81,19 +82,23 @@ pub(crate) fn decode_body(
     let mut decoder = Decoder::new(sections, limit_bytes.min(MAX_ANNEX_BYTES));
     let nothing = Body::default();
     let old = named_base(base, summary.base)?.unwrap_or(&nothing);
-    let body = code(&mut decoder, old, (lean, lean.entries.iter()), &nothing)?;
+    let body = code(&mut decoder, old, lean, &nothing)?;
     decoder.finish()?;
     Ok(body)
 }
 
-/// `header` and `lines` are the document's. Only a decoder gets the entries back.
+/// `lean` is the document. Only a decoder gets the entries back.
 fn code<C: Coder>(
     coder: &mut C,
     old: &Body,
-    (header, lines): (&LeanBody, impl Iterator<Item = impl Borrow<LeanEntry>>),
+    lean: &LeanBody,
     new: &Body,
 ) -> Result<Body, DecodeError> {
-    let mut body = header.with_entries(Vec::with_capacity(header.entries.len()));
+    let mut body = lean.with_entries(Vec::with_capacity(if C::ENCODING {
+        0
+    } else {
+        lean.entries.len()
+    }));
     let [old_lines, new_lines] = [old, new].map(|body| {
         body.unknown_annex_lines
             .iter()
@@ -106,8 +111,7 @@ fn code<C: Coder>(
 
     let (mut models, blank) = ([Model::new(), Model::new()], blank());
     let (mut before, mut last_newcomer) = (old.entries.iter().peekable(), blank.clone());
-    for (index, line) in lines.enumerate() {
-        let line = line.borrow();
+    for (index, line) in lean.entries.iter().enumerate() {
         while before.next_if(|old| old.id() < line.id).is_some() {}
         let old = before
             .next_if(|old| old.id() == line.id)

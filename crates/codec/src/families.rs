@@ -18,11 +18,12 @@ pub(crate) fn made_up(number: usize) -> Fingerprint {
 /// Names each family of `new` as most deltas want it: as a member's was in the base.
 pub(crate) fn name_as_in_base(old: &[LeanEntry], new: &mut [LeanEntry]) {
     let (mut names, mut taken) = (HashMap::new(), HashSet::new());
+    let mut old = old.iter().peekable();
     for entry in &*new {
-        if let Some(family) = entry.family
+        let passed = std::iter::from_fn(|| old.next_if(|old| old.id <= entry.id));
+        if let Some(listed) = passed.last().filter(|old| old.id == entry.id)
+            && let Some((family, before)) = entry.family.zip(listed.family)
             && !names.contains_key(&family)
-            && let Ok(index) = old.binary_search_by_key(&entry.id, |old| old.id)
-            && let Some(before) = old[index].family
             && taken.insert(before)
         {
             names.insert(family, before);

@@ -60,9 +60,9 @@ pub fn encode(base: Option<&Body>, target: &UnverifiedDocument) -> Vec<u8> {
     if target.unverified_body().format == Format::V1 {
         return v1::encode(target);
     }
-    let body = target.unverified_body().lean();
-    let mut bytes = write(base.map(Body::lean).as_ref(), None, body, target);
-    bytes.extend(encode_annex(base, target));
+    let mut lean = target.unverified_body().lean();
+    let mut bytes = write(base.map(Body::lean).as_ref(), None, &mut lean, target);
+    bytes.extend(annex::write(base, &lean, target.unverified_body()));
     bytes
 }
 
@@ -78,8 +78,8 @@ pub fn encode_lean(base: Option<&UnverifiedLean>, target: &UnverifiedLean) -> Ve
             .unwrap_or_default();
     }
     let old = base.map(|base| &**base.unverified_body());
-    let body = LeanBody::clone(target.unverified_body());
-    write(old, base.map(UnverifiedLean::digest), body, target)
+    let mut body = LeanBody::clone(target.unverified_body());
+    write(old, base.map(UnverifiedLean::digest), &mut body, target)
 }
 
 /// As [`encode_lean`], for a server, which holds no text. `base` is a body and its digest.
@@ -91,7 +91,7 @@ pub fn encode_without_annex(
         return v1::encode(target);
     }
     let (old, digest) = base.unzip();
-    write(old, digest, target.unverified_body().lean(), target)
+    write(old, digest, &mut target.unverified_body().lean(), target)
 }
 
 /// Rebuilds a document and its annex. `base` is the body that [`peek`] names; a snapshot ignores it.
@@ -180,11 +180,12 @@ pub fn decode_lean_within(
     Ok(document)
 }
 
-/// `body` is the lean body of `target`. With the base's digest, that of a parent which is the base needn't be sent.
+/// `body` is the lean body of `target`, whose families this renames. With the base's digest, that of a parent which
+/// is the base needn't be sent.
 fn write(
     base: Option<&LeanBody>,
     digest: Option<Digest>,
-    mut body: LeanBody,
+    body: &mut LeanBody,
     target: &impl AnyDocument,
 ) -> Vec<u8> {
     let nothing = Body::default().lean();
@@ -192,7 +193,7 @@ fn write(
     let mut encoder = Encoder::default();
     let annex = target.annex_digest().unwrap_or_default();
     // This fails only for a body that can't be written as text. Decoding then refuses the output.
-    let _ = header::code(&mut encoder, (old, digest), body.period, (&body, annex))
+    let _ = header::code(&mut encoder, (old, digest), body.period, (body, annex))
         .and_then(|_| entries::encode(&mut encoder, &old.entries, &mut body.entries));
     let summary = Summary {
         period: body.period,

@@ -149,10 +149,9 @@ impl ExitPolicy {
     /// Whether the relay connects to this port.
     pub fn allows(&self, port: u16) -> bool {
         let (verb, ports) = self.0.split_once(':').expect("checked when parsed");
-        let named = ports
-            .split(',')
-            .filter_map(port_range)
-            .any(|range| range.contains(&port));
+        let mut ranges = ports.split(',').filter_map(port_range);
+        let named =
+            (ranges.find(|range| port <= *range.end())).is_some_and(|it| it.contains(&port));
         port != 0 && named == (verb == "accept")
     }
 

@@ -155,11 +155,12 @@ impl fmt::Debug for SecretKey {
 }
 
 /// A 32-byte public key, spelled in unpadded base64.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct PublicKey(pub [u8; 32]);
 
 impl PublicKey {
     /// The name that documents give this key.
+    #[inline]
     pub fn id(&self) -> Fingerprint {
         Fingerprint(std::array::from_fn(|index| self.0[index]))
     }
@@ -187,21 +188,6 @@ impl PublicKey {
 /// second with its fingerprint (the negated key), so whatever counts relays must count fingerprints.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Fingerprint(pub [u8; 16]);
-
-impl Ord for Fingerprint {
-    /// The order of the bytes, without a call for each comparison.
-    #[inline]
-    fn cmp(&self, other: &Self) -> Ordering {
-        u128::from_be_bytes(self.0).cmp(&u128::from_be_bytes(other.0))
-    }
-}
-
-impl PartialOrd for Fingerprint {
-    #[inline]
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
 
 /// Whether every signature is good by ZIP 215, the one rule under which a batch gets the verdicts
 /// that its signatures get alone. Several cost about half as much each as one.
@@ -242,27 +228,6 @@ pub struct Signature(pub [u8; 64]);
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Digest(pub [u8; 32]);
 
-impl Ord for Digest {
-    /// The order of the bytes, without a call for each comparison.
-    #[inline]
-    fn cmp(&self, other: &Self) -> Ordering {
-        let halves = |digest: &Self| {
-            let (halves, _) = digest.0.as_chunks();
-            (
-                u128::from_be_bytes(halves[0]),
-                u128::from_be_bytes(halves[1]),
-            )
-        };
-        halves(self).cmp(&halves(other))
-    }
-}
-
-impl PartialOrd for Digest {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
 impl Digest {
     /// The digest of these bytes.
     pub fn of(bytes: &[u8]) -> Self {
@@ -275,6 +240,30 @@ impl Digest {
         Self::of(&binary::encode(value))
     }
 }
+
+/// The order of the bytes, without a call to `memcmp` for each comparison.
+macro_rules! ordered {
+    ($($type:ident),*) => {$(
+        impl Ord for $type {
+            #[inline]
+            fn cmp(&self, other: &Self) -> Ordering {
+                let words = |value: &Self| -> [u128; size_of::<$type>() / 16] {
+                    std::array::from_fn(|at| u128::from_be_bytes(value.0.as_chunks().0[at]))
+                };
+                words(self).cmp(&words(other))
+            }
+        }
+
+        impl PartialOrd for $type {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+                Some(self.cmp(other))
+            }
+        }
+    )*};
+}
+
+ordered!(PublicKey, Fingerprint, Digest);
 
 /// Text in files and JSON, raw bytes in binary forms.
 macro_rules! spelled {

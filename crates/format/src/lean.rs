@@ -61,17 +61,26 @@ impl LeanEntry {
     ///
     /// So a family's name costs no bytes on the wire, and yet no outsider can take it.
     pub fn name_families(entries: &mut [Self]) {
-        let mut firsts = HashMap::new();
-        for index in 0..entries.len() {
-            if let Some(family) = entries[index].family.take() {
-                let first = *firsts.entry(family).or_insert(index);
-                if first != index {
-                    let name = Some(entries[first].id);
-                    (entries[first].family, entries[index].family) = (name, name);
-                }
-            }
+        let names = family_names(entries.iter().map(|entry| (entry.id, entry.family)));
+        for (entry, name) in entries.iter_mut().zip(names) {
+            entry.family = name;
         }
     }
+}
+
+/// The name of each entry's family, given its id and any name that only its family's members share.
+fn family_names(
+    entries: impl ExactSizeIterator<Item = (Fingerprint, Option<Fingerprint>)>,
+) -> Vec<Option<Fingerprint>> {
+    let (mut names, mut firsts) = (vec![None; entries.len()], HashMap::new());
+    for (index, (id, family)) in entries.enumerate() {
+        let Some(family) = family else { continue };
+        let (first, name) = *firsts.entry(family).or_insert((index, id));
+        if first != index {
+            (names[first], names[index]) = (Some(name), Some(name));
+        }
+    }
+    names
 }
 
 impl Body {
@@ -91,18 +100,10 @@ impl Body {
     }
 
     /// The entries' lines, with the families named as [`LeanEntry::name_families`] does.
-    pub fn lines(&self) -> impl Iterator<Item = LeanEntry> {
-        let mut families = HashMap::new();
-        for entry in &self.entries {
-            if let Some(key) = entry.profile.family {
-                let (_, members) = families.entry(key.id()).or_insert((entry.id(), 0));
-                *members += 1;
-            }
-        }
-        self.entries.iter().map(move |entry| {
-            let family = entry.profile.family.map(|key| families[&key.id()]);
-            entry.line(family.and_then(|(first, members)| (members > 1).then_some(first)))
-        })
+    pub(crate) fn lines(&self) -> impl Iterator<Item = LeanEntry> {
+        let member = |entry: &Entry| (entry.id(), entry.profile.family.map(|key| key.id()));
+        let names = family_names(self.entries.iter().map(member));
+        (self.entries.iter().zip(names)).map(|(entry, name)| entry.line(name))
     }
 }
 

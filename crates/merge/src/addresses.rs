@@ -50,7 +50,7 @@ pub(crate) fn limit(
 }
 
 fn confirm(rules: &Rules, mut crowding: Crowding, entries: &mut [Entry], claims: &[AddressClaim]) {
-    let mut footprint = Footprint::of(entries);
+    let mut footprint = Footprint::at(entries, |ip| ip.is_ipv6());
     let mut confirmed = HashMap::<Prefix, u32>::new();
     for (entry, claim) in entries.iter_mut().zip(claims) {
         let Some(address) = second(entry).filter(|_| claim.second_answers && entry.is_usable())

@@ -3,7 +3,7 @@
 //! The median of noisy measurements moves whenever the set of voters does, and every move costs
 //! every client bytes. So a measurement is voted only while it is newer than the listed weight.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 
 use lanternway_format::{Period, PublicKey};
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,7 @@ use crate::round_weight;
 
 /// What one authority had measured when each listed weight last moved.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct QuietVotes(HashMap<PublicKey, Memory>);
+pub struct QuietVotes(BTreeMap<PublicKey, Memory>);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Memory {

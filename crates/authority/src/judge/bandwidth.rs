@@ -1,7 +1,7 @@
 //! Tor's bandwidth file format, from version 1.1, which names relays by their Ed25519 keys.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeMap, HashMap, HashSet},
     path::Path,
     time::Duration,
 };
@@ -19,7 +19,7 @@ const MAX_AGE: Duration = Duration::from_secs(3 * 24 * 3600);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BandwidthFile {
     measured_at: Timestamp,
-    kilobytes_per_second: HashMap<PublicKey, u32>,
+    kilobytes_per_second: BTreeMap<PublicKey, u32>,
     skipped: Option<(BandwidthError, usize)>,
 }
 
@@ -93,7 +93,7 @@ impl BandwidthFile {
             Some((error, _)) if !any_good => Err(error),
             _ => Ok(Self {
                 measured_at: Timestamp::from_secs(seconds),
-                kilobytes_per_second: relays,
+                kilobytes_per_second: relays.into_iter().collect(),
                 skipped,
             }),
         }

@@ -1,6 +1,6 @@
 //! How long each relay has been up, as this authority saw it. Time is counted in periods.
 
-use std::{collections::HashMap, path::Path};
+use std::{collections::BTreeMap, path::Path};
 
 use lanternway_files::{checked, config::FileError};
 use lanternway_format::{Descriptor, Entry, Period, Profile, PublicKey, binary};
@@ -26,10 +26,10 @@ const MAX_FILE_BYTES: u64 = 192 * MAX_RELAYS as u64;
 pub struct History {
     last: Period,
     periods: u32,
-    relays: HashMap<PublicKey, Uptime>,
+    relays: BTreeMap<PublicKey, Uptime>,
     /// What each relay says of its bandwidth. No entry shows that for an upload that has yet to be
     /// listed, nor for a relay that format 1 listed.
-    own_figures: HashMap<PublicKey, OwnFigure>,
+    own_figures: BTreeMap<PublicKey, OwnFigure>,
     /// Which measurements the listed weights have taken in.
     pub quiet: QuietVotes,
 }

@@ -2,6 +2,7 @@
 
 use lanternway_format::{
     Body, Entry, Flags, Network, Role,
+    admission::Prefix,
     admission::params::{
         ALLOWANCE_BYTES, ALLOWANCE_DOCUMENTS, FULL_WEIGHT_AGE, GUARD_AGE, Rules, UNLIMITED,
     },
@@ -33,7 +34,8 @@ pub fn of(network: &Network, body: &Body, entry: &Entry) -> Vec<String> {
             "Its second address, {second}, isn't listed: too few authorities have had an answer there, or its range has no room yet"
         ));
     }
-    let footprint = Footprint::of(&body.entries);
+    let is_near = |ip| (entry.profile.prefixes()).any(|own| own == Prefix::of(ip, own.width()));
+    let footprint = Footprint::at(&body.entries, is_near);
     for prefix in entry.profile.prefixes() {
         let Limits { snapshot, rate, .. } = Limits::of(prefix);
         if rules.get(snapshot) != UNLIMITED {

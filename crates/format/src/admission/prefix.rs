@@ -2,6 +2,7 @@
 
 use std::{
     fmt,
+    hash::{Hash, Hasher},
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
 };
 
@@ -17,7 +18,7 @@ pub enum Width {
 }
 
 /// A range of addresses. Spelled `192.0.2.0/24`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Prefix {
     first: IpAddr,
     width: Width,
@@ -42,6 +43,16 @@ impl Prefix {
     /// Its width.
     pub fn width(self) -> Width {
         self.width
+    }
+}
+
+impl Hash for Prefix {
+    /// One word holds any prefix's address. A round hashes a few prefixes for each entry.
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        state.write_u64(match self.first {
+            IpAddr::V4(ip) => ip.to_bits().into(),
+            IpAddr::V6(ip) => (ip.to_bits() >> 64) as u64,
+        });
     }
 }
 

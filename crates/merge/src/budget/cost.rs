@@ -3,7 +3,11 @@
 //! The figures are upper estimates of what the codec spends on values that can't be guessed. They
 //! are part of the merge's rules, so they don't follow the codec from one version to the next.
 
-use std::{collections::HashMap, ops::Deref};
+use std::{
+    collections::{BTreeSet, HashMap},
+    net::IpAddr,
+    ops::Deref,
+};
 
 use lanternway_format::{
     Allowance, Entry, ExitPolicy, Fingerprint, Profile, Word,
@@ -176,17 +180,29 @@ pub fn allowance(rules: &Rules, entry: &Entry) -> Allowance {
 /// What each prefix takes in a snapshot. Each pays for every shared value that it uses, as it
 /// would have to if the others left.
 #[derive(Clone, Debug, Default)]
-pub struct Footprint(HashMap<Prefix, (u32, Vocabulary)>);
+pub struct Footprint {
+    /// A number for each shared value, since prefixes are many and a number is quick to compare.
+    numbers: HashMap<Shared, u32>,
+    /// Each prefix's bytes, and the numbers of the values that it has paid for.
+    prefixes: HashMap<Prefix, (u32, BTreeSet<u32>)>,
+}
 
 impl Footprint {
     /// That of a list.
     pub fn of(entries: &[Entry]) -> Self {
+        Self::at(entries, |_| true)
+    }
+
+    /// The same, for those prefixes alone in which every address `counts`.
+    pub fn at(entries: &[Entry], counts: impl Fn(IpAddr) -> bool) -> Self {
         let mut footprint = Self::default();
         for entry in entries {
-            footprint.add(None, &entry.profile);
-            let second = entry.profile.second_address();
-            if let Some(second) = second.filter(|_| entry.second_confirmed) {
-                footprint.add_second(Prefix::budgeted((*second.ip()).into()));
+            if entry.profile.address().is_some_and(|it| counts(it.ip())) {
+                footprint.add(None, &entry.profile);
+            }
+            let second = entry.profile.second_address().map(|it| (*it.ip()).into());
+            if let Some(second) = second.filter(|ip| entry.second_confirmed && counts(*ip)) {
+                footprint.add_second(Prefix::budgeted(second));
             }
         }
         footprint
@@ -194,36 +210,50 @@ impl Footprint {
 
     /// The bytes that a prefix takes.
     pub fn bytes(&self, prefix: Prefix) -> u32 {
-        self.0.get(&prefix).map_or(0, |(bytes, _)| *bytes)
+        self.prefixes.get(&prefix).map_or(0, |(bytes, _)| *bytes)
     }
 
     /// How many more one of a profile's prefixes would take with it, in place of `old`.
     pub(crate) fn growth(&self, prefix: Prefix, old: Option<&Profile>, new: &Profile) -> u32 {
-        // A second address counts here from the moment it is claimed, so that it can't be added
-        // to a full prefix's entries afterwards.
-        let whole = |profile: &Profile| {
-            entry_bytes(profile) + profile.second_address().map_or(0, |_| IPV6_BYTES)
+        let is_new = |value: &&Shared| {
+            let known = self.prefixes.get(&prefix).zip(self.numbers.get(value));
+            known.is_none_or(|((_, paid), number)| !paid.contains(number))
         };
-        let stays = old.filter(|old| old.prefixes().any(|had| had == prefix));
-        let spelling = match self.0.get(&prefix) {
-            Some((_, vocabulary)) => vocabulary.spelling_bytes(new),
-            None => Vocabulary::default().spelling_bytes(new),
-        };
-        whole(new).saturating_sub(stays.map_or(0, whole)) + spelling
+        let spelling: u32 = Shared::of(new)
+            .iter()
+            .filter(is_new)
+            .map(Shared::bytes)
+            .sum();
+        own_growth(prefix, old, new) + spelling
     }
 
     pub(crate) fn add(&mut self, old: Option<&Profile>, new: &Profile) {
+        let values = Shared::of(new).map(|value| {
+            let next = self.numbers.len() as u32;
+            (value.bytes(), *self.numbers.entry(value).or_insert(next))
+        });
         for prefix in new.prefixes() {
-            let growth = self.growth(prefix, old, new);
-            let (bytes, vocabulary) = self.0.entry(prefix).or_default();
-            *bytes += growth;
-            vocabulary.add(new);
+            let (bytes, paid) = self.prefixes.entry(prefix).or_default();
+            let spelled = values
+                .iter()
+                .filter(|(bytes, number)| *bytes > 0 && paid.insert(*number));
+            *bytes += own_growth(prefix, old, new) + spelled.map(|(bytes, _)| bytes).sum::<u32>();
         }
     }
 
     pub(crate) fn add_second(&mut self, prefixes: [Prefix; 2]) {
         for prefix in prefixes {
-            self.0.entry(prefix).or_default().0 += IPV6_BYTES;
+            self.prefixes.entry(prefix).or_default().0 += IPV6_BYTES;
         }
     }
+}
+
+/// What a profile adds to a prefix in place of `old`, without its shared values. A second address counts
+/// from the moment it is claimed, so that it can't be added to a full prefix's entries afterwards.
+fn own_growth(prefix: Prefix, old: Option<&Profile>, new: &Profile) -> u32 {
+    let whole = |profile: &Profile| {
+        entry_bytes(profile) + profile.second_address().map_or(0, |_| IPV6_BYTES)
+    };
+    let stays = old.filter(|old| old.prefixes().any(|had| had == prefix));
+    whole(new).saturating_sub(stays.map_or(0, whole))
 }
