@@ -301,7 +301,9 @@ impl Authority {
         if cx.seat().is_some()
             && self
                 .catch_up
-                .take_if(|catch_up| catch_up.tick(cx, effects, &mut self.fetcher, is_joining))
+                .take_if(|catch_up| {
+                    catch_up.tick(cx, effects, &self.held, &mut self.fetcher, is_joining)
+                })
                 .is_some()
         {
             effects.emit(Event::CaughtUp);
@@ -348,7 +350,10 @@ impl Authority {
             self.ledger.rules(),
             next,
         );
-        self.spreader.tick(cx, effects, held, &mut self.fetcher);
+        // Catching up fetches much the same uploads, and they need not come twice.
+        if self.catch_up.is_none() {
+            self.spreader.tick(cx, effects, held, &mut self.fetcher);
+        }
         let share = self.stamper.own_share(cx);
         self.origin.tick(cx, effects, &mut self.ledger, share, next);
         self.acceptor.tick(cx, effects);

@@ -4,32 +4,30 @@
 //! come back from a backup, and nothing on a disk proves that it is current. So this runs at every
 //! start, whatever the disk holds, and the authority neither votes nor stamps until it is done.
 //!
-//! A peer counts only once we hold all that it named. A liar that names things which don't exist
+//! A peer counts only once we hold what it named. A liar that names things which don't exist
 //! therefore never counts, and delays us only by a short wait.
+//!
+//! Our vote will name all that we recover, so all of it must have spread by the cut. What more peers
+//! name than there are liars is spreading already. Of the rest we take from each peer one share.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
-use lanternway_format::{Digest, DocumentId, MAX_ENTRIES, Period, PublicKey};
+use lanternway_format::{Digest, DocumentId, MAX_ENTRIES, Period, PublicKey, SignedDescriptor};
 
 use crate::{
-    Message,
+    Certified, Message,
     context::Context,
     effects::Effects,
     fetch::Fetcher,
     message::{Dated, Item},
     offence::{Offence, require},
-    uploads::Holdings,
+    uploads::{Backlog, Holdings, Lacking, Rate},
 };
-
-/// How many uploads are wanted from one peer at a time. Each tick goes through them all.
-const UPLOADS_AT_ONCE: usize = 256;
 
 pub(crate) struct CatchUp {
     nonce: u64,
     answers: BTreeMap<PublicKey, Answer>,
+    namers: Namers,
     ask_again: Duration,
     /// When we first asked.
     began: Option<Duration>,
@@ -37,32 +35,25 @@ pub(crate) struct CatchUp {
     enough_since: Option<Duration>,
 }
 
+#[derive(Default)]
 struct Answer {
     newest: Period,
-    missing: BTreeSet<Dated>,
-    /// When to ask anew, since the peer may have dropped what it named.
+    lacking: Lacking<Dated>,
+    /// When to ask anew if nothing more comes, since the peer may have dropped what it named.
     stale: Duration,
+    /// What we have taken on the word of this peer and too few others.
+    share: Backlog,
+    is_share_spent: bool,
 }
 
-impl Answer {
-    /// Peers name much the same uploads. Each is asked from its own place among the digests, so
-    /// that they send different ones.
-    fn next_missing(&self, place: usize, places: usize) -> impl Iterator<Item = Dated> {
-        let descriptor = Digest([(256 * place / places) as u8; 32]);
-        let start = self.missing.first().map(|first| Dated {
-            descriptor,
-            ..*first
-        });
-        let around = |start| {
-            self.missing
-                .range(start..)
-                .chain(self.missing.range(..start))
-        };
-        start
-            .into_iter()
-            .flat_map(around)
-            .take(UPLOADS_AT_ONCE)
-            .copied()
+/// For each upload that we lacked, a bit for each seat whose latest answer names it.
+#[derive(Default)]
+struct Namers(BTreeMap<Digest, u32>);
+
+impl Namers {
+    /// Whether an honest peer is among them.
+    fn vouch_for(&self, cx: &Context, descriptor: &Digest) -> bool {
+        (self.0.get(descriptor)).is_some_and(|it| it.count_ones() as usize > cx.committee.liars())
     }
 }
 
@@ -71,6 +62,7 @@ impl CatchUp {
         Self {
             nonce,
             answers: BTreeMap::new(),
+            namers: Namers::default(),
             ask_again: Duration::ZERO,
             began: None,
             enough_since: None,
@@ -88,37 +80,58 @@ impl CatchUp {
         from: PublicKey,
         nonce: u64,
         newest: Option<DocumentId>,
-        uploads: Vec<Dated>,
+        mut uploads: Vec<Dated>,
     ) -> Result<(), Offence> {
         require(
             uploads.len() <= 2 * MAX_ENTRIES,
             Offence::TooManyCertificates(uploads.len()),
         )?;
         // An answer to an earlier run would lack whatever was stamped since.
-        if nonce == self.nonce {
-            let missing = uploads
-                .into_iter()
-                .filter(|upload| !held.has_stamped(*upload))
-                .collect();
-            let newest = newest.map_or(Period(0), |id| id.period);
-            self.answers.insert(
-                from,
-                Answer {
-                    newest,
-                    missing,
-                    stale: cx.after(cx.timing.view * 2),
-                },
-            );
+        let Some(seat) = cx.committee.seat_of(&from).filter(|_| nonce == self.nonce) else {
+            return Ok(());
+        };
+        uploads.retain(|upload| !held.has_stamped(*upload));
+        if self.answers.contains_key(&from) {
+            self.namers.0.retain(|_, seats| {
+                *seats &= !(1 << seat.0);
+                *seats != 0
+            });
         }
+        for upload in &uploads {
+            *self.namers.0.entry(upload.descriptor).or_default() |= 1 << seat.0;
+        }
+        let answer = self.answers.entry(from).or_default();
+        answer.newest = newest.map_or(Period(0), |id| id.period);
+        answer.lacking = Lacking::default();
+        answer.lacking.extend(uploads);
+        answer.stale = cx.after(cx.timing.view * 2);
         Ok(())
     }
 
-    /// Takes a descriptor in a certificate of this date. Returns whether a peer had named it.
-    pub fn handle_upload(&mut self, got: Dated) -> bool {
-        let is_met = |named: &Dated| got.date.outlasts(named.date);
-        let answers = self.answers.values_mut();
-        let met = answers.map(|answer| answer.missing.extract_if(got.and_older(), is_met).count());
-        met.sum::<usize>() > 0
+    /// Takes descriptors that a peer has given us in a good certificate. Returns those to recover.
+    pub fn handle_uploads<'a>(
+        &mut self,
+        cx: &Context,
+        from: PublicKey,
+        certified: &Certified,
+        descriptors: &[&'a SignedDescriptor],
+    ) -> Vec<&'a SignedDescriptor> {
+        let Some(answer) = self.answers.get_mut(&from) else {
+            return Vec::new();
+        };
+        answer.stale = cx.after(cx.timing.view * 2);
+        let (mut recovered, doubtful): (Vec<_>, Vec<_>) = (descriptors.iter().copied())
+            .filter(|each| self.namers.0.contains_key(&each.digest()))
+            .partition(|each| self.namers.vouch_for(cx, &each.digest()));
+        let bytes = certified.bytes_of(doubtful.iter().copied());
+        let sending_time = Rate::of_an_origin(cx).time_for(bytes);
+        if sending_time <= answer.share.room(cx) {
+            answer.share.add(cx.now.monotonic, sending_time);
+            recovered.extend(doubtful);
+        } else {
+            answer.is_share_spent = true;
+        }
+        recovered
     }
 
     /// Returns whether it has caught up.
@@ -129,40 +142,41 @@ impl CatchUp {
         &mut self,
         cx: &Context,
         effects: &mut Effects,
+        held: &Holdings,
         fetcher: &mut Fetcher,
         is_joining: bool,
     ) -> bool {
         let began = *self.began.get_or_insert(cx.now.monotonic);
         let asking = effects.every(&mut self.ask_again, cx.timing.resend);
         let (mut complete, mut partial, mut silent) = (0, 0, 0);
-        let peers = cx.peers();
-        for (place, &peer) in peers.iter().enumerate() {
-            match self.answers.get(&peer) {
-                Some(answer)
-                    if answer.missing.is_empty() && answer.newest <= cx.newest_period() =>
-                {
-                    complete += 1
+        // Sooner, we would spend the first peers' shares on what the others are about to name too.
+        let has_enough_answers = self.answers.len() >= cx.enough_peers();
+        for peer in cx.peers() {
+            let Some(answer) = self.answers.get_mut(&peer) else {
+                silent += 1;
+                if asking {
+                    self.ask(effects, peer);
                 }
-                Some(answer) => {
-                    partial += 1;
-                    // We fetch its certificates only once we have a document as new as its own.
-                    // Before that, they may look too far ahead, or be of a committee that we don't
-                    // know.
-                    if answer.newest <= cx.newest_period() {
-                        for upload in answer.next_missing(place, peers.len()) {
-                            fetcher.want(cx, effects, Item::Descriptor(upload), peer);
-                        }
-                    }
-                    if asking && answer.stale <= cx.now.monotonic {
-                        self.ask(effects, peer);
-                    }
+                continue;
+            };
+            // We fetch its certificates only once we have a document as new as its own. Before that,
+            // they may look too far ahead, or be of a committee that we don't know.
+            if answer.newest <= cx.newest_period() {
+                let lacking = answer.lacking.next(|upload| {
+                    !held.has_stamped(*upload)
+                        && (!answer.is_share_spent || self.namers.vouch_for(cx, &upload.descriptor))
+                });
+                if lacking.is_empty() {
+                    complete += 1;
+                    continue;
                 }
-                None => {
-                    silent += 1;
-                    if asking {
-                        self.ask(effects, peer);
-                    }
+                for upload in lacking.iter().filter(|_| has_enough_answers) {
+                    fetcher.want(cx, effects, Item::Descriptor(*upload), peer);
                 }
+            }
+            partial += 1;
+            if asking && answer.stale <= cx.now.monotonic {
+                self.ask(effects, peer);
             }
         }
         // Waiting for more than a quorum would stop publication with three down (promise 2).

@@ -165,6 +165,18 @@ impl Certified {
         &self.certificate
     }
 
+    /// What a peer would have to fetch, to get these of its descriptors.
+    pub(crate) fn bytes_of<'a>(
+        &self,
+        some: impl IntoIterator<Item = &'a SignedDescriptor>,
+    ) -> usize {
+        let lengths = (some.into_iter()).map(|each| without_signature(each.bytes()).len());
+        match lengths.sum() {
+            0 => 0,
+            carried => carried + self.certificate.overhead_bytes(),
+        }
+    }
+
     /// Whether it carries every descriptor that a quorum accepted.
     pub(crate) fn is_whole(&self) -> bool {
         self.descriptors.len() == self.mask.count_ones() as usize

@@ -28,7 +28,6 @@ impl Authority {
     fn route(&mut self, from: PublicKey, message: Message) -> Result<(), Offence> {
         let next = self.next_vote();
         let (cx, effects) = (&self.cx, &mut self.effects);
-        let is_member = cx.committee.seat_of(&from).is_some();
         match message {
             Message::Ping { nonce } => {
                 let newest = cx.newest().map(|document| document.id());
@@ -52,25 +51,7 @@ impl Authority {
                     .handle_pong(cx, effects, from, nonce, clock, clock_setting);
                 self.peers.entry(from).or_default().newest = newest;
             }
-            Message::CatchUp { nonce } => {
-                // The answer can be megabytes for a request of a few bytes, so it is rationed.
-                if is_member
-                    && may_answer(cx, &mut self.peers.entry(from).or_default().next_holdings)
-                {
-                    let (newest, uploads) = (
-                        cx.newest().map(|document| document.id()),
-                        self.held.for_catch_up(cx),
-                    );
-                    effects.send(
-                        from,
-                        Message::Holdings {
-                            nonce,
-                            newest,
-                            uploads,
-                        },
-                    );
-                }
-            }
+            Message::CatchUp { nonce } => self.handle_catch_up(from, nonce),
             Message::Holdings {
                 nonce,
                 newest,

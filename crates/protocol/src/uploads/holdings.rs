@@ -19,6 +19,7 @@ use lanternway_format::{
 };
 use lanternway_merge::{Place, place};
 
+use super::is_too_far_ahead;
 use crate::{
     Certified, Stored,
     certified::{Date, Dated, without_signature},
@@ -428,35 +429,45 @@ impl Holdings {
         (bundle.into_values().flat_map(|(_, digests)| digests)).collect()
     }
 
-    /// What a peer must hold to have caught up with us: all that we stamped and is unlisted, or was
-    /// listed so lately that its document may yet be passed over.
+    /// What the peer in this seat must hold to have caught up with us: all that we stamped, or it told us
+    /// that it had, and that no final document lists.
     ///
     /// A liar can have us stamp one relay under any number of descriptors and dates, and the peer would
     /// have to fetch them all. So this leaves out what another upload of that relay stands in for.
-    pub fn for_catch_up(&self, cx: &Context) -> Vec<Dated> {
+    pub fn for_catch_up(&self, cx: &Context, asker: Seat) -> Vec<Dated> {
         let is_open = |(_, upload): &(&Digest, &Upload)| !is_shown(final_body(cx), upload);
         let mut best_first: Vec<_> = self.uploads.iter().filter(is_open).collect();
         best_first.sort_by_key(|(_, upload)| (upload.relay, Reverse(upload.rank)));
-        let mut all = Vec::new();
+        let mut by_certificate = BTreeMap::<_, Vec<_>>::new();
         for of_relay in best_first.chunk_by(|(_, a), (_, b)| a.relay == b.relay) {
-            let first = all.len();
+            let mut named: Vec<Date> = Vec::new();
             for &(&descriptor, upload) in of_relay {
-                let is_owed = |date: &Date| {
-                    date.height.after(RECENT_DOCUMENTS) >= cx.height()
-                        || self.unlisted.contains(&descriptor)
+                let is_its_own = upload.holders >> asker.0 & 1 == 1;
+                let is_owed = |proof: &&Arc<Proof>| {
+                    (proof.stamped_from.is_some() || is_its_own)
+                        && !(proof.is_suspect || is_too_far_ahead(cx, proof.date))
+                        && (proof.date.height.after(RECENT_DOCUMENTS) >= cx.height()
+                            || self.unlisted.contains(&descriptor))
                 };
-                let good = upload.stamped().filter(|proof| !proof.is_suspect);
-                let mut dates: Vec<_> = good.map(|proof| proof.date).filter(is_owed).collect();
-                dates.sort_unstable_by_key(|date| Reverse(*date));
-                for date in dates {
-                    if !(all[first..].iter()).any(|named: &Dated| named.date.outlasts(date)) {
-                        all.push(Dated { descriptor, date });
+                let mut proofs: Vec<_> = upload.proofs.iter().filter(is_owed).collect();
+                proofs.sort_unstable_by_key(|proof| Reverse(proof.date));
+                for proof in proofs {
+                    let date = proof.date;
+                    if !named.iter().any(|other| other.outlasts(date)) {
+                        named.push(date);
+                        let its = by_certificate.entry((!is_its_own, &proof.record));
+                        its.or_default().push(Dated { descriptor, date });
                     }
                 }
             }
         }
-        all.sort_unstable();
-        all
+        // What the peer had stamped comes first, in case it takes only a share. After that each authority
+        // has an order of its own, so that the peer asks each for different certificates.
+        let mut lots: Vec<_> = by_certificate.into_iter().collect();
+        lots.sort_by_cached_key(|((is_later, _), lot)| {
+            (*is_later, Digest::of_value(&(cx.identity, lot[0])))
+        });
+        lots.into_iter().flat_map(|(_, lot)| lot).collect()
     }
 }
 

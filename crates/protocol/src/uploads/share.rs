@@ -59,6 +59,11 @@ impl Rate {
         Self::of_an_origin(cx).times(cx.committee.liars().max(1) as u64)
     }
 
+    /// What each connection has at least, when all are busy.
+    pub fn of_a_connection(cx: &Context) -> Self {
+        Self::of_an_origin(cx).times(4)
+    }
+
     pub fn times(self, factor: u64) -> Self {
         Self(self.0 * factor)
     }
@@ -74,7 +79,7 @@ impl Rate {
 
 /// The time by which one peer's imagined link will have sent all that we took from that peer.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Backlog(Duration);
+pub(crate) struct Backlog(Duration);
 
 impl Backlog {
     /// How much more sending time the peer's share has now.

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     CertificateError, Certified, Message,
-    certified::{Date, Dated, without_signature},
+    certified::{Date, Dated},
     context::Context,
     effects::Effects,
     message::Certificate,
@@ -75,7 +75,7 @@ impl Waiting {
     }
 
     fn bytes(&self) -> usize {
-        bytes_of(&self.certified, &self.certified.descriptors)
+        self.certified.bytes_of(&self.certified.descriptors)
     }
 }
 
@@ -182,7 +182,7 @@ impl Stamper {
                     };
                     let new: Vec<_> = unstamped(held, certified).collect();
                     let sending_time =
-                        Rate::of_an_origin(cx).time_for(bytes_of(certified, new.iter().copied()));
+                        Rate::of_an_origin(cx).time_for(certified.bytes_of(new.iter().copied()));
                     let before = Some(account.newcomers).filter(|(period, _)| *period == next);
                     let newcomers = before.map_or(0, |(_, count)| count)
                         + new.iter().filter(|each| is_newcomer(cx, each)).count();
@@ -305,16 +305,4 @@ fn unstamped<'a>(
         let (descriptor, date) = (descriptor.digest(), certified.date);
         !held.has_stamped(Dated { descriptor, date })
     })
-}
-
-/// What a peer would have to fetch, to get these descriptors of a certificate.
-fn bytes_of<'a>(
-    certified: &Certified,
-    descriptors: impl IntoIterator<Item = &'a SignedDescriptor>,
-) -> usize {
-    let lengths = (descriptors.into_iter()).map(|each| without_signature(each.bytes()).len());
-    match lengths.sum() {
-        0 => 0,
-        carried => carried + certified.certificate().overhead_bytes(),
-    }
 }

@@ -3,7 +3,7 @@
 use lanternway_format::{DocumentId, Height, Period, testing};
 use lanternway_protocol::{
     Event, Input, Message, Offence, UploadError, Waiting,
-    message::{Date, Dated, Item},
+    message::{Certificate, Date, Dated, Item, Told},
 };
 
 use crate::rig::*;
@@ -27,6 +27,22 @@ fn holdings(rig: &Rig, newest: Option<DocumentId>, uploads: Vec<Dated>) -> Messa
 pub fn invented(number: usize) -> Dated {
     let (descriptor, date) = (digest(number), Date::default());
     Dated { descriptor, date }
+}
+
+fn named(all: &[Certificate]) -> Vec<Dated> {
+    let of_one = |certificate: &Certificate| {
+        let date = dated(certificate).date;
+        let digests = certificate.batch.header.descriptors.clone().into_iter();
+        digests.map(move |descriptor| Dated { descriptor, date })
+    };
+    all.iter().flat_map(of_one).collect()
+}
+
+/// What it answers to this peer's catch-up.
+fn answer_to(rig: &mut Rig, seat: u8) -> Option<Vec<Dated>> {
+    rig.forget();
+    rig.hear(seat, Message::CatchUp { nonce: 7 }).unwrap();
+    find!(rig.sent(seat), Message::Holdings { uploads, .. } => uploads)
 }
 
 fn has_caught_up(rig: &Rig) -> bool {
@@ -172,19 +188,118 @@ pub fn a_peer_names_at_most_two_certificates_for_each_entry_that_a_list_can_have
 }
 
 #[test]
-fn it_fetches_256_uploads_at_a_time_from_each_peer_and_different_ones() {
-    let mut rig = answered_by(4);
-    for seat in 5..=8 {
-        rig.hear(
-            seat,
-            holdings(&rig, None, (0..8000).map(invented).collect()),
-        )
-        .unwrap();
+fn it_fetches_256_uploads_at_a_time_once_five_peers_have_answered() {
+    let mut rig = answered_by(3);
+    let answer = holdings(&rig, None, (0..8000).map(invented).collect());
+    for (seat, asked) in [(4, 0), (5, 256)] {
+        rig.hear(seat, answer.clone()).unwrap();
+        assert_eq!(rig.fetched(4).len(), asked);
     }
-    let asked = [5, 6, 7, 8].map(|seat| rig.fetched(seat));
-    assert_eq!(asked.each_ref().map(Vec::len), [256; 4]);
-    let different = std::collections::BTreeSet::from_iter(asked.concat());
-    assert_eq!(different.len(), 4 * 256);
+}
+
+#[test]
+fn it_recovers_8000_uploads_for_little_more_than_their_certificates() {
+    let mut rig = answered_by(2);
+    let all = rig.certify_all(&rig.relays(0..8000));
+    for seat in 3..=5 {
+        rig.hear(seat, holdings(&rig, None, named(&all))).unwrap();
+    }
+    let fetched = rig.serve(&[3, 4, 5], &all);
+    assert!(fetched < bytes_of(&all) * 5 / 4, "{fetched}");
+    rig.wait_for_cut();
+    assert_eq!(rig.opened_vote().uploads.len(), 8000);
+}
+
+/// Liars could give it any amount that no honest peer has, and its vote would then hold up the round.
+#[test]
+fn of_what_only_two_peers_name_it_recovers_a_share_from_each() {
+    let mut rig = Rig::stopped(START, |_| {});
+    rig.script(4..=8, |peer| peer.helps_catch_up = false);
+    rig.stop_for(millis(25_000));
+    rig.restart();
+    let all = rig.certify_all(&rig.relays(0..8000));
+    for seat in [7, 8] {
+        rig.hear(seat, holdings(&rig, None, named(&all))).unwrap();
+    }
+    let shares = 2 * 24_000 * (rig.next_cut().since(rig.time()).as_secs() as usize + 1);
+    rig.serve(&[7, 8], &all);
+    rig.wait(GRACE);
+    rig.serve(&[7, 8], &all);
+    rig.wait_for_cut();
+    let recovered = bytes_of(&all) * rig.opened_vote().uploads.len() / 8000;
+    assert!(
+        (shares * 8 / 10..shares).contains(&recovered),
+        "{recovered}"
+    );
+}
+
+#[test]
+fn a_peer_that_keeps_giving_is_not_asked_anew() {
+    let mut rig = answered_by(4);
+    let all = [1, 2, 3].map(|relay| rig.certificate(rig.relay(relay)));
+    rig.hear(5, holdings(&rig, None, named(&all))).unwrap();
+    for certificate in all {
+        rig.wait(VIEW + RESEND);
+        rig.hear(5, Message::Certificate(certificate)).unwrap();
+    }
+    assert_eq!(count!(rig.sent(5), Message::CatchUp { .. }), 1);
+}
+
+#[test]
+fn it_names_each_certificates_uploads_together_in_an_order_of_its_own() {
+    let mut rig = Rig::new();
+    let all = rig.certify_all(&rig.relays(0..640));
+    for certificate in &all {
+        rig.hold(certificate).unwrap();
+    }
+    let batch_of = |upload: &Dated| {
+        all.iter()
+            .position(|it| named(std::slice::from_ref(it)).contains(upload))
+    };
+    let orders = [0, 1].map(|seat| {
+        rig.start_as(rig.net.signers[seat].clone()).unwrap();
+        let mut order: Vec<_> = answer_to(&mut rig, 2)
+            .unwrap()
+            .iter()
+            .map(batch_of)
+            .collect();
+        order.dedup();
+        order
+    });
+    assert_eq!(orders.each_ref().map(Vec::len), [10, 10]);
+    assert_ne!(orders[0], orders[1]);
+}
+
+#[test]
+fn it_names_first_what_the_peer_had_stamped_even_if_it_has_only_fetched_that() {
+    let mut rig = Rig::new();
+    rig.script(1..=8, |peer| peer.tells = false);
+    let all = rig.certify_all(&rig.relays(0..641));
+    let (own, its) = all.split_at(10);
+    for certificate in own {
+        rig.hold(certificate).unwrap();
+    }
+    let told = Told {
+        stamped: vec![upload_of(&its[0])],
+        ..Told::default()
+    };
+    rig.hear(2, Message::Told(told)).unwrap();
+    rig.wait(GRACE);
+    rig.serve(&[2], its);
+    assert_eq!(answer_to(&mut rig, 2).unwrap()[0], dated(&its[0]));
+    assert_eq!(answer_to(&mut rig, 3).unwrap().len(), 640);
+}
+
+#[test]
+fn a_long_answer_is_not_repeated_while_it_may_be_on_its_way() {
+    let mut rig = Rig::new();
+    for certificate in rig.certify_all(&rig.relays(0..3000)) {
+        rig.hold(&certificate).unwrap();
+    }
+    for (wait, is_answered) in [(INSTANT, true), (millis(999), false), (INSTANT, true)] {
+        rig.wait(wait);
+        assert_eq!(answer_to(&mut rig, 2).is_some(), is_answered);
+    }
 }
 
 #[test]
@@ -195,18 +310,13 @@ fn it_names_to_a_peer_the_unlisted_certificates_and_those_of_the_last_three_docu
     for certificate in &held {
         rig.hold(certificate).unwrap();
     }
-    rig.hear(1, Message::CatchUp { nonce: 7 }).unwrap();
-    let mut certificates = [0, 2, 3].map(|index| dated(&held[index])).to_vec();
-    certificates.sort();
-    let newest = Some(rig.newest().id());
-    assert_eq!(
-        rig.sent(1).pop(),
-        Some(Message::Holdings {
-            nonce: 7,
-            newest,
-            uploads: certificates
-        })
-    );
+    let mut expected = [0, 2, 3].map(|index| dated(&held[index]));
+    let mut answer = answer_to(&mut rig, 1).unwrap();
+    expected.sort();
+    answer.sort();
+    assert_eq!(answer, expected);
+    let newest = find!(rig.sent(1), Message::Holdings { nonce: 7, newest, .. } => newest);
+    assert_eq!(newest, Some(Some(rig.newest().id())));
 }
 
 #[test]
@@ -236,8 +346,6 @@ fn however_often_a_relay_is_restated_a_peer_is_asked_to_hold_it_once_and_not_onc
             batch.header.height = batch.header.height.after(lead);
             assert!(rig.hold(&rig.certify(batch)).unwrap().is_some());
         }
-        rig.hear(2, Message::CatchUp { nonce: 7 }).unwrap();
-        let uploads = find!(rig.sent(2), Message::Holdings { uploads, .. } => uploads.len());
-        assert_eq!(uploads, Some(named));
+        assert_eq!(answer_to(&mut rig, 2).unwrap().len(), named);
     }
 }

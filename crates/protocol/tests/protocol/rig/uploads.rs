@@ -1,5 +1,7 @@
 //! What relays upload, and what peers make of it.
 
+use std::collections::{BTreeSet, VecDeque};
+
 use lanternway_format::{
     BatchHeader, Descriptor, Digest, Height, Period, Profile, Receipt, Seat, SignedDescriptor,
     Stamp, testing,
@@ -136,6 +138,37 @@ impl Rig {
         self.certificate_at(self.height(), descriptor)
     }
 
+    /// Certificates for all these, in full batches.
+    pub fn certify_all(&self, descriptors: &[SignedDescriptor]) -> Vec<Certificate> {
+        let batches = descriptors.chunks(64).map(|some| self.batch(some));
+        batches.map(|batch| self.certify(batch)).collect()
+    }
+
+    /// These peers answer each request as an honest one does, with a part of each certificate, until no
+    /// more come. Returns the bytes that they sent.
+    pub fn serve(&mut self, seats: &[u8], all: &[Certificate]) -> usize {
+        let (mut answers, mut bytes, mut seen) = (VecDeque::new(), 0, 0);
+        loop {
+            for action in &self.actions[seen..] {
+                if let Action::Send { to, bytes, .. } = action
+                    && let Some(seat) = seats.iter().find(|seat| self.identity(**seat) == *to)
+                    && let Ok(Message::Fetch { items, .. }) = Message::decode(bytes)
+                {
+                    let digest = |item| find!([item], Item::Descriptor(it) => it.descriptor);
+                    let asked = items.into_iter().filter_map(digest).collect();
+                    let parts = all.iter().filter_map(|whole| part_of(whole, &asked));
+                    answers.extend(parts.map(|part| (*seat, Message::Certificate(part))));
+                }
+            }
+            seen = self.actions.len();
+            let Some((seat, answer)) = answers.pop_front() else {
+                return bytes;
+            };
+            bytes += answer.encode().len();
+            self.hear(seat, answer).unwrap();
+        }
+    }
+
     /// Seat 1 asks it to hold a certificate. Returns the period of its stamp, if it gives one.
     pub fn hold(&mut self, certificate: &Certificate) -> Result<Option<Period>, Offence> {
         self.forget();
@@ -166,6 +199,22 @@ impl Rig {
     pub fn probes(&self) -> usize {
         count!(&self.actions, Action::Probe { .. })
     }
+}
+
+fn part_of(whole: &Certificate, asked: &BTreeSet<Digest>) -> Option<Certificate> {
+    let digests = &whole.batch.header.descriptors;
+    let is_asked = digests.iter().any(|digest| asked.contains(digest));
+    let mut part = is_asked.then(|| whole.clone())?;
+    for (slot, digest) in part.batch.descriptors.iter_mut().zip(digests) {
+        slot.truncate(slot.len() * usize::from(asked.contains(digest)));
+    }
+    Some(part)
+}
+
+/// What these certificates take on a link.
+pub fn bytes_of(certificates: &[Certificate]) -> usize {
+    let bytes = |each: &Certificate| Message::Certificate(each.clone()).encode().len();
+    certificates.iter().map(bytes).sum()
 }
 
 /// The mask of all of a batch.
