@@ -143,7 +143,7 @@ impl Authority {
             acceptor: Acceptor::default(),
             ledger,
             held,
-            stamper: Stamper::default(),
+            stamper: Stamper::restore(&cx, &stored)?,
             spreader: Spreader::default(),
             fetcher: Fetcher::default(),
             coded: Coded::default(),
@@ -354,7 +354,7 @@ impl Authority {
         if self.catch_up.is_none() {
             self.spreader.tick(cx, effects, held, &mut self.fetcher);
         }
-        let share = self.stamper.own_share(cx);
+        let share = self.stamper.own_room_bytes(cx);
         self.origin.tick(cx, effects, &mut self.ledger, share, next);
         self.acceptor.tick(cx, effects);
     }

@@ -23,6 +23,8 @@ pub(crate) const SIGNED: Record = Record::new(Disk, "signed");
 pub(crate) const STAMPED: Record = Record::new(Disk, "certificate-");
 /// Those that it has fetched, which its own votes don't name.
 pub(crate) const FETCHED: Record = Record::new(Disk, "fetched-");
+/// What each origin has used of its shares of stamps.
+pub(crate) const SHARES: Record = Record::new(Disk, "shares");
 /// Accepted uploads that a prefix paid for, by their digest.
 pub(crate) const CHARGE: Record = Record::new(Disk, "charge-");
 /// Proofs of equivocation, by their digest.

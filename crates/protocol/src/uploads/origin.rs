@@ -16,8 +16,7 @@ use super::{
     queue::{Queue, Queued},
     quota::OwnQuota,
     receipts::Receipts,
-    senders::{Held, Sender},
-    stamper::OwnShare,
+    senders::Sender,
     tickets::Tickets,
 };
 use crate::{UploadError, context::Context, effects::Effects, message::Batch};
@@ -26,17 +25,12 @@ use crate::{UploadError, context::Context, effects::Effects, message::Batch};
 /// signatures at any size, so slow peers get fewer and fuller ones.
 const BATCH_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Batches of one queue that may be under way. This bounds the work that waits at slow peers.
-const MAX_OPEN_BATCHES: usize = 48;
-
-/// The same while a round runs against its deadline, so that its steps don't queue behind uploads.
-const MAX_OPEN_BATCHES_IN_A_ROUND: usize = 3;
+/// The least room for which a batch goes, which holds 64 ordinary descriptors. If each freed byte were
+/// filled at once, a long queue would go in tiny batches.
+const LEAST_ROOM_BYTES: usize = 12_000;
 
 /// How long an upload waits for those of its neighbours before it is sent to another authority.
 const NEIGHBOURS_WAIT: Duration = Duration::from_secs(4);
-
-/// What a certificate adds to an upload that is alone in its batch.
-const CERTIFICATE_BYTES: usize = 1200;
 
 #[derive(Default)]
 pub(crate) struct Origin {
@@ -49,8 +43,6 @@ pub(crate) struct Origin {
     /// When each queue's last batch went.
     last_batches: [Duration; 2],
     quota: OwnQuota,
-    /// The bytes that each sender has added to our [share](super::share) since that was last unused.
-    spreading: Held<8>,
     tickets: Tickets,
     pub receipts: Receipts,
 }
@@ -58,6 +50,8 @@ pub(crate) struct Origin {
 struct Upload {
     ticket: u64,
     descriptor: SignedDescriptor,
+    /// When it is refused if it is still in a queue.
+    until: Duration,
     deferred_until: Option<Duration>,
 }
 
@@ -77,15 +71,16 @@ impl Origin {
             Ok(descriptor)
         });
         match opened {
-            Ok(descriptor) => self.start(ticket, descriptor),
+            Ok(descriptor) => self.start(cx, ticket, descriptor),
             Err(error) => self.tickets.refuse(effects, ticket, error),
         }
     }
 
-    fn start(&mut self, ticket: u64, descriptor: SignedDescriptor) {
+    fn start(&mut self, cx: &Context, ticket: u64, descriptor: SignedDescriptor) {
         self.unchecked.push(Upload {
             ticket,
             descriptor,
+            until: cx.after(cx.timing.upload),
             deferred_until: None,
         });
     }
@@ -118,16 +113,16 @@ impl Origin {
     pub fn handle_document(&mut self) {
         self.tickets.handle_document();
         self.quota = OwnQuota::default();
-        self.spreading = Held::default();
     }
 
-    /// `next` is the next period that this authority votes in, if it is ready for uploads.
+    /// `next` is the next period that this authority votes in, if it is ready for uploads. It may use
+    /// `share_bytes` more of its [share](super::share).
     pub fn tick(
         &mut self,
         cx: &Context,
         effects: &mut Effects,
         ledger: &mut Ledger,
-        share: OwnShare,
+        share_bytes: usize,
         next: Option<Period>,
     ) {
         // After a hand-over nobody stamps the old committee's batches. Their uploads start again,
@@ -135,7 +130,7 @@ impl Origin {
         for bytes in self.receipts.withdraw(cx.committee.epoch()) {
             let descriptor = SignedDescriptor::parse(bytes).expect("read before");
             for ticket in self.tickets.take(descriptor.digest()) {
-                self.start(ticket, descriptor.clone());
+                self.start(cx, ticket, descriptor.clone());
             }
         }
         // Our seat and the next period that we vote in, if we are ready to give receipts.
@@ -147,7 +142,7 @@ impl Origin {
             for late in self.queues[usize::from(probed)].expire(effects) {
                 (self.tickets).fail(effects, late.descriptor.digest(), &UploadError::NoQuorum);
             }
-            while let Some(descriptors) = self.next_batch(cx, effects, share, probed) {
+            while let Some(descriptors) = self.next_batch(cx, effects, share_bytes, probed) {
                 self.open_batch(cx, effects, ready, descriptors, probed);
             }
         }
@@ -209,7 +204,7 @@ impl Origin {
                     self.queues[queue].push(Queued {
                         descriptor: upload.descriptor,
                         sender,
-                        until: cx.after(cx.timing.upload),
+                        until: upload.until,
                     });
                 }
             }
@@ -230,7 +225,7 @@ impl Origin {
         &mut self,
         cx: &Context,
         effects: &mut Effects,
-        share: OwnShare,
+        share_bytes: usize,
         probed: bool,
     ) -> Option<Vec<SignedDescriptor>> {
         let kind = usize::from(probed);
@@ -238,41 +233,21 @@ impl Origin {
         if queue.len() == 0 {
             return None;
         }
-        let open = self.receipts.under_way(cx, probed);
-        let most = match cx.is_round_running() {
-            true => MAX_OPEN_BATCHES_IN_A_ROUND,
-            false => MAX_OPEN_BATCHES,
-        };
-        let pause = BATCH_INTERVAL * open.max(1) as u32;
-        let is_full = queue.len() >= MAX_BATCH_DESCRIPTORS;
-        if open >= most || !is_full && !effects.wait_until(*last_batch + pause) {
-            return None;
-        }
-        // One range must not use up our share, or everyone's receipts would wait for the cut.
-        let mut unstamped = self.receipts.unstamped_bytes(cx);
-        if share.used_bytes + unstamped == 0 {
-            self.spreading = Held::default();
-        }
-        let batch = queue.take(|upload| {
-            let (used, free) = (
-                share.used_bytes + unstamped,
-                share.free_bytes.saturating_sub(unstamped),
-            );
-            let may_go = self.spreading.is_within(upload.sender, free, used);
-            if may_go {
-                let bytes = upload.descriptor.bytes().len();
-                self.spreading
-                    .take(upload.sender, bytes + CERTIFICATE_BYTES);
-                unstamped += bytes;
-            }
-            may_go
-        });
-        if batch.is_empty() {
+        // The link and our share both go to whoever comes first. So no more is under way than they will soon
+        // have dealt with, and the rest waits in the queue, where ranges take turns.
+        let (open, open_bytes) = self.receipts.under_way(cx, probed);
+        let room_bytes =
+            (self.receipts.window_bytes(cx).min(share_bytes)).saturating_sub(open_bytes);
+        if room_bytes < LEAST_ROOM_BYTES {
             effects.wake_at(cx.after(cx.timing.grace / 4));
             return None;
         }
+        let pause = BATCH_INTERVAL * open.max(1) as u32;
+        if queue.len() < MAX_BATCH_DESCRIPTORS && !effects.wait_until(*last_batch + pause) {
+            return None;
+        }
         *last_batch = cx.now.monotonic;
-        Some(batch)
+        Some(queue.take(room_bytes))
     }
 
     fn open_batch(

@@ -1,4 +1,7 @@
-//! Admitted uploads that wait for a batch. The ranges that sent them take turns.
+//! Admitted uploads that wait for a batch.
+//!
+//! Each range that has some waiting gets as many bytes into batches as any other, and its addresses take
+//! turns. So an upload waits for no more of each other range's bytes than it has itself.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -19,9 +22,13 @@ pub(super) struct Queued {
 
 #[derive(Default)]
 pub(super) struct Queue {
-    by_range: BTreeMap<Option<Prefix>, VecDeque<Queued>>,
-    /// The ranges that have something waiting, the next to be served first.
-    turns: VecDeque<Option<Prefix>>,
+    /// For each range, what each of its addresses has waiting. The first address is served next.
+    ranges: BTreeMap<Option<Prefix>, VecDeque<VecDeque<Queued>>>,
+    /// Each range, by the `served_bytes` at which its next upload is due, and then by arrival.
+    turns: BTreeMap<(u64, u64), Option<Prefix>>,
+    /// What each range would have had, if every upload's bytes had been divided among all that were waiting.
+    served_bytes: u64,
+    turns_given: u64,
     len: usize,
 }
 
@@ -32,35 +39,45 @@ impl Queue {
 
     pub fn push(&mut self, upload: Queued) {
         let range = upload.sender.range();
-        let waiting = self.by_range.entry(range).or_default();
-        if waiting.is_empty() {
-            self.turns.push_back(range);
+        if !self.ranges.contains_key(&range) {
+            self.give_turn(
+                range,
+                self.served_bytes + upload.descriptor.bytes().len() as u64,
+            );
         }
-        waiting.push_back(upload);
+        let addresses = self.ranges.entry(range).or_default();
+        match (addresses.iter_mut()).find(|its| its[0].sender == upload.sender) {
+            Some(its) => its.push_back(upload),
+            None => addresses.push_back(VecDeque::from([upload])),
+        }
         self.len += 1;
     }
 
-    /// Takes a batch of those that `may_go`, one from each range in turn. That is asked once of
-    /// each upload that is taken.
-    pub fn take(&mut self, mut may_go: impl FnMut(&Queued) -> bool) -> Vec<SignedDescriptor> {
-        let (mut batch, mut held_back) = (Vec::new(), Vec::new());
+    fn give_turn(&mut self, range: Option<Prefix>, at_bytes: u64) {
+        self.turns_given += 1;
+        (self.turns).insert((at_bytes, self.turns_given), range);
+    }
+
+    /// Takes a batch, which ends with the upload that uses up this room.
+    pub fn take(&mut self, mut room_bytes: usize) -> Vec<SignedDescriptor> {
+        let mut batch = Vec::new();
         while batch.len() < MAX_BATCH_DESCRIPTORS
-            && let Some(range) = self.turns.pop_front()
+            && room_bytes > 0
+            && let Some(((at_bytes, _), range)) = self.turns.pop_first()
         {
-            let waiting = self.by_range.get_mut(&range).expect("it has a turn");
-            // One address that is held back doesn't hold back the rest of its range.
-            let next = waiting.iter().position(&mut may_go);
-            match next.and_then(|at| waiting.remove(at)) {
-                Some(upload) => batch.push(upload.descriptor),
-                None => held_back.push(range),
+            let ranges = self.ranges.len();
+            let addresses = self.ranges.get_mut(&range).expect("it has a turn");
+            let mut its = addresses.pop_front().expect("no range is empty");
+            let Queued { descriptor, .. } = its.pop_front().expect("no address is empty");
+            addresses.extend(Some(its).filter(|its| !its.is_empty()));
+            self.served_bytes += descriptor.bytes().len().div_ceil(ranges) as u64;
+            match (addresses.front()).map(|its| its[0].descriptor.bytes().len()) {
+                Some(bytes) => self.give_turn(range, at_bytes + bytes as u64),
+                None => drop(self.ranges.remove(&range)),
             }
-            if waiting.is_empty() {
-                self.by_range.remove(&range);
-            } else if next.is_some() {
-                self.turns.push_back(range);
-            }
+            room_bytes = room_bytes.saturating_sub(descriptor.bytes().len());
+            batch.push(descriptor);
         }
-        self.turns.extend(held_back);
         self.len -= batch.len();
         batch
     }
@@ -68,14 +85,17 @@ impl Queue {
     /// Takes those that have waited too long.
     pub fn expire(&mut self, effects: &mut Effects) -> Vec<Queued> {
         let mut late = Vec::new();
-        self.by_range.retain(|_, waiting| {
-            while let Some(upload) = waiting.pop_front_if(|it| effects.wait_until(it.until)) {
-                late.push(upload);
-            }
-            !waiting.is_empty()
+        self.ranges.retain(|_, addresses| {
+            addresses.retain_mut(|its| {
+                while let Some(upload) = its.pop_front_if(|it| effects.wait_until(it.until)) {
+                    late.push(upload);
+                }
+                !its.is_empty()
+            });
+            !addresses.is_empty()
         });
         if !late.is_empty() {
-            self.turns.retain(|range| self.by_range.contains_key(range));
+            (self.turns).retain(|_, range| self.ranges.contains_key(range));
             self.len -= late.len();
         }
         late

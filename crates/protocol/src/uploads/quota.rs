@@ -123,14 +123,14 @@ impl OwnQuota {
                 let retires = profile.standing == Standing::Retired;
                 self.reserved.insert((profile.identity.id(), retires));
             }
-            Purse::Common => self.common.take(sender, 1),
+            Purse::Common => self.common.take(sender),
             Purse::Newcomer => {
-                self.common.take(sender, 1);
-                self.newcomers.take(sender, 1);
+                self.common.take(sender);
+                self.newcomers.take(sender);
             }
             Purse::UnlistedRetirement => {
-                self.common.take(sender, 1);
-                self.unlisted_retirements.take(sender, 1);
+                self.common.take(sender);
+                self.unlisted_retirements.take(sender);
             }
         }
     }

@@ -1,13 +1,18 @@
 //! An origin's batches, from the first acceptance to the last receipt.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use lanternway_format::{
     BatchHeader, Digest, Epoch, Period, PublicKey, Receipt, Revoked, Seat, Stamp,
 };
 
-use super::tickets::Tickets;
+use super::{share::Rate, tickets::Tickets};
 use crate::{
     Message, UploadError,
     certified::{accepted_by, bits, without_signature},
@@ -23,15 +28,22 @@ const STRAGGLER_WAIT: Duration = Duration::from_millis(100);
 /// The first wait before asking again. It doubles, since asking doesn't help a peer that is slow.
 const RESEND: Duration = Duration::from_millis(1500);
 
+/// How long a batch should take to get its receipts, however many others are under way.
+const BATCH_TIME: Duration = Duration::from_secs(1);
+
 #[derive(Default)]
 pub(crate) struct Receipts {
     batches: BTreeMap<Digest, Open>,
     /// The batch of each selection that is being stamped.
     selections: BTreeMap<Digest, Digest>,
+    /// The batches that had all their receipts within the last [`BATCH_TIME`]: when, and their bytes.
+    finished: VecDeque<(Duration, usize)>,
 }
 
 struct Open {
     batch: Batch,
+    /// The length of its descriptors.
+    bytes: usize,
     /// Whether peers must probe its relays first.
     probed: bool,
     /// The descriptors that have no answer yet.
@@ -56,6 +68,7 @@ impl Receipts {
     pub fn open(&mut self, cx: &Context, effects: &mut Effects, batch: Batch, probed: bool) {
         let open = Open {
             probed,
+            bytes: batch.descriptors.iter().map(Bytes::len).sum(),
             unanswered: whole(&batch),
             batch: batch.clone(),
             acceptances: BTreeMap::new(),
@@ -70,23 +83,24 @@ impl Receipts {
         effects.broadcast(&cx.committee, Message::Admit(batch));
     }
 
-    /// How many batches of one kind the peers are still working on. One that waits only for uploads
-    /// which they have turned down doesn't count, or a sender could keep every place taken with those.
-    pub fn under_way(&self, cx: &Context, probed: bool) -> usize {
+    /// How many batches of one kind the peers are still working on, and their bytes. One that waits only for
+    /// uploads which they have turned down doesn't count, or a sender could fill the window with those.
+    pub fn under_way(&self, cx: &Context, probed: bool) -> (usize, usize) {
         let is_under_way = |open: &&Open| {
             open.probed == probed && (!open.is_answered(cx) || open.accepted & open.unanswered != 0)
         };
-        self.batches.values().filter(is_under_way).count()
+        let all = self.batches.values().filter(is_under_way);
+        all.fold((0, 0), |(count, bytes), open| {
+            (count + 1, bytes + open.bytes)
+        })
     }
 
-    /// The descriptors' bytes in batches that are yet to come up for our own stamp.
-    pub fn unstamped_bytes(&self, cx: &Context) -> usize {
-        let early = |open: &&Open| open.stampings.is_empty() && !open.is_answered(cx);
-        let batches = self.batches.values().filter(early);
-        (batches
-            .flat_map(|open| &open.batch.descriptors)
-            .map(Bytes::len))
-        .sum()
+    /// How many bytes may be under way: as many as the peers have just shown that they get through in time.
+    ///
+    /// It is never less than 48 kB. That goes twice to eight peers in time at 10 Mbit/s.
+    pub fn window_bytes(&self, cx: &Context) -> usize {
+        let shown: usize = self.finished.iter().map(|(_, bytes)| bytes).sum();
+        shown.max(Rate::of_an_origin(cx).times(2).bytes_in(BATCH_TIME))
     }
 
     pub fn handle_acceptance(
@@ -196,6 +210,7 @@ impl Receipts {
         tickets: &mut Tickets,
         next: Option<Period>,
     ) {
+        (self.finished).retain(|(at, _)| *at + BATCH_TIME > cx.now.monotonic);
         self.batches.retain(|digest, open| {
             let whole = open.accepted == open.whole();
             if open
@@ -216,6 +231,9 @@ impl Receipts {
                 self.selections.insert(selection, *digest);
             }
             open.acknowledge(cx, effects, tickets, next);
+            if open.unanswered == 0 {
+                self.finished.push_back((cx.now.monotonic, open.bytes));
+            }
             // The upload may still be listed. We only decline to promise it, and the relay tries
             // elsewhere.
             if effects.wait_until(open.give_up) {

@@ -36,24 +36,20 @@ pub(super) struct Held<const PART: usize> {
 
 impl<const PART: usize> Held<PART> {
     /// Whether a sender may take more of a limit of this size.
-    pub fn has_room(&self, sender: Sender, limit: usize) -> bool {
-        self.total < limit && self.is_within(sender, limit - self.total, usize::MAX)
-    }
-
-    /// Whether a sender is within its part of what is free, if it can't be holding more than `most`.
-    pub fn is_within(&self, Sender(prefixes): Sender, free: usize, most: usize) -> bool {
-        let held = |prefix| self.by_prefix.get(prefix).map_or(0, |held| most.min(*held));
+    pub fn has_room(&self, Sender(prefixes): Sender, limit: usize) -> bool {
+        let free = limit.saturating_sub(self.total);
+        let held = |prefix| self.by_prefix.get(prefix).copied().unwrap_or(0);
         let mut parts = prefixes
             .iter()
             .flatten()
             .zip([HOSTS_IN_A_RANGE * PART, PART]);
-        parts.all(|(prefix, part)| held(prefix) * part < free)
+        free > 0 && parts.all(|(prefix, part)| held(prefix) * part < free)
     }
 
-    pub fn take(&mut self, Sender(prefixes): Sender, amount: usize) {
-        self.total += amount;
+    pub fn take(&mut self, Sender(prefixes): Sender) {
+        self.total += 1;
         for prefix in prefixes.into_iter().flatten() {
-            *self.by_prefix.entry(prefix).or_default() += amount;
+            *self.by_prefix.entry(prefix).or_default() += 1;
         }
     }
 

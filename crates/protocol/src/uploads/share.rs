@@ -84,13 +84,15 @@ pub(crate) struct Backlog(Duration);
 impl Backlog {
     /// How much more sending time the peer's share has now.
     pub fn room(self, cx: &Context) -> Duration {
-        let schedule = cx.network().schedule();
-        // A round must have the links to itself, so while one runs the share stays at its least.
-        let until_cut = match cx.is_round_running() {
-            true => Duration::ZERO,
-            false => (schedule.cut(schedule.round_at(cx.now.wall).next())).since(cx.now.wall),
-        };
-        (until_cut.min(schedule.length) + least_share(cx)).saturating_sub(self.left(cx))
+        (until_cut(cx) + least_share(cx)).saturating_sub(self.left(cx))
+    }
+
+    /// How much of that an origin uses for its own uploads.
+    ///
+    /// A share that is full stays full until the cut. With half of it kept back, the origin always
+    /// gains room at half its rate, and so no flood can shut the next upload out.
+    pub fn own_room(self, cx: &Context) -> Duration {
+        self.room(cx).saturating_sub(until_cut(cx) / 2)
     }
 
     /// How long the link is still busy.
@@ -101,6 +103,16 @@ impl Backlog {
     pub fn add(&mut self, at: Duration, sending_time: Duration) {
         self.0 = self.0.max(at) + sending_time;
     }
+}
+
+fn until_cut(cx: &Context) -> Duration {
+    // A round must have the links to itself, so while one runs the share stays at its least.
+    if cx.is_round_running() {
+        return Duration::ZERO;
+    }
+    let schedule = cx.network().schedule();
+    let cut = schedule.cut(schedule.round_at(cx.now.wall).next());
+    cut.since(cx.now.wall).min(schedule.length)
 }
 
 /// The share at the cut itself, which holds a full batch of ordinary descriptors.

@@ -8,7 +8,7 @@ use std::{
 
 use lanternway_format::{
     Digest, MAX_BATCH_LEAD, Period, PublicKey, Revoked, SignedDescriptor, Stamp, Standing,
-    admission::params::Rules,
+    Timestamp, admission::params::Rules,
 };
 use lanternway_merge::CERTIFICATE_DOCUMENTS;
 
@@ -18,12 +18,13 @@ use super::{
     share::{Backlog, Rate, most_newcomers},
 };
 use crate::{
-    CertificateError, Certified, Message,
+    CertificateError, Certified, Message, Stored,
     certified::{Date, Dated},
     context::Context,
     effects::Effects,
     message::Certificate,
     offence::Offence,
+    records::{self, SHARES, StartError},
 };
 
 /// A stamp promises that the upload will be listed. So a certificate is stamped only in the first
@@ -43,7 +44,9 @@ struct Account {
     waiting: VecDeque<Waiting>,
     waiting_bytes: usize,
     backlog: Backlog,
-    /// What makes up the backlog, oldest first.
+    /// The part of the backlog that is from before a restart.
+    restored: Backlog,
+    /// What makes up the rest, oldest first.
     spreading: VecDeque<Spreading>,
     /// The uploads that we stamped for it and our votes may still name, with what each lot was charged.
     unlisted: Vec<(Duration, Vec<Digest>)>,
@@ -86,22 +89,29 @@ struct Spreading {
     descriptors: Vec<Digest>,
 }
 
-/// How much of its share an origin has used, by its own count.
-#[derive(Clone, Copy)]
-pub(crate) struct OwnShare {
-    pub used_bytes: usize,
-    pub free_bytes: usize,
-}
+/// What each origin had used of its shares at some time: its backlog and its newcomers.
+type StoredShares = (Timestamp, Vec<(PublicKey, Duration, (Period, usize))>);
 
 impl Stamper {
-    pub fn own_share(&self, cx: &Context) -> OwnShare {
+    /// Reads the shares back. Otherwise each restart would give the liars new ones for the same cut.
+    pub fn restore(cx: &Context, stored: &Stored) -> Result<Self, StartError> {
+        let mut stamper = Self::default();
+        let (then, shares): StoredShares = records::read(stored, SHARES)?.unwrap_or_default();
+        for (origin, backlog, newcomers) in shares {
+            let account = stamper.origins.entry(origin).or_default();
+            account.newcomers = newcomers;
+            let left = backlog.saturating_sub(cx.now.wall.since(then));
+            account.restored.add(cx.now.monotonic, left);
+            account.backlog = account.restored;
+        }
+        Ok(stamper)
+    }
+
+    /// How many more bytes of its own uploads this authority may pass on now.
+    pub fn own_room_bytes(&self, cx: &Context) -> usize {
         let own = self.origins.get(&cx.identity);
         let backlog = own.map_or_else(Backlog::default, |account| account.backlog);
-        let (rate, waiting) = (Rate::of_an_origin(cx), own.map_or(0, |it| it.waiting_bytes));
-        OwnShare {
-            used_bytes: rate.bytes_in(backlog.left(cx)) + waiting,
-            free_bytes: rate.bytes_in(backlog.room(cx)).saturating_sub(waiting),
-        }
+        Rate::of_an_origin(cx).bytes_in(backlog.own_room(cx))
     }
 
     /// Checks a certificate, and queues it for its stamp. Returns it, unless it is of no use.
@@ -142,7 +152,12 @@ impl Stamper {
     pub fn handle_document(&mut self, cx: &Context, held: &Holdings) {
         let is_listed = |relay| cx.newest_body().is_some_and(|it| it.find(relay).is_some());
         for account in self.origins.values_mut() {
-            (account.backlog, account.spreading, account.restated) = Default::default();
+            (
+                account.backlog,
+                account.restored,
+                account.spreading,
+                account.restated,
+            ) = Default::default();
             let mut newcomers = 0;
             for (sending_time, mut descriptors) in mem::take(&mut account.unlisted) {
                 descriptors.retain(|digest| held.is_unlisted(digest));
@@ -167,6 +182,7 @@ impl Stamper {
         next: Option<Period>,
     ) {
         let signer = next.and_then(|next| Some((next, cx.signer(next)?)));
+        let mut has_charged = false;
         for (origin, account) in &mut self.origins {
             account.refund(cx, held);
             while let Some(waiting) = account.waiting.front_mut() {
@@ -208,11 +224,17 @@ impl Stamper {
                     let selection = certified.id;
                     effects.send(*origin, Message::Stamp { selection, stamp });
                     spreader.tell_stamped(&new);
+                    has_charged |= !new.is_empty();
                     account.charge(cx, held, sending_time, new);
                 }
                 let done = account.waiting.pop_front().expect("seen above");
                 account.waiting_bytes -= done.bytes();
             }
+        }
+        if has_charged {
+            let used = |(origin, it): (&_, &Account)| (*origin, it.backlog.left(cx), it.newcomers);
+            let shares: StoredShares = (cx.now.wall, self.origins.iter().map(used).collect());
+            effects.store(SHARES, &shares);
         }
     }
 }
@@ -264,7 +286,7 @@ impl Account {
             self.spreading.pop_front();
         }
         if is_changed {
-            self.backlog = Backlog::default();
+            self.backlog = self.restored;
             for each in &self.spreading {
                 self.backlog.add(each.since, each.sending_time);
             }

@@ -51,9 +51,9 @@ impl Tickets {
             if !self.probed_places.has_room(sender, MAX_PROBED_UPLOADS) {
                 return Err(UploadError::Share("probes"));
             }
-            self.probed_places.take(sender, 1);
+            self.probed_places.take(sender);
         }
-        self.places.take(sender, 1);
+        self.places.take(sender);
         self.open.insert(ticket, (sender, is_probed));
         Ok(())
     }

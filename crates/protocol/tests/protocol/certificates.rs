@@ -34,7 +34,8 @@ fn a_certificate_is_stored_once_and_before_it_is_stamped() {
                 place: StoragePlace::Disk,
                 ..
             },
-            Action::Send { .. }
+            Action::Send { .. },
+            ..
         ]
     ));
     assert_eq!(rig.hold(&certificate), Ok(Some(Period(START + 1))));

@@ -56,19 +56,6 @@ fn an_origin_has_16384_descriptors_waiting_for_probes_at_a_peer() {
     assert_eq!([3, 4].map(|relay| probes(&mut rig, relay)), [1, 0]);
 }
 
-#[test]
-fn an_origin_has_48_batches_under_way_and_the_rest_wait_ten_seconds() {
-    let mut rig = Rig::new();
-    rig.script(1..=8, |peer| peer.accepts = false);
-    rig.post(&rig.relays(0..49 * 64));
-    assert_eq!(rig.batches().len(), 48);
-    rig.assert_after(millis(10_000), |rig| !rig.replies.is_empty());
-    assert_eq!(
-        count!(rig.replies.values(), Err(UploadError::NoQuorum)),
-        49 * 64
-    );
-}
-
 /// The same profile under another date, and so with another digest.
 fn redated(rig: &Rig, relay: u32, standing: Standing, early_ms: u64) -> SignedDescriptor {
     rig.descriptor(relay, |it| {

@@ -1,6 +1,6 @@
 //! An origin's way from an admitted upload to its receipt.
 
-use lanternway_format::{EndorsementError, Epoch, Period, SignedDescriptor};
+use lanternway_format::{EndorsementError, Epoch, Period};
 use lanternway_protocol::{
     Action, Message, Offence, UploadError,
     message::{Batch, Certificate},
@@ -222,41 +222,6 @@ fn full_batches_go_at_once_and_others_50_ms_apart_for_each_under_way() {
     let (mut rig, _) = offering(2 * 64 + 63);
     assert_eq!(sizes(&rig), [64, 64]);
     rig.assert_after(millis(100), |rig| sizes(rig) == [63, 64, 64]);
-}
-
-/// Uploads these one at a time, each when a batch of its own could go.
-fn trickle(rig: &mut Rig, relays: &[SignedDescriptor]) {
-    for relay in relays {
-        rig.post([relay]);
-        rig.wait(millis(150));
-    }
-}
-
-#[test]
-fn three_batches_of_each_kind_are_under_way_from_the_cut_to_the_document() {
-    let mut rig = Rig::with(|body| list(body, 0..4));
-    rig.script(1..=8, |peer| peer.accepts = false);
-    rig.wait_for_cut();
-    let uploads = Vec::from_iter((0..8).map(|relay| rig.revision(relay, 2)));
-    trickle(&mut rig, &uploads);
-    assert_eq!(sizes(&rig).len(), 6);
-    rig.pass(1);
-    assert_eq!(sizes(&rig).len(), 8);
-}
-
-#[test]
-fn a_round_that_misses_its_deadline_holds_back_uploads_no_longer() {
-    let mut rig = Rig::voting();
-    rig.script(1..=8, |peer| peer.accepts = false);
-    let deadline = rig.schedule().deadline(rig.round());
-    rig.wait_until(deadline - RESEND);
-    let relays = rig.relays(0..4);
-    trickle(&mut rig, &relays);
-    for (time, batches) in [(deadline - INSTANT, 3), (deadline, 4)] {
-        rig.wait_until(time);
-        rig.give_all([]);
-        assert_eq!(sizes(&rig).len(), batches);
-    }
 }
 
 #[test]

@@ -198,7 +198,7 @@ fn it_does_not_start_on_a_record_that_it_can_not_read() {
     rig.hear(1, rig.decided(document)).unwrap();
     rig.hold(&rig.certificate(rig.relay(1))).unwrap();
     let good = rig.stored.clone();
-    assert_eq!(good.len(), 7);
+    assert_eq!(good.len(), 8);
     for name in good.keys() {
         rig.stored = good.clone();
         rig.stored.insert(name.clone(), bytes::Bytes::new());

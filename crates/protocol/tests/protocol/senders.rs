@@ -8,7 +8,7 @@ use lanternway_protocol::{Message, UploadError, message::Told};
 use crate::rig::*;
 
 /// An address in one of many wide ranges.
-fn address(range: u32, host: u8) -> Option<IpAddr> {
+pub fn address(range: u32, host: u8) -> Option<IpAddr> {
     Some(Ipv4Addr::from_bits((0x2000 + range) << 16 | u32::from(host)).into())
 }
 
@@ -24,7 +24,7 @@ fn retirement(rig: &Rig, relay: u32) -> SignedDescriptor {
     rig.profile(relay, |profile| profile.standing = Standing::Retired)
 }
 
-fn new_key(rig: &Rig, relay: u32, revision: u32) -> SignedDescriptor {
+pub fn new_key(rig: &Rig, relay: u32, revision: u32) -> SignedDescriptor {
     rig.profile(relay, |profile| {
         (profile.revision, profile.onion_key) = (revision, PublicKey([revision as u8; 32]))
     })
@@ -40,7 +40,7 @@ fn restatements(rig: &Rig, numbers: std::ops::Range<u32>) -> Vec<SignedDescripto
 }
 
 /// An authority whose peers answer no batch, so that uploads stay open.
-fn unanswered(listed: u32) -> Rig {
+pub fn unanswered(listed: u32) -> Rig {
     let mut rig = Rig::with(|body| list(body, 0..listed));
     rig.script(1..=8, |peer| peer.accepts = false);
     rig
@@ -230,6 +230,17 @@ fn a_thousand_newcomers_of_one_origin_are_stamped_for_one_cut() {
 }
 
 #[test]
+fn a_restart_makes_no_room_for_newcomers() {
+    let mut rig = in_production();
+    for some in newcomers(&rig, 1..1001).chunks(50) {
+        rig.hold(&rig.certify(rig.batch(some))).unwrap();
+    }
+    rig.restart();
+    let last = rig.certify(rig.batch(&newcomers(&rig, 1001..1002)));
+    assert_eq!(rig.hold(&last), Ok(None));
+}
+
+#[test]
 fn newcomers_that_a_document_leaves_unlisted_count_for_the_next_cut_too() {
     let mut rig = in_production();
     for some in newcomers(&rig, 1..1001).chunks(50) {
@@ -238,73 +249,6 @@ fn newcomers_that_a_document_leaves_unlisted_count_for_the_next_cut_too() {
     rig.pass(1);
     let last = rig.certify(rig.batch(&newcomers(&rig, 1001..1002)));
     assert_eq!(rig.hold(&last), Ok(None));
-}
-
-#[test]
-fn ranges_take_turns_in_a_batch() {
-    let mut rig = unanswered(200);
-    rig.wait_for_cut();
-    for relay in 190..193 {
-        rig.post(&[rig.revision(relay, 2)]);
-        rig.wait(millis(150));
-    }
-    for range in 0..20 {
-        let flood = restatements(&rig, 64 * range..64 * range + 64);
-        taken(&mut rig, address(range, 0), &flood);
-    }
-    let honest = new_key(&rig, 199, 2);
-    taken(&mut rig, address(20, 0), std::slice::from_ref(&honest));
-    rig.forget();
-    rig.pass(1);
-    assert!(
-        rig.batches()[0]
-            .header
-            .descriptors
-            .contains(&honest.digest())
-    );
-}
-
-#[test]
-fn a_batch_that_peers_have_turned_down_holds_no_place() {
-    let mut rig = unanswered(4);
-    rig.wait_for_cut();
-    for relay in 0..4 {
-        rig.forget();
-        rig.post(&[rig.revision(relay, 2)]);
-        let batch = rig.batches().pop().expect("it has a place");
-        for seat in 1..=5 {
-            rig.hear(seat, rig.accept(seat, &batch, 0)).unwrap();
-        }
-        rig.wait(millis(150));
-    }
-}
-
-#[test]
-fn one_range_with_the_longest_descriptors_leaves_most_of_an_origins_share() {
-    let mut rig = Rig::with(|body| list(body, 0..300));
-    rig.script([8], |peer| peer.tells = false);
-    rig.wait_until(rig.next_cut() - PING);
-    let ports = Vec::from_iter((0..169).map(|at| (10_000 + 2 * at).to_string()));
-    let policy = format!("accept:{}", ports.join(","));
-    rig.forget();
-    for host in 0..4 {
-        let long = |relay| {
-            rig.profile(relay, |it| {
-                (it.revision, it.policy) = (2, policy.parse().unwrap())
-            })
-        };
-        let flood = Vec::from_iter((64 * host..64 * host + 63).map(long));
-        taken(&mut rig, address(0, host as u8), &flood);
-        rig.wait(millis(150));
-    }
-    let holds = rig
-        .sent(1)
-        .into_iter()
-        .filter(|it| matches!(it, Message::Hold(_)));
-    let bytes: usize = holds.map(|hold| hold.encode().len()).sum();
-    assert!((10_000..6 * 24_000 / 4).contains(&bytes), "{bytes}");
-    rig.sender = address(1, 0);
-    assert!(rig.upload(&new_key(&rig, 299, 2)).is_ok());
 }
 
 #[test]

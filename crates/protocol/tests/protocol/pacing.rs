@@ -1,0 +1,169 @@
+//! An origin passes on only what its links and its share will soon have dealt with. The rest waits in its
+//! queues, where ranges take turns.
+
+use std::{collections::VecDeque, mem, ops::Range, time::Duration};
+
+use lanternway_format::SignedDescriptor;
+use lanternway_protocol::{Action, Message, UploadError};
+
+use crate::{
+    rig::*,
+    senders::{address, new_key, unanswered},
+};
+
+/// The bytes of the descriptors that it has passed on, each counted once.
+fn passed_on(rig: &Rig) -> usize {
+    let mut all: Vec<_> = (rig.batches().into_iter().flat_map(|it| it.descriptors)).collect();
+    all.sort();
+    all.dedup();
+    all.iter().map(|descriptor| descriptor.len()).sum()
+}
+
+#[track_caller]
+fn assert_passed_on(rig: &Rig, window: usize) {
+    let bytes = passed_on(rig);
+    assert!((window - 12_000..window + 300).contains(&bytes), "{bytes}");
+}
+
+fn revisions(rig: &Rig, relays: Range<u32>) -> Vec<SignedDescriptor> {
+    relays.map(|relay| rig.revision(relay, 2)).collect()
+}
+
+/// Revisions of these relays that are as long as can be.
+fn longest(rig: &Rig, relays: Range<u32>) -> Vec<SignedDescriptor> {
+    let ports = Vec::from_iter((0..169).map(|at| (10_000 + 2 * at).to_string()));
+    let policy = format!("accept:{}", ports.join(","));
+    let long = |relay| {
+        rig.profile(relay, |it| {
+            (it.revision, it.policy) = (2, policy.parse().unwrap())
+        })
+    };
+    relays.map(long).collect()
+}
+
+#[test]
+fn an_origin_has_48_kb_under_way_and_the_rest_wait_ten_seconds() {
+    let mut rig = unanswered(1000);
+    rig.post(&revisions(&rig, 0..1000));
+    rig.assert_after(millis(10_000), |rig| !rig.replies.is_empty());
+    assert_passed_on(&rig, 48_000);
+    assert_eq!(
+        count!(rig.replies.values(), Err(UploadError::NoQuorum)),
+        1000
+    );
+}
+
+#[test]
+fn uploads_that_wait_for_probes_have_a_window_of_their_own() {
+    let mut rig = unanswered(1);
+    rig.post(&rig.relays(1..1000));
+    rig.forget();
+    rig.post([&rig.revision(0, 2)]);
+    assert_eq!(rig.batches().len(), 1);
+}
+
+#[test]
+fn from_the_cut_to_the_document_or_the_deadline_it_has_24_kb_under_way() {
+    for is_published in [true, false] {
+        let mut rig = unanswered(1000);
+        rig.wait_for_cut();
+        let deadline = rig.schedule().deadline(rig.round());
+        rig.wait_until(deadline - RESEND);
+        rig.post(&revisions(&rig, 0..1000));
+        rig.wait(GRACE);
+        assert_passed_on(&rig, 24_000);
+        match is_published {
+            true => rig.pass(1),
+            false => rig.wait(RESEND),
+        }
+        assert_passed_on(&rig, 48_000);
+    }
+}
+
+/// How long 8,000 uploads take at one origin, if each exchange with its peers takes this long.
+fn time_for_8000(round_trip: Duration) -> Duration {
+    let mut rig = unanswered(8000);
+    rig.script(1..=8, |peer| peer.stamps = false);
+    let (start, mut answers) = (rig.time(), VecDeque::new());
+    rig.post(&revisions(&rig, 0..8000));
+    while rig.replies.len() < 8000 {
+        for action in mem::take(&mut rig.actions) {
+            let Action::Send { to, bytes, .. } = action else {
+                continue;
+            };
+            let seat = (1..9).find(|seat| rig.identity(*seat) == to).unwrap();
+            let answer = match Message::decode(&bytes).unwrap() {
+                Message::Admit(batch) => rig.accept(seat, &batch, whole(&batch)),
+                Message::Hold(it) => rig.stamp(seat, id_of(&it), rig.round().next()),
+                _ => continue,
+            };
+            answers.push_back((rig.time() + round_trip, rig.message(seat, &answer)));
+        }
+        rig.wait(millis(5));
+        let due = answers.partition_point(|(at, _)| *at <= rig.time());
+        rig.give_all(answers.drain(..due).map(|(_, answer)| answer));
+    }
+    assert!(rig.replies.values().all(Result::is_ok));
+    rig.time().since(start)
+}
+
+#[test]
+fn the_window_grows_while_peers_keep_up() {
+    // A fixed window would take over thirty exchanges of each kind.
+    let time = time_for_8000(millis(100));
+    assert!(time < millis(12 * 2 * 100), "{time:?}");
+}
+
+#[test]
+fn a_batch_that_peers_have_turned_down_takes_no_room() {
+    let mut rig = unanswered(1000);
+    rig.post(&revisions(&rig, 0..1000));
+    let (before, batch) = (rig.batches().len(), rig.batches().remove(0));
+    for seat in 1..=5 {
+        rig.hear(seat, rig.accept(seat, &batch, 0)).unwrap();
+    }
+    assert_eq!(rig.batches().len(), before + 1);
+}
+
+#[test]
+fn a_short_upload_goes_before_the_long_ones_of_other_ranges_and_addresses_take_turns() {
+    let mut rig = unanswered(702);
+    for range in 0..70 {
+        rig.sender = address(range, 0);
+        rig.post(&longest(&rig, 10 * range..10 * range + 10));
+    }
+    rig.wait(RESEND);
+    let [alone, neighbour] = [700, 701].map(|relay| new_key(&rig, relay, 2));
+    for (sender, upload) in [(address(70, 0), &alone), (address(69, 1), &neighbour)] {
+        rig.sender = sender;
+        rig.post([upload]);
+    }
+    let before = rig.batches();
+    rig.forget();
+    rig.script(1..=8, |peer| peer.accepts = true);
+    rig.wait(PING);
+    let mut after = rig.batches();
+    after.retain(|batch| !before.contains(batch));
+    let order = Vec::from_iter(after.into_iter().flat_map(|it| it.header.descriptors));
+    let place = |upload: &SignedDescriptor| order.iter().position(|it| *it == upload.digest());
+    let places = [&alone, &neighbour].map(|upload| place(upload).unwrap());
+    assert!(places[0] < 70 && places[1] < 140, "{places:?}");
+}
+
+/// While a peer is silent no share is given back.
+#[test]
+fn ranges_that_come_one_after_another_do_not_use_up_an_origins_share() {
+    let mut rig = Rig::with(|body| list(body, 0..1300));
+    rig.script([8], |peer| peer.tells = false);
+    for range in 0..100 {
+        rig.sender = address(range, 0);
+        rig.post(&longest(&rig, 12 * range..12 * range + 12));
+        rig.wait(millis(50));
+    }
+    rig.sender = address(100, 0);
+    for relay in 1290..1300 {
+        let ticket = rig.post([&new_key(&rig, relay, 2)])[0];
+        rig.wait(2 * RESEND);
+        assert!(matches!(rig.replies.get(&ticket), Some(Ok(_))), "{relay}");
+    }
+}
