@@ -41,18 +41,16 @@ fn seeds() -> [Vec<u8>; 2] {
         weight: Some(700),
         second_answers: Some(true),
     };
-    let profile = UPLOAD.profile();
     [None, Some(handover(&OPEN))].map(|handover| {
         let vote = Vote {
             certificate: OPEN.signers[0].certificate,
             next_handover: None,
             revocations: Vec::new(),
             handover,
-            uploads: vec![Digest::default()],
+            uploads: vec![UPLOAD.digest()],
             listed: vec![opinion; entries.len()],
             newcomers: vec![Newcomer {
-                identity: profile.identity,
-                address: profile.address(),
+                upload: UPLOAD.digest(),
                 opinion,
             }],
             settings: Settings {

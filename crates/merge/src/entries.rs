@@ -9,7 +9,7 @@ use lanternway_format::{
 };
 
 use crate::{
-    Ballot, Opinion,
+    Ballot, Opinion, Revisions,
     addresses::{self, AddressClaim},
     budget::{
         cost::{self, Vocabulary},
@@ -27,6 +27,8 @@ pub(crate) fn merge<'a>(
     uploads: impl IntoIterator<Item = &'a SignedDescriptor>,
 ) {
     let rules = Rules::after(network, Some(old));
+    let uploads: Vec<_> = uploads.into_iter().collect();
+    let revisions = Revisions::of(uploads.iter().copied());
     let mut uploads = winners(old, uploads);
     body.retired = retire(old, &mut uploads);
     let mut merger = Merger {
@@ -34,6 +36,7 @@ pub(crate) fn merge<'a>(
         majority_of_seats: tally::majority_of_seats(network),
         liars: network.founders().liars(),
         ballots,
+        revisions,
         opinions: Vec::new(),
         scratch: Vec::new(),
     };
@@ -204,6 +207,7 @@ struct Merger<'a> {
     majority_of_seats: usize,
     liars: usize,
     ballots: &'a [Ballot<'a>],
+    revisions: Revisions,
     opinions: Vec<Opinion>,
     scratch: Vec<u32>,
 }
@@ -216,7 +220,8 @@ impl Merger<'_> {
         let index = continued.map(|(index, _)| index);
         let ballots = self.ballots.iter();
         self.opinions.clear();
-        (self.opinions).extend(ballots.map(|ballot| ballot.vote.opinion(index, profile)));
+        (self.opinions)
+            .extend(ballots.map(|ballot| ballot.vote.opinion(index, profile, &self.revisions)));
         let flags = parent.map(|_| entry.flags);
         entry.flags = tally::flags(flags, &self.opinions, self.majority_of_seats);
         if profile.standing != Standing::Active {

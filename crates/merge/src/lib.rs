@@ -27,7 +27,9 @@ pub use entries::carried_flags;
 pub use position::{position_totals, position_weights};
 pub use quiet::QuietVotes;
 pub use versions::{MERGE_VERSION, MergeFunction, MergeOffer, Merges, UnknownVersion, plan_after};
-pub use vote::{Newcomer, Opinion, Place, Settings, Vote, VoteError, continues, place};
+pub use vote::{
+    Newcomer, Opinion, Place, Revisions, Settings, Vote, VoteError, VoteParts, continues, place,
+};
 pub use weight::round_weight;
 
 /// For how many documents a certified upload can be merged. Fewer than

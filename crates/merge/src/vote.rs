@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use lanternway_format::{
     Digest, Entry, Flags, Handover, KeyCertificate, MAX_ENTRIES, Profile, PublicKey,
-    RequiredVersion, Role, Seat, Timestamp, Word,
+    RequiredVersion, Role, Seat, SignedDescriptor, Timestamp, Word,
     binary::{self, BinaryError},
 };
 use serde::{
@@ -34,7 +34,7 @@ pub struct Vote {
     pub uploads: Vec<Digest>,
     /// On each of the parent's entries, in order.
     pub listed: Vec<Opinion>,
-    /// On uploads that continue none of the parent's entries, in order of identity.
+    /// On those of its uploads that continue none of the parent's entries, in the same order.
     pub newcomers: Vec<Newcomer>,
     /// On the network as a whole.
     pub settings: Settings,
@@ -57,12 +57,34 @@ pub fn place(profile: &Profile) -> Place {
 /// An opinion on a key at an address where the parent doesn't list it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Newcomer {
-    /// The key.
-    pub identity: PublicKey,
-    /// Its [`Profile::address`].
-    pub address: Option<SocketAddr>,
+    /// The upload that gives the key and the address.
+    pub upload: Digest,
     /// The opinion.
     pub opinion: Opinion,
+}
+
+/// The uploads of a merge, by key and address. Voters may hold different revisions of a newcomer, and
+/// an opinion on one holds for the others.
+pub struct Revisions(Vec<((PublicKey, Option<SocketAddr>), Digest)>);
+
+impl Revisions {
+    /// Of all the uploads that the votes name.
+    pub fn of<'a>(uploads: impl IntoIterator<Item = &'a SignedDescriptor>) -> Self {
+        let keyed = |upload: &SignedDescriptor| (Self::key(upload.profile()), upload.digest());
+        let mut all: Vec<_> = uploads.into_iter().map(keyed).collect();
+        all.sort_unstable();
+        Self(all)
+    }
+
+    fn key(profile: &Profile) -> (PublicKey, Option<SocketAddr>) {
+        (profile.identity, profile.address())
+    }
+
+    fn digests(&self, profile: &Profile) -> impl Iterator<Item = &Digest> {
+        let key = Self::key(profile);
+        let from = self.0[self.0.partition_point(|(other, _)| *other < key)..].iter();
+        from.map_while(move |(other, digest)| (*other == key).then_some(digest))
+    }
 }
 
 /// An opinion on one entry. The default abstains on everything.
@@ -120,12 +142,21 @@ impl Settings {
     }
 }
 
+/// An encoded vote, in the parts that can be told apart without its parent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoteParts {
+    /// As in [`Vote::uploads`].
+    pub uploads: Vec<Digest>,
+    /// Its keys, hand-overs and settings.
+    pub head: Bytes,
+    /// Its opinions on the listed entries and then on the uploads, as compressed columns.
+    pub columns: [Bytes; 4],
+}
+
 #[derive(Serialize, Deserialize)]
-struct Wire {
+struct Head {
     certificate: KeyCertificate,
     handover: Option<Handover>,
-    uploads: Vec<Digest>,
-    newcomers: Vec<(PublicKey, Option<SocketAddr>)>,
     params: Names<(Word, u32)>,
     recommended_versions: Option<Names<Word>>,
     recommended_relay_versions: Option<Names<Word>>,
@@ -135,11 +166,6 @@ struct Wire {
     sealing_key: Option<PublicKey>,
     next_handover: Option<Handover>,
     revocations: Vec<(Seat, KeyCertificate)>,
-    /// One compressed column each, over the listed entries and then the newcomers.
-    known: Bytes,
-    flipped: Bytes,
-    steps: Bytes,
-    seconds: Bytes,
 }
 
 /// A list that keeps one item more than a vote may have, and passes over the rest. Sorting the
@@ -182,11 +208,9 @@ impl Vote {
     /// The largest encoded vote: room for the most entries, all new.
     pub const MAX_BYTES: usize = 24 << 20;
 
-    /// The most bytes that [`encode`](Self::encode) writes for this many entries, uploads and newcomers.
-    pub const fn most_bytes(entries: usize, uploads: usize, newcomers: usize) -> usize {
-        // The terms are: the keys, hand-overs, settings and order; the opinions on each entry; each upload's
-        // digest; and each newcomer's key and address.
-        (16 << 10) + 6 * (entries + newcomers) + 32 * uploads + 53 * newcomers
+    /// The longest compressed column, for this many entries and uploads together.
+    pub fn most_column_bytes(count: usize) -> usize {
+        zstd::zstd_safe::compress_bound(3 * count + 8)
     }
 
     /// A vote that names no upload and abstains on everything, on a parent with no entries.
@@ -204,27 +228,25 @@ impl Vote {
     }
 
     /// Its opinion on a profile, which continues the parent's entry at `index` if that is given.
-    pub fn opinion(&self, index: Option<usize>, profile: &Profile) -> Opinion {
-        let newcomer = || {
-            let found = self
-                .newcomers
-                .binary_search_by_key(&profile.identity, |newcomer| newcomer.identity);
-            let newcomer = &self.newcomers[found.ok()?];
-            (newcomer.address == profile.address()).then_some(newcomer.opinion)
-        };
+    pub fn opinion(&self, index: Option<usize>, profile: &Profile, all: &Revisions) -> Opinion {
+        let newcomer = || all.digests(profile).find_map(|it| self.on_upload(it));
         index
             .map_or_else(newcomer, |index| self.listed.get(index).copied())
             .unwrap_or_default()
+    }
+
+    fn on_upload(&self, upload: &Digest) -> Option<Opinion> {
+        let found = (self.newcomers).binary_search_by_key(upload, |newcomer| newcomer.upload);
+        Some(self.newcomers[found.ok()?].opinion)
     }
 
     /// Its bytes, given the parent's entries.
     pub fn encode(&self, parent: &[Entry]) -> Vec<u8> {
         let (mut known, mut flipped, mut steps) = (Vec::new(), Vec::new(), Vec::new());
         let mut seconds = Vec::new();
-        let newcomers = self.newcomers.iter().map(|newcomer| &newcomer.opinion);
-        for (opinion, (flags, step, second)) in
-            self.listed.iter().chain(newcomers).zip(bases(parent))
-        {
+        let on_uploads = (self.uploads.iter()).map(|it| self.on_upload(it).unwrap_or_default());
+        let opinions = self.listed.iter().copied().chain(on_uploads);
+        for (opinion, (flags, step, second)) in opinions.zip(bases(parent)) {
             known.push(
                 opinion.known.bits()
                     | if opinion.weight.is_some() {
@@ -241,17 +263,11 @@ impl Vote {
                     .map_or(0, |weight| weight::to_step(weight) - step) as i16,
             );
         }
-        binary::seal(&Wire {
+        let head = binary::encode(&Head {
             certificate: self.certificate,
             handover: self.handover.clone(),
             next_handover: self.next_handover.clone(),
             revocations: self.revocations.clone(),
-            uploads: self.uploads.clone(),
-            newcomers: self
-                .newcomers
-                .iter()
-                .map(|newcomer| (newcomer.identity, newcomer.address))
-                .collect(),
             params: Names(Vec::from_iter(self.settings.params.clone())),
             recommended_versions: (self.settings.recommended_versions.clone())
                 .map(|versions| Names(Vec::from_iter(versions))),
@@ -265,10 +281,16 @@ impl Vote {
             }),
             sealing_key: self.settings.sealing_key,
             merge: self.settings.merge.clone(),
-            known: compress(&known),
-            flipped: compress(&flipped),
-            steps: compress(&steps),
-            seconds: compress(&seconds),
+        });
+        binary::seal(&VoteParts {
+            uploads: self.uploads.clone(),
+            head: head.into(),
+            columns: [
+                compress(&known),
+                compress(&flipped),
+                compress(&steps),
+                compress(&seconds),
+            ],
         })
     }
 
@@ -277,7 +299,12 @@ impl Vote {
         if bytes.len() > Self::MAX_BYTES {
             return Err(VoteError::TooLarge(bytes.len()));
         }
-        let wire: Wire = binary::open(bytes)?;
+        let VoteParts {
+            uploads,
+            head,
+            columns,
+        } = binary::open(bytes)?;
+        let wire: Head = binary::decode(&head)?;
         let settings = Settings {
             params: wire.params.collect()?,
             recommended_versions: wire.recommended_versions.map(Names::collect).transpose()?,
@@ -297,20 +324,17 @@ impl Vote {
         if settings.merge.versions.len() > MergeOffer::MAX_VERSIONS {
             return Err(VoteError::TooMany);
         }
-        if wire.uploads.len().max(wire.newcomers.len()) > MAX_ENTRIES {
+        if uploads.len() > MAX_ENTRIES {
             return Err(VoteError::TooMany);
         }
-        if !wire.revocations.is_sorted_by(|a, b| a.0 < b.0)
-            || !wire.uploads.is_sorted_by(|a, b| a < b)
-            || !wire.newcomers.is_sorted_by(|a, b| a.0 < b.0)
-        {
+        if !wire.revocations.is_sorted_by(|a, b| a.0 < b.0) || !uploads.is_sorted_by(|a, b| a < b) {
             return Err(VoteError::Order);
         }
-        let count = parent.len() + wire.newcomers.len();
-        let known = decompress::<u8>(&wire.known, count)?;
-        let flipped = decompress::<u8>(&wire.flipped, count)?;
-        let steps = decompress::<i16>(&wire.steps, count)?;
-        let seconds = decompress::<u8>(&wire.seconds, count)?;
+        let count = parent.len() + uploads.len();
+        let known = decompress::<u8>(&columns[0], count)?;
+        let flipped = decompress::<u8>(&columns[1], count)?;
+        let steps = decompress::<i16>(&columns[2], count)?;
+        let seconds = decompress::<u8>(&columns[3], count)?;
         let opinion = |(index, (flags, step, second)): (usize, (Flags, i32, u8))| {
             let second = seconds[index] ^ second;
             let weight = (known[index] & HAS_WEIGHT != 0)
@@ -330,24 +354,19 @@ impl Vote {
             .zip(bases(parent))
             .map(opinion)
             .collect::<Result<Vec<_>, VoteError>>()?;
-        let newcomers = wire
-            .newcomers
-            .into_iter()
-            .zip(listed.split_off(parent.len()));
+        let on_uploads = uploads.iter().zip(listed.split_off(parent.len()));
+        let newcomers = on_uploads
+            .filter(|(_, opinion)| *opinion != Opinion::default())
+            .map(|(&upload, opinion)| Newcomer { upload, opinion })
+            .collect();
         Ok(Self {
             certificate: wire.certificate,
             handover: wire.handover,
             next_handover: wire.next_handover,
             revocations: wire.revocations,
-            uploads: wire.uploads,
+            uploads,
             listed,
-            newcomers: newcomers
-                .map(|((identity, address), opinion)| Newcomer {
-                    identity,
-                    address,
-                    opinion,
-                })
-                .collect(),
+            newcomers,
             settings,
         })
     }
@@ -383,6 +402,10 @@ fn compress<T: Serialize>(column: &[T]) -> Bytes {
 }
 
 fn decompress<T: DeserializeOwned>(bytes: &[u8], count: usize) -> Result<Vec<T>, VoteError> {
+    // A frame can be padded to any length, and every merged vote is stored as evidence.
+    if bytes.len() > Vote::most_column_bytes(count) {
+        return Err(VoteError::Column);
+    }
     let raw = zstd::bulk::decompress(bytes, 3 * count + 8).map_err(|_| VoteError::Column)?;
     Some(binary::decode::<Vec<T>>(&raw)?)
         .filter(|column| column.len() == count)
@@ -398,11 +421,11 @@ pub enum VoteError {
     #[error("the vote can't be read: {0}")]
     Malformed(#[from] BinaryError),
     #[error(
-        "the vote names more than {MAX_ENTRIES} uploads or newcomers, or more than {} parameters or versions",
+        "the vote names more than {MAX_ENTRIES} uploads, or more than {} parameters or versions",
         Settings::MAX_NAMES
     )]
     TooMany,
-    #[error("the vote's uploads, newcomers or revocations are repeated or out of order")]
+    #[error("the vote's uploads or revocations are repeated or out of order")]
     Order,
     #[error("the vote's opinions don't match its parent's entries")]
     Column,

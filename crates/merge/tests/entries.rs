@@ -19,7 +19,7 @@ impl World {
 
     fn step_with(&mut self, opinions: &[Opinion], uploads: &[&SignedDescriptor]) {
         let mut newcomers: Vec<_> = uploads.iter().map(|upload| newcomer(upload)).collect();
-        newcomers.sort_by_key(|newcomer| newcomer.identity);
+        newcomers.sort_by_key(|newcomer| newcomer.upload);
         let vote = |opinion: &Opinion| Vote {
             newcomers: newcomers.clone(),
             ..self.vote(vec![*opinion; self.entries().len()])

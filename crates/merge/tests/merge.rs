@@ -78,7 +78,9 @@ proptest! {
     fn a_vote_survives_its_encoding(listed in vec(opinion(), RELAYS), extra in opinion()) {
         let world = World::new((0..RELAYS as u32).map(testing::entry));
         let mut vote = world.vote(listed);
-        vote.newcomers.push(Newcomer { opinion: extra, ..newcomer(&world.upload(99, |_| {})) });
+        let upload = world.upload(99, |_| {}).digest();
+        vote.uploads.push(upload);
+        vote.newcomers.extend((extra != Opinion::default()).then_some(Newcomer { upload, opinion: extra }));
         let bytes = vote.encode(world.entries());
         prop_assert_eq!(Vote::decode(&bytes, world.entries()), Ok(vote));
         prop_assert_eq!(Vote::decode(&bytes, &world.entries()[1..]), Err(VoteError::Column));
@@ -269,4 +271,22 @@ fn twins_and_unknown_parts_of_a_parent_do_not_reach_the_next_document() {
     let merged = world.merge(&vec![world.vote(vec![Opinion::default(); 2]); 6], &[]);
     first.extension = Default::default();
     assert_eq!(merged.entries, [first]);
+}
+
+#[test]
+fn opinions_on_two_revisions_of_a_newcomer_count_together_unless_it_has_moved() {
+    for has_moved in [false, true] {
+        let world = World::new([]);
+        let first = world.upload(99, |_| {});
+        let second = world.upload(99, |profile| {
+            profile.revision += 1;
+            (profile.ipv4.iter_mut().filter(|_| has_moved)).for_each(|it| it.set_port(77));
+        });
+        let mut votes = vec![world.vote(Vec::new()); 6];
+        for (vote, upload) in votes.iter_mut().zip([&first, &second].into_iter().cycle()) {
+            vote.newcomers.push(newcomer(upload));
+        }
+        let merged = world.merge(&votes, &[&first, &second]);
+        assert_eq!(merged.entries[0].is_usable(), !has_moved);
+    }
 }

@@ -35,7 +35,8 @@ fn a_vote_has_at_most_64_parameters_and_64_versions() {
 #[test]
 fn names_are_counted_as_they_come_and_not_once_sorted() {
     let (no_handover, empty) = (0_u8, 0_u8);
-    let head = (vote(0, 0).certificate, no_handover, [empty; 2]);
-    let bytes = binary::seal(&(head, vec![("same", 1_u32); 65], [empty; 12]));
+    let keys = (vote(0, 0).certificate, no_handover);
+    let head = binary::encode(&(keys, vec![("same", 1_u32); 65], [empty; 8]));
+    let bytes = binary::seal(&(empty, head, [empty; 4]));
     assert_eq!(Vote::decode(&bytes, &[]), Err(VoteError::TooMany));
 }

@@ -102,6 +102,7 @@ fn votes(world: &World, dice: &mut Dice, uploads: &[SignedDescriptor]) -> Vec<Vo
             ..newcomer(upload)
         });
         vote.newcomers = judged.collect();
+        vote.newcomers.sort_by_key(|newcomer| newcomer.upload);
     }
     votes
 }

@@ -3,10 +3,12 @@
 mod world;
 
 use lanternway_format::{
-    Digest, Flags, MAX_ENTRIES, PublicKey, Seat, binary::BinaryError, testing,
+    Digest, Flags, MAX_ENTRIES, Seat,
+    binary::{self, BinaryError},
+    testing,
 };
-use lanternway_merge::{MERGE_VERSION, Merges, Newcomer, Opinion, Settings, Vote, VoteError};
-use world::{UP, World, ballots};
+use lanternway_merge::{MERGE_VERSION, Merges, Opinion, Settings, Vote, VoteError, VoteParts};
+use world::{World, ballots};
 
 fn fault(edit: impl FnOnce(&mut Vote)) -> Option<VoteError> {
     let mut vote = World::new([]).vote(Vec::new());
@@ -15,23 +17,14 @@ fn fault(edit: impl FnOnce(&mut Vote)) -> Option<VoteError> {
 }
 
 #[test]
-fn a_votes_uploads_newcomers_and_revocations_each_ascend() {
+fn a_votes_uploads_and_revocations_each_ascend() {
     for (pair, expected) in [
         ([1, 2], None),
         ([1, 1], Some(VoteError::Order)),
         ([2, 1], Some(VoteError::Order)),
     ] {
-        let newcomer = |byte| Newcomer {
-            identity: PublicKey([byte; 32]),
-            address: None,
-            opinion: UP,
-        };
         assert_eq!(
             fault(|vote| vote.uploads = pair.map(|byte| Digest([byte; 32])).into()),
-            expected
-        );
-        assert_eq!(
-            fault(|vote| vote.newcomers = pair.map(newcomer).into()),
             expected
         );
         assert_eq!(
@@ -59,6 +52,19 @@ fn a_vote_has_at_most_24_mib_250_000_uploads_and_16_merge_versions() {
     );
     let versions = |count| fault(|vote| vote.settings.merge.versions = (0..count).collect());
     assert_eq!([16, 17].map(versions), [None, Some(VoteError::TooMany)]);
+}
+
+#[test]
+fn a_column_may_be_no_longer_than_compression_can_make_it() {
+    let vote = World::new([]).vote(Vec::new());
+    for (excess, expected) in [(0, None), (1, Some(VoteError::Column))] {
+        let mut parts: VoteParts = binary::open(&vote.encode(&[])).unwrap();
+        let room = Vote::most_column_bytes(0) + excess - parts.columns[0].len() - 8;
+        let skipped = [0x184D_2A50, room as u32].map(u32::to_le_bytes);
+        let padded = [&parts.columns[0], skipped.as_flattened(), &vec![0; room]];
+        parts.columns[0] = padded.concat().into();
+        assert_eq!(Vote::decode(&binary::seal(&parts), &[]).err(), expected);
+    }
 }
 
 #[test]

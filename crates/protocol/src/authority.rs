@@ -307,7 +307,7 @@ impl Authority {
                 .is_some()
         {
             effects.emit(Event::CaughtUp);
-            self.spreader.tell_anew(effects, &self.held, &cx.peers());
+            self.spreader.start_again(cx, effects, &self.held);
         }
         if self.round.needs_vote(&self.cx) {
             match self.may_vote() {
@@ -317,8 +317,10 @@ impl Authority {
                         revocations: self.revocations.unrecorded(&self.cx),
                         next_handover: self.seating.to_name(&self.cx, self.entered),
                     };
-                    self.round
-                        .send_vote(&self.cx, &mut self.effects, &self.held, carried);
+                    let (cx, effects) = (&self.cx, &mut self.effects);
+                    if let Some(vote) = self.round.cast_vote(cx, effects, &self.held, carried) {
+                        self.spreader.send_vote(cx, effects, vote);
+                    }
                 }
                 // `follow_clocks` has reported the deeper cause, which is that too few peers
                 // answer.
@@ -454,7 +456,7 @@ impl Authority {
         effects.timed(document.period(), Work::Adopt, |effects| {
             self.held.prune(cx, effects);
             self.stamper.handle_document(cx, &self.held);
-            self.spreader.handle_document(cx, effects, &self.held);
+            self.spreader.start_again(cx, effects, &self.held);
             self.ledger.handle_document(cx, effects, &self.held);
         });
         self.origin.handle_document();
@@ -493,7 +495,7 @@ impl Authority {
         self.revocations.spread(cx, effects, &[peer]);
         self.seating.spread(cx, effects, Some(peer));
         self.round.repeat(cx, effects, &[peer], true);
-        self.spreader.tell_anew(effects, &self.held, &[peer]);
+        self.spreader.repeat(effects, peer);
         self.fetcher.retry(peer);
         if let Some(catch_up) = self.catch_up.as_ref().filter(|_| cx.seat().is_some()) {
             catch_up.ask(effects, peer);

@@ -39,6 +39,7 @@ mod offence;
 mod proofs;
 mod records;
 mod revocations;
+mod roll;
 mod round;
 mod steady_clock;
 mod timing;

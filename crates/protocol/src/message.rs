@@ -11,8 +11,11 @@ use lanternway_format::{
 use lanternway_merge::Vote;
 use serde::{Deserialize, Serialize};
 
-pub use crate::certified::{Date, Dated};
 use crate::{Equivocation, Lane, Quorum, Signed, View};
+pub use crate::{
+    certified::{Date, Dated},
+    roll::{Brief, Roll},
+};
 
 /// The largest message: a snapshot of the largest list.
 pub const MAX_MESSAGE_BYTES: usize = MAX_DELTA_BYTES + MAX_SMALL_MESSAGE_BYTES;
@@ -27,7 +30,7 @@ pub const MAX_SMALL_MESSAGE_BYTES: usize = 256 << 10;
 #[strum_discriminants(doc = "Which variant a message is. Its encoding starts with this.")]
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Message {
-    /// A vote, sent at the cut or fetched.
+    /// A vote, sent at the cut if it names few uploads, or fetched.
     Vote(SignedVote),
     /// A fetched document or unsigned body, as a delta or snapshot.
     Body { digest: Digest, encoded: Bytes },
@@ -101,10 +104,12 @@ pub enum Message {
         identity: PublicKey,
         certificate: KeyCertificate,
     },
-    /// Uploads that the sender has come to hold.
+    /// Uploads that the sender has stamped.
     Told(Told),
-    /// From the next view's leader: the claims of the votes that it would propose, in order of seat.
-    Preview(Vec<Signed>),
+    /// To a view's leader.
+    Ready(Ready),
+    /// The sender's vote at the cut, if it names many uploads.
+    VoteInBrief(Brief),
 }
 
 impl Message {
@@ -137,11 +142,9 @@ impl Message {
     /// The lane that it takes.
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Admit(_)
-            | Self::Accept { .. }
-            | Self::Hold(_)
-            | Self::Stamp { .. }
-            | Self::Told(_) => Lane::Uploads,
+            Self::Admit(_) | Self::Accept { .. } | Self::Hold(_) | Self::Stamp { .. } => {
+                Lane::Uploads
+            }
             Self::Body { .. } | Self::Holdings { .. } | Self::Certificate(_) => Lane::Bulk,
             _ => Lane::Round,
         }
@@ -161,7 +164,7 @@ impl Message {
                 .requests
                 .first()
                 .map(|request| &request.signed.claim),
-            Self::Preview(votes) => votes.first().map(|vote| &vote.claim),
+            Self::Ready(ready) => ready.votes.first(),
             Self::Decided(quorum) => Some(&quorum.claim),
             _ => None,
         }
@@ -185,7 +188,9 @@ impl MessageKind {
         match self {
             Self::Body => MAX_MESSAGE_BYTES,
             // A vote for a later round is kept unchecked, so it gets no more room than it needs.
-            Self::Vote | Self::Holdings => Vote::MAX_BYTES + MAX_SMALL_MESSAGE_BYTES,
+            Self::Vote | Self::VoteInBrief | Self::Holdings => {
+                Vote::MAX_BYTES + MAX_SMALL_MESSAGE_BYTES
+            }
             _ => MAX_SMALL_MESSAGE_BYTES,
         }
     }
@@ -250,17 +255,24 @@ pub struct Certificate {
     pub acceptances: Vec<Acceptance>,
 }
 
-/// The digests of descriptors that an authority holds certificates for.
+/// A stretch of the sender's [`Roll`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Told {
-    /// Whether all that it told before is to be forgotten, as it may have dropped that.
-    pub is_anew: bool,
-    /// Whether it asks to be told anew in return, as a document has made it drop some of what it held.
-    pub asks_anew: bool,
-    /// Those that its votes will name.
+    /// The period of the sender's newest document. Each document starts a new roll.
+    pub parent: Period,
+    /// The place in the roll of the first of these.
+    pub first: u32,
+    /// The digests of their descriptors.
     pub stamped: Vec<Digest>,
-    /// Those that a peer told it of as stamped.
-    pub fetched: Vec<Digest>,
+}
+
+/// The votes that the sender could merge at once, since it holds them and all that they name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ready {
+    /// The view that the sender is in or has asked for.
+    pub view: View,
+    /// At most one for each seat.
+    pub votes: Vec<crate::Claim>,
 }
 
 /// A vote as it travels.

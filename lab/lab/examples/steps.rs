@@ -116,15 +116,14 @@ fn vote(test: &TestNetwork, old: &Body, all: &Population, uploads: &[SignedDescr
     let mut vote = Vote::new(test.signers[0].certificate);
     let listed = old.entries.iter().map(|it| &truth[&it.profile.identity]);
     vote.listed = listed.map(opinion).collect();
-    for profile in uploads.iter().map(SignedDescriptor::profile) {
+    for (upload, profile) in uploads.iter().map(|it| (it.digest(), it.profile())) {
         if old.entry(&profile.identity).is_none() {
             vote.newcomers.push(Newcomer {
-                identity: profile.identity,
-                address: profile.address(),
+                upload,
                 opinion: opinion(&truth[&profile.identity]),
             });
         }
     }
-    vote.newcomers.sort_by_key(|newcomer| newcomer.identity);
+    vote.newcomers.sort_by_key(|newcomer| newcomer.upload);
     vote
 }

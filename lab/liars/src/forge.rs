@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use lanternway_format::{
-    BatchHeader, Digest, Endorsement, Handover, Purpose, Seat, SignedDescriptor, Statement,
+    BatchHeader, Digest, Endorsement, Handover, Period, Purpose, Seat, SignedDescriptor, Statement,
     UnverifiedDocument,
 };
 use lanternway_merge::Vote;
 use lanternway_protocol::{
     Certified, Claim, Evidence, Message, Quorum, Signed, Topic, View,
-    message::{Batch, Item, NewView, Proposal, Request, SignedVote, ViewChange},
+    message::{Batch, Item, NewView, Proposal, Request, SignedVote, Told, ViewChange},
 };
 use rand::{Rng, seq::IndexedRandom as _};
 
@@ -144,10 +144,14 @@ impl Cabal {
         edit(self, &mut vote);
         vote.uploads.sort_unstable();
         vote.uploads.dedup();
-        vote.newcomers.sort_by_key(|newcomer| newcomer.identity);
-        vote.newcomers.dedup_by_key(|newcomer| newcomer.identity);
+        vote.newcomers.sort_by_key(|newcomer| newcomer.upload);
+        vote.newcomers.dedup_by_key(|newcomer| newcomer.upload);
+        let mut content = vote.encode(entries);
+        if lie == Lie::BulkyVote {
+            content = crate::lies::padded(&content, entries.len())?;
+        }
         let forged = self.sign_vote(SignedVote {
-            content: vote.encode(entries).into(),
+            content: content.into(),
             ..original.clone()
         })?;
         let (round, subject) = (self.round(claim.period), forged.signed.claim.subject);
@@ -362,6 +366,16 @@ impl Cabal {
                 .collect(),
         })
     }
+}
+
+/// Word that the sender has stamped these. It is dated so that peers take it whatever document they
+/// have, and placed so that it takes back nothing.
+pub(crate) fn told(stamped: Vec<Digest>) -> Message {
+    Message::Told(Told {
+        parent: Period(u64::MAX),
+        first: 1,
+        stamped,
+    })
 }
 
 fn view_change(round: Claim, view: View, lock: Option<(View, Digest)>) -> Claim {

@@ -14,6 +14,7 @@ mod lies;
 mod next_merge;
 mod operator;
 pub mod script;
+mod wiretap;
 mod withheld;
 
 use std::{
@@ -24,7 +25,7 @@ use std::{
 
 use bytes::Bytes;
 use lanternway_format::{Network, Period, PublicKey, SecretKey, Signer, UnverifiedDocument};
-use lanternway_protocol::{Action, Input, Message, Node, Now};
+use lanternway_protocol::{Action, Input, Lane, Message, Node, Now};
 
 use crate::{
     behaviour::Behaviour,
@@ -33,6 +34,7 @@ use crate::{
 };
 pub use lie::Lie;
 pub use next_merge::{NEXT_MERGE_VERSION, upgraded_merges};
+pub use wiretap::Wiretap;
 
 /// How many times a period a liar acts on its own initiative.
 const BEATS_PER_PERIOD: u32 = 30;
@@ -63,6 +65,7 @@ pub struct Liar {
     plan: Box<dyn Fn(Period) -> Vec<Lie> + Send>,
     install_key: Box<dyn Fn(&Signer) + Send>,
     cabal: Cabal,
+    wiretap: Wiretap,
     /// In the order of [`Lie`], so that what one forges, a later one may delay or withhold.
     behaviours: Vec<Box<dyn Behaviour>>,
     /// Has the last word on every letter.
@@ -87,6 +90,7 @@ impl Liar {
                 plot.identities,
                 plot.seed,
             ),
+            wiretap: Wiretap::default(),
             behaviours: Vec::new(),
             script: None,
             uploads: BTreeMap::new(),
@@ -131,6 +135,7 @@ impl Liar {
         let Ok(message) = Message::decode(bytes) else {
             return;
         };
+        let message = self.wiretap.read(from, message);
         self.cabal.note(&message);
         if self.behaviours.is_empty() && self.script.is_none() {
             return;
@@ -173,7 +178,15 @@ impl Liar {
         match action {
             Action::Send { to, ref bytes, .. } => match Message::decode(bytes) {
                 Ok(message) => {
+                    let mut message = self.wiretap.read(self.cabal.signer.identity, message);
                     self.cabal.note(&message);
+                    // It vouches for the liars' forged votes, so that honest leaders take them.
+                    if let Message::Ready(ready) = &mut message
+                        && !self.behaviours.is_empty()
+                        && let Some(votes) = self.cabal.candidates(&ready.votes[0])
+                    {
+                        ready.votes = votes.iter().map(|vote| vote.signed.claim).collect();
+                    }
                     self.pass(0, Letter::new(to, message));
                 }
                 Err(_) => self.actions.push_back(action),
@@ -213,9 +226,14 @@ impl Liar {
 
     fn post(&mut self, letter: Letter) {
         let bytes = letter.garbled.unwrap_or_else(|| letter.message.encode());
+        // A liar may use any lane. This way junk in the place of one kind of message fills each.
+        let lane = match letter.message {
+            Message::Told(_) => Lane::Uploads,
+            _ => letter.message.lane(),
+        };
         let action = Action::Send {
             to: letter.to,
-            lane: letter.message.lane(),
+            lane,
             bytes,
         };
         if letter.delay.is_zero() {

@@ -292,6 +292,7 @@ impl World<'_> {
             }
             Err(_) => return Ok(Class::Other),
         };
+        let message = (self.wiretap).read(self.facts.hosts[host].signer.identity, message);
         if let Message::Handover { handover, .. } = &message
             && is_honest
         {

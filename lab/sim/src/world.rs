@@ -105,6 +105,7 @@ pub(crate) struct World<'a> {
     scheduled: u64,
     /// The last message sent, so that a broadcast is examined once.
     pub last_sent: (usize, Bytes, Class),
+    pub wiretap: lanternway_liars::Wiretap,
     pub fingerprint: DefaultHasher,
     trace: bool,
 }
@@ -169,6 +170,7 @@ impl<'a> World<'a> {
             armed: Default::default(),
             agenda: BTreeMap::new(),
             scheduled: 0,
+            wiretap: Default::default(),
             last_sent: (HOSTS, Bytes::new(), Class::Other),
             fingerprint: DefaultHasher::new(),
             trace,

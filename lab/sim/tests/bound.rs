@@ -27,13 +27,13 @@ fn three_bad_leaders_cost_three_views() {
 }
 
 #[test]
-fn the_longest_votes_that_a_leader_takes_cost_only_the_first_honest_view() {
-    assert_eq!(failed_views(1, [0, 1], 8, ""), 1);
+fn the_longest_votes_cost_no_honest_view() {
+    assert_eq!(failed_views(1, [0, 1], 8, ""), 0);
 }
 
 #[test]
-fn that_view_and_three_bad_leaders_fit_before_the_deadline_though_every_relay_uploads() {
-    assert_eq!(failed_views(2, [4, 5], 6, ALL_UPLOAD), 4);
+fn three_bad_leaders_fit_before_the_deadline_though_every_relay_uploads() {
+    assert_eq!(failed_views(2, [3, 4], 5, ALL_UPLOAD), 3);
 }
 
 #[test]

@@ -144,11 +144,12 @@ impl<'a> Trace<'a> {
     fn opinions(&self, profile: Option<&Profile>) -> Vec<Opinion> {
         let parent = self.merged.parent.as_ref().filter(|_| !self.has_moved());
         let index = parent.and_then(|parent| parent.body().index_of(&self.id));
+        let revisions = lanternway_merge::Revisions::of(self.merged.recomputed.uploads.values());
         let votes = self.merged.recomputed.votes.iter();
         votes
             .map(|(_, vote)| {
                 profile
-                    .map(|profile| vote.opinion(index, profile))
+                    .map(|profile| vote.opinion(index, profile, &revisions))
                     .unwrap_or_default()
             })
             .collect()

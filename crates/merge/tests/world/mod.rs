@@ -102,8 +102,7 @@ pub fn ballots(votes: &[Vote]) -> Vec<Ballot<'_>> {
 
 pub fn newcomer(upload: &SignedDescriptor) -> Newcomer {
     Newcomer {
-        identity: upload.profile().identity,
-        address: upload.profile().address(),
+        upload: upload.digest(),
         opinion: UP,
     }
 }

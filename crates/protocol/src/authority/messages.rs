@@ -106,7 +106,16 @@ impl Authority {
                 .receipts
                 .handle_stamp(cx, from, selection, stamp, next)?,
             Message::Certificate(certificate) => self.handle_certificate(from, &certificate)?,
-            Message::Told(told) => self.spreader.handle_told(cx, &mut self.held, from, told),
+            Message::Told(told) => {
+                if let Some(vote) = self.spreader.handle_told(cx, &mut self.held, from, &told) {
+                    self.handle_round_message(from, Message::Vote(vote))?;
+                }
+            }
+            Message::VoteInBrief(brief) => {
+                if let Some(vote) = self.spreader.handle_brief(cx, from, brief) {
+                    self.handle_round_message(from, Message::Vote(vote))?;
+                }
+            }
             Message::Fetch { items, base } => self.handle_fetch(from, &items, base)?,
             Message::Body { digest, encoded } => self.handle_body(from, digest, &encoded)?,
             Message::Published { id, signatures } => self.handle_published(from, id, signatures)?,
@@ -116,7 +125,7 @@ impl Authority {
             | Message::Propose(_)
             | Message::ViewChange(_)
             | Message::NewView(_)
-            | Message::Preview(_)
+            | Message::Ready(_)
             | Message::Decided(_) => {
                 self.handle_round_message(from, message)?;
             }

@@ -57,8 +57,16 @@ impl Authority {
             let ground = Ground::Stamped(RECOVERED);
             self.held.hold(cx, effects, &certified, recovered, ground);
         }
-        let ground = Ground::Fetched(cx.committee.seat_of(&from));
-        self.held.hold(cx, effects, &certified, asked, ground);
+        if self.catch_up.is_none() {
+            let carried = certificate.batch.descriptors.iter().map(|slot| slot.len());
+            (self.spreader).charge(
+                cx,
+                from,
+                certificate.overhead_bytes() + carried.sum::<usize>(),
+            );
+        }
+        self.held
+            .hold(cx, effects, &certified, asked, Ground::Fetched);
         if is_void {
             certified.verify(&cx.trust, revocations_on(cx.height(), date.height))?;
         }

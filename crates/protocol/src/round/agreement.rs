@@ -1,6 +1,6 @@
 //! Within one view: propose, prepare, commit.
 
-use lanternway_format::PublicKey;
+use lanternway_format::{Digest, PublicKey};
 
 use super::Round;
 use crate::{
@@ -105,7 +105,7 @@ impl Round {
         Ok(())
     }
 
-    pub(super) fn check_vote_claims(
+    fn check_vote_claims(
         &mut self,
         cx: &Context,
         effects: &mut Effects,
@@ -148,16 +148,13 @@ impl Round {
             .and_then(|new_view| new_view.prepared.as_ref())
             .filter(|_| proposal.votes.is_empty())
         {
-            // Four honest authorities checked this document when it was first prepared, so we
-            // needn't merge again. But we must hold it, or a document could be decided that nobody
-            // can serve.
-            if !self.has_body(cx, effects, fetcher, prepared) {
-                return;
-            }
+            // Six have prepared this document before, so honest authorities have checked it and hold it.
+            self.has_body(cx, effects, fetcher, prepared);
         } else {
-            // We prepare a fresh document only if our own merge of the votes gives it. So a leader
+            // We prepare a fresh document only if an honest merge of the votes gives it. So a leader
             // can put nothing in the list that the votes don't.
             match self.merge(cx, effects, &proposal.votes.clone()) {
+                None if self.is_vouched_for(cx, digest) => {}
                 // Something is still being fetched, or we can't run the merge version that is due.
                 // Then we count as down. Asking for the next view at once would be worse: three
                 // such requests would pull along the six who could finish.
@@ -178,10 +175,37 @@ impl Round {
             };
         }
         if let Some(prepare) = self.claim(cx, Topic::Prepare(self.progress.view), digest) {
-            self.journal_body(cx, effects, digest);
+            if self.bodies.contains_key(&digest) {
+                self.journal_body(cx, effects, digest);
+            }
             self.progress.prepare = Some(prepare);
             self.say(cx, effects, Message::Claim(prepare));
         }
+    }
+
+    fn prepares_of(&self, digest: Digest) -> impl Iterator<Item = Signed> {
+        let prepares = self.claims.of(Step::Prepare).copied();
+        prepares
+            .filter(move |it| (it.claim.view(), it.claim.subject) == (self.progress.view, digest))
+    }
+
+    /// Whether four have prepared a document, which we then needn't check ourselves.
+    ///
+    /// An honest leader's choice is held by four honest authorities, so this never waits for a liar. And
+    /// two of the first four to prepare are honest and have made the merge. One of those two is among any
+    /// six that are connected, and can give the document to the rest.
+    fn is_vouched_for(&self, cx: &Context, digest: Digest) -> bool {
+        self.prepares_of(digest).count() >= cx.committee.quorum() - cx.committee.liars()
+    }
+
+    /// The prepares of our own proposal. We may have counted on a holder that not every peer can hear.
+    pub(super) fn prepares_to_pass_on(&self) -> impl Iterator<Item = Signed> {
+        let proposal = self
+            .progress
+            .proposal
+            .iter()
+            .filter(|_| self.progress.decided.is_none());
+        proposal.flat_map(|proposal| self.prepares_of(proposal.signed.claim.subject))
     }
 
     /// Whether we hold the body that a certificate names. If not, asks its signers.

@@ -16,8 +16,6 @@ use crate::{
 #[derive(Default)]
 pub(super) struct Claims {
     latest: BTreeMap<(Step, Seat), Checked<Signed>>,
-    /// The seats that have contradicted themselves in this round.
-    two_faced: BTreeSet<Seat>,
     /// The seats that have told us of their votes themselves.
     voters_heard: BTreeSet<Seat>,
 }
@@ -120,7 +118,6 @@ impl Claims {
             // We go on with the first answer and don't shut the seat out. Only some peers may have
             // seen both, and quorums are safe with two liars in them anyway.
             Some(first) if first.claim.contradicts(&signed.claim) => {
-                self.two_faced.insert(signed.seat());
                 let proof = Equivocation {
                     first,
                     second: *signed,
@@ -137,10 +134,6 @@ impl Claims {
 
     pub fn has_heard_voter(&self, seat: Seat) -> bool {
         self.voters_heard.contains(&seat)
-    }
-
-    pub fn is_two_faced(&self, seat: Seat) -> bool {
-        self.two_faced.contains(&seat)
     }
 
     pub fn get(&self, step: Step, seat: Seat) -> Option<&Signed> {

@@ -1,119 +1,139 @@
-//! Which votes to merge, and when. A merge is the costliest step of a round, so it is done as soon
-//! as the votes are in, and not again for a later view.
+//! Which votes to merge, and when.
 //!
-//! A liar can give a long vote to the leader alone, which must then pass it on to every follower.
-//! On a slow link that can take longer than a view. So each leader but the first names its votes a
-//! view ahead, in a *preview*, and proposes no others.
+//! A liar can give its vote, and any amount that the vote names, to only some authorities. No view is
+//! long enough for the others to fetch that. So each tells the leader which votes it is [`Ready`] to
+//! merge, and the leader proposes only a set that six hold. Four of those are honest and prepare at
+//! once, and the others [take their word](super::agreement).
+//!
+//! A merge is the costliest step of a round, so it is done as soon as the votes are in, and not again
+//! for a later view.
 
 use lanternway_format::{Digest, PublicKey};
+use lanternway_merge::plan_after;
 
 use super::{Round, tally::Set};
 use crate::{
-    EvidenceError, Message, Offence, Signed, Step, Work, bodies, context::Context,
-    effects::Effects, records::BODY,
+    Claim, EvidenceError, Message, Signed, Step, View, Work, bodies, context::Context,
+    effects::Effects, message::Ready, records::BODY,
 };
 
 impl Round {
+    /// Notes the votes that have become complete. One that we have told a leader of stays, even if its
+    /// seat then claims another.
+    pub(super) fn note_usable(&mut self, cx: &Context) {
+        (self.usable).retain(|_, vote| self.votes.is_usable(cx, vote));
+        for vote in (self.claims.of(Step::Vote)).filter(|vote| self.votes.is_usable(cx, vote)) {
+            self.usable.entry(vote.seat()).or_insert(*vote);
+        }
+    }
+
+    /// The usable votes that we can merge, in order of seat, if they are a quorum.
+    fn mergeable(&self, cx: &Context) -> Option<Vec<Signed>> {
+        let can_run = |version| cx.merge_versions.merges.can_run(version);
+        let order = |vote: &Signed| self.votes.ordered_version(vote);
+        // One vote with an order that too few can follow must not stop every view.
+        let mut votes = Vec::from_iter(self.usable.values().copied());
+        votes.retain(|vote| order(vote).is_none_or(can_run));
+        let has_rules = can_run(plan_after(cx.newest_body()).next)
+            || votes.iter().any(|vote| order(vote).is_some());
+        (has_rules && votes.len() >= cx.committee.quorum()).then_some(votes)
+    }
+
+    /// Tells the leader of the view that we are in, or have asked for, which votes we hold. Returns
+    /// whether that was news. Each leader is told afresh, so none counts on a peer that has gone down.
+    pub(super) fn send_ready(&mut self, cx: &Context, effects: &mut Effects) -> bool {
+        let view = self.progress.view.max(self.requested_view());
+        let ready = self.mergeable(cx).map(|votes| Ready {
+            view,
+            votes: votes.iter().map(|vote| vote.claim).collect(),
+        });
+        let is_news = ready != self.own_ready;
+        self.own_ready = ready;
+        if let Some(ready) = self.own_ready.clone().filter(|_| is_news) {
+            effects.send(cx.identity_of(self.leader(cx, view)), Message::Ready(ready));
+        }
+        is_news
+    }
+
+    pub(super) fn handle_ready(&mut self, cx: &Context, from: PublicKey, ready: Ready) {
+        // Messages may pass each other, and an authority only ever comes to hold more.
+        let progress = |it: &Ready| {
+            (
+                it.view,
+                it.votes.first().map(|vote| vote.topic),
+                it.votes.len(),
+            )
+        };
+        if let Some(seat) = cx.committee.seat_of(&from)
+            && ready.votes.len() <= cx.committee.members().len()
+            && (self.ready.get(&seat)).is_none_or(|known| progress(known) <= progress(&ready))
+        {
+            self.ready.insert(seat, ready);
+        }
+    }
+
     /// What we propose when no earlier view binds us: a document's digest, and its votes.
     pub(super) fn choose_document(
         &mut self,
         cx: &Context,
         effects: &mut Effects,
     ) -> Option<(Digest, Vec<Signed>)> {
-        let votes = self.choose_votes(cx, effects)?;
+        let (own, view, quorum) = (
+            self.mergeable(cx)?,
+            self.progress.view,
+            cx.committee.quorum(),
+        );
+        let ready = self.ready.values().filter(|ready| ready.view == view);
+        let holders: Vec<_> = ready.map(|ready| ready.votes.as_slice()).collect();
         // Our followers have most likely made the same merge as we have.
         let earlier = self.bodies.iter().filter_map(|(digest, (_, set))| {
             let merged = Vec::from_iter(set.as_ref()?.claims());
-            merged
-                .iter()
-                .all(|vote| votes.contains(vote))
-                .then_some((*digest, merged))
+            let is_shared = merged.iter().all(|vote| own.contains(vote))
+                && most_shared(merged.clone(), &holders, quorum, merged.len()).is_some();
+            is_shared.then_some((*digest, merged))
         });
         if let Some(earlier) = earlier.max_by_key(|(_, merged)| merged.len()) {
             return Some(earlier);
         }
-        match self.merge(cx, effects, &votes)? {
-            Ok(digest) => Some((digest, votes)),
-            Err(error @ EvidenceError::Unreadable(_)) => {
-                effects.refuse(None, error);
-                self.request_view(cx, effects, self.progress.view.next());
-                None
-            }
-            Err(_) => None,
-        }
-    }
-
-    /// The votes that we would propose, once it is time to choose.
-    fn choose_votes(&self, cx: &Context, effects: &mut Effects) -> Option<Vec<Signed>> {
-        let fit = (self.latest_votes()).filter(|vote| self.votes.may_propose(cx, vote));
-        let votes = (self.votes).without_heavy(cx, fit.map(|vote| vote.signed).collect());
-        // A liar can spoil its own vote in our preview. We then add only what we must, or its
-        // accomplice could slip in a long vote that the followers have yet to fetch.
-        let is_previewed = |vote: &Signed| self.own_preview(cx).is_some_and(|it| it.contains(vote));
-        let (mut kept, mut others): (Vec<_>, Vec<_>) =
-            votes.iter().partition(|it| is_previewed(it));
-        if !kept.is_empty() && votes.len() >= cx.committee.quorum() {
-            others.sort_by_key(|vote| self.votes.bytes_to_send(vote));
-            others.truncate(cx.committee.quorum().saturating_sub(kept.len()));
-            kept.extend(others);
-            kept.sort_by_key(Signed::seat);
-            return Some(kept);
-        }
-        // Three authorities may be down, so we wait only a grace for more than six votes (promise
-        // 2).
-        let is_time = votes.len() == cx.committee.members().len()
-            || effects.wait_until(self.votes_held_since? + cx.timing.grace);
-        if votes.len() < cx.committee.quorum() || !is_time {
+        let votes = most_shared(own, &holders, quorum, quorum)?;
+        // The first leader gives its peers a grace to say that they hold more.
+        let since = *self.votes_shared_since.get_or_insert(cx.now.monotonic);
+        if view == View::FIRST && !effects.wait_until(since + cx.timing.grace) {
             return None;
         }
-        Some(votes)
+        Some((self.merge_own_choice(cx, effects, &votes)?, votes))
     }
 
-    pub(super) fn leads_next(&self, cx: &Context) -> bool {
-        cx.seat() == Some(self.leader(cx, self.progress.view.next()))
-    }
-
-    pub(super) fn own_preview(&self, cx: &Context) -> Option<&Vec<Signed>> {
-        self.previews.get(&cx.seat()?)
-    }
-
-    pub(super) fn send_preview(&mut self, cx: &Context, effects: &mut Effects) {
-        if let Some(seat) = cx.seat().filter(|_| self.leads_next(cx))
-            && let Some(votes) = self.choose_votes(cx, effects)
-            && self.own_preview(cx) != Some(&votes)
+    /// Merges the votes that we hold, once it is time to choose. That is nearly always what is then
+    /// proposed, so the leader and its followers merge at the same time.
+    pub(super) fn merge_ahead(&mut self, cx: &Context, effects: &mut Effects) -> Option<()> {
+        let is_open = !self.has_merged && self.proposal.is_none();
+        let votes = self.mergeable(cx).filter(|_| is_open)?;
+        // Three authorities may be down, so we wait only a grace for more than six votes (promise 2).
+        if votes.len() == cx.committee.members().len()
+            || effects.wait_until(self.votes_held_since? + cx.timing.grace)
         {
-            self.previews.insert(seat, votes.clone());
-            effects.send_to(&cx.peers(), Message::Preview(votes));
+            let digest = self.merge_own_choice(cx, effects, &votes)?;
+            if cx.seat() != Some(self.leader(cx, self.progress.view)) {
+                self.journal_body(cx, effects, digest);
+            }
         }
+        Some(())
     }
 
-    pub(super) fn handle_preview(
+    fn merge_own_choice(
         &mut self,
         cx: &Context,
         effects: &mut Effects,
-        from: PublicKey,
-        votes: Vec<Signed>,
-    ) -> Result<(), Offence> {
-        if let Some(seat) = cx.committee.seat_of(&from)
-            && self.previews.get(&seat) != Some(&votes)
-        {
-            self.check_vote_claims(cx, effects, from, &votes)?;
-            self.previews.insert(seat, votes);
+        votes: &[Signed],
+    ) -> Option<Digest> {
+        let merged = self.merge(cx, effects, votes)?;
+        if let Err(error @ EvidenceError::Unreadable(_)) = merged {
+            effects.refuse(None, error);
+            self.request_view(cx, effects, self.progress.view.next());
+            return None;
         }
-        Ok(())
-    }
-
-    /// While the leader merges, we merge what we would propose in its place. That is nearly always
-    /// the same, and we can then prepare at once.
-    pub(super) fn merge_ahead(&mut self, cx: &Context, effects: &mut Effects) {
-        let is_following = cx.seat() != Some(self.leader(cx, self.progress.view));
-        if is_following
-            && !self.has_merged
-            && self.proposal.is_none()
-            && let Some((digest, _)) = self.choose_document(cx, effects)
-        {
-            self.journal_body(cx, effects, digest);
-        }
+        merged.ok()
     }
 
     /// The digest of these votes' merge, once all are complete. We then hold its body.
@@ -144,15 +164,6 @@ impl Round {
         }))
     }
 
-    /// The votes from which some leader could make a proposal.
-    pub(super) fn usable_votes(&self, cx: &Context) -> Vec<Signed> {
-        let votes = self.claims.of(Step::Vote);
-        let usable = votes.filter(|signed| {
-            self.votes.is_usable(cx, signed) && !self.claims.is_two_faced(signed.seat())
-        });
-        self.votes.without_heavy(cx, usable.copied().collect())
-    }
-
     /// A later view may need this body from those who prepared it, even after they all restart.
     pub(super) fn journal_body(&mut self, cx: &Context, effects: &mut Effects, digest: Digest) {
         let record = BODY.of(digest);
@@ -163,4 +174,27 @@ impl Round {
             self.journaled_bodies.push(record);
         }
     }
+}
+
+/// The largest part of these votes, and no fewer than `least`, that `needed` of the holders all hold.
+/// Each holder that lacks a vote costs either that vote or that holder, and few of either can be spared.
+fn most_shared(
+    votes: Vec<Signed>,
+    holders: &[&[Claim]],
+    needed: usize,
+    least: usize,
+) -> Option<Vec<Signed>> {
+    if votes.len() < least || holders.len() < needed {
+        return None;
+    }
+    let Some((first, others)) = holders.split_first().filter(|_| needed > 0) else {
+        return Some(votes);
+    };
+    let mut held = votes.clone();
+    held.retain(|vote| first.contains(&vote.claim));
+    let with = most_shared(held, others, needed - 1, least);
+    let more = with.as_ref().map_or(least, |with| with.len() + 1);
+    let has_all = votes.iter().all(|vote| first.contains(&vote.claim));
+    let without = (!has_all).then(|| most_shared(votes, others, needed, more));
+    without.flatten().or(with)
 }

@@ -33,7 +33,7 @@ use crate::{
     context::Context,
     effects::Effects,
     fetch::Fetcher,
-    message::{Dated, NewView, Proposal, SignedVote, ViewChange},
+    message::{Dated, NewView, Proposal, Ready, SignedVote, ViewChange},
     offence::{Offence, require},
     records::{self, BODY, ROUND, Record, StartError, VOTE},
     uploads::{Holdings, Proof},
@@ -59,8 +59,13 @@ pub(crate) struct Round {
     bodies: BTreeMap<Digest, (UnverifiedDocument, Option<tally::Set>)>,
     journaled_bodies: Vec<Record>,
     has_merged: bool,
-    /// By seat, the votes that a leader has said it would propose.
-    previews: BTreeMap<Seat, Vec<Signed>>,
+    /// The votes on our newest document that we hold with all that they name.
+    usable: BTreeMap<Seat, Signed>,
+    /// What we last told a leader that we hold, and what each seat has told us.
+    own_ready: Option<Ready>,
+    ready: BTreeMap<Seat, Ready>,
+    voted_since: Option<Duration>,
+    votes_shared_since: Option<Duration>,
     votes_held_since: Option<Duration>,
     view_since: Option<Duration>,
     signatures_since: Option<Duration>,
@@ -102,7 +107,11 @@ impl Round {
             bodies: BTreeMap::new(),
             journaled_bodies: Vec::new(),
             has_merged: false,
-            previews: BTreeMap::new(),
+            usable: BTreeMap::new(),
+            own_ready: None,
+            ready: BTreeMap::new(),
+            voted_since: None,
+            votes_shared_since: None,
             votes_held_since: None,
             view_since: None,
             signatures_since: None,
@@ -181,12 +190,12 @@ impl Round {
             Message::Vote(vote) => {
                 crate::evidence::check_envelope(&vote, self.epoch(), self.period())?;
                 self.claims.record(cx, effects, from, &vote.signed)?;
-                self.votes.insert(from, vote, &self.wanted_votes(cx));
+                self.votes.insert(from, vote, &self.wanted_votes());
             }
             // Once the document is out, only claims and votes are of use: they may expose a liar.
             _ if self.is_published(cx) => {}
             Message::Propose(proposal) => self.handle_proposal(cx, effects, from, proposal)?,
-            Message::Preview(votes) => self.handle_preview(cx, effects, from, votes)?,
+            Message::Ready(ready) => self.handle_ready(cx, from, ready),
             Message::ViewChange(change) => self.handle_view_change(cx, effects, from, change)?,
             Message::NewView(new_view) if self.awaits_new_view(new_view.view()) => {
                 let new_view = self.check_new_view(cx, new_view)?;
@@ -219,20 +228,24 @@ impl Round {
             return None;
         }
         if self.progress.decided.is_none() {
-            let (wanted, bodies) = (self.wanted_votes(cx), &self.bodies);
+            let (wanted, bodies) = (self.wanted_votes(), &self.bodies);
             let body = |digest| bodies.get(&digest).map(|(body, _)| body);
             effects.timed(self.progress.period, Work::Check, |effects| {
                 self.votes.tick(cx, effects, held, fetcher, &wanted, body)
             });
+            self.note_usable(cx);
             self.follow_views(cx, effects);
             if self.has_voted() {
                 // Voting is what records on disk that we entered the round. A prepare or a commit
                 // before it could be forgotten in a reboot, and then contradicted.
                 self.time_view(cx, effects);
-                self.propose(cx, effects);
-                self.send_preview(cx, effects);
-                self.merge_ahead(cx, effects);
-                self.prepare(cx, effects, fetcher);
+                if self.send_ready(cx, effects) {
+                    effects.send_first();
+                } else {
+                    self.merge_ahead(cx, effects);
+                    self.propose(cx, effects);
+                    self.prepare(cx, effects, fetcher);
+                }
                 self.commit(cx, effects);
             }
             if let Some(quorum) = self.claims.quorum(cx, Step::Commit, |_| true) {
@@ -270,10 +283,7 @@ impl Round {
                     Message::Claim(vote.signed)
                 }),
                 progress.new_view.clone().map(Message::NewView),
-                self.own_preview(cx)
-                    .filter(|_| self.leads_next(cx))
-                    .cloned()
-                    .map(Message::Preview),
+                self.own_ready.clone().map(Message::Ready),
                 progress
                     .proposal
                     .clone()
@@ -288,9 +298,8 @@ impl Round {
                     .map(Message::ViewChange),
             ],
         };
-        messages
-            .into_iter()
-            .flatten()
+        let passed_on = self.prepares_to_pass_on().map(Message::Claim);
+        (messages.into_iter().flatten().chain(passed_on))
             .for_each(|message| effects.send_to(receivers, message));
     }
 
@@ -320,7 +329,7 @@ impl Round {
         let locked = self.progress.new_view.as_ref().and_then(NewView::locked);
         let is_needless = cx.is_round_running()
             && ![decided, locked].contains(&Some(digest))
-            && self.usable_votes(cx).len() >= cx.committee.quorum();
+            && self.usable.len() >= cx.committee.quorum();
         match cx.newest().filter(|_| is_needless) {
             Some(newest) => newest.body_bytes().max(LEAST_BODY_LIMIT_BYTES),
             None => usize::MAX,

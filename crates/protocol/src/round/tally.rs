@@ -2,15 +2,12 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem,
     sync::Arc,
-    time::Duration,
 };
 
-use lanternway_format::{
-    Digest, DocumentId, Fingerprint, Height, Period, PublicKey, Seat, UnverifiedDocument,
-    admission::params::Rules,
-};
-use lanternway_merge::{Vote, place};
+use lanternway_format::{Digest, DocumentId, Height, Period, PublicKey, Seat, UnverifiedDocument};
+use lanternway_merge::Vote;
 
 use super::votes::is_on_older_parent;
 use crate::{
@@ -20,24 +17,13 @@ use crate::{
     evidence,
     fetch::{Fetcher, MAX_FETCH_ITEMS},
     message::{Date, Dated, Item, SignedVote},
-    records::Record,
-    uploads::{
-        Bundle, Holdings, Proof, Upload, is_shown, most_unspread_bytes, most_unstamped_newcomers,
-    },
+    uploads::{Bundle, Holdings, Proof},
 };
-
-/// The least that a descriptor takes in a certificate.
-const LEAST_DESCRIPTOR_BYTES: usize = 80;
-
-/// How many views after the cut a heavy vote may be proposed. Six honest votes are complete by then.
-const VIEWS_BEFORE_HEAVY_VOTES: u32 = 2;
 
 pub(super) struct Wanted {
     pub signed: Signed,
     /// The leader that proposed it, and so should have it.
     pub leader: Option<Seat>,
-    /// Whether we have seen its seat contradict itself.
-    pub is_two_faced: bool,
     /// Whether its seat has told us of a vote itself. Until then the vote may be on its way.
     pub has_heard_voter: bool,
 }
@@ -64,64 +50,14 @@ enum State {
 
 struct Open {
     vote: Vote,
-    parent: Option<UnverifiedDocument>,
+    /// Of its parent.
+    height: Height,
     /// The oldest certificate that counts on that parent.
     date: Date,
     missing: Vec<Digest>,
-    /// The relays whose entries its uploads would change.
-    changed: BTreeSet<Fingerprint>,
-    /// Those of them that are new or have moved.
-    newcomers: BTreeSet<Fingerprint>,
-    /// How many more unlisted relays it may name that we haven't stamped, before they count as weight.
-    room_for_unstamped: usize,
-    untold: Untold,
-    /// When to see again how much of that we have told of since.
-    next_weighing: Duration,
-    /// The vote's own length.
-    bytes: usize,
-}
-
-/// The uploads of a vote that our peers may lack, and what they would take to send.
-#[derive(Default)]
-struct Untold {
-    descriptors: Vec<Digest>,
-    certificates: BTreeSet<Record>,
-    bytes: usize,
-}
-
-impl Untold {
-    fn count(&mut self, descriptor: Digest, upload: &Upload, proof: &Proof, is_shown: bool) {
-        // Peers are not told of what is listed, and those who only fetched it have dropped it.
-        if !upload.is_told || is_shown {
-            let is_another = self.certificates.insert(proof.record().clone());
-            self.bytes += upload.bytes + usize::from(is_another) * proof.overhead_bytes;
-            self.descriptors.push(descriptor);
-        }
-    }
 }
 
 impl Open {
-    fn new(
-        cx: &Context,
-        signed: &SignedVote,
-        vote: Vote,
-        parent: Option<UnverifiedDocument>,
-    ) -> Self {
-        let body = parent.as_ref().map(|parent| &**parent.unverified_body());
-        Self {
-            date: Date::oldest_on(body, signed.signed.claim.epoch),
-            missing: vote.uploads.clone(),
-            changed: BTreeSet::new(),
-            newcomers: BTreeSet::new(),
-            room_for_unstamped: most_unstamped_newcomers(cx, &Rules::after(cx.network(), body)),
-            untold: Untold::default(),
-            next_weighing: Duration::ZERO,
-            bytes: signed.content.len(),
-            vote,
-            parent,
-        }
-    }
-
     /// Finds what has arrived of the uploads that it names, and returns the next that are missing.
     fn complete(
         &mut self,
@@ -129,69 +65,19 @@ impl Open {
         held: &Holdings,
         proofs: &mut BTreeMap<Dated, Arc<Proof>>,
     ) -> Vec<Dated> {
-        let parent = self.parent.as_ref().map(|it| &**it.unverified_body());
-        let height = parent.map_or(Height::ZERO, |parent| parent.height);
         let mut lacking = Vec::new();
         while lacking.len() < 2 * MAX_FETCH_ITEMS
             && let Some(descriptor) = self.missing.pop()
         {
-            let (date, upload) = (self.date, held.get(&descriptor));
+            let date = self.date;
             let wanted = Dated { descriptor, date };
-            let Some((upload, proof)) = upload.zip(held.prove(wanted, &cx.trust, height)) else {
-                lacking.push(wanted);
-                continue;
-            };
-            proofs.insert(wanted, proof.clone());
-            let listed = parent.and_then(|parent| parent.find(upload.relay));
-            let is_stranger = listed.is_none() && !held.has_stamped(wanted);
-            let is_shown = is_shown(parent, upload);
-            if !is_shown && (!is_stranger || self.room_for_unstamped > 0) {
-                self.room_for_unstamped -= usize::from(is_stranger);
-                self.changed.insert(upload.relay);
-                if listed.is_none_or(|entry| place(&entry.profile) != upload.place) {
-                    self.newcomers.insert(upload.relay);
-                }
+            match held.prove(wanted, &cx.trust, self.height) {
+                Some(proof) => drop(proofs.insert(wanted, proof.clone())),
+                None => lacking.push(wanted),
             }
-            self.untold.count(descriptor, upload, proof, is_shown);
         }
         (self.missing).extend(lacking.iter().rev().map(|wanted| wanted.descriptor));
         lacking
-    }
-
-    /// Counts the untold uploads again. An honest voter's are told on in time, with its own
-    /// certificates, even if a liar gave us dearer ones first.
-    fn weigh_again(
-        &mut self,
-        cx: &Context,
-        held: &Holdings,
-        proofs: &mut BTreeMap<Dated, Arc<Proof>>,
-    ) {
-        let parent = self.parent.as_ref().map(|it| &**it.unverified_body());
-        let height = parent.map_or(Height::ZERO, |parent| parent.height);
-        for descriptor in std::mem::take(&mut self.untold).descriptors {
-            let (date, upload) = (self.date, held.get(&descriptor));
-            let wanted = Dated { descriptor, date };
-            if let Some((upload, proof)) = upload.zip(held.prove(wanted, &cx.trust, height)) {
-                proofs.insert(wanted, proof.clone());
-                self.untold
-                    .count(descriptor, upload, proof, is_shown(parent, upload));
-            }
-        }
-    }
-
-    /// The bytes that followers may have to fetch from a leader that proposes this vote, beyond those
-    /// of an honest vote for the same relays.
-    fn weight(&self) -> usize {
-        let relays = self.changed.len() + self.missing.len();
-        let newcomers = (self.vote.newcomers.len()).min(self.newcomers.len() + self.missing.len());
-        let needed = Vote::most_bytes(self.vote.listed.len(), relays, newcomers);
-        self.untold.bytes
-            + self.missing.len() * LEAST_DESCRIPTOR_BYTES
-            + self.bytes.saturating_sub(needed)
-    }
-
-    fn is_light(&self, cx: &Context) -> bool {
-        self.weight() <= most_unspread_bytes(cx)
     }
 }
 
@@ -243,12 +129,7 @@ impl Votes {
         wanted: &[Wanted],
         body: impl Fn(Digest) -> Option<&'a UnverifiedDocument>,
     ) {
-        let is_good = |it: &&Wanted| {
-            (it.leader.is_none() && self.may_propose(cx, it))
-                && (self.open(&it.signed)).is_some_and(|(_, open)| open.is_light(cx))
-        };
-        let has_enough = wanted.iter().filter(is_good).count() >= cx.committee.quorum();
-        let mut asked_leaders = BTreeSet::new();
+        let mut has_asked_leader = false;
         for vote @ Wanted { signed, leader, .. } in wanted {
             // A vote on an older parent is of use only to a leader that is still on that parent.
             if leader.is_none() && is_on_older_parent(cx, signed) {
@@ -257,8 +138,10 @@ impl Votes {
             let source = cx.identity_of(leader.unwrap_or(signed.seat()));
             let Some(held) = self.held.get_mut(&signed.claim.subject) else {
                 // Most votes that we lack are still on their way from their voters. Copies of those
-                // would hold up the one that isn't, so a leader is asked for one at a time.
-                if leader.map_or(vote.has_heard_voter, |leader| asked_leaders.insert(leader)) {
+                // would hold up the one that isn't, so the leader is asked for one at a time.
+                if leader.map_or(vote.has_heard_voter, |_| {
+                    !mem::replace(&mut has_asked_leader, true)
+                }) {
                     fetcher.want(cx, effects, Item::Vote(signed.claim.subject), source);
                 }
                 continue;
@@ -285,7 +168,13 @@ impl Votes {
                             seat: signed.seat(),
                             versions: vote.settings.merge.versions.clone(),
                         });
-                        State::Open(Open::new(cx, &held.signed, vote, parent))
+                        let body = parent.as_ref().map(|parent| &**parent.unverified_body());
+                        State::Open(Open {
+                            height: body.map_or(Height::ZERO, |body| body.height),
+                            date: Date::oldest_on(body, signed.claim.epoch),
+                            missing: vote.uploads.clone(),
+                            vote,
+                        })
                     }
                     Err(error) => {
                         effects.refuse(Some(held.from), error);
@@ -295,16 +184,6 @@ impl Votes {
             }
             if let State::Open(open) = &mut held.state {
                 let missing = open.complete(cx, holdings, &mut self.proofs);
-                if open.untold.bytes > 0
-                    && !open.is_light(cx)
-                    && effects.every(&mut open.next_weighing, cx.timing.grace / 2)
-                {
-                    open.weigh_again(cx, holdings, &mut self.proofs);
-                }
-                // No honest leader will propose this vote, so its uploads aren't worth fetching.
-                if leader.is_none() && has_enough && !open.is_light(cx) {
-                    continue;
-                }
                 // Our own vote lacks a certificate only if the journal survived and the disk
                 // didn't. Then any peer may have it.
                 let sources = if source == cx.identity && !missing.is_empty() {
@@ -321,56 +200,16 @@ impl Votes {
         }
     }
 
-    /// Whether the vote is on our newest document, and we hold all that it names. We must be able to
-    /// give the followers whatever we propose, so a liar's dangling reference only keeps its own
-    /// vote out.
+    /// Whether the vote is on our newest document, and we hold all that it names.
     pub fn is_usable(&self, cx: &Context, signed: &Signed) -> bool {
         let parent = cx.newest().map(|document| document.id());
         (self.complete(signed)).is_some_and(|(vote, _)| vote.parent == parent)
     }
 
-    /// Whether we would propose this vote, leaving aside whether it is heavy. A vote that fails this must not
-    /// count as a replacement for a heavy one, or we could be left with fewer than six.
-    pub fn may_propose(&self, cx: &Context, vote: &Wanted) -> bool {
-        // A liar with a vote for each leader would make followers fetch anew in every view. And one
-        // vote with an order that too few can follow must not stop every view.
-        self.is_usable(cx, &vote.signed)
-            && !vote.is_two_faced
-            && !self.orders_unknown_merge(cx, &vote.signed)
-    }
-
-    /// These complete votes, less those that would hold up the followers of whoever proposed them.
-    ///
-    /// An honest vote names little that we have not told our peers of. A liar can give us any amount
-    /// in private, and we would have to pass all of it on within one view. After a partition honest
-    /// votes may be heavy too, so in the end the lightest make up a quorum.
-    pub fn without_heavy(&self, cx: &Context, mut votes: Vec<Signed>) -> Vec<Signed> {
-        let weight = |signed: &Signed| self.open(signed).map_or(usize::MAX, |(_, it)| it.weight());
-        let is_late = |signed: &Signed| {
-            let cut = cx.network().schedule().cut(signed.claim.period);
-            cx.now.wall >= cut + cx.timing.view * VIEWS_BEFORE_HEAVY_VOTES
-        };
-        votes.sort_by_key(weight);
-        let mut places = 0..;
-        votes.retain(|vote| {
-            let is_needed = places.next() < Some(cx.committee.quorum()) && is_late(vote);
-            is_needed || weight(vote) <= most_unspread_bytes(cx)
-        });
-        votes.sort_by_key(Signed::seat);
-        votes
-    }
-
-    /// What a follower that lacks the vote would have to fetch.
-    pub fn bytes_to_send(&self, signed: &Signed) -> usize {
-        (self.open(signed)).map_or(usize::MAX, |(_, open)| open.bytes + open.untold.bytes)
-    }
-
-    /// Whether the vote carries an order for a merge version that this authority can't run.
-    fn orders_unknown_merge(&self, cx: &Context, signed: &Signed) -> bool {
-        let order = self
-            .complete(signed)
-            .and_then(|(_, open)| open.vote.settings.merge.order.as_ref());
-        order.is_some_and(|order| !cx.merge_versions.merges.can_run(order.version))
+    /// The merge version that a complete vote carries an order for.
+    pub fn ordered_version(&self, signed: &Signed) -> Option<u32> {
+        let (_, open) = self.complete(signed)?;
+        Some(open.vote.settings.merge.order.as_ref()?.version)
     }
 
     fn complete(&self, signed: &Signed) -> Option<(&SignedVote, &Open)> {

@@ -39,7 +39,7 @@ impl Round {
         view > self.progress.view || view == self.progress.view && self.lacks_new_view()
     }
 
-    fn requested_view(&self) -> View {
+    pub(super) fn requested_view(&self) -> View {
         self.progress
             .request
             .as_ref()
@@ -47,7 +47,7 @@ impl Round {
     }
 
     pub(super) fn time_view(&mut self, cx: &Context, effects: &mut Effects) {
-        if self.votes_held_since.is_none() && self.usable_votes(cx).len() >= cx.committee.quorum() {
+        if self.votes_held_since.is_none() && self.usable.len() >= cx.committee.quorum() {
             self.votes_held_since = Some(cx.now.monotonic);
         }
         let view = self.progress.view;
@@ -61,11 +61,14 @@ impl Round {
                 leader: self.leader(cx, view),
             });
         }
-        let timeout = timeout(cx.timing.view, view);
-        if self
-            .view_since
-            .is_some_and(|since| effects.wait_until(since + timeout))
-        {
+        let mut end = (self.view_since).map(|since| since + timeout(cx.timing.view, view));
+        // Two of our six votes may be the liars', and they may have slowed the honest ones on their way to
+        // others. So a first leader that we have heard from has time for those to arrive.
+        let voted = *self.voted_since.get_or_insert(cx.now.monotonic);
+        if view == View::FIRST && self.claims.has_heard_voter(self.leader(cx, view)) {
+            end = end.map(|end| end.max(voted + 2 * cx.timing.view));
+        }
+        if end.is_some_and(|end| effects.wait_until(end)) {
             self.request_view(cx, effects, view.next());
         }
     }

@@ -5,7 +5,7 @@ use lanternway_merge::{Newcomer, Opinion, Settings, Vote, continues};
 
 use super::{Round, tally::Wanted};
 use crate::{
-    Message, Signed, Step, Subject, Topic, View, Work,
+    Message, Signed, Step, Subject, Topic, Work,
     context::Context,
     effects::Effects,
     message::SignedVote,
@@ -31,27 +31,26 @@ impl Round {
                 .is_none_or(|vote| is_on_older_parent(cx, &vote.signed))
     }
 
-    pub fn send_vote(
+    /// Returns the vote, which is now to be sent to the peers.
+    pub fn cast_vote(
         &mut self,
         cx: &Context,
         effects: &mut Effects,
         held: &Holdings,
         carried: Carried,
-    ) {
+    ) -> Option<&SignedVote> {
         let make = |effects: &mut Effects| self.make_vote(cx, effects, held, carried);
-        let Some(vote) = effects.timed(self.period(), Work::Vote, make) else {
-            return;
-        };
+        let vote = effects.timed(self.period(), Work::Vote, make)?;
         // All three are durable before the vote leaves. After a reboot, which loses the journal,
         // the first keeps us out of this round. After a crash, the other two make us repeat this
         // very vote.
         effects.store(ENTERED, &self.period());
         effects.store(ROUND, &self.progress);
         effects.store(VOTE, &vote);
-        self.vote = Some(vote.clone());
         self.resend = cx.after(cx.timing.resend);
-        effects.broadcast(&cx.committee, Message::Vote(vote));
+        effects.send(cx.identity, Message::Vote(vote.clone()));
         effects.send_first();
+        Some(self.vote.insert(vote))
     }
 
     fn make_vote(
@@ -79,7 +78,9 @@ impl Round {
         let stamped = held.for_vote(cx, self.period());
         let mut uploads: Vec<_> = stamped.iter().map(SignedDescriptor::digest).collect();
         uploads.sort_unstable();
-        for profile in stamped.iter().map(SignedDescriptor::profile) {
+        let mut judged = Vec::new();
+        for upload in &stamped {
+            let profile = upload.profile();
             // A retirement leaves the entry as it is listed, and gives an unlisted key none.
             if profile.standing == Standing::Retired {
                 continue;
@@ -89,22 +90,19 @@ impl Round {
                 Some(index) if continues(&entries[index].profile, profile) => {
                     subjects[index].profile = profile
                 }
-                index => subjects.push(Subject {
-                    profile,
-                    listed: index.map(|index| &entries[index]),
-                }),
+                index => {
+                    let listed = index.map(|index| &entries[index]);
+                    subjects.push(Subject { profile, listed });
+                    judged.push(upload.digest());
+                }
             }
         }
         let mut listed = effects.judge.opinions(&subjects, cx.now);
         listed.resize(subjects.len(), Opinion::default());
-        let newcomers = subjects[entries.len()..]
-            .iter()
-            .zip(listed.split_off(entries.len()));
-        let newcomers = newcomers.map(|(Subject { profile, .. }, opinion)| Newcomer {
-            identity: profile.identity,
-            address: profile.address(),
-            opinion,
-        });
+        let judged = judged.into_iter().zip(listed.split_off(entries.len()));
+        let mut newcomers =
+            Vec::from_iter(judged.map(|(upload, opinion)| Newcomer { upload, opinion }));
+        newcomers.sort_unstable_by_key(|newcomer| newcomer.upload);
         let parent_epoch = body.map_or(0, |body| body.handovers.len());
         let vote = Vote {
             certificate,
@@ -118,7 +116,7 @@ impl Round {
             revocations: carried.revocations,
             uploads,
             listed,
-            newcomers: newcomers.collect(),
+            newcomers,
             settings: Settings {
                 merge: cx.merge_versions.offer(
                     cx.network().id(),
@@ -151,44 +149,19 @@ impl Round {
         })
     }
 
-    /// The votes worth holding: those that this view's leader and the next propose or would
-    /// propose, and each authority's latest.
-    pub(super) fn wanted_votes(&self, cx: &Context) -> Vec<Wanted> {
-        let preview = |view| {
-            let leader = self.leader(cx, view);
-            // A leader on an older parent will have caught up by its turn.
-            let is_current =
-                |votes: &&Vec<Signed>| !votes.iter().any(|vote| is_on_older_parent(cx, vote));
-            Some((view, self.previews.get(&leader).filter(is_current)?))
-        };
-        let (view, proposal) = (self.progress.view, self.proposal.as_ref());
-        let proposed = proposal.map(|proposal| (view, &proposal.votes));
-        let led = [proposed.or(preview(view)), preview(view.next())]
-            .into_iter()
-            .flatten();
-        // The two leaders are asked from opposite ends, so that they send us different votes.
-        let led = led.flat_map(|(view, votes): (View, &Vec<Signed>)| {
-            let leader = Some(self.leader(cx, view));
-            let mut all: Vec<_> = votes.iter().map(|it| self.wanted(it, leader)).collect();
-            if view.0 % 2 == 1 {
-                all.reverse();
-            }
-            all
-        });
-        led.chain(self.latest_votes()).collect()
-    }
-
-    pub(super) fn latest_votes(&self) -> impl Iterator<Item = Wanted> {
-        (self.claims.of(Step::Vote)).map(|vote| self.wanted(vote, None))
-    }
-
-    fn wanted(&self, vote: &Signed, leader: Option<Seat>) -> Wanted {
-        Wanted {
+    /// The votes worth holding: those that are proposed, those that we have said we hold, and each
+    /// authority's latest.
+    pub(super) fn wanted_votes(&self) -> Vec<Wanted> {
+        let wanted = |vote: &Signed, leader| Wanted {
             signed: *vote,
             leader,
             has_heard_voter: self.claims.has_heard_voter(vote.seat()),
-            is_two_faced: self.claims.is_two_faced(vote.seat()),
-        }
+        };
+        let proposed = self.proposal.iter().flat_map(|proposal| {
+            (proposal.votes.iter()).map(|vote| wanted(vote, Some(proposal.signed.seat())))
+        });
+        let own = self.usable.values().chain(self.claims.of(Step::Vote));
+        proposed.chain(own.map(|vote| wanted(vote, None))).collect()
     }
 }
 

@@ -17,12 +17,11 @@ use lanternway_format::{
     Body, Digest, Fingerprint, Height, Period, Seat, SignedDescriptor, Trust,
     binary::{self, BinaryError},
 };
-use lanternway_merge::{Place, place};
 
 use super::is_too_far_ahead;
 use crate::{
     Certified, Stored,
-    certified::{Date, Dated, without_signature},
+    certified::{Date, Dated},
     context::Context,
     effects::Effects,
     message::Certificate,
@@ -40,8 +39,8 @@ pub(crate) const RECOVERED: Period = Period(0);
 pub(crate) enum Ground {
     /// Our votes name it from this period on.
     Stamped(Period),
-    /// A peer named it. It came from this seat, if we know.
-    Fetched(Option<Seat>),
+    /// A peer named it.
+    Fetched,
 }
 
 #[derive(Default)]
@@ -57,18 +56,12 @@ pub(crate) struct Holdings {
 pub(crate) struct Upload {
     pub relay: Fingerprint,
     pub rank: u64,
-    pub place: Place,
-    pub bytes: usize,
     /// The period of our newest document, and whether that shows it. Every vote that names it asks.
     shown: (Period, bool),
-    /// Whether we have told our peers that we hold it.
-    pub is_told: bool,
-    /// A bit for each seat that has told us so.
+    /// A bit for each seat that has told us that it has stamped it.
     pub holders: u32,
     /// Whether a peer has fetched it from us.
     pub is_served: bool,
-    /// The peer that gave us the first of its certificates, if we fetched that.
-    pub supplier: Option<Seat>,
     /// Nearly always one. We serve the first that will do, so that is the one that a share paid for.
     proofs: Vec<Arc<Proof>>,
 }
@@ -81,18 +74,12 @@ pub(crate) struct Proof {
     stamped_from: Option<Period>,
     /// Whether we know of a revocation that voids it. It may still do for a vote on an older parent.
     is_suspect: bool,
-    /// What it takes on a link, besides its descriptors.
-    pub overhead_bytes: usize,
     sealed: Bytes,
 }
 
 impl Proof {
     pub fn certificate(&self) -> Certificate {
         binary::open(&self.sealed).expect("sealed here")
-    }
-
-    pub fn record(&self) -> &Record {
-        &self.record
     }
 
     fn is_good(&self, cx: &Context) -> bool {
@@ -165,7 +152,7 @@ impl Holdings {
         let mut holdings = Self::default();
         let kinds = [
             (STAMPED, Ground::Stamped(RECOVERED)),
-            (FETCHED, Ground::Fetched(None)),
+            (FETCHED, Ground::Fetched),
         ];
         for (kind, ground) in kinds {
             for (record, certificate) in records::read_all::<Certificate>(stored, kind)? {
@@ -192,14 +179,10 @@ impl Holdings {
     ) -> Vec<Digest> {
         let is_new = |descriptor: &&SignedDescriptor| {
             let (descriptor, date) = (descriptor.digest(), certified.date);
-            let is_borrowed = |from, it: &Upload| !it.is_told && it.supplier != from;
             match ground {
                 Ground::Stamped(_) => !self.has_stamped(Dated { descriptor, date }),
-                Ground::Fetched(from) => {
+                Ground::Fetched => {
                     !(self.proofs_of(Dated { descriptor, date })).any(|it| !it.is_suspect)
-                        || self
-                            .get(&descriptor)
-                            .is_some_and(|it| is_borrowed(from, it))
                 }
             }
         };
@@ -207,7 +190,7 @@ impl Holdings {
         if !new.is_empty() {
             let kind = match ground {
                 Ground::Stamped(_) => STAMPED,
-                Ground::Fetched(_) => FETCHED,
+                Ground::Fetched => FETCHED,
             };
             let record = |sealed: &[u8]| kind.of(Digest::of(sealed));
             let proof = self.index(cx, effects, certified, &new, ground, record);
@@ -225,9 +208,9 @@ impl Holdings {
         ground: Ground,
         record: impl FnOnce(&[u8]) -> Record,
     ) -> Arc<Proof> {
-        let (stamped_from, supplier) = match ground {
-            Ground::Stamped(from) => (Some(from), None),
-            Ground::Fetched(supplier) => (None, supplier),
+        let stamped_from = match ground {
+            Ground::Stamped(from) => Some(from),
+            Ground::Fetched => None,
         };
         let digests = descriptors.iter().map(|each| each.digest()).collect();
         let certificate = certified.certificate().clone().carrying(digests);
@@ -237,7 +220,6 @@ impl Holdings {
             date: certified.date,
             stamped_from,
             is_suspect: certificate.has_revoked_key(&cx.trust, cx.height()),
-            overhead_bytes: certificate.overhead_bytes(),
             sealed,
         });
         // Two peers may give us the same bytes, and one record must have one proof.
@@ -249,28 +231,22 @@ impl Holdings {
                 Upload {
                     relay: profile.identity.id(),
                     rank: profile.rank(),
-                    place: place(profile),
-                    bytes: without_signature(descriptor.bytes()).len(),
                     shown: (
                         cx.newest_period(),
                         cx.newest_body().is_some_and(|it| it.supersedes(profile)),
                     ),
-                    is_told: false,
                     holders: 0,
                     is_served: false,
-                    supplier: None,
                     proofs: Vec::with_capacity(1),
                 }
             });
             upload.proofs.retain(|other| !Arc::ptr_eq(other, &proof));
-            let is_better = proof.is_good(cx) && (stamped_from.is_some() || !upload.is_told);
+            let is_better = proof.is_good(cx) && stamped_from.is_some();
             if is_better || upload.proofs.first().is_none_or(|it| !it.is_good(cx)) {
                 upload.proofs.insert(0, proof.clone());
-                upload.supplier = supplier;
             } else {
                 upload.proofs.push(proof.clone());
             }
-            upload.is_told |= stamped_from.is_some();
             if !is_shown(cx.newest_body(), upload) {
                 self.unlisted.insert(digest);
             }
@@ -303,9 +279,7 @@ impl Holdings {
         let mut used = BTreeSet::new();
         self.unlisted.clear();
         for (digest, upload) in &mut self.uploads {
-            // Our peers have dropped things too, so only what we tell them again counts as told.
-            let is_stamped = upload.stamped().next().is_some();
-            (upload.is_told, upload.holders) = (is_stamped, 0);
+            upload.holders = 0;
             used.extend(upload.proofs.iter().map(Arc::as_ptr));
             if !is_shown(newest, upload) {
                 self.unlisted.insert(*digest);
@@ -420,12 +394,10 @@ impl Holdings {
         self.unlisted.contains(descriptor)
     }
 
-    /// The unlisted uploads that we have told of, as stamped or as fetched. Those of one certificate
-    /// are together.
-    pub fn told(&self, is_stamped: bool) -> Vec<Digest> {
-        let all = self.unlisted.iter().map(|it| (*it, &self.uploads[it]));
-        let told = all.filter(|(_, it)| it.is_told && it.stamped().next().is_some() == is_stamped);
-        let Bundle(bundle) = told.map(|(digest, it)| (digest, it.proof())).collect();
+    /// The unlisted uploads that we have stamped. Those of one certificate are together.
+    pub fn stamped_and_unlisted(&self) -> Vec<Digest> {
+        let stamped = |digest: &Digest| Some((*digest, self.uploads[digest].stamped().next()?));
+        let Bundle(bundle) = self.unlisted.iter().filter_map(stamped).collect();
         (bundle.into_values().flat_map(|(_, digests)| digests)).collect()
     }
 
@@ -477,7 +449,7 @@ fn oldest(cx: &Context) -> Date {
 }
 
 /// Whether a document shows this upload, or supersedes it.
-pub(crate) fn is_shown(body: Option<&Body>, upload: &Upload) -> bool {
+fn is_shown(body: Option<&Body>, upload: &Upload) -> bool {
     body.is_some_and(|body| match upload.shown {
         (period, is_shown) if period == body.period => is_shown,
         _ => body.shows_rank(upload.relay, upload.rank),

@@ -26,6 +26,10 @@ impl<T> Lacking<T> {
         self.later.extend(more);
     }
 
+    pub fn len(&self) -> usize {
+        self.asked.len() + self.later.len()
+    }
+
     /// Drops the first that are no longer needed, and returns those to ask for.
     pub fn next(&mut self, mut is_needed: impl FnMut(&T) -> bool) -> &[T] {
         self.asked.retain(&mut is_needed);

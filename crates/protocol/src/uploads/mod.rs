@@ -28,11 +28,11 @@ use std::net::SocketAddr;
 use lanternway_format::PublicKey;
 
 pub(crate) use acceptor::Acceptor;
-pub(crate) use holdings::{Bundle, Ground, Holdings, Proof, RECOVERED, Upload, is_shown};
+pub(crate) use holdings::{Bundle, Ground, Holdings, Proof, RECOVERED};
 pub(crate) use lacking::Lacking;
 pub(crate) use ledger::Ledger;
 pub(crate) use origin::Origin;
-pub(crate) use share::{Backlog, Rate, most_unspread_bytes, most_unstamped_newcomers};
+pub(crate) use share::{Backlog, Rate};
 pub(crate) use spreader::Spreader;
 pub(crate) use stamper::{Stamper, is_too_far_ahead};
 

@@ -12,7 +12,7 @@ use lanternway_format::admission::params::Rules;
 use crate::context::Context;
 
 /// The speed of that link for one origin, for each entry of the list. At 8,000 relays it is 24 kB/s,
-/// and all that two liars can then set off takes 8 Mbit/s of an honest authority's link.
+/// and all that two liars can then have honest peers stamp takes 2 Mbit/s of an honest authority's link.
 const BYTES_A_SECOND_FOR_AN_ENTRY: u64 = 3;
 
 /// A shorter list has the shares of one this long.
@@ -33,12 +33,6 @@ pub(super) fn most_newcomers(cx: &Context, rules: &Rules) -> usize {
         true => entries(cx) / 16,
         false => usize::MAX,
     }
-}
-
-/// How many unlisted keys an honest vote names that an honest peer has not stamped: as many as are
-/// stamped from the liars for one cut. Telling of more is free, and would buy a liar a far longer vote.
-pub(crate) fn most_unstamped_newcomers(cx: &Context, rules: &Rules) -> usize {
-    most_newcomers(cx, rules).saturating_mul(2 * cx.committee.liars().max(1))
 }
 
 /// A speed at which uploads are reckoned to spread, in bytes a second.
@@ -118,10 +112,4 @@ fn until_cut(cx: &Context) -> Duration {
 /// The share at the cut itself, which holds a full batch of ordinary descriptors.
 fn least_share(cx: &Context) -> Duration {
     2 * cx.timing.grace
-}
-
-/// The most bytes that an honest vote names and that have yet to reach an honest peer: what the
-/// liars' shares held at the cut, and as much again for the time that it takes to tell and fetch.
-pub(crate) fn most_unspread_bytes(cx: &Context) -> usize {
-    Rate::of_the_liars(cx).bytes_in(2 * least_share(cx))
 }

@@ -223,7 +223,7 @@ impl Stamper {
                     };
                     let selection = certified.id;
                     effects.send(*origin, Message::Stamp { selection, stamp });
-                    spreader.tell_stamped(&new);
+                    spreader.tell_stamped(held, &new);
                     has_charged |= !new.is_empty();
                     account.charge(cx, held, sending_time, new);
                 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lanternway_format::{Period, UnverifiedDocument};
-use lanternway_protocol::{Action, Event, Lane, Message, Signed, Topic, View, Work, message::Item};
+use lanternway_protocol::{Action, Event, Lane, Message, Topic, View, Work, message::Item};
 
 use crate::rig::*;
 
@@ -109,72 +109,6 @@ fn a_peer_draws_one_copy_of_a_huge_vote_each_grace_and_not_on_the_rounds_lane() 
     }
 }
 
-fn seats(votes: &[Signed]) -> Vec<u8> {
-    votes.iter().map(|vote| vote.seat().0).collect()
-}
-
-fn last_preview(rig: &Rig) -> Option<Vec<u8>> {
-    find!(rig.sent(1).into_iter().rev(), Message::Preview(votes) => seats(&votes))
-}
-
-#[test]
-fn the_next_leader_names_its_votes_a_view_ahead_and_proposes_no_others() {
-    let mut rig = voting_in(26);
-    assert_eq!(rig.leader(1), 0);
-    let votes = rig.hear_votes(1..=6);
-    rig.assert_after(GRACE, |rig| {
-        last_preview(rig) == Some(vec![0, 1, 2, 3, 4, 5, 6])
-    });
-    // It then merges a larger set, which the first leader proposes.
-    let all = [vec![rig.own_vote().unwrap()], votes, rig.hear_votes(7..=7)].concat();
-    rig.hear_proposal(&rig.proposal(0, rig.merge(&all).digest(), &all))
-        .unwrap();
-    rig.hear_requests(1..=6, 1);
-    let proposed = find!(rig.sent(1), Message::Propose(proposal) => seats(&proposal.votes));
-    assert_eq!(proposed, last_preview(&rig));
-}
-
-#[test]
-fn what_the_next_leader_would_propose_is_fetched_from_it_and_nobody_elses_preview_counts() {
-    for (view, is_fetched) in [(1, true), (2, false)] {
-        let mut rig = Rig::voting();
-        let mut votes = rig.hear_votes(1..=5);
-        votes.push(rig.vote(8, |_| {}));
-        let (leader, lacking) = (rig.leader(view), Item::Vote(votes[5].signed.claim.subject));
-        let claims = votes.iter().map(|vote| vote.signed).collect();
-        rig.hear(leader, Message::Preview(claims)).unwrap();
-        assert_eq!(rig.fetched(leader) == [lacking], is_fetched);
-    }
-}
-
-#[test]
-fn a_leader_leaves_out_the_vote_of_a_seat_that_it_has_seen_cast_two() {
-    let mut rig = voting_in(26);
-    rig.hear_votes(1..=8);
-    assert_eq!(last_preview(&rig).unwrap().len(), 9);
-    rig.hear_vote(&rig.vote(4, |vote| vote.uploads = vec![digest(1)]));
-    rig.wait(GRACE);
-    assert_eq!(last_preview(&rig).unwrap(), [0, 1, 2, 3, 5, 6, 7, 8]);
-}
-
-#[test]
-fn a_liar_that_spoils_its_previewed_vote_gets_no_unseen_one_proposed_in_its_place() {
-    let mut rig = voting_in(26);
-    rig.hear_votes(1..=4);
-    rig.hear_votes(7..=7);
-    rig.wait(GRACE);
-    assert_eq!(last_preview(&rig).unwrap(), [0, 1, 2, 3, 4, 7]);
-    rig.hear_votes(8..=8);
-    let long = rig.vote(5, |vote| {
-        pad(vote, 400);
-    });
-    rig.hear_vote(&long);
-    rig.hear_vote(&rig.vote(7, |vote| vote.uploads = vec![digest(1)]));
-    rig.hear_requests(1..=6, 1);
-    let proposed = find!(rig.sent(1), Message::Propose(proposal) => seats(&proposal.votes));
-    assert_eq!(proposed.unwrap(), [0, 1, 2, 3, 4, 8]);
-}
-
 /// A child of its document with 45 MB of text, nearly all of it one policy again and again.
 fn swollen(rig: &Rig) -> lanternway_format::Body {
     let ports: Vec<_> = (0..160).map(|at| (10_000 + 2 * at).to_string()).collect();
@@ -231,19 +165,17 @@ fn a_peer_that_is_still_answering_is_not_asked_again_for_what_is_on_its_way() {
 }
 
 #[test]
-fn each_leader_is_asked_for_one_vote_at_a_time_and_a_voter_only_once_it_has_spoken() {
+fn the_leader_is_asked_for_one_vote_at_a_time_and_a_voter_only_once_it_has_spoken() {
     let mut rig = Rig::voting();
     let mut votes = rig.hear_votes(1..=4);
     votes.extend((5..=8).map(|seat| rig.vote(seat, |_| {})));
     let item = |seat: usize| Item::Vote(votes[seat - 1].signed.claim.subject);
-    let (leader, next) = (rig.leader(0), rig.leader(1));
+    let leader = rig.leader(0);
     rig.hear_proposal(&rig.proposal(0, digest(0), &votes))
         .unwrap();
-    let claims = votes.iter().map(|vote| vote.signed).collect();
-    rig.hear(next, Message::Preview(claims)).unwrap();
     rig.wait(GRACE);
-    let asked = [leader, next, 6].map(|seat| rig.fetched(seat));
-    assert_eq!(asked, [vec![item(5)], vec![item(8)], vec![]]);
+    let asked = [leader, 6].map(|seat| rig.fetched(seat));
+    assert_eq!(asked, [vec![item(5)], vec![]]);
 
     rig.hear(6, Message::Claim(votes[5].signed)).unwrap();
     rig.hear(leader, Message::Vote(votes[4].clone())).unwrap();

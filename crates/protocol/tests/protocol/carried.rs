@@ -127,7 +127,7 @@ fn a_follower_that_lacks_the_ordered_version_leaves_the_view_its_whole_time() {
         rig.hear_proposal(&rig.proposal(0, digest(1), &votes)),
         Ok(())
     );
-    rig.assert_after(VIEW, |rig| rig.has_asked_for_view(1));
+    rig.assert_after(2 * VIEW, |rig| rig.has_asked_for_view(1));
     assert_eq!(rig.said(PREPARE), None);
     assert_eq!(count!(rig.events(), Event::Refused { .. }), 0);
 }

@@ -3,7 +3,7 @@
 use lanternway_format::{DocumentId, Height, Period, testing};
 use lanternway_protocol::{
     Event, Input, Message, Offence, UploadError, Waiting,
-    message::{Certificate, Date, Dated, Item, Told},
+    message::{Certificate, Date, Dated, Item},
 };
 
 use crate::rig::*;
@@ -279,11 +279,7 @@ fn it_names_first_what_the_peer_had_stamped_even_if_it_has_only_fetched_that() {
     for certificate in own {
         rig.hold(certificate).unwrap();
     }
-    let told = Told {
-        stamped: vec![upload_of(&its[0])],
-        ..Told::default()
-    };
-    rig.hear(2, Message::Told(told)).unwrap();
+    rig.hear(2, rig.told(0, vec![upload_of(&its[0])])).unwrap();
     rig.wait(GRACE);
     rig.serve(&[2], its);
     assert_eq!(answer_to(&mut rig, 2).unwrap()[0], dated(&its[0]));

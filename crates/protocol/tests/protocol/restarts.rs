@@ -35,7 +35,9 @@ fn a_crash_right_after_any_message_leaves_it_with_that_message_to_repeat() {
             continue;
         };
         let message = Message::decode(bytes).unwrap();
-        if *to != rig.identity(1) || message.round_claim().is_none() {
+        // What it holds is no promise, and a crash loses that.
+        let is_promise = message.round_claim().is_some() && !matches!(message, Message::Ready(_));
+        if *to != rig.identity(1) || !is_promise {
             continue;
         }
         let mut crashed = Rig::stopped(8, |_| {}).started();

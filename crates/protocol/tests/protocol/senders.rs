@@ -3,7 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddrV4};
 
 use lanternway_format::{PublicKey, Seat, SignedDescriptor, Standing};
-use lanternway_protocol::{Message, UploadError, message::Told};
+use lanternway_protocol::{Message, UploadError};
 
 use crate::rig::*;
 
@@ -249,42 +249,4 @@ fn newcomers_that_a_document_leaves_unlisted_count_for_the_next_cut_too() {
     rig.pass(1);
     let last = rig.certify(rig.batch(&newcomers(&rig, 1001..1002)));
     assert_eq!(rig.hold(&last), Ok(None));
-}
-
-#[test]
-fn a_vote_is_heavy_if_it_has_far_more_unstamped_newcomers_than_the_liars_may_have_stamped() {
-    for (count, is_heavy) in [(2000, false), (4500, true)] {
-        let mut rig = Rig::stopped(26, |body| {
-            list(body, [0]);
-            body.params.insert("production-rules".parse().unwrap(), 1);
-        })
-        .started();
-        let all = newcomers(&rig, 1..count + 1);
-        let mut uploads: Vec<_> = all.iter().map(SignedDescriptor::digest).collect();
-        let told = Told {
-            stamped: uploads.clone(),
-            ..Told::default()
-        };
-        rig.hear(8, Message::Told(told)).unwrap();
-        rig.wait(GRACE);
-        for some in all.chunks(64) {
-            let certificate = rig.certify(rig.batch(some));
-            rig.hear(8, Message::Certificate(certificate)).unwrap();
-        }
-        rig.wait_for_cut();
-        uploads.sort();
-        let newcomer = |it: &SignedDescriptor| lanternway_merge::Newcomer {
-            identity: it.profile().identity,
-            address: it.profile().address(),
-            opinion: Default::default(),
-        };
-        rig.hear_vote(&rig.vote(8, |vote| {
-            (vote.uploads, vote.newcomers) = (uploads, all.iter().map(newcomer).collect());
-            vote.newcomers.sort_by_key(|newcomer| newcomer.identity);
-        }));
-        rig.hear_votes(1..=7);
-        rig.wait(GRACE);
-        let votes = find!(rig.sent(1), Message::Propose(proposal) => proposal.votes.len());
-        assert_eq!(votes, Some(if is_heavy { 8 } else { 9 }));
-    }
 }

@@ -6,19 +6,16 @@ use std::{
     time::Duration,
 };
 
-use lanternway_format::{Digest, Height, Period, Seat};
+use lanternway_format::{Digest, Height, Period, Seat, SignedDescriptor};
 use lanternway_protocol::{
-    Message, StoragePlace, Topic, View,
-    message::{Batch, Certificate, Item, SignedVote, Told},
+    Message, StoragePlace,
+    message::{Batch, Certificate, SignedVote, Told},
 };
 
 use crate::rig::*;
 
 /// One origin's share of each second, in a list of up to 8,000 entries.
 const RATE: usize = 24_000;
-
-/// The most that an honest vote names and has yet to spread.
-const UNSPREAD: usize = 96_000;
 
 /// An authority whose peer in seat 8 never tells of an upload, so that no share is given back.
 fn with_one_silent(mut rig: Rig) -> Rig {
@@ -57,28 +54,17 @@ fn stamps(rig: &Rig, seat: u8) -> Vec<Period> {
 }
 
 /// All that it has told seat 7 of.
-fn told(rig: &Rig) -> Told {
-    let mut all = Told::default();
-    for message in rig.sent(7) {
-        if let Message::Told(told) = message {
-            all.stamped.extend(told.stamped);
-            all.fetched.extend(told.fetched);
-        }
-    }
-    all
+fn told(rig: &Rig) -> Vec<Digest> {
+    let stamped = |message| find!([message], Message::Told(told) => told.stamped);
+    (rig.sent(7).into_iter().filter_map(stamped).flatten()).collect()
+}
+
+fn tell(rig: &mut Rig, seat: u8, all: &[Certificate]) {
+    rig.hear(seat, rig.told(0, digests(all))).unwrap();
 }
 
 fn digests(all: &[Certificate]) -> Vec<Digest> {
     all.iter().map(upload_of).collect()
-}
-
-fn tell(rig: &mut Rig, seat: u8, stamped: &[Certificate], fetched: &[Certificate]) {
-    let told = Told {
-        stamped: digests(stamped),
-        fetched: digests(fetched),
-        ..Told::default()
-    };
-    rig.hear(seat, Message::Told(told)).unwrap();
 }
 
 /// The peer in this seat answers each request for one of these, until no more come. Returns how many did.
@@ -104,46 +90,28 @@ fn vote_naming(rig: &Rig, seat: u8, all: &[Certificate]) -> SignedVote {
     })
 }
 
-/// An authority that leads the first view of the next round.
-fn next_leader() -> Rig {
-    Rig::stopped(26, |_| {}).started()
-}
-
-fn proposed(rig: &Rig) -> Option<Vec<u8>> {
-    let seats =
-        |votes: Vec<lanternway_protocol::Signed>| votes.iter().map(|it| it.seat().0).collect();
-    find!(rig.sent(1), Message::Propose(proposal) => seats(proposal.votes))
-}
-
 #[test]
 fn it_tells_its_peers_what_it_has_stamped_and_again_after_each_document_and_start() {
     let mut rig = Rig::new();
     let all = certificates(&rig, 0..2);
     hold_all(&mut rig, 1, &all);
-    rig.assert_after(GRACE / 5, |rig| told(rig).stamped == digests(&all));
+    rig.assert_after(GRACE / 5, |rig| told(rig) == digests(&all));
     rig.forget();
     rig.publish(|body| list(body, [0]));
-    assert_eq!(told(&rig).stamped, digests(&all[1..]));
+    assert_eq!(told(&rig), digests(&all[1..]));
     rig.restart();
-    assert_eq!(told(&rig).stamped, digests(&all[1..]));
+    assert_eq!(told(&rig), digests(&all[1..]));
 }
 
 #[test]
-fn what_a_peer_has_stamped_is_fetched_and_told_on_and_kept_but_not_voted_for() {
+fn what_a_peer_has_stamped_is_fetched_and_kept_but_neither_told_of_nor_voted_for() {
     let mut rig = Rig::new();
     let all = certificates(&rig, 0..2);
-    tell(&mut rig, 1, &all[..1], &all[1..]);
+    tell(&mut rig, 1, &all);
     rig.assert_after(GRACE, |rig| rig.fetched(1).len() == 2);
     serve(&mut rig, 1, &all);
     rig.wait(GRACE);
-    let fetched = digests(&all[..1]);
-    assert_eq!(
-        told(&rig),
-        Told {
-            fetched,
-            ..Told::default()
-        }
-    );
+    assert_eq!(told(&rig), []);
 
     rig.pass(1);
     rig.restart();
@@ -229,29 +197,47 @@ fn two_mebibytes_of_an_origins_certificates_wait_for_its_share() {
 }
 
 #[test]
-fn a_peer_has_twice_an_origins_share_told_on_and_six_times_fetched() {
-    for is_stamped in [true, false] {
-        let mut rig = Rig::voting();
-        let all = certificates(&rig, 0..600);
-        let (stamped, fetched) = all.split_at(if is_stamped { 600 } else { 0 });
-        tell(&mut rig, 1, stamped, fetched);
-        rig.wait(GRACE);
-        let served = serve(&mut rig, 1, &all);
-        rig.wait(GRACE / 5);
-        if is_stamped {
-            assert_fill(&all[..told(&rig).fetched.len()], 2 * RATE + 2 * RATE / 10);
-        }
-        // Beyond the share comes at most what was asked for at once.
-        assert!(bytes(&all[..served - 256]) <= 6 * RATE, "{served}");
-    }
+fn a_peer_has_four_times_an_origins_share_fetched_from_it() {
+    let mut rig = Rig::new();
+    let all = certificates(&rig, 0..2000);
+    rig.wait_until(rig.next_cut() - RESEND * 10 - GRACE);
+    tell(&mut rig, 1, &all);
+    rig.wait(GRACE);
+    let served = serve(&mut rig, 1, &all);
+    // Beyond the share comes at most what was asked for at once.
+    let share = 4 * RATE * 11;
+    assert!(
+        (bytes(&all[..served - 256])..bytes(&all[..served])).contains(&share),
+        "{served}"
+    );
+}
+
+#[test]
+fn what_a_document_makes_it_drop_is_fetched_again_if_a_peer_that_is_ahead_has_told_of_it() {
+    let mut rig = Rig::voting();
+    let [older, newer] = [5, 6].map(|revision| rig.certificate(rig.revision(1, revision)));
+    hold_all(&mut rig, 2, &[older.clone(), newer]);
+    let (parent, first, stamped) = (rig.round(), 0, vec![upload_of(&older)]);
+    rig.hear(
+        1,
+        Message::Told(Told {
+            parent,
+            first,
+            stamped,
+        }),
+    )
+    .unwrap();
+    rig.publish(|_| {});
+    rig.wait(GRACE);
+    assert_eq!(rig.fetched(1), [rig.item(upload_of(&older))]);
 }
 
 #[test]
 fn a_peer_that_tells_of_what_does_not_exist_holds_up_no_other() {
     let mut rig = Rig::new();
-    let all = certificates(&rig, 0..300);
-    tell(&mut rig, 1, &all[1..], &[]);
-    tell(&mut rig, 2, &all[..1], &[]);
+    let all = certificates(&rig, 0..600);
+    tell(&mut rig, 1, &all[1..]);
+    tell(&mut rig, 2, &all[..1]);
     rig.wait(GRACE);
     assert_eq!((rig.fetched(1).len(), serve(&mut rig, 2, &all)), (256, 1));
 }
@@ -284,139 +270,17 @@ fn any_good_certificate_proves_an_upload_and_a_bad_one_refutes_nothing() {
 }
 
 #[test]
-fn a_leader_leaves_out_a_vote_that_names_more_than_96_kb_that_it_has_not_spread() {
-    for is_heavy in [false, true] {
-        let mut rig = next_leader();
-        rig.wait_for_cut();
-        let all = certificates(&rig, 0..100);
-        let fit = UNSPREAD / bytes(&all[..1]);
-        let named = &all[..if is_heavy { fit + 1 } else { fit }];
-        rig.hear_vote(&vote_naming(&rig, 8, named));
-        assert_eq!(serve(&mut rig, 8, named), named.len());
-        rig.hear_votes(1..=7);
-        rig.wait(GRACE);
-        assert_eq!(proposed(&rig).unwrap().contains(&8), !is_heavy);
-    }
-}
-
-#[test]
-fn a_leader_takes_a_vote_that_names_any_amount_of_what_was_told_in_time() {
-    let mut rig = next_leader();
-    let all = certificates(&rig, 0..300);
-    tell(&mut rig, 8, &all, &[]);
-    rig.wait(GRACE);
-    serve(&mut rig, 8, &all);
-    rig.wait_for_cut();
-    rig.hear_vote(&vote_naming(&rig, 8, &all));
-    rig.hear_votes(1..=7);
-    assert_eq!(proposed(&rig).unwrap().len(), 9);
-}
-
-#[test]
-fn a_leader_leaves_out_a_vote_that_is_longer_than_its_uploads_need() {
-    let mut rig = next_leader();
-    rig.wait_for_cut();
-    let padded = rig.vote(8, |vote| {
-        pad(vote, 4000);
-    });
-    rig.hear_vote(&padded);
-    rig.hear_votes(1..=7);
-    rig.wait(GRACE);
-    assert_eq!(proposed(&rig), Some(Vec::from_iter(0..=7)));
-}
-
-#[test]
-fn two_views_after_the_cut_the_lightest_heavy_vote_makes_up_six() {
-    let mut rig = next_leader();
-    rig.wait_for_cut();
-    let all = certificates(&rig, 0..250);
-    for (seat, named) in [(7, &all[..150]), (8, &all[150..])] {
-        rig.hear_vote(&vote_naming(&rig, seat, named));
-        serve(&mut rig, seat, named);
-    }
-    rig.hear_votes(1..=4);
-    rig.assert_after(2 * VIEW + GRACE, |rig| {
-        rig.said(Topic::Proposal(View::FIRST)).is_some()
-    });
-    assert_eq!(proposed(&rig), Some(vec![0, 1, 2, 3, 4, 8]));
-}
-
-#[test]
-fn once_six_votes_are_complete_a_heavy_one_has_nothing_more_fetched_unless_it_is_proposed() {
-    let mut rig = Rig::voting();
-    let mut votes = rig.hear_votes(1..=5);
-    votes.push(rig.vote(8, |vote| {
-        vote.uploads = (0..1201).map(digest).collect();
-        vote.uploads.sort();
-    }));
-    rig.hear_vote(&votes[5]);
-    rig.wait(RESEND);
-    assert_eq!(rig.fetched(8), []);
-    rig.hear_proposal(&rig.proposal(0, digest(0), &votes))
-        .unwrap();
-    assert_eq!(count!(rig.fetched(3), Item::Descriptor(_)), 1024);
-}
-
-#[test]
-fn a_two_faced_vote_does_not_take_the_place_of_a_heavy_one_that_is_needed() {
-    let mut rig = next_leader();
-    rig.wait_for_cut();
-    let named = certificates(&rig, 0..100);
-    rig.hear_votes(8..=8);
-    rig.hear_vote(&rig.vote(8, |vote| vote.uploads = vec![digest(1)]));
-    rig.hear_votes(1..=4);
-    rig.hear_vote(&vote_naming(&rig, 5, &named));
-    serve(&mut rig, 5, &named);
-    rig.wait(2 * VIEW + GRACE);
-    assert_eq!(proposed(&rig), Some(vec![0, 1, 2, 3, 4, 5]));
-}
-
-#[test]
-fn dear_certificates_from_a_liar_do_not_make_an_honest_vote_heavy() {
-    let mut rig = next_leader();
-    let relays = rig.relays(0..128);
-    let dear: Vec<_> = (relays.iter().cloned().map(|it| rig.certificate(it))).collect();
-    let cheap: Vec<_> = (relays.chunks(64).map(|it| rig.certify(rig.batch(it)))).collect();
-    assert!(bytes(&cheap) < 2 * RATE);
-    tell(&mut rig, 8, &[], &dear);
-    rig.wait(GRACE);
-    serve(&mut rig, 8, &dear);
-    rig.wait_for_cut();
-    rig.hear_votes(1..=4);
-    rig.hear_vote(&vote_naming(&rig, 5, &dear));
-    tell(&mut rig, 5, &dear, &[]);
-    rig.wait(GRACE);
-    for certificate in cheap {
-        rig.hear(5, Message::Certificate(certificate)).unwrap();
-    }
-    rig.wait(2 * GRACE);
-    assert_eq!(proposed(&rig), Some(vec![0, 1, 2, 3, 4, 5]));
-}
-
-#[test]
-fn a_void_certificate_is_not_told_on_and_does_not_keep_a_good_one_from_being_fetched() {
+fn a_void_certificate_does_not_keep_a_good_one_from_being_fetched() {
     let mut rig = Rig::new();
     rig.publish_revocation(1);
     rig.pass(4);
     let void = certificates(&rig, 0..1);
-    tell(&mut rig, 1, &void, &[]);
+    tell(&mut rig, 1, &void);
     rig.wait(GRACE);
     serve(&mut rig, 1, &void);
-    tell(&mut rig, 2, &void, &[]);
+    tell(&mut rig, 2, &void);
     rig.wait(2 * GRACE);
-    assert_eq!((told(&rig).fetched, rig.fetched(2).len()), (vec![], 1));
-}
-
-#[test]
-fn what_a_document_made_it_drop_is_not_told_afterwards() {
-    let mut rig = Rig::voting();
-    let all = certificates(&rig, 0..1);
-    tell(&mut rig, 1, &all, &[]);
-    rig.wait(GRACE);
-    serve(&mut rig, 1, &all);
-    rig.publish(|body| list(body, [0]));
-    rig.wait(GRACE);
-    assert_eq!(told(&rig), Told::default());
+    assert_eq!(rig.fetched(2).len(), 1);
 }
 
 #[test]
@@ -426,72 +290,21 @@ fn all_that_a_peer_has_stamped_within_the_liars_shares_is_fetched() {
     let batch = |at: u32| rig.certify(rig.batch(&rig.relays(at * 64..at * 64 + 64)));
     let all: Vec<_> = (0..130).map(batch).collect();
     assert!(bytes(&all) < 2 * RATE * 50);
-    for certificate in &all {
-        let stamped = certificate.batch.header.descriptors.clone();
-        let told = Told {
-            stamped,
-            ..Told::default()
-        };
-        rig.hear(1, Message::Told(told)).unwrap();
+    for (first, certificate) in (0..).step_by(64).zip(&all) {
+        let told = rig.told(first, certificate.batch.header.descriptors.clone());
+        rig.hear(1, told).unwrap();
     }
     rig.wait(GRACE);
     assert_eq!(serve(&mut rig, 1, &all), all.len());
 }
 
 #[test]
-fn a_vote_that_names_what_the_parent_lists_is_heavy_as_peers_have_dropped_that() {
-    let mut rig = Rig::stopped(25, |_| {}).started();
-    let all = certificates(&rig, 0..300);
-    hold_all(&mut rig, 8, &all);
-    rig.publish(|body| list(body, 0..300));
-    rig.wait_for_cut();
-    rig.hear_vote(&vote_naming(&rig, 8, &all));
-    rig.hear_votes(1..=7);
-    rig.wait(GRACE);
-    assert_eq!(proposed(&rig), Some(Vec::from_iter(0..=7)));
-}
-
-#[test]
-fn a_vote_has_no_room_for_newcomers_on_account_of_relays_that_have_not_moved() {
-    let mut rig = Rig::stopped(26, |body| list(body, 0..3000)).started();
-    let revised: Vec<_> = (0..3000).map(|relay| rig.revision(relay, 9)).collect();
-    let all: Vec<_> = (revised.chunks(64).map(|it| rig.certify(rig.batch(it)))).collect();
-    hold_all(&mut rig, 1, &all);
-    rig.wait_for_cut();
-    let padded = rig.vote(8, |vote| {
-        vote.uploads = revised.iter().map(|it| it.digest()).collect();
-        vote.uploads.sort();
-        pad(vote, 8000);
-    });
-    rig.hear_vote(&padded);
-    rig.hear_votes(1..=7);
-    rig.wait(GRACE);
-    assert_eq!(proposed(&rig), Some(Vec::from_iter(0..=7)));
-}
-
-#[test]
-fn after_a_document_it_asks_its_peers_to_tell_anew_and_answers_them_once_a_second() {
-    let mut rig = Rig::new();
-    rig.script(1..=8, |peer| peer.tells = false);
-    let all = certificates(&rig, 0..1);
-    hold_all(&mut rig, 1, &all);
-    rig.publish(|_| {});
-    let ask = find!(rig.sent(7), Message::Told(told) if told.asks_anew => told).unwrap();
-    rig.forget();
-    for _ in 0..3 {
-        rig.hear(7, Message::Told(ask.clone())).unwrap();
-    }
-    assert_eq!(told(&rig).stamped, digests(&all));
-    rig.assert_after(RESEND, |rig| told(rig).stamped.len() == 2);
-}
-
-#[test]
 fn one_upload_that_a_peer_never_gives_holds_up_none_of_its_others() {
     let mut rig = Rig::new();
-    let all = certificates(&rig, 0..300);
-    tell(&mut rig, 1, &all, &[]);
+    let all = certificates(&rig, 0..600);
+    tell(&mut rig, 1, &all);
     rig.wait(GRACE);
-    assert_eq!(serve(&mut rig, 1, &all[1..]), 299);
+    assert_eq!(serve(&mut rig, 1, &all[1..]), 599);
 }
 
 #[test]
@@ -500,7 +313,7 @@ fn what_is_listed_already_is_not_told_of() {
     let all = certificates(&rig, 0..2);
     hold_all(&mut rig, 1, &all);
     rig.wait(GRACE);
-    assert_eq!(told(&rig).stamped, digests(&all[1..]));
+    assert_eq!(told(&rig), digests(&all[1..]));
 }
 
 #[test]
@@ -527,18 +340,14 @@ fn a_share_is_not_given_back_for_what_a_peer_had_to_fetch() {
 }
 
 #[test]
-fn a_peer_pays_once_for_a_certificate_that_is_asked_for_in_pieces() {
+fn a_peers_share_has_room_for_certificates_that_are_asked_for_in_pieces() {
     let mut rig = Rig::new();
     let relays = rig.relays(0..4000);
     let all: Vec<_> = (relays.chunks(47).map(|it| rig.certify(rig.batch(it)))).collect();
     let just_enough = Duration::from_millis((1000 * bytes(&all) / (2 * RATE)) as u64);
     rig.wait_until(rig.next_cut() - just_enough);
     let stamped = relays.iter().map(|it| it.digest()).collect();
-    let news = Told {
-        stamped,
-        ..Told::default()
-    };
-    rig.hear(5, Message::Told(news)).unwrap();
+    rig.hear(5, rig.told(0, stamped)).unwrap();
     rig.wait(GRACE);
 
     // As an honest peer does, it answers each request with a part of each certificate.
@@ -562,8 +371,19 @@ fn a_peer_pays_once_for_a_certificate_that_is_asked_for_in_pieces() {
         };
         rig.hear(5, Message::Certificate(part)).unwrap();
     }
-    rig.wait(GRACE);
-    assert_eq!(told(&rig).fetched.len(), 4000);
+    let held =
+        |it: &[_]| Vec::from_iter(it.iter().map(|it: &SignedDescriptor| rig.item(it.digest())));
+    for items in Vec::from_iter(relays.chunks(47).map(held)) {
+        let asked = items.len();
+        let carried = |message| find!([message], Message::Certificate(it) => it.batch.descriptors);
+        let slots = rig
+            .fetch(items)
+            .unwrap()
+            .into_iter()
+            .filter_map(carried)
+            .flatten();
+        assert_eq!(slots.filter(|slot| !slot.is_empty()).count(), asked);
+    }
 }
 
 #[test]
@@ -586,27 +406,14 @@ fn an_origin_has_no_more_listed_uploads_stamped_between_documents_than_its_quota
 }
 
 #[test]
-fn a_document_drops_the_certificates_that_two_liars_gave_in_turn_for_one_upload() {
+fn an_upload_is_fetched_once_whoever_tells_of_it_and_however_often() {
     let mut rig = Rig::new();
-    let (relay, mut turns) = (rig.relay(0), 0);
+    let relay = rig.relay(0);
     for (other, seat) in (1..=20).zip([7, 8].into_iter().cycle()) {
         let another = rig.certify(rig.batch(&[relay.clone(), rig.relay(other)]));
-        let [told, untold] = [vec![relay.digest()], vec![]].map(|stamped| {
-            let is_anew = true;
-            Message::Told(Told {
-                is_anew,
-                stamped,
-                ..Told::default()
-            })
-        });
-        rig.forget();
-        rig.hear(seat, told).unwrap();
+        rig.hear(seat, rig.told(0, vec![relay.digest()])).unwrap();
         rig.wait(GRACE);
-        turns += rig.fetched(seat).len();
-        let answers = [Message::Certificate(another), untold];
-        rig.give_all(answers.map(|message| rig.message(seat, &message)));
+        rig.hear(seat, Message::Certificate(another)).unwrap();
     }
-    assert_eq!(rig.records(StoragePlace::Disk, "fetched-"), turns);
-    rig.pass(1);
     assert_eq!(rig.records(StoragePlace::Disk, "fetched-"), 1);
 }

@@ -211,6 +211,7 @@ fn a_leader_proposes_no_vote_by_a_key_that_its_parent_revokes_even_if_it_saw_the
     }
     rig.give(Input::Document(UnverifiedDocument::clone(&unseen)))
         .unwrap();
+    rig.hear_all_ready(0);
     rig.wait(GRACE);
     let proposal = find!(rig.sent(1), Message::Propose(proposal) => proposal).unwrap();
     let voters: Vec<_> = proposal.votes.iter().map(|vote| vote.seat().0).collect();

@@ -175,6 +175,7 @@ fn a_seat_that_leads_twice_proposes_twice() {
     rig.forget();
     rig.wait(RESEND);
     assert_eq!(count!(rig.sent(1), Message::Propose(_)), 0);
+    rig.hear_all_ready(9);
     rig.hear(1, Message::NewView(rig.new_view(9, None)))
         .unwrap();
     assert!(rig.said(Topic::Proposal(View(9))).is_some());
@@ -250,14 +251,13 @@ pub fn a_leader_is_held_to_the_prepared_document() {
             rig.new_view(1, Some(&prepared(&rig, 0, locked.digest()))),
         );
         let outcome = rig.hear_proposal(&proposal);
-        assert_eq!(rig.said(Topic::Prepare(View(1))), None, "it lacks the body");
         if repeats && !names_votes {
             assert_eq!(outcome, Ok(()));
             assert_eq!(rig.fetched(1), [Item::Body(locked.digest())]);
-            rig.hear(1, body_message(&locked)).unwrap();
             assert_eq!(rig.said(Topic::Prepare(View(1))), Some(locked.digest()));
         } else {
             assert_eq!(outcome, Err(Offence::ProposalIgnoresLock(locked.digest())));
+            assert_eq!(rig.said(Topic::Prepare(View(1))), None);
         }
     }
 }

@@ -99,10 +99,14 @@ fn its_vote_judges_each_relay_by_its_newest_upload() {
     let mut digests = certificate.batch.header.descriptors;
     digests.sort();
     assert_eq!(vote.uploads, digests);
+    let revisions = lanternway_merge::Revisions::of(&uploads);
     let weights = uploads.each_ref().map(|upload| {
         let index = rig.newest().body().index_of(&upload.profile().identity);
         let listed = index.and_then(|index| vote.listed[index].weight);
-        (listed, vote.opinion(None, upload.profile()).weight)
+        (
+            listed,
+            vote.opinion(None, upload.profile(), &revisions).weight,
+        )
     });
     // One that moves is judged at both addresses, and one that retires as it is listed.
     assert_eq!(

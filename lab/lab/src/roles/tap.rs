@@ -302,6 +302,7 @@ impl Tap {
     fn sending(&mut self, message: &Message) {
         match message {
             Message::Vote(vote) => self.claim(&vote.signed),
+            Message::VoteInBrief(brief) => self.claim(&brief.vote.signed),
             Message::Propose(proposal) => self.claim(&proposal.signed),
             Message::Claim(signed) => self.claim(signed),
             Message::Equivocation(proof) => [&proof.first, &proof.second]

@@ -1,12 +1,12 @@
 //! Tries to make an honest leader's view too short for the bytes that its followers must fetch.
 //!
-//! Each peer gets a vote of its own, which is as long as an honest leader will still propose. The liar
-//! takes no other part in the round, and keeps its lanes from each peer full by asking for things.
+//! Each peer gets a vote of its own, which is as long as a vote can be. The liar tells each leader that it
+//! holds every vote, takes no other part in the round, and keeps its lanes from each peer full by asking
+//! for things.
 
-use lanternway_format::PublicKey;
-use lanternway_merge::{Newcomer, Opinion, Vote};
+use lanternway_format::{PublicKey, binary};
+use lanternway_merge::{Vote, VoteParts};
 use lanternway_protocol::{Message, Topic, message::Item};
-use rand::Rng as _;
 
 use crate::{
     Lie,
@@ -14,14 +14,9 @@ use crate::{
     cabal::{Cabal, Letter},
 };
 
-/// Just short of how much more than it needs a vote may cost.
-const PADDING_BYTES: usize = 90_000;
-/// A key, and no address.
-const NEWCOMER_BYTES: usize = 33;
-
 #[derive(Default)]
 pub(super) struct BulkyVote {
-    /// Whether all get the same vote, but for the last victim, who gets none.
+    /// Whether all get the same vote, but for the last two victims, who get none.
     is_withheld: bool,
     asked: Vec<PublicKey>,
 }
@@ -56,27 +51,42 @@ impl Behaviour for BulkyVote {
         let topic = letter.message.round_claim().map(|claim| claim.topic);
         let is_own = matches!(&letter.message, Message::Vote(vote) if cabal.is_own(&vote.signed));
         if !is_own {
-            return topic
-                .is_none_or(|topic| topic == Topic::Document)
+            let is_ready = matches!(letter.message, Message::Ready(_));
+            return (is_ready || topic.is_none_or(|topic| topic == Topic::Document))
                 .then_some(letter);
         }
         let face = match self.is_withheld {
-            true if cabal.victims().last() == Some(&letter.to) => return None,
+            true if cabal
+                .victims()
+                .iter()
+                .rev()
+                .take(2)
+                .any(|it| *it == letter.to) =>
+            {
+                return None;
+            }
             true => 0,
             false => cabal.trust.committee().seat_of(&letter.to)?.0,
         };
-        Some(cabal.rewrite_vote(letter, (Lie::BulkyVote, face), pad))
+        Some(
+            cabal.rewrite_vote(letter, (Lie::BulkyVote, face), |_, vote| {
+                (vote.settings.params).extend("face".parse().map(|name| (name, face.into())));
+            }),
+        )
     }
 }
 
-/// Adds opinions on relays that don't exist, which the merge passes over.
-fn pad(cabal: &mut Cabal, vote: &mut Vote) {
-    let bytes = Vote::most_bytes(vote.listed.len(), 0, 0) + PADDING_BYTES;
-    let invented = (0..bytes / NEWCOMER_BYTES).map(|_| Newcomer {
-        identity: PublicKey(cabal.rng.random()),
-        address: None,
-        opinion: Opinion::default(),
-    });
-    vote.newcomers.extend(invented);
-    vote.newcomers.sort_by_key(|newcomer| newcomer.identity);
+/// The same vote, with each column as long as it may be. A decoder passes over the padding.
+pub(crate) fn padded(content: &[u8], entries: usize) -> Option<Vec<u8>> {
+    const SKIPPABLE_FRAME: u32 = 0x184D_2A50;
+    let mut parts: VoteParts = binary::open(content).ok()?;
+    let most = Vote::most_column_bytes(entries + parts.uploads.len());
+    for column in &mut parts.columns {
+        let room = most.checked_sub(column.len() + 8)?;
+        let header = [SKIPPABLE_FRAME, room as u32].map(u32::to_le_bytes);
+        *column = [column, header.as_flattened(), &vec![0; room]]
+            .concat()
+            .into();
+    }
+    Some(binary::seal(&parts))
 }

@@ -7,16 +7,14 @@
 
 use lanternway_format::{Digest, PublicKey, SignedDescriptor, Standing, testing};
 use lanternway_merge::{Opinion, Vote};
-use lanternway_protocol::{
-    Claim, Lane, Message, Topic,
-    message::{SignedVote, Told},
-};
+use lanternway_protocol::{Claim, Lane, Message, Topic, message::SignedVote};
 use rand::Rng as _;
 
 use crate::{
     behaviour::Behaviour,
     cabal::{Cabal, Letter},
     canvass::Canvass,
+    forge::told,
 };
 
 #[derive(Default)]
@@ -43,16 +41,12 @@ impl Behaviour for HangUp {
             return Vec::new();
         };
         self.named.clone_from(&accepted.batch.header.descriptors);
-        let told = Message::Told(Told {
-            stamped: self.named.clone(),
-            ..Told::default()
-        });
         let give = |(victim, place): (PublicKey, usize)| {
             let certificate = accepted.certificate(cabal, 1 << place)?;
             Some(Letter::new(victim, Message::Hold(certificate)))
         };
         let victims = cabal.victims().into_iter();
-        let mut letters = cabal.to_victims([told]);
+        let mut letters = cabal.to_victims([told(self.named.clone())]);
         letters.extend(victims.zip(accepted.places()).filter_map(give));
         letters
     }

@@ -106,12 +106,9 @@ fn invent(cabal: &mut Cabal) -> Option<(Certificate, Newcomer)> {
         weight: Some(1_000_000),
         second_answers: Some(true),
     };
-    let newcomer = Newcomer {
-        identity: key.public(),
-        address: descriptor.profile.address(),
-        opinion,
-    };
     let batch = cabal.batch(&[descriptor.sign(cabal.network(), &key)])?;
+    let upload = batch.header.descriptors[0];
+    let newcomer = Newcomer { upload, opinion };
     let statement = Acceptance::statement(
         cabal.network(),
         batch.header.period,

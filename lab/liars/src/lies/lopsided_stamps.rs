@@ -8,16 +8,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanternway_format::{MAX_BATCH_DESCRIPTORS, PublicKey, SignedDescriptor};
-use lanternway_protocol::{
-    Message,
-    message::{Certificate, Told},
-};
+use lanternway_protocol::{Message, message::Certificate};
 
 use crate::{
     Lie,
     behaviour::Behaviour,
     cabal::{Cabal, Letter, any_certificate},
     canvass::{Accepted, Canvass},
+    forge::told,
 };
 
 /// How long before the cut a whole batch is handed over, so that nobody else has heard of it by then.
@@ -79,10 +77,7 @@ impl LopsidedStamps {
             let forgeries = &mut cabal.round(cabal.period).forgeries;
             forgeries.insert(any_certificate(*digest), Message::Certificate(certificate));
         }
-        let mut letters = cabal.to_victims([Message::Told(Told {
-            fetched,
-            ..Told::default()
-        })]);
+        let mut letters = cabal.to_victims([told(fetched)]);
         let whole = places.iter().fold(0, |mask, place| mask | 1 << place);
         let cut = cabal.schedule().cut(cabal.period.next());
         letters.extend(accepted.certificate(cabal, whole).map(|cheap| Letter {

@@ -37,6 +37,8 @@ mod two_faced_vote;
 mod view_rush;
 mod withheld_data;
 
+pub(crate) use bulky_vote::padded;
+
 use crate::{Lie, behaviour::Behaviour};
 use misdated_batches::MisdatedBatches;
 

@@ -16,12 +16,12 @@ use std::{
 };
 
 use lanternway_format::{
-    Body, Digest, Document, Height, Period, PublicKey, Receipt, Schedule, Signer, Timestamp, Trust,
-    testing::TestNetwork,
+    Body, Digest, Document, Epoch, Height, Period, PublicKey, Receipt, Schedule, Seat, Signer,
+    Timestamp, Trust, testing::TestNetwork,
 };
 use lanternway_protocol::{
-    Action, Authority, Event, Input, Message, Node, Now, Offence, Start, StartError, StoragePlace,
-    Stored, UploadError, Waiting, message::Told,
+    Action, Authority, Claim, Event, Input, Message, Node, Now, Offence, Start, StartError,
+    StoragePlace, Stored, UploadError, Waiting, message::Roll,
 };
 
 pub use {documents::*, judge::Operator, rounds::*, uploads::*};
@@ -69,6 +69,8 @@ pub struct Peer {
     pub stamps: bool,
     /// It tells of every upload that it is told of.
     pub tells: bool,
+    /// It tells the leader that it holds every vote that has been heard.
+    pub is_ready: bool,
 }
 
 pub struct Rig {
@@ -95,6 +97,10 @@ pub struct Rig {
     boot: Timestamp,
     monotonic: Duration,
     answers: VecDeque<Input>,
+    /// Each seat's vote in each round.
+    votes: BTreeMap<(Period, Epoch, Seat), Claim>,
+    /// What it has told of.
+    roll: Roll,
     tickets: u64,
     starts: u8,
 }
@@ -139,6 +145,7 @@ impl Rig {
                 accepts: true,
                 stamps: true,
                 tells: true,
+                is_ready: true,
             }; 9],
             operator: Operator::default(),
             reachable: Some(true),
@@ -153,6 +160,8 @@ impl Rig {
             node: None,
             monotonic,
             answers: VecDeque::new(),
+            votes: BTreeMap::new(),
+            roll: Roll::default(),
             tickets: 0,
             starts: 0,
             net,
@@ -333,6 +342,11 @@ impl Rig {
             Action::Store { .. } => self.store(&action),
             Action::Send { to, bytes, .. } => {
                 let message = Message::decode(&bytes).expect("peers can read what it sends");
+                match &message {
+                    Message::Vote(vote) => self.note_vote(vote),
+                    Message::Told(told) => _ = self.roll.note(told, usize::MAX),
+                    _ => {}
+                }
                 if let Some(seat) = (1..9).find(|seat| self.identity(*seat) == to)
                     && let Some(answer) = self.answer(seat, message)
                 {
@@ -369,10 +383,7 @@ impl Rig {
             Message::Hold(certificate) if peer.stamps => {
                 self.stamp(seat, id_of(&certificate), self.round().next())
             }
-            Message::Told(told) if peer.tells => Message::Told(Told {
-                asks_anew: false,
-                ..told
-            }),
+            Message::Told(told) if peer.tells => Message::Told(told),
             _ => return None,
         })
     }

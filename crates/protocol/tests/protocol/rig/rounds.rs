@@ -2,11 +2,11 @@
 
 use std::ops::RangeInclusive;
 
-use lanternway_format::{Digest, Document, Period, PublicKey, Seat, Signer, UnverifiedDocument};
-use lanternway_merge::{Newcomer, Opinion, Vote};
+use lanternway_format::{Digest, Document, Period, Seat, Signer, UnverifiedDocument};
+use lanternway_merge::{Opinion, Vote};
 use lanternway_protocol::{
     Claim, Evidence, Message, Quorum, Signed, Topic, View, leader,
-    message::{Item, NewView, Proposal, Request, SignedVote, ViewChange},
+    message::{Item, NewView, Proposal, Ready, Request, SignedVote, ViewChange},
 };
 
 use super::{Rig, find};
@@ -104,6 +104,43 @@ impl Rig {
     pub fn hear_vote(&mut self, vote: &SignedVote) {
         self.hear(vote.signed.seat().0, Message::Vote(vote.clone()))
             .unwrap();
+        self.note_vote(vote);
+        self.hear_all_ready(0);
+    }
+
+    pub(super) fn note_vote(&mut self, vote: &SignedVote) {
+        let Signed { claim, endorsement } = vote.signed;
+        let key = (claim.period, claim.epoch, endorsement.seat);
+        let known = self.votes.entry(key).or_insert(claim);
+        if known.topic < claim.topic {
+            *known = claim;
+        }
+    }
+
+    /// If it leads this view, its peers tell it that they hold every vote so far.
+    pub fn hear_all_ready(&mut self, view: u64) {
+        let of_round = self
+            .votes
+            .values()
+            .filter(|it| it.period == self.round() && it.epoch == self.epoch());
+        let (view, votes) = (View(view), Vec::from_iter(of_round.copied()));
+        if self.leader(view.0) == 0 && !votes.is_empty() {
+            let ready = Message::Ready(Ready { view, votes });
+            let seats = (1..9).filter(|seat| self.peers[usize::from(*seat)].is_ready);
+            self.give_all(Vec::from_iter(seats.map(|seat| self.message(seat, &ready))));
+        }
+    }
+
+    /// The peers in these seats tell it that they hold just these votes.
+    pub fn hear_ready(
+        &mut self,
+        seats: impl IntoIterator<Item = u8>,
+        view: u64,
+        votes: &[SignedVote],
+    ) {
+        let (view, votes) = (View(view), votes.iter().map(|it| it.signed.claim).collect());
+        let ready = Message::Ready(Ready { view, votes });
+        (seats.into_iter()).for_each(|seat| self.hear(seat, ready.clone()).unwrap());
     }
 
     /// These votes as evidence, with no uploads.
@@ -157,6 +194,7 @@ impl Rig {
 
     /// The peers in these seats each ask for a view, and have prepared nothing.
     pub fn hear_requests(&mut self, seats: RangeInclusive<u8>, view: u64) {
+        self.hear_all_ready(view);
         for seat in seats {
             let change = self.view_change(seat, view, None);
             self.hear(seat, Message::ViewChange(change)).unwrap();
@@ -190,7 +228,11 @@ impl Rig {
 
     /// The last vote that it sent.
     pub fn own_vote(&self) -> Option<SignedVote> {
-        find!(self.sent(1).into_iter().rev(), Message::Vote(vote) if vote.signed.seat() == Seat(0) => vote)
+        (self.sent(1).into_iter().rev()).find_map(|message| match message {
+            Message::Vote(vote) if vote.signed.seat() == Seat(0) => Some(vote),
+            Message::VoteInBrief(brief) => self.roll.expand(&brief),
+            _ => None,
+        })
     }
 
     pub fn has_voted(&self) -> bool {
@@ -219,17 +261,6 @@ impl Rig {
         let items = |message| find!([message], Message::Fetch { items, .. } => items);
         (self.sent(seat).into_iter().filter_map(items).flatten()).collect()
     }
-}
-
-/// Lengthens a vote with opinions on this many relays that don't exist.
-pub fn pad(vote: &mut Vote, count: usize) {
-    let newcomer = |number| Newcomer {
-        identity: PublicKey(super::digest(number).0),
-        address: None,
-        opinion: Opinion::default(),
-    };
-    vote.newcomers = (0..count).map(newcomer).collect();
-    vote.newcomers.sort_by_key(|newcomer| newcomer.identity);
 }
 
 /// A document as the answer to a fetch.

@@ -14,6 +14,16 @@ use lanternway_protocol::{
 use super::{Rig, count, find, millis, probed};
 
 impl Rig {
+    /// A peer's word that it has stamped these, from this place in its roll on.
+    pub fn told(&self, first: u32, stamped: Vec<Digest>) -> Message {
+        let parent = self.newest().period();
+        Message::Told(lanternway_protocol::message::Told {
+            parent,
+            first,
+            stamped,
+        })
+    }
+
     /// The first descriptor of this relay, dated now.
     pub fn relay(&self, number: u32) -> SignedDescriptor {
         self.descriptor(number, |_| {})

@@ -1,0 +1,122 @@
+//! A long vote travels as places in the roll of what its author has stamped.
+
+use lanternway_format::Digest;
+use lanternway_protocol::{
+    Message,
+    message::{Brief, Item, SignedVote},
+};
+
+use crate::{rig::*, votes::has_opened};
+
+/// An authority that has stamped this many new relays, the last of them at the cut, and then voted.
+fn having_stamped(count: u32) -> Rig {
+    let mut rig = Rig::new();
+    let relays = rig.relays(0..count);
+    let (last, others) = relays.split_last().unwrap();
+    for some in others.chunks(64) {
+        rig.hold(&rig.certify(rig.batch(some))).unwrap();
+    }
+    rig.wait_until(rig.next_cut() - INSTANT);
+    rig.hold(&rig.certificate(last.clone())).unwrap();
+    rig.wait(INSTANT);
+    rig
+}
+
+fn brief_bytes(rig: &Rig) -> Option<usize> {
+    find!(rig.sent(1), brief @ Message::VoteInBrief(_) => brief.encode().len())
+}
+
+/// A vote of seat 1 that names the even ones of 200 uploads, its brief, and the two halves of its roll.
+fn peers_brief(rig: &Rig) -> (SignedVote, Message, [Message; 2]) {
+    let roll: Vec<Digest> = (0..200).map(digest).collect();
+    let vote = rig.vote(1, |vote| {
+        vote.uploads = roll.iter().step_by(2).copied().collect();
+        vote.uploads.sort();
+    });
+    let mut parts: lanternway_merge::VoteParts =
+        lanternway_format::binary::open(&vote.content).unwrap();
+    parts.uploads.clear();
+    let brief = Brief {
+        vote: SignedVote {
+            content: lanternway_format::binary::seal(&parts).into(),
+            ..vote.clone()
+        },
+        places: vec![0b0101_0101; 25].into(),
+    };
+    let halves = [0, 100].map(|first| rig.told(first as u32, roll[first..][..100].to_vec()));
+    (vote, Message::VoteInBrief(brief), halves)
+}
+
+#[test]
+fn a_vote_for_2000_new_relays_takes_under_a_kilobyte_and_its_peers_rebuild_it() {
+    let rig = having_stamped(2000);
+    assert!(brief_bytes(&rig).unwrap() < 1000);
+    let vote = rig.opened_vote();
+    assert_eq!((vote.uploads.len(), vote.newcomers.len()), (2000, 2000));
+    assert_eq!(count!(rig.sent(1), Message::Vote(_)), 0);
+}
+
+#[test]
+fn a_vote_that_names_64_uploads_is_sent_whole() {
+    assert_eq!(
+        [64, 65].map(|count| brief_bytes(&having_stamped(count)).is_none()),
+        [true, false]
+    );
+}
+
+#[test]
+fn a_brief_is_read_once_its_places_are_told_in_whatever_order() {
+    for order in [[0, 1, 2], [2, 1, 0], [1, 2, 0], [0, 2, 1]] {
+        let mut rig = Rig::voting();
+        let (_, brief, [first, second]) = peers_brief(&rig);
+        let messages = [first, second, brief];
+        for at in order {
+            assert!(!has_opened(&rig, 1));
+            rig.hear(1, messages[at].clone()).unwrap();
+        }
+        assert!(has_opened(&rig, 1));
+    }
+}
+
+#[test]
+fn a_vote_is_fetched_whole_if_its_authors_roll_is_not_as_we_have_it() {
+    let mut rig = Rig::voting();
+    let (vote, brief, [first, _]) = peers_brief(&rig);
+    let stale = rig.told(100, (1000..1100).map(digest).collect());
+    for message in [first, stale, brief, Message::Claim(vote.signed)] {
+        rig.hear(1, message).unwrap();
+    }
+    assert!(!has_opened(&rig, 1));
+    assert_eq!(rig.fetched(1), [Item::Vote(vote.signed.claim.subject)]);
+}
+
+#[test]
+fn one_brief_of_a_peer_is_expanded_in_a_view() {
+    for (wait, is_expanded) in [(VIEW - INSTANT, false), (VIEW, true)] {
+        let mut rig = Rig::voting();
+        let (_, brief, [first, second]) = peers_brief(&rig);
+        let stale = rig.told(100, (1000..1100).map(digest).collect());
+        for message in [first, stale, brief.clone(), second] {
+            rig.hear(1, message).unwrap();
+        }
+        rig.wait(wait);
+        rig.hear(1, brief).unwrap();
+        assert_eq!(has_opened(&rig, 1), is_expanded);
+    }
+}
+
+#[test]
+fn a_roll_has_16_places_for_each_entry() {
+    for (first, is_read) in [(127_999, true), (128_000, false)] {
+        let mut rig = Rig::voting();
+        let vote = rig.vote(1, |vote| vote.uploads = vec![digest(1)]);
+        let mut places = vec![0; first / 8 + 1];
+        places[first / 8] = 1 << (first % 8);
+        rig.hear(1, rig.told(first as u32, vec![digest(1)]))
+            .unwrap();
+        let places = places.into();
+        rig.hear(1, Message::VoteInBrief(Brief { vote, places }))
+            .unwrap();
+        assert_eq!(has_opened(&rig, 1), is_read);
+    }
+}

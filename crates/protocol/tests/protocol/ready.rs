@@ -1,0 +1,138 @@
+//! No view waits for a liar's vote: a leader proposes what six hold, and the rest take their word.
+
+use std::slice;
+
+use lanternway_protocol::{
+    Message, Topic, View,
+    message::{Item, Ready, SignedVote},
+};
+
+use crate::rig::*;
+
+/// An authority that leads this view and holds all nine votes. Its peers have yet to say what they hold.
+fn leading(view: u64) -> (Rig, Vec<SignedVote>) {
+    let mut rig = Rig::stopped(26 - view, |_| {}).started();
+    rig.script(1..=8, |peer| peer.is_ready = false);
+    rig.wait_for_cut();
+    assert_eq!(rig.leader(view), 0);
+    let votes = [vec![rig.own_vote().unwrap()], rig.hear_votes(1..=8)].concat();
+    (rig, votes)
+}
+
+fn proposed(rig: &Rig) -> Option<Vec<u8>> {
+    let votes = find!(rig.sent(1), Message::Propose(proposal) => proposal.votes)?;
+    Some(votes.iter().map(|vote| vote.seat().0).collect())
+}
+
+/// The view and the number of votes in each word that it has sent to the peer in this seat.
+fn readies(rig: &Rig, seat: u8) -> Vec<(u64, usize)> {
+    let ready =
+        |message| find!([message], Message::Ready(Ready { view, votes }) => (view.0, votes.len()));
+    rig.sent(seat).into_iter().filter_map(ready).collect()
+}
+
+#[test]
+fn it_tells_each_leader_of_the_votes_that_it_holds_with_all_that_they_name() {
+    let mut rig = Rig::voting();
+    let certificate = rig.certificate(rig.relay(1));
+    rig.hear_vote(&rig.vote(8, |vote| vote.uploads = vec![upload_of(&certificate)]));
+    rig.hear_votes(1..=5);
+    assert_eq!(readies(&rig, rig.leader(0)), [(0, 6)]);
+    rig.hear(8, Message::Certificate(certificate)).unwrap();
+    rig.hear_requests(1..=3, 1);
+    let told = [0, 1].map(|view| readies(&rig, rig.leader(view)));
+    assert_eq!(told, [vec![(0, 6), (0, 7)], vec![(1, 7)]]);
+}
+
+#[test]
+fn a_leader_proposes_nothing_until_six_hold_the_same_six_votes() {
+    let (mut rig, votes) = leading(0);
+    rig.hear_ready(1..=4, 0, &votes);
+    rig.hear_ready(5..=8, 0, &votes[..5]);
+    rig.wait(VIEW);
+    assert_eq!(proposed(&rig), None);
+    rig.hear_ready([5], 0, &votes);
+    assert_eq!(proposed(&rig), Some(Vec::from_iter(0..=8)));
+}
+
+#[test]
+fn after_a_grace_it_proposes_the_most_votes_that_six_hold_together() {
+    let (mut rig, votes) = leading(0);
+    // Six hold the vote of seat 7, and six that of seat 8, but only five hold both.
+    rig.hear_ready([1, 2], 0, &votes[..6]);
+    rig.hear_ready([3], 0, &[&votes[..6], &votes[8..]].concat());
+    rig.hear_ready([4], 0, &votes[..8]);
+    rig.hear_ready(5..=8, 0, &votes);
+    rig.assert_after(GRACE, |rig| proposed(rig).is_some());
+    assert_eq!(proposed(&rig), Some(Vec::from_iter(0..=7)));
+}
+
+#[test]
+fn a_vote_with_two_faces_is_left_out_unless_six_hold_the_leaders() {
+    let (mut rig, votes) = leading(0);
+    let other = rig.vote(8, |vote| vote.settings.merge.versions = vec![9]);
+    rig.hear_ready(1..=4, 0, &votes);
+    rig.hear_ready(5..=8, 0, &[&votes[..8], slice::from_ref(&other)].concat());
+    rig.wait(GRACE);
+    assert_eq!(proposed(&rig), Some(Vec::from_iter(0..=7)));
+}
+
+#[test]
+fn a_later_leader_counts_only_those_who_tell_it_for_its_own_view_and_waits_no_grace() {
+    let (mut rig, votes) = leading(1);
+    rig.hear_ready(1..=8, 0, &votes);
+    rig.hear_requests(1..=6, 1);
+    assert_eq!(proposed(&rig), None);
+    rig.hear_ready(1..=5, 1, &votes[..7]);
+    assert_eq!(proposed(&rig), Some(Vec::from_iter(0..=6)));
+}
+
+#[test]
+fn a_follower_that_lacks_a_vote_prepares_once_four_others_have_and_fetches_the_document() {
+    let mut rig = Rig::voting();
+    let mut votes = rig.hear_votes(1..=5);
+    votes.push(rig.vote(8, |_| {}));
+    let document = rig.merge(&votes);
+    let merged = document.digest();
+    rig.hear_proposal(&rig.proposal(0, merged, &votes)).unwrap();
+    rig.hear_claims(1..=3, PREPARE, merged);
+    rig.hear_claims(4..=4, PREPARE, digest(1));
+    rig.hear_claims(5..=5, Topic::Prepare(View(1)), merged);
+    assert_eq!(rig.said(PREPARE), None);
+    rig.hear_claims(6..=6, PREPARE, merged);
+    assert_eq!(rig.said(PREPARE), Some(merged));
+    rig.hear(1, rig.decided(merged)).unwrap();
+    assert_eq!(rig.said(Topic::Document), Some(merged));
+    assert!(rig.fetched(1).contains(&Item::Body(merged)));
+}
+
+#[test]
+fn a_leader_passes_on_the_prepares_of_its_proposal() {
+    let (mut rig, votes) = leading(0);
+    rig.hear_ready(1..=5, 0, &votes);
+    let prepare = Message::Claim(rig.sign(2, rig.claim(PREPARE, rig.merge(&votes).digest())));
+    rig.hear(2, prepare.clone()).unwrap();
+    rig.assert_after(RESEND, |rig| rig.sent(1).contains(&prepare));
+}
+
+#[test]
+fn a_vote_that_it_has_said_it_holds_is_kept_when_its_seat_claims_a_later_one() {
+    let mut rig = Rig::voting();
+    let missed = rig.net.sign(rig.child(rig.round()));
+    rig.wait_for_cut();
+    let votes = rig.hear_votes(1..=6);
+    rig.hear_vote(&rig.vote_on(Some(&missed), 6, |_| {}));
+    let merged = rig.merge(&votes).digest();
+    rig.hear_proposal(&rig.proposal(0, merged, &votes)).unwrap();
+    assert_eq!(rig.said(PREPARE), Some(merged));
+}
+
+#[test]
+fn a_first_leader_that_has_voted_has_two_views_from_the_cut_and_a_silent_one_has_one() {
+    for (has_voted, views) in [(false, 1), (true, 2)] {
+        let mut rig = Rig::voting();
+        assert_eq!(rig.leader(0), 3);
+        rig.hear_votes(if has_voted { 3..=8 } else { 4..=8 });
+        rig.assert_after(views * VIEW, |rig| rig.has_asked_for_view(1));
+    }
+}
