@@ -45,7 +45,7 @@ fn read_ask(fields: &[u8]) {
 }
 
 fn serve(request: &[u8]) {
-    if let Some(Incoming::Question { question, part }) = Incoming::parse(request) {
+    if let Some(Incoming::Question { question, part, .. }) = Incoming::parse(request) {
         assert!(KEY.open(question).is_err() || question == QUESTION.bytes());
         let reply = datagram::reply_part(question, &[0; datagram::MAX_REPLY_BYTES], part);
         assert!(reply.len() <= 3 * request.len());

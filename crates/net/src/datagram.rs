@@ -2,7 +2,10 @@
 //!
 //! A source address can be forged, so no datagram may earn more than three times its own length.
 //! A request is therefore padded, and names one *part* of the reply: three *fragments*. A client
-//! that expects a longer reply sends up to four parts at once, and the rest once it knows of them.
+//! that expects a longer reply sends up to five parts at once, and the rest once it knows of them.
+//!
+//! Only a proved address may wait long for a busy server. So a refusal carries a [`Token`], and a
+//! client that has nowhere better to go asks again with it.
 //!
 //! A client drives an [`Exchange`]. A server reads each datagram as an [`Incoming`].
 
@@ -10,12 +13,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::pull::Token;
 use crate::seal::{Answer, QUESTION_BYTES, Question};
 
 /// The length of every question's datagram, and the most of any other. Any IPv6 path carries it whole.
 pub const DATAGRAM_BYTES: usize = 1216;
-/// The most parts in a reply. Their 14,592 bytes are within what TCP sends before it first waits.
-pub const MAX_PARTS: u8 = 4;
+/// The most parts in a reply. Their 18,240 bytes hold twelve usual periods' changes, and are a
+/// quarter more than one TCP connection sends before it first waits.
+pub const MAX_PARTS: u8 = 5;
+/// The most parts that a client of release 0.2 reads.
+pub const OLD_MAX_PARTS: u8 = 4;
+/// The longest queue that a proved question is given a place in.
+pub const MAX_PROVED_WAIT: Duration = Duration::from_secs(2);
 /// The longest sealed reply that goes in datagrams.
 pub const MAX_REPLY_BYTES: usize = MAX_FRAGMENTS * FRAGMENT_BYTES;
 /// How much of a sealed reply one part carries.
@@ -31,6 +40,8 @@ const REPLY_HEAD_BYTES: usize = 9;
 const FRAGMENT_BYTES: usize = DATAGRAM_BYTES - REPLY_HEAD_BYTES - 2;
 /// What sealing adds to a delta, at most.
 const SEALING_BYTES: usize = 96;
+/// Stands in a question for a token that the client would take. Release 0.2 has zeros there.
+const NO_TOKEN_YET: Token = [0xff; 8];
 
 // A datagram's first byte. No reply is a request, so two servers can't be set answering each other.
 const QUESTION: u8 = 0x01;
@@ -42,6 +53,7 @@ const BUSY: u8 = 0x83;
 const UNREADABLE: u8 = 0x84;
 pub(crate) const PIECE: u8 = 0x85;
 pub(crate) const STATUS: u8 = 0x86;
+const PROVE: u8 = 0x87;
 
 /// Ties a reply to its request: random bytes that someone off the path can't guess.
 pub type Id = [u8; 8];
@@ -88,6 +100,7 @@ pub const NEVER: Duration = Duration::from_millis(u16::MAX as u64);
 #[derive(Debug)]
 pub struct Exchange {
     question: Question,
+    token: Token,
     /// Tells apart two replies to one question, whose fragments don't fit together.
     edition: u8,
     /// Empty until a fragment says how many there are.
@@ -103,6 +116,9 @@ pub enum Progress {
     Partial,
     /// The server has no room. Anyone on the path could say so, and the true reply may yet come.
     Busy,
+    /// The same, but if it is asked again it expects to answer after this wait. From now on,
+    /// requests carry the token that came with this.
+    Deferred(Duration),
     /// The server has another key, or is flooded with datagrams: a stream may still work.
     /// Anyone on the path could say so too.
     Unreadable,
@@ -115,6 +131,7 @@ impl Exchange {
     pub fn new(question: Question) -> Self {
         Self {
             question,
+            token: NO_TOKEN_YET,
             edition: 0,
             fragments: Vec::new(),
         }
@@ -133,8 +150,8 @@ impl Exchange {
     /// The datagram that asks for a part, counted from 0.
     pub fn request(&self, part: u8) -> [u8; DATAGRAM_BYTES] {
         let mut datagram = [0; DATAGRAM_BYTES];
-        datagram[..2].copy_from_slice(&[QUESTION, part]);
-        datagram[2..][..QUESTION_BYTES].copy_from_slice(self.question.bytes());
+        let head = [&[QUESTION, part][..], self.question.bytes(), &self.token].concat();
+        datagram[..head.len()].copy_from_slice(&head);
         datagram
     }
 
@@ -150,6 +167,11 @@ impl Exchange {
     pub fn handle(&mut self, datagram: &[u8]) -> Progress {
         match split_reply(datagram).filter(|(_, id, _)| *id == self.id()) {
             Some((BUSY, _, [])) => Progress::Busy,
+            Some((PROVE, _, &[high, low, ref token @ ..])) if token.len() == self.token.len() => {
+                self.token.copy_from_slice(token);
+                let wait_ms = u16::from_be_bytes([high, low]);
+                Progress::Deferred(Duration::from_millis(wait_ms.into()).min(MAX_PROVED_WAIT))
+            }
             Some((UNREADABLE, _, [])) => Progress::Unreadable,
             Some((FRAGMENT, _, [place, edition, bytes @ ..])) => {
                 self.add((place >> 4).into(), (place & 15).into(), *edition, bytes)
@@ -198,6 +220,8 @@ pub enum Incoming<'a> {
         question: &'a [u8; QUESTION_BYTES],
         /// Below [`MAX_PARTS`].
         part: u8,
+        /// What may prove its address. `None` from a client that can't read [`prove`].
+        token: Option<Token>,
     },
     /// Asks how long a large reply would wait.
     Probe(Id),
@@ -207,10 +231,14 @@ impl<'a> Incoming<'a> {
     /// `None` for anything else: a [pull](crate::pull::Pull::parse), or what gets no reply.
     pub fn parse(datagram: &'a [u8]) -> Option<Self> {
         match (datagram, datagram.len()) {
-            ([QUESTION, part @ ..MAX_PARTS, rest @ ..], DATAGRAM_BYTES) => Some(Self::Question {
-                question: rest.first_chunk()?,
-                part: *part,
-            }),
+            ([QUESTION, part @ ..MAX_PARTS, rest @ ..], DATAGRAM_BYTES) => {
+                let (question, rest) = rest.split_first_chunk()?;
+                Some(Self::Question {
+                    question,
+                    part: *part,
+                    token: Some(*rest.first_chunk()?).filter(|token| *token != Token::default()),
+                })
+            }
             ([PROBE, rest @ ..], PROBE_BYTES) if datagram[REPLY_HEAD_BYTES] != 1 => {
                 Some(Self::Probe(*rest.first_chunk()?))
             }
@@ -250,10 +278,19 @@ pub fn unreadable(question: &[u8; QUESTION_BYTES]) -> Vec<u8> {
     reply_head(UNREADABLE, question_id(question)).to_vec()
 }
 
+/// The datagram that turns a question away, and offers it this `wait` if it comes back with `token`.
+pub fn prove(question: &[u8; QUESTION_BYTES], wait: Duration, token: Token) -> Vec<u8> {
+    let (head, wait_ms) = (reply_head(PROVE, question_id(question)), millis(wait));
+    [&head[..], &wait_ms, &token].concat()
+}
+
 /// The answer to a probe.
 pub fn wait(id: Id, wait: Duration) -> Vec<u8> {
-    let wait_ms = wait.min(NEVER).as_millis() as u16;
-    [&reply_head(WAIT, id)[..], &wait_ms.to_be_bytes()].concat()
+    [&reply_head(WAIT, id)[..], &millis(wait)].concat()
+}
+
+fn millis(wait: Duration) -> [u8; 2] {
+    (wait.min(NEVER).as_millis() as u16).to_be_bytes()
 }
 
 fn question_id(question: &[u8; QUESTION_BYTES]) -> Id {

@@ -130,7 +130,7 @@ fn no_datagram_earns_over_three_times_its_length() {
     let part = |length, part| datagram::reply_part(question.bytes(), &vec![0; length], part).len();
     let parts = (0..=u8::MAX).map(|number| part(MAX_REPLY_BYTES, number));
     assert_eq!(parts.clone().max(), Some(3 * DATAGRAM_BYTES));
-    assert_eq!(parts.sum::<usize>(), 14_592);
+    assert_eq!(parts.sum::<usize>(), 18_240);
     assert_eq!(part(MAX_REPLY_BYTES + 1, 0), 0);
 
     let exchange = Exchange::new(question);
@@ -151,6 +151,21 @@ fn the_parts_reckoned_for_a_delta_carry_it() {
         let sent = fragments(&question, &reply(&key, &question, longest.unwrap()));
         assert_eq!(sent.len(), 3 * usize::from(parts));
     }
+}
+
+#[test]
+fn a_refusal_gives_a_token_that_later_requests_carry() {
+    let (_, question) = ask();
+    let refusal = datagram::prove(question.bytes(), datagram::NEVER, [5; 8]);
+    let mut exchange = Exchange::new(question);
+    // No server can keep a client waiting for longer than an honest one would.
+    let longest = Progress::Deferred(datagram::MAX_PROVED_WAIT);
+    assert_eq!(exchange.handle(&refusal), longest);
+    assert_eq!(exchange.handle(&refusal[..18]), Progress::Ignored);
+    let Some(Incoming::Question { token, .. }) = Incoming::parse(&exchange.request(0)) else {
+        panic!("no question");
+    };
+    assert_eq!(token, Some([5; 8]));
 }
 
 #[test]

@@ -222,7 +222,7 @@ impl Checkup {
             match exchange.handle(&buffer[..length?]) {
                 Progress::Ignored => continue,
                 // The stream's answer tells whether the key is to blame.
-                Progress::Busy | Progress::Unreadable => {}
+                Progress::Busy | Progress::Deferred(_) | Progress::Unreadable => {}
                 _ => self.state().own_datagrams += 1,
             }
             return Ok(());

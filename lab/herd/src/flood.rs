@@ -33,9 +33,8 @@ const PAUSE: Duration = Duration::from_millis(50);
 const RETIREMENTS_LEAD: Duration = Duration::from_millis(2500);
 const RETIREMENT_INTERVAL: Duration = Duration::from_secs(1);
 const SLOW_READ: Duration = Duration::from_secs(2);
-/// Datagrams come from this many addresses, each in a batch every [`BATCH_INTERVAL`].
+/// Datagrams come from this many addresses in turn. In bursts they would leave gaps for the honest.
 const DATAGRAM_SOURCES: u32 = 100;
-const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The keys of a scenario's flood.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -287,19 +286,22 @@ impl Flooder {
         let mut datagram = Exchange::new(path.agree(&self.target.key)?.seal(&ask)).request(0);
         // One true question, sent over and over, draws a reply each time and costs its sender nothing.
         let is_junk = !self.load.varied || number.is_multiple_of(2);
-        let a_second = f64::from(self.load.datagrams_a_second) / f64::from(DATAGRAM_SOURCES);
-        let (began, mut sent, mut rng) = (Instant::now(), 0, Draw::Flood.rng(0, number.into()));
+        let gap = Duration::from_secs(1) / self.load.datagrams_a_second;
+        let (mut due, mut rng) = (
+            Instant::now() + gap * number,
+            Draw::Flood.rng(0, number.into()),
+        );
         loop {
-            while f64::from(sent) < began.elapsed().as_secs_f64() * a_second {
-                if is_junk {
-                    rng.fill(&mut datagram[2..2 + lanternway_net::seal::QUESTION_BYTES]);
-                }
-                // An error tells of an earlier datagram, sent while the server was down.
-                let _ = socket.send(&datagram).await;
-                self.datagrams.fetch_add(1, Relaxed);
-                sent += 1;
+            if due > Instant::now() {
+                tokio::time::sleep_until(due).await;
             }
-            sleep(BATCH_INTERVAL).await;
+            due += gap * DATAGRAM_SOURCES;
+            if is_junk {
+                rng.fill(&mut datagram[2..2 + lanternway_net::seal::QUESTION_BYTES]);
+            }
+            // An error tells of an earlier datagram, sent while the server was down.
+            let _ = socket.send(&datagram).await;
+            self.datagrams.fetch_add(1, Relaxed);
         }
     }
 

@@ -249,6 +249,8 @@ async fn pull(
         period,
         question: Vec::new(),
         bytes_per_s: 1_000_000,
+        later_bytes: 0,
+        round_trip_ms: 0,
         status_now: false,
         status_after: false,
         runs: vec![Run {

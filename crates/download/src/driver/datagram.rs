@@ -1,6 +1,7 @@
 //! Questions and probes by datagram. Each link has a socket of its own, so no port ties two together.
 
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -68,7 +69,7 @@ async fn ask_in_parts(
     socket: &dyn Datagrams,
     outbox: Outbox<'_>,
 ) -> Result<(seal::Answer, Bytes, FirstFlight), Offence> {
-    let sent = outbox.mailbox.now();
+    let (mut sent, mut is_queued) = (outbox.mailbox.now(), false);
     send_parts(socket, exchange, 0..sent_parts).await?;
     let (mut buffer, mut was_refused, mut arrived_bytes) = ([0; DATAGRAM_BYTES], false, 0);
     let (mut flight, mut repeat_at, mut repeats) = (None::<FirstFlight>, None, 0);
@@ -104,10 +105,23 @@ async fn ask_in_parts(
                 }
                 repeat_at = repeat_at.max(Some(Instant::now() + patience));
             }
-            Progress::Busy if !std::mem::replace(&mut was_refused, true) => {
+            // One refusal says that this server is popular, and the next is probably idle. A second
+            // says that all are full, and a place in a queue then beats asking around.
+            Progress::Deferred(wait)
+                if !is_queued && !was_refused && outbox.mailbox.was_refused.load(Relaxed) =>
+            {
+                (sent, is_queued) = (outbox.mailbox.now() + wait, true);
+                outbox.tell(Event::Queue(wait));
+                send_parts(socket, exchange, 0..sent_parts).await?;
+            }
+            Progress::Deferred(_) if is_queued => {}
+            Progress::Busy | Progress::Deferred(_)
+                if !std::mem::replace(&mut was_refused, true) =>
+            {
+                outbox.mailbox.was_refused.store(true, Relaxed);
                 outbox.tell(Event::Answer(Answer::Busy(Vec::new())))
             }
-            Progress::Busy | Progress::Ignored => {}
+            Progress::Busy | Progress::Deferred(_) | Progress::Ignored => {}
             Progress::Unreadable => return Err(SealError::Unreadable.into()),
             Progress::Done(answer, body) => return Ok((answer, body, measure())),
         }

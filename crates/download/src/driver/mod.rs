@@ -56,6 +56,7 @@ pub async fn run_observed(
         wanted: job.wanted,
         news: Mutex::default(),
         puller: Mutex::default(),
+        was_refused: false.into(),
     };
     let mut download = Download::new(Job { policy, ..job }, guards);
     let mut links = Vec::new();
@@ -275,6 +276,8 @@ struct Mailbox {
     wanted: Period,
     news: Mutex<Vec<(LinkId, News)>>,
     puller: Mutex<Puller<LinkId>>,
+    /// Whether any server has turned a question away by datagram.
+    was_refused: AtomicBool,
 }
 
 impl Mailbox {

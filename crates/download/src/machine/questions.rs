@@ -235,6 +235,13 @@ impl Questions {
                 }
                 Ok(None)
             }
+            Event::Queue(wait) => {
+                (question.state, question.due) = (
+                    State::OnTime,
+                    session.now + wait * 5 / 4 + session.patience(),
+                );
+                Ok(None)
+            }
             Event::Answer(answer) => self.handle_answer(index, answer, session),
             Event::Failed(offence) => self.handle_failure(index, offence, session).map(|()| None),
             _ => Err(Offence::WrongRange),

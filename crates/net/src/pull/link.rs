@@ -79,6 +79,8 @@ impl Link {
                 period,
                 question: Vec::new(),
                 bytes_per_s: 0,
+                later_bytes: 0,
+                round_trip_ms: 0,
                 status_now: false,
                 status_after: false,
                 runs: Vec::new(),
@@ -254,6 +256,12 @@ impl Link {
         self.last_sent = Some(now);
         self.pull.serial += 1;
         self.pull.runs = self.runs();
+        self.pull.round_trip_ms = self.round_trip().as_millis().try_into().unwrap_or(u8::MAX);
+        self.pull.later_bytes = self
+            .wanted
+            .iter()
+            .map(|range| range.len() as u32)
+            .fold(0, u32::saturating_add);
         self.pull.status_now = is_silent;
         self.pull.status_after = self.wanted.is_empty();
         let mut datagram = self.pull.to_bytes();

@@ -62,6 +62,10 @@ pub struct Pull {
     pub question: Vec<u8>,
     /// The fastest that the body may be sent.
     pub bytes_per_s: u32,
+    /// How much more will be asked for after these runs. The server counts it in its promises.
+    pub later_bytes: u32,
+    /// How long this server took to answer at first, up to 255 ms.
+    pub round_trip_ms: u8,
     /// Asks for a status at once.
     pub status_now: bool,
     /// Asks for a status after the last piece, which shows at once if that piece was lost.

@@ -7,7 +7,6 @@ use std::time::Duration;
 use super::Id;
 use super::link::{Link, News};
 use super::pace::Line;
-use crate::datagram::MAX_REPLY_BYTES;
 use crate::seal::{Blocks, Question};
 
 /// A faster line can't be told from a client that read several datagrams at once. It is 100 Mbit/s.
@@ -15,7 +14,8 @@ const FASTEST_MEASURED: f64 = 12_500_000.0;
 /// No more is asked for ahead than this multiple of what has arrived. A usual snapshot then
 /// follows at once on the first flights of four servers.
 const MAX_LEAP: f64 = 32.0;
-
+/// What TCP sends before it first waits.
+const FIRST_WINDOW_BYTES: f64 = 14_480.0;
 /// The time over which the line's intake is averaged. The slowest lines bring a few pieces in it.
 const RECENT: Duration = Duration::from_millis(400);
 
@@ -29,6 +29,8 @@ pub struct Puller<K> {
     links: BTreeMap<K, Link>,
     /// The links that have been closed, with what they measured.
     closed: BTreeMap<K, Option<FirstFlight>>,
+    /// The line's speed, going by the first flights.
+    measured: Option<f64>,
     arrived_bytes: usize,
     /// When bytes last came, and what had by then, fading over [`RECENT`].
     recent: (Duration, f64),
@@ -95,6 +97,7 @@ impl<K> Default for Puller<K> {
         Self {
             links: BTreeMap::new(),
             closed: BTreeMap::new(),
+            measured: None,
             arrived_bytes: 0,
             recent: (Duration::ZERO, 0.0),
             settles: None,
@@ -133,6 +136,7 @@ impl<K: Copy + Ord> Puller<K> {
             link.first_flight = Some(flight);
             self.arrived_bytes += blocks.range.len();
             self.recent = (now, self.recent.1 + blocks.range.len() as f64);
+            self.measure();
         }
     }
 
@@ -159,8 +163,9 @@ impl<K: Copy + Ord> Puller<K> {
 
     /// Takes a datagram from a link's server. `None` if it is malformed, repeated or not ours.
     pub fn handle_datagram(&mut self, now: Duration, link: K, datagram: &[u8]) -> Option<News> {
-        let line = self.line(now, link)?;
-        let link = self.links.get_mut(&link)?;
+        let (shared, link) = (self.shared(now), self.links.get_mut(&link)?);
+        let line = shared.line(now, link);
+        let was_proved = link.is_proved();
         let news = link.handle_datagram(now, datagram, line)?;
         match &news {
             News::Bytes { bytes, .. } => {
@@ -177,6 +182,9 @@ impl<K: Copy + Ord> Puller<K> {
             // others' a moment later. So wait that moment before judging the line.
             News::Verdict(_) => _ = self.settles.get_or_insert(now + link.round_trip() / 16),
         }
+        if !was_proved {
+            self.measure();
+        }
         Some(news)
     }
 
@@ -188,17 +196,17 @@ impl<K: Copy + Ord> Puller<K> {
         if self.is_settling() {
             return Vec::new();
         }
-        let most_bytes = (self.arrived_bytes as f64 * MAX_LEAP).max(MAX_REPLY_BYTES as f64);
-        let names: Vec<K> = self.links.keys().copied().collect();
-        let transmit = |name| {
-            let (line, link) = (self.line(now, name)?, self.links.get_mut(&name)?);
+        let most_bytes = (self.arrived_bytes as f64 * MAX_LEAP).max(FIRST_WINDOW_BYTES);
+        let shared = self.shared(now);
+        let transmit = |(&name, link): (&K, &mut Link)| {
+            let line = shared.line(now, link);
             link.handle_timeout(now, line);
             Some((
                 name,
                 link.poll_transmit(now, line, most_bytes / line.senders)?,
             ))
         };
-        names.into_iter().filter_map(transmit).collect()
+        self.links.iter_mut().filter_map(transmit).collect()
     }
 
     /// When to call [`poll_transmit`](Self::poll_transmit) again, if nothing else happens.
@@ -213,31 +221,61 @@ impl<K: Copy + Ord> Puller<K> {
         self.settles.is_some_and(|at| !at.is_zero())
     }
 
-    fn line(&self, now: Duration, name: K) -> Option<Line> {
-        let round_trip = self.links.get(&name)?.round_trip();
+    fn measure(&mut self) {
         let flights = self.links.values().filter_map(|link| link.first_flight);
         let flights = flights.chain(self.closed.values().flatten().copied());
         let mut speeds: Vec<f64> = flights.filter_map(|flight| flight.speed()).collect();
         speeds.sort_by(f64::total_cmp);
         // Neither one slow server nor a few lucky readings decide.
-        let measured = speeds.get(speeds.len().saturating_sub(1) / 3);
+        self.measured = speeds.get(speeds.len().saturating_sub(1) / 3).copied();
+    }
+
+    /// What all links know of the line.
+    fn shared(&self, now: Duration) -> Shared {
         let fading = now.saturating_sub(self.recent.0).div_duration_f64(RECENT);
         let arriving = self.recent.1 * (-fading).exp() / RECENT.as_secs_f64();
         // One server's heavy loss may be its own link's, and mustn't slow the others down.
         let overruns = self.links.values().filter(|link| link.has_overrun());
-        let (speed, gain) = match measured.filter(|speed| **speed > 0.0) {
-            Some(&speed) if overruns.count() >= 2 => (speed.min(arriving), 1.25),
+        let measured = self.measured.filter(|speed| *speed > 0.0);
+        let is_policed = overruns.count() >= 2;
+        Shared {
+            measured: measured.map(|speed| {
+                if is_policed {
+                    speed.min(arriving)
+                } else {
+                    speed
+                }
+            }),
+            arriving,
+            senders: self
+                .links
+                .values()
+                .filter(|link| link.is_sending(now))
+                .count(),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Shared {
+    measured: Option<f64>,
+    arriving: f64,
+    senders: usize,
+}
+
+impl Shared {
+    fn line(self, now: Duration, link: &Link) -> Line {
+        let (speed, gain) = match self.measured {
             // Doubling a true measurement would only overflow the line's queue.
-            Some(&speed) => (speed, 1.25),
+            Some(speed) => (speed, 1.25),
             // This is how TCP starts.
-            None => (MAX_REPLY_BYTES as f64 / round_trip.as_secs_f64(), 2.0),
+            None => (FIRST_WINDOW_BYTES / link.round_trip().as_secs_f64(), 2.0),
         };
-        let others = self.links.iter().filter(|(other, _)| **other != name);
-        Some(Line {
+        Line {
             speed,
             gain,
-            arriving,
-            senders: 1.0 + others.filter(|(_, link)| link.is_sending(now)).count() as f64,
-        })
+            arriving: self.arriving,
+            senders: (self.senders + usize::from(!link.is_sending(now))).max(1) as f64,
+        }
     }
 }

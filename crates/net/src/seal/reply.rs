@@ -88,9 +88,11 @@ impl ReplyWriter {
         body_bytes + body_bytes.div_ceil(RECORD_BYTES) * TAG_BYTES
     }
 
-    /// How much of a body fits after `answer` in a reply of this length, if that is one record.
+    /// How much of a body fits after `answer` in a reply of this length.
     pub fn room_after(answer: &Answer, reply_bytes: usize) -> usize {
-        reply_bytes.saturating_sub(PREFIX_BYTES + binary::encode(answer).len() + 2 * TAG_BYTES)
+        let head_bytes = PREFIX_BYTES + binary::encode(answer).len() + TAG_BYTES;
+        let sealed_bytes = reply_bytes.saturating_sub(head_bytes);
+        sealed_bytes.saturating_sub(sealed_bytes.div_ceil(RECORD_BYTES + TAG_BYTES) * TAG_BYTES)
     }
 
     /// Seals the body's next bytes onto `out`: a multiple of [`RECORD_BYTES`], or all the rest.

@@ -1,8 +1,8 @@
 //! Answers questions, pulls and probes that come as datagrams.
 //!
-//! A key agreement is most of what a reply costs, so a question is turned away before it: when the
-//! link is full, and when the core is. The core is full if the socket never runs dry. Streams get
-//! a turn after each batch, so no flood of datagrams can shut them out.
+//! A question is turned away before its key agreement if the link or the core is full. One from an
+//! unproved address may wait only a moment, and its refusal has a token with which it can queue.
+//! Streams get a turn after each batch, so no flood of datagrams can shut them out.
 
 use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
@@ -19,17 +19,16 @@ use lanternway_net::seal::{Opened, QUESTION_BYTES, SealingKey};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
+use super::agreements::Agreements;
 use super::downloads::Downloads;
 use super::port::{Batch, DatagramPort, Peer};
 use super::pulls::Pulls;
 use super::scheduler::{Class, Party, Refusal, Unqueued, datagram_cost};
 use super::sealed;
 
-/// After this many key agreements without the socket running dry, the rest are turned away until
-/// it does. They take about as long as a small reply may wait for the link.
-const MAX_OPENED_IN_A_ROW: usize = 400;
-/// Bounds the parts that wait for the link, or for their delta to be built.
-const MAX_WAITING: usize = 4096;
+/// Bounds the parts that wait for the link, or for their delta to be built. Half are kept for
+/// proved addresses.
+const MAX_WAITING: usize = 8192;
 /// Replies are remembered for the other parts of a question, and for one that is sent again.
 const MAX_REMEMBERED: usize = 2048;
 const MEMORY: Duration = Duration::from_secs(2);
@@ -47,7 +46,6 @@ pub(super) struct Datagrams<'a> {
 
 /// A question that has been opened.
 struct Exchange {
-    question: Question,
     opened: Arc<Opened>,
     reply: OnceCell<Vec<u8>>,
 }
@@ -56,13 +54,24 @@ struct Exchange {
 struct Memory {
     exchanges: HashMap<Asked, Arc<Exchange>>,
     by_age: VecDeque<(Instant, Asked)>,
+    agreements: Agreements,
 }
 
-/// The key agreements since the socket last ran dry.
-#[derive(Default)]
-struct Run {
-    tried: usize,
-    failed: usize,
+/// One datagram of a question.
+#[derive(Clone, Copy)]
+struct Request {
+    peer: Peer,
+    party: Party,
+    question: Question,
+    part: u8,
+    /// Whether its client would come back with a token.
+    takes_token: bool,
+}
+
+/// Why a question gets no reply.
+enum Unread {
+    NoRoom(Refusal),
+    OtherKey,
 }
 
 impl<'a> Datagrams<'a> {
@@ -80,7 +89,7 @@ impl<'a> Datagrams<'a> {
     }
 
     pub(super) async fn run(&self) -> Infallible {
-        let (mut batch, mut memory, mut run) = (Batch::new(), Memory::default(), Run::default());
+        let (mut batch, mut memory) = (Batch::new(), Memory::default());
         let (mut waiting, mut transfers) = (FuturesUnordered::new(), FuturesUnordered::new());
         loop {
             tokio::select! {
@@ -91,27 +100,36 @@ impl<'a> Datagrams<'a> {
             }
             memory.forget_old();
             for (peer, bytes) in batch.datagrams() {
-                let has_room = waiting.len() < MAX_WAITING;
                 match Incoming::parse(bytes) {
-                    Some(Incoming::Question { question, part }) => {
-                        let asked = (*question, peer.address);
-                        let admitted = match has_room {
-                            true => self.admit(&asked, part, &mut memory, &mut run),
-                            false => Err(Refusal::Busy),
+                    Some(Incoming::Question {
+                        question,
+                        part,
+                        token,
+                    }) => {
+                        let is_proved = token.is_some_and(|it| self.pulls.is_proved(peer, it));
+                        let request = Request {
+                            peer,
+                            party: if is_proved {
+                                peer.party()
+                            } else {
+                                Party::Unproved
+                            },
+                            question: *question,
+                            part,
+                            takes_token: token.is_some() && !is_proved,
                         };
-                        match admitted {
-                            Ok(exchange) => {
-                                waiting.push(Either::Left(self.send_part(peer, exchange, part)))
-                            }
-                            Err(refusal) => self.refuse(peer, question, refusal),
+                        match self.admit(request, waiting.len(), &mut memory) {
+                            Ok(it) => waiting.push(Either::Left(self.send_part(request, it))),
+                            Err(cause) => self.refuse(request, cause),
                         }
                     }
                     Some(Incoming::Probe(id)) => self.answer_probe(peer, id),
                     None => match Pull::parse(bytes) {
-                        Some(pull) if self.pulls.is_proved(peer, &pull) => {
-                            transfers.extend(self.pull(peer, pull, &mut memory, &mut run));
+                        Some(pull) if self.pulls.is_proved(peer, pull.token) => {
+                            transfers.extend(self.pull(peer, pull, &mut memory));
                         }
                         Some(pull) => {
+                            let has_room = has_room(Party::Unproved, waiting.len());
                             let flight = self.first_flight(peer, pull, bytes.len(), has_room);
                             waiting.extend(flight.map(Either::Right));
                         }
@@ -123,67 +141,64 @@ impl<'a> Datagrams<'a> {
             }
             while let Some(Some(())) = transfers.next().now_or_never() {}
             if batch.was_last() {
-                run = Run::default();
+                memory.agreements = Agreements::default();
             }
             tokio::task::yield_now().await;
         }
     }
 
-    /// The exchange that a question belongs to.
+    /// The exchange that a request belongs to, if there is room for it beside `waiting` others.
     fn admit(
         &self,
-        asked: &Asked,
-        part: u8,
+        request: Request,
+        waiting: usize,
         memory: &mut Memory,
-        run: &mut Run,
-    ) -> Result<Arc<Exchange>, Refusal> {
+    ) -> Result<Arc<Exchange>, Unread> {
         let Downloads {
             uplink, metrics, ..
         } = self.downloads;
+        let asked = (request.question, request.peer.address);
         // A reply is of no use unless it is whole. So later parts have more room once the first
         // has been let in, and less if it may have been turned away.
-        let room = match (memory.exchanges.get(asked), part) {
-            (Some(known), _) if known.ends_before(part) => return Ok(known.clone()),
+        let room = match (memory.exchanges.get(&asked), request.part) {
+            (Some(known), part) if known.ends_before(part) => return Ok(known.clone()),
             (Some(_), 1..) => 2.0,
             (None, 1..) => 0.5,
             (_, 0) => 1.0,
         };
-        if let Err(refusal) = uplink.wait_within(Party::Unproved, Class::Unproved, room) {
+        let wait = match has_room(request.party, waiting) {
+            true => uplink.wait_within(request.party, Class::Datagram, room),
+            false => Err(Refusal::Busy),
+        };
+        if let Err(refusal) = wait {
             metrics.shed.inc();
             metrics.datagrams_unread.inc();
-            return Err(refusal);
+            return Err(Unread::NoRoom(refusal));
         }
-        self.open(asked, MAX_OPENED_IN_A_ROW, memory, run)
+        self.open(asked, request.party, memory)
     }
 
     fn open(
         &self,
-        asked: &Asked,
-        most_in_a_row: usize,
+        asked: Asked,
+        party: Party,
         memory: &mut Memory,
-        run: &mut Run,
-    ) -> Result<Arc<Exchange>, Refusal> {
+    ) -> Result<Arc<Exchange>, Unread> {
         let metrics = &self.downloads.metrics;
-        if let Some(exchange) = memory.exchanges.get(asked) {
+        if let Some(exchange) = memory.exchanges.get(&asked) {
             return Ok(exchange.clone());
         }
-        if run.tried >= most_in_a_row {
+        if let Err(refusal) = memory.agreements.take(party) {
             metrics.datagrams_unread.inc();
-            // Junk can't forge a handshake. But if the load is real, streams would only add to it.
-            return Err(match run.failed > run.tried / 4 {
-                true => Refusal::UseStream,
-                false => Refusal::Busy,
-            });
+            return Err(Unread::NoRoom(refusal));
         }
         let Ok(opened) = self.key.open(&asked.0) else {
-            run.tried += self.key.tries();
-            run.failed += self.key.tries();
+            memory.agreements.fail(self.key.tries());
             metrics.datagrams_unreadable.inc();
-            return Err(Refusal::UseStream);
+            return Err(Unread::OtherKey);
         };
-        run.tried += 1;
         metrics.datagrams_opened.inc();
-        Ok(memory.remember(*asked, opened))
+        Ok(memory.remember(asked, opened))
     }
 
     /// The transfer for a proved pull, unless it has one already.
@@ -192,24 +207,15 @@ impl<'a> Datagrams<'a> {
         peer: Peer,
         pull: Pull,
         memory: &mut Memory,
-        run: &mut Run,
     ) -> Option<impl Future<Output = ()> + use<'_, 'a>> {
         let question = Question::try_from(&pull.question[..]).ok();
         let pulls = self.pulls.pass_on(peer, pull)?;
-        // Forged questions can use up only half of these.
         let open = |question| {
-            self.open(
-                &(question, peer.address),
-                2 * MAX_OPENED_IN_A_ROW,
-                memory,
-                run,
-            )
+            self.open((question, peer.address), peer.party(), memory)
+                .ok()
         };
-        let opened = question.map(open).and_then(Result::ok);
-        Some(
-            self.pulls
-                .serve(peer, pulls, opened.map(|exchange| exchange.opened.clone())),
-        )
+        let opened = question.and_then(open).map(|it| it.opened.clone());
+        Some(self.pulls.serve(peer, pulls, opened))
     }
 
     /// What is to be sent for an unproved pull. Without room for that, it gets only its token.
@@ -223,7 +229,7 @@ impl<'a> Datagrams<'a> {
         let wait = self
             .downloads
             .uplink
-            .expected_wait(Party::Unproved, Class::Unproved);
+            .expected_wait(Party::Unproved, Class::FirstFlight);
         let verdict = match pull.unproved_run(datagram_bytes) {
             Some(run) if has_room && wait.is_ok() => {
                 return Some(self.pulls.send_first_flight(peer, pull, run));
@@ -236,13 +242,14 @@ impl<'a> Datagrams<'a> {
         None
     }
 
-    async fn send_part(&self, peer: Peer, exchange: Arc<Exchange>, part: u8) {
-        let (party, token) = (peer.party(), || self.pulls.token(peer));
-        let seal = || sealed::reply_for_datagrams(self.downloads, &exchange.opened, party, token);
+    async fn send_part(&self, request: Request, exchange: Arc<Exchange>) {
+        let Request { peer, party, .. } = request;
+        let (opened, token) = (&exchange.opened, || self.pulls.token(peer));
+        let seal = || sealed::reply_for_datagrams(self.downloads, opened, peer.party(), token);
         let reply = exchange.reply.get_or_init(seal).await;
-        let datagrams = datagram::reply_part(&exchange.question, reply, part);
+        let datagrams = datagram::reply_part(&request.question, reply, request.part);
         if !datagrams.is_empty() {
-            let mut transfer = self.downloads.uplink.join(Party::Unproved, Class::Unproved);
+            let mut transfer = self.downloads.uplink.join(party, Class::Datagram);
             transfer.turn(datagram_cost(datagrams.len())).await;
             self.port.send(peer, &datagrams);
             let sent_bytes = &self.downloads.metrics.sent_bytes;
@@ -257,10 +264,22 @@ impl<'a> Datagrams<'a> {
         }
     }
 
-    fn refuse(&self, peer: Peer, question: &Question, refusal: Refusal) {
-        let datagram = match refusal {
-            Refusal::Busy => datagram::busy(question),
-            Refusal::UseStream => datagram::unreadable(question),
+    /// One refusal is enough for all the parts of a question.
+    fn refuse(&self, request: Request, cause: Unread) {
+        let Request { peer, question, .. } = request;
+        if request.part > 0 {
+            return;
+        }
+        // The queue may grow while the client comes back, so the offer leaves a margin.
+        let offer = || (self.downloads.uplink).wait_within(peer.party(), Class::Datagram, 0.8);
+        let datagram = match cause {
+            Unread::NoRoom(_) if let Some(Ok(wait)) = request.takes_token.then(offer) => {
+                datagram::prove(&question, wait, self.pulls.token(peer))
+            }
+            Unread::NoRoom(Refusal::Busy) => datagram::busy(&question),
+            Unread::NoRoom(Refusal::UseStream) | Unread::OtherKey => {
+                datagram::unreadable(&question)
+            }
         };
         self.advise(peer, Unqueued::Refusal, &datagram);
     }
@@ -274,6 +293,10 @@ impl<'a> Datagrams<'a> {
     }
 }
 
+fn has_room(party: Party, waiting: usize) -> bool {
+    waiting < MAX_WAITING / if party == Party::Unproved { 2 } else { 1 }
+}
+
 impl Exchange {
     /// Clients send spare parts. One past the reply's end costs nothing, and must not draw a refusal.
     fn ends_before(&self, part: u8) -> bool {
@@ -285,7 +308,6 @@ impl Exchange {
 impl Memory {
     fn remember(&mut self, asked: Asked, opened: Opened) -> Arc<Exchange> {
         let exchange = Arc::new(Exchange {
-            question: asked.0,
             opened: Arc::new(opened),
             reply: OnceCell::new(),
         });

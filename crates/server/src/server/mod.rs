@@ -1,5 +1,6 @@
 //! The public port of a cache or an authority: HTTP on TCP, and sealed datagrams on UDP.
 
+mod agreements;
 mod body;
 mod carrier;
 mod conditions;

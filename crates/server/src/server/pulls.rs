@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use lanternway_format::Period;
 use lanternway_net::accept::heaviest_first;
@@ -60,8 +61,8 @@ impl<'a> Pulls<'a> {
         self.tokens.issue(peer.address, self.started.elapsed())
     }
 
-    pub(super) fn is_proved(&self, peer: Peer, pull: &Pull) -> bool {
-        (self.tokens).proves(pull.token, peer.address, self.started.elapsed())
+    pub(super) fn is_proved(&self, peer: Peer, token: Token) -> bool {
+        (self.tokens).proves(token, peer.address, self.started.elapsed())
     }
 
     /// Gives an unproved address its token and the wait, after the pieces that it has paid for.
@@ -77,7 +78,10 @@ impl<'a> Pulls<'a> {
         }
         let pieces = body.datagrams(&pull, run);
         let status = self.status(peer, &pull, run.next_number(), verdict);
-        let mut place = self.downloads.uplink.join(Party::Unproved, Class::Unproved);
+        let mut place = self
+            .downloads
+            .uplink
+            .join(Party::Unproved, Class::FirstFlight);
         (place.turn(datagram_cost(pieces.len()) + datagram_cost(status.len()))).await;
         self.send(peer, &pieces);
         self.port.send(peer, &status);
@@ -179,6 +183,9 @@ impl<'a> Pulls<'a> {
         if body.key.is_none() {
             metrics.snapshots.inc();
         }
+        place
+            .ticket
+            .give_way(Duration::from_millis(pull.round_trip_ms.into()));
         let mut starts = Instant::now() + place.ticket.expected_wait;
         let mut sender = Sender::new(self.started.elapsed(), &pull);
         let mut spent_bytes = 0;
@@ -196,7 +203,8 @@ impl<'a> Pulls<'a> {
                 }
                 place.ticket.turn_bytes = datagram_cost(sender.burst_datagram_bytes());
                 // Runs may overlap, and a pull must weigh no more in the queue than its body does.
-                let left_bytes = sender.left_bytes().min(body.bytes.len());
+                let left_bytes =
+                    (sender.left_bytes() + pull.later_bytes as usize).min(body.bytes.len());
                 Some(place.turn(left_bytes.max(place.ticket.turn_bytes)).await)
             };
             tokio::select! {
@@ -243,7 +251,10 @@ impl<'a> Pulls<'a> {
                 let (bytes, outline) = archive.padded(item, &finished, opened.ask.bases()).await;
                 Body {
                     key: Some(opened.piece_key(&outline)),
-                    class: sealed::class(item, bytes.len()),
+                    class: match sealed::class(item, bytes.len()) {
+                        Class::Small => Class::Datagram,
+                        class => class,
+                    },
                     bytes,
                 }
             }

@@ -66,7 +66,7 @@ impl Uplink {
 
     /// A place for a reply that has been let in already.
     pub(super) fn join(self: &Arc<Self>, party: Party, class: Class) -> Transfer {
-        let ticket = self.scheduler().join(party, class);
+        let ticket = self.scheduler().join(self.started.elapsed(), party, class);
         self.transfer(ticket)
     }
 

@@ -51,6 +51,8 @@ fn pull(token: Token, length: u32) -> Pull {
         period: NOW,
         question: Vec::new(),
         bytes_per_s: 1_000_000,
+        later_bytes: 0,
+        round_trip_ms: 0,
         status_now: false,
         status_after: true,
         runs: vec![Run {

@@ -130,7 +130,7 @@ impl Session {
             match (Incoming::parse(&request), Pull::parse(&request)) {
                 // An empty queue draws clients.
                 (Some(Incoming::Probe(id)), _) => self.send(&datagram::wait(id, Duration::ZERO)),
-                (Some(Incoming::Question { question, part }), _) => {
+                (Some(Incoming::Question { question, part, .. }), _) => {
                     let reply = match last.take() {
                         Some((known, reply)) if known == *question => reply,
                         _ => self.seal(conduct, question).await?,

@@ -1,17 +1,11 @@
-//! Replies that wait for the link: class by class, and within a class in order of arrival.
+//! Replies that wait for the link: class by class, and within a class in the order of their tickets.
 
 use std::collections::BTreeMap;
 
-use lanternway_net::wire::MAX_PROMISE;
-
-use super::{Class, Ticket};
+use super::{Class, Order, Ticket};
 
 /// The part of the link that a class keeps when those ahead of it would fill it.
 const KEPT_SHARE: f64 = 0.125;
-/// A queue that stays full refuses as many as a short one does, and only makes the rest wait.
-const MAX_SMALL_WAIT_S: f64 = 0.030;
-/// All followers ask at the same moment, and thousands of clients wait behind each.
-const MAX_FOLLOW_WAIT_S: f64 = 2.0;
 /// Bursts pass, so a promise assumes that earlier classes keep their present rate only this long.
 const EXPECTED_BURST_S: f64 = 1.5;
 /// The times over which rates are averaged: for promises, and for refusals.
@@ -24,7 +18,7 @@ pub(super) struct Line<T> {
 }
 
 struct Queue<T> {
-    waiters: BTreeMap<u64, Waiter<T>>,
+    waiters: BTreeMap<Order, Waiter<T>>,
     bytes: usize,
     /// What it has sent, decaying over [`RECENT_S`] and over [`LASTING_S`].
     recent_bytes: f64,
@@ -75,42 +69,41 @@ impl<T> Line<T> {
         let backlog = self.queues[class as usize].bytes as f64;
         let ahead: f64 = self.sum_ahead(class, |queue| queue.bytes as f64);
         let passing = self.sum_ahead(class, |queue| queue.recent_bytes) / RECENT_S;
-        let spare = spare(bytes_per_s, passing);
+        let behind = self.queues[class as usize + 1..].iter();
+        let keepers = behind.filter(|queue| !queue.waiters.is_empty()).count();
+        let unkept = bytes_per_s * (1.0 - KEPT_SHARE * keepers as f64);
+        let spare = spare(unkept, passing);
         let during_burst = backlog.min(spare * EXPECTED_BURST_S);
         let after_burst = backlog - during_burst + ahead;
-        (during_burst / spare + after_burst / bytes_per_s).min(backlog / (bytes_per_s * KEPT_SHARE))
+        (during_burst / spare + after_burst / unkept).min(backlog / (bytes_per_s * KEPT_SHARE))
     }
 
-    /// How full a class is. Past 1, a new reply would wait too long.
-    pub(super) fn fullness(&self, class: Class, bytes_per_s: f64) -> f64 {
-        let room_bytes = match class {
-            Class::Notice => f64::INFINITY,
-            Class::Follow => bytes_per_s * MAX_FOLLOW_WAIT_S,
-            Class::Small | Class::Unproved => bytes_per_s * MAX_SMALL_WAIT_S,
-            Class::Medium | Class::Large => {
-                let passing = self.sum_ahead(class, |queue| queue.lasting_bytes) / LASTING_S;
-                spare(bytes_per_s, passing) * MAX_PROMISE.as_secs_f64()
-            }
+    /// How long the replies of one class take to send. Long ones get only what the classes ahead
+    /// of them have lately left.
+    pub(super) fn backlog_s(&self, class: Class, bytes_per_s: f64) -> f64 {
+        let passing = match class {
+            Class::Medium | Class::Large => self.sum_ahead(class, |queue| queue.lasting_bytes),
+            _ => 0.0,
         };
-        self.queues[class as usize].bytes as f64 / room_bytes
+        self.queues[class as usize].bytes as f64 / spare(bytes_per_s, passing / LASTING_S)
     }
 
     pub(super) fn insert(&mut self, waiter: Waiter<T>) {
         let queue = &mut self.queues[waiter.ticket.class as usize];
         queue.bytes += waiter.left_bytes;
-        queue.waiters.insert(waiter.ticket.number, waiter);
+        queue.waiters.insert(waiter.ticket.order, waiter);
     }
 
     pub(super) fn remove(&mut self, ticket: &Ticket) -> Option<Waiter<T>> {
         let queue = &mut self.queues[ticket.class as usize];
-        let waiter = queue.waiters.remove(&ticket.number)?;
+        let waiter = queue.waiters.remove(&ticket.order)?;
         queue.bytes -= waiter.left_bytes;
         Some(waiter)
     }
 
     pub(super) fn get(&mut self, ticket: &Ticket) -> Option<&mut Waiter<T>> {
         let queue = &mut self.queues[ticket.class as usize];
-        queue.waiters.get_mut(&ticket.number)
+        queue.waiters.get_mut(&ticket.order)
     }
 
     /// The oldest of a class that is owed its share, or else of the first class that has any.

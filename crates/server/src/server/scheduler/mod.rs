@@ -17,9 +17,9 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
-use lanternway_net::datagram::DATAGRAM_BYTES;
+use lanternway_net::datagram::{DATAGRAM_BYTES, MAX_PROVED_WAIT};
 use lanternway_net::seal::RECORD_BYTES;
-use lanternway_net::wire::SMALL_BYTES;
+use lanternway_net::wire::{MAX_PROMISE, SMALL_BYTES};
 
 use line::{Line, Waiter};
 pub(super) use shares::Range;
@@ -27,7 +27,7 @@ use shares::Shares;
 
 /// How often [`Scheduler::poll`] is called while anything waits.
 pub(super) const TICK: Duration = Duration::from_millis(1);
-/// Left unused, so that the link's own queue drains.
+/// Left unused for longer headers than those counted, so that the link's own queue stays empty.
 const HEADROOM: f64 = 0.03;
 /// Ethernet, IP and TCP headers on each full segment.
 const FRAMING: f64 = 1514.0 / 1448.0;
@@ -38,6 +38,15 @@ const DATAGRAM_FRAMING_BYTES: usize = 42;
 const SLACK_S: f64 = 0.010;
 /// Bounds the memory of the common line. The side lines divide as much again.
 const MAX_WAITING: usize = 16_384;
+/// A cache that stays full refuses as many with a long queue as with a short one, and the next
+/// cache is probably idle. So a client's first try at a small reply waits no longer than this.
+const MAX_SMALL_WAIT: Duration = Duration::from_millis(30);
+/// All followers ask at the same moment, and thousands of clients wait behind each.
+const MAX_FOLLOW_WAIT: Duration = Duration::from_secs(2);
+/// A client with this round trip or a longer one gives way to nobody.
+const FAR: Duration = Duration::from_millis(250);
+/// The round trips that a pulled download takes besides its wait.
+const ROUND_TRIPS: u32 = 3;
 /// The most of the link that each kind of [`Unqueued`] is counted for.
 const UNQUEUED_SHARES: [f64; 3] = [0.5, 0.25, 0.05];
 const UNQUEUED_BURST_BYTES: f64 = 64.0 * 1024.0;
@@ -61,9 +70,10 @@ pub(super) enum Class {
     Notice,
     /// A new document for another server.
     Follow,
-    /// Any reply to [`Party::Unproved`]. It costs the link less than the same on a stream, so it
-    /// goes first while the pool is within its share.
-    Unproved,
+    /// The few pieces with which a cold client measures its line. Without them it starts slowly.
+    FirstFlight,
+    /// A reply that goes in one flight of datagrams. It costs the link less than the same on a stream.
+    Datagram,
     Small,
     /// A longer delta. It is still a fraction of a snapshot, and its client expects to wait less.
     Medium,
@@ -99,7 +109,7 @@ pub(super) struct Ticket {
     pub(super) turn_bytes: usize,
     pub(super) class: Class,
     party: Party,
-    number: u64,
+    order: Order,
     /// What was left of the reply when it last came to the common line.
     whole_bytes: usize,
 }
@@ -121,8 +131,24 @@ pub(super) struct Scheduler<T> {
     aside: BTreeMap<Range, Line<T>>,
 }
 
+/// From when a reply counts as waiting, and a number that no other has.
+type Order = (Duration, u64);
+
 /// The side line of a range, or with `None` the common line.
 type Place = Option<Range>;
+
+impl Ticket {
+    /// Lets farther clients pass a long reply, by as much as their round trips cost them more. All
+    /// then wait about as long in the end. It must not have asked for a turn yet.
+    pub(super) fn give_way(&mut self, round_trip: Duration) {
+        if !self.class.goes_whole() {
+            let time = FAR.saturating_sub(round_trip) * ROUND_TRIPS;
+            self.order.0 += time;
+            // About half of those who come in that time will pass it.
+            self.expected_wait += time.min(self.expected_wait) / 2;
+        }
+    }
+}
 
 impl Class {
     const COUNT: usize = Self::Large as usize + 1;
@@ -137,7 +163,10 @@ impl Class {
 
     /// Whether such a reply is sent in one turn.
     pub(super) fn goes_whole(self) -> bool {
-        matches!(self, Self::Notice | Self::Small | Self::Unproved)
+        matches!(
+            self,
+            Self::Notice | Self::FirstFlight | Self::Datagram | Self::Small
+        )
     }
 }
 
@@ -206,9 +235,21 @@ impl<T> Scheduler<T> {
         } else {
             lasting_bytes_per_s
         };
-        let has_room =
-            |line: &Line<T>| line.fullness(class, draining) <= room && line.len() < max_waiting;
-        if line.is_none_or(has_room) {
+        let longest = match (class, party, place) {
+            (Class::Notice, ..) => Duration::MAX,
+            (Class::Follow, ..) => MAX_FOLLOW_WAIT,
+            // Only a client that has been refused elsewhere proves its address for this.
+            (Class::Datagram, Party::Client(_), None) => MAX_PROVED_WAIT,
+            (Class::FirstFlight | Class::Datagram | Class::Small, ..) => MAX_SMALL_WAIT,
+            (Class::Medium | Class::Large, ..) => MAX_PROMISE,
+        };
+        let is_short = |line: &Line<T>, bytes_per_s| {
+            line.backlog_s(class, bytes_per_s) <= longest.as_secs_f64() * room
+        };
+        // A side line leads into the common one, so that must be short too.
+        if line.is_none_or(|line| is_short(line, draining) && line.len() < max_waiting)
+            && (class != Class::Datagram || is_short(&self.common, self.bytes_per_s))
+        {
             let own_s = line.map_or(0.0, |line| line.wait_s(class, bytes_per_s));
             let common_s = self.common.wait_s(class, self.bytes_per_s);
             return Ok(Duration::from_secs_f64(own_s.max(common_s)));
@@ -228,12 +269,12 @@ impl<T> Scheduler<T> {
     ) -> Result<Ticket, Refusal> {
         Ok(Ticket {
             expected_wait: self.expected_wait(now, party, class, 1.0)?,
-            ..self.join(party, class)
+            ..self.join(now, party, class)
         })
     }
 
     /// A place for a reply that has been let in already.
-    pub(super) fn join(&mut self, party: Party, class: Class) -> Ticket {
+    pub(super) fn join(&mut self, now: Duration, party: Party, class: Class) -> Ticket {
         self.issued_tickets += 1;
         Ticket {
             expected_wait: Duration::ZERO,
@@ -243,7 +284,7 @@ impl<T> Scheduler<T> {
             },
             party,
             class,
-            number: self.issued_tickets,
+            order: (now, self.issued_tickets),
             whole_bytes: 0,
         }
     }
@@ -280,7 +321,7 @@ impl<T> Scheduler<T> {
         self.insert(place, waiter);
         let (place, _) = self
             .first()
-            .filter(|(_, first)| has_credit && first.number == ticket.number)?;
+            .filter(|(_, first)| has_credit && first.order == ticket.order)?;
         self.grant(place, ticket).map(|(_, bytes)| bytes)
     }
 

@@ -10,14 +10,15 @@ use super::{Class, Party};
 /// The part of the link that a host, a narrow range and a wide one are sure of. A wider range has
 /// more, so that one greedy host doesn't use up its neighbours' share.
 const SHARES: [(Width, f64); 3] = [
-    (Width::Host, 1.0 / 32.0),
-    (Width::Narrow, 1.5 / 32.0),
-    (Width::Wide, 2.0 / 32.0),
+    (Width::Host, 6.0 / 128.0),
+    (Width::Narrow, 7.0 / 128.0),
+    (Width::Wide, 8.0 / 128.0),
 ];
 /// Most honest clients ask by datagram, so the pool's share is large.
 const UNPROVED_SHARE: f64 = 0.5;
-/// A range may take this many seconds of its share at once. That is about one wave of clients.
-const BURST_S: f64 = 4.0;
+/// A range may take this many seconds of its share at once. With less, popular caches turn more of
+/// a wave away. With more, forged datagrams that are timed to a wave hold up its cold clients longer.
+const BURST_S: f64 = 2.5;
 /// A range that had an idle link to itself is forgiven this long after it stops.
 const MAX_DEBT_S: f64 = 10.0;
 

@@ -308,7 +308,10 @@ fn a_range_that_starts_with_a_wave_gets_its_share_and_one_burst() {
     link.fill_with_snapshots();
     link.run(12_000, |link, _| _ = link.ask(greedy, Class::Small, 12_288));
     let sent_s = link.sent_s(|ticket| ticket.party == greedy);
-    assert!((sent_s - (12.0 + 4.0) / 32.0).abs() < 0.02, "{sent_s}");
+    assert!(
+        (sent_s - (12.0 + 2.5) * 3.0 / 64.0).abs() < 0.02,
+        "{sent_s}"
+    );
 }
 
 #[test]
@@ -357,7 +360,7 @@ fn forged_datagrams_starve_no_stream_and_are_told_to_use_one() {
     link.fill_with_snapshots();
     let mut last = Ok(0);
     let mut flood = |link: &mut Link, _| {
-        (0..20).for_each(|_| last = link.ask(Party::Unproved, Class::Unproved, 3648));
+        (0..20).for_each(|_| last = link.ask(Party::Unproved, Class::Datagram, 3648));
     };
     link.run(10_000, &mut flood);
     let large_s = |link: &Link| link.sent_s(|ticket| ticket.class == Class::Large);
@@ -373,6 +376,44 @@ fn forged_datagrams_starve_no_stream_and_are_told_to_use_one() {
     let longest_s = deltas.iter().map(|at| link.took_s(*at)).fold(0.0, f64::max);
     assert!(longest_s < 0.005, "{longest_s}");
     assert!(large_s(&link) - before_s > 0.75);
+}
+
+#[test]
+fn a_proved_question_may_wait_two_seconds_where_an_unproved_one_is_refused() {
+    let mut link = Link::new();
+    let ask = |link: &mut Link| link.ask_as_stranger(Class::Datagram, DELTA_BYTES).ok();
+    let last = std::iter::from_fn(|| ask(&mut link)).last().unwrap();
+    assert!(link.ask(Party::Unproved, Class::Datagram, 100).is_err());
+    // A cold client can still measure its line.
+    let flight = link.ask(Party::Unproved, Class::FirstFlight, 3648).unwrap();
+    link.idle(2100);
+    assert!(link.took_s(flight) < 0.01);
+    assert!((1.98..2.02).contains(&link.took_s(last)));
+}
+
+#[test]
+fn one_range_cannot_fill_the_queue_of_proved_questions() {
+    let (mut link, greedy) = (Link::new(), client([10, 0, 0, 1]));
+    while link.ask(greedy, Class::Datagram, DELTA_BYTES).is_ok() {}
+    let other = link.ask_as_stranger(Class::Datagram, DELTA_BYTES).unwrap();
+    link.idle(200);
+    assert!(link.took_s(other) < 0.15, "{}", link.took_s(other));
+}
+
+#[test]
+fn a_near_client_lets_a_far_one_pass_only_by_what_its_round_trips_cost() {
+    let mut link = Link::new();
+    link.ask_as_stranger(Class::Large, 40 * SNAPSHOT_BYTES)
+        .unwrap();
+    let mut ask = |round_trip_ms, then_ms| {
+        let party = link.stranger();
+        let mut ticket = (link.scheduler.admit(link.now, party, Class::Large)).unwrap();
+        ticket.give_way(Duration::from_millis(round_trip_ms));
+        link.idle(then_ms);
+        ticket.order
+    };
+    let [near, far, later] = [ask(50, 550), ask(250, 100), ask(1000, 0)];
+    assert!(far < near && near < later);
 }
 
 #[test]
