@@ -260,12 +260,12 @@ async fn clients_get_past_corrupt_bytes() {
 #[tokio::test]
 async fn clients_get_past_truncated_replies() {
     // By datagram, the end of a reply is simply missed.
-    assert_clients_get_past(BadCache::Truncated, "hedged").await;
+    assert_clients_get_past(BadCache::Truncated, "slow").await;
 }
 
 #[tokio::test]
 async fn clients_get_past_a_trickle() {
-    assert_clients_get_past(BadCache::Trickling, "hedged").await;
+    assert_clients_get_past(BadCache::Trickling, "slow").await;
 }
 
 #[tokio::test]
@@ -287,7 +287,7 @@ async fn clients_get_past_false_hints() {
 
 #[tokio::test]
 async fn clients_get_past_a_silent_cache() {
-    assert_clients_get_past(BadCache::Silent, "hedged").await;
+    assert_clients_get_past(BadCache::Silent, "slow").await;
 }
 
 #[tokio::test]

@@ -42,6 +42,8 @@ pub struct Cache {
     pub content: Content,
     pub conduct: Conduct,
     pub hints: Vec<SocketAddr>,
+    /// What it answers to a request for an annex, whichever that is.
+    pub annex: Option<Bytes>,
     /// What it says of the time: how many seconds behind its `Date` is, and its `Age`.
     pub dated: Option<(u64, u64)>,
     /// The head of each request, and when it came.
@@ -54,6 +56,7 @@ impl Cache {
             content: content.clone(),
             conduct,
             hints: Vec::new(),
+            annex: None,
             dated: None,
             requests: Arc::default(),
         }
@@ -99,6 +102,12 @@ impl Cache {
     async fn serve(self, stream: impl Stream, round_trip: Duration) -> io::Result<()> {
         let (mut stream, mut request) = (BufReader::new(stream), String::new());
         while !request.ends_with("\r\n\r\n") && stream.read_line(&mut request).await? > 0 {}
+        if let Some(annex) = &self.annex
+            && request.contains(wire::ANNEX_UPDATE_PREFIX)
+        {
+            let head = format!("HTTP/1.1 200 -\r\ncontent-length: {}\r\n\r\n", annex.len());
+            return stream.write_all(&[head.as_bytes(), annex].concat()).await;
+        }
         let wants_outline = request.contains(wire::OUTLINE_PATH);
         let Some(held) =
             between(&request, wire::UPDATE_PREFIX, " ").or(wants_outline.then_some("0"))

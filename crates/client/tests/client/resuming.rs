@@ -118,6 +118,17 @@ fn no_prefix_is_kept_of_an_outline_that_only_one_of_several_servers_gave() {
     assert!(net.prefix.is_none());
 }
 
+#[test]
+fn a_prefix_on_one_servers_word_is_dropped_when_another_denies_it() {
+    let mut net = stopped_after(30 * SECOND, &[Dripping, Silent]);
+    (net.downlink, net.listed) = (u32::MAX, Vec::new());
+    net.cold(0);
+    assert!(net.prefix.is_some());
+    (net.conducts[1], net.policy.time_limit) = (Frozen(0), 10 * SECOND);
+    net.cold(0);
+    assert!(net.prefix.is_none());
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_new_process_resumes_from_the_state_folder() {
     let (world, mut links) = (World::new([address(0)]), Links::default());

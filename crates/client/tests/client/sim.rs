@@ -277,6 +277,8 @@ enum Step {
     Send(Bytes, usize, Conduct),
     /// The cache sends the next datagrams that have been pulled of this body.
     Pump(Bytes, Conduct),
+    /// The cache answers a link's first pull: with these bytes from this offset, and this wait.
+    Greet(u64, Bytes, Duration, Conduct),
 }
 
 struct Wire<'a> {
@@ -288,6 +290,8 @@ struct Wire<'a> {
     links: HashMap<LinkId, (usize, Duration)>,
     /// What each link has yet to send of its pulls.
     pulled: HashMap<LinkId, VecDeque<Range<u64>>>,
+    /// The links that have a place in their cache's queue.
+    pumping: HashSet<LinkId>,
     downlink_free: Duration,
     seen_by: HashSet<usize>,
     requests: Vec<(Duration, usize, Request)>,
@@ -303,6 +307,7 @@ impl<'a> Wire<'a> {
             steps: Vec::new(),
             links: HashMap::new(),
             pulled: HashMap::new(),
+            pumping: HashSet::new(),
             downlink_free: Duration::ZERO,
             seen_by: HashSet::new(),
             requests: Vec::new(),
@@ -325,6 +330,16 @@ impl<'a> Wire<'a> {
                     self.send_flight(id, body, window, conduct)
                 }
                 Some((id, Step::Pump(body, conduct))) => self.pump(id, body, conduct),
+                Some((id, Step::Greet(offset, bytes, wait, conduct))) => {
+                    let mut arrival = self.now;
+                    let pieces = bytes.chunks(1200).filter(|_| !conduct.withholds());
+                    for (offset, piece) in (offset..).step_by(1200).zip(pieces) {
+                        let bytes = bytes.slice_ref(piece);
+                        arrival = self.cross_downlink(bytes.len());
+                        self.tell(arrival, id, Event::Chunk { offset, bytes });
+                    }
+                    self.tell(arrival, id, Event::Queue(wait));
+                }
                 None => {}
             }
         }
@@ -373,10 +388,11 @@ impl<'a> Wire<'a> {
                 subject,
                 range,
             } => {
-                if !self.links.contains_key(&id) {
+                let is_first = !self.links.contains_key(&id);
+                if is_first {
                     self.open(id, &server);
                 }
-                self.pull(id, subject, range);
+                self.pull(id, subject, range, is_first);
             }
             Action::Withdraw { id, range } => {
                 let pulled = self.pulled.entry(id).or_default();
@@ -517,9 +533,8 @@ impl<'a> Wire<'a> {
         }
     }
 
-    fn pull(&mut self, id: LinkId, subject: Subject, range: Range<u64>) {
+    fn pull(&mut self, id: LinkId, subject: Subject, mut range: Range<u64>, is_first: bool) {
         let (number, at) = (self.links[&id].0, self.now + self.net.round_trip);
-        let is_first = range.end - range.start <= u64::from(FIRST_BYTES);
         let (held, wanted, request) = match subject {
             Subject::Snapshot { period } => (0, period, Request::Range(range.clone())),
             Subject::Delta { held, period } => (held, period, Request::Sealed(held, KEY)),
@@ -544,7 +559,7 @@ impl<'a> Wire<'a> {
             return self.tell(at, id, Event::StreamsOnly);
         }
         self.requests.extend(
-            (!is_first && self.pulled.get(&id).is_none_or(|it| it.is_empty()))
+            (self.pulled.get(&id).is_none_or(|it| it.is_empty()))
                 .then_some((self.now, number, request)),
         );
         match conduct {
@@ -557,12 +572,27 @@ impl<'a> Wire<'a> {
             Conduct::Corrupt => body = body.iter().map(|byte| byte ^ 1).collect(),
             _ => {}
         }
-        self.tell(at, id, Event::Queue(wait));
+        let (mut at, mut wait) = (at, wait);
+        if is_first {
+            // A new link gets a few datagrams at once, and joins the queue with its second pull.
+            let first = range.start..range.end.min(range.start + u64::from(FIRST_BYTES));
+            range.start = first.end;
+            let bytes = body.slice(first.start as usize..first.end as usize);
+            self.schedule(at, id, Step::Greet(first.start, bytes, wait, conduct));
+            (at, wait) = (at + self.net.round_trip, conduct.wait(body.len(), false));
+            self.links.insert(id, (number, at));
+        }
+        let at = at.max(self.links[&id].1);
         let pulled = self.pulled.entry(id).or_default();
-        pulled.push_back(range);
-        if pulled.len() == 1 && !conduct.withholds() {
-            let wait = if is_first { Duration::ZERO } else { wait };
-            self.schedule(at + wait, id, Step::Pump(body, conduct));
+        pulled.insert(pulled.partition_point(|it| it.start < range.start), range);
+        if self.pumping.insert(id) {
+            self.tell(at, id, Event::Queue(wait));
+            if !conduct.withholds() {
+                // A queue that clears lets those who wait in it through.
+                let cleared = self.net.change.filter(|it| it.1 == number && it.0 > at);
+                let start = cleared.map_or(at + wait, |it| it.0.min(at + wait));
+                self.schedule(start, id, Step::Pump(body, conduct));
+            }
         }
     }
 
@@ -570,6 +600,7 @@ impl<'a> Wire<'a> {
     fn pump(&mut self, id: LinkId, body: Bytes, conduct: Conduct) {
         let pulled = self.pulled.entry(id).or_default();
         let Some(range) = pulled.pop_front() else {
+            self.pumping.remove(&id);
             return;
         };
         let trickle_bytes = conduct.trickle_bytes();
@@ -579,7 +610,7 @@ impl<'a> Wire<'a> {
         if end < range.end {
             pulled.push_front(end..range.end);
         }
-        let goes_on = !pulled.is_empty() && conduct != Conduct::Truncated;
+        let goes_on = conduct != Conduct::Truncated;
         let (offset, bytes) = (range.start, body.slice(range.start as usize..end as usize));
         let arrival = self.cross_downlink(bytes.len());
         self.tell(arrival, id, Event::Chunk { offset, bytes });

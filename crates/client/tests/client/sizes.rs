@@ -1,6 +1,8 @@
 //! One source can't make a client read or expand far more than the list that it holds.
 
+use lanternway_client::AnnexError;
 use lanternway_client::download::Offence;
+use lanternway_codec::DecodeError;
 use lanternway_format::testing::entry;
 use lanternway_format::{Document, Period};
 
@@ -35,6 +37,67 @@ async fn an_update_expands_far_past_the_list_held_only_if_a_witness_agrees_with_
         assert_eq!(refresh.directory.period() == Period(100), witness_agrees);
         let first_fault = &refresh.report.faults[0].offence;
         assert!(matches!(first_fault, Offence::Outsized), "{first_fault}");
+    }
+}
+
+/// Fetches the annex of `list` from fallbacks, each of which answers with these bytes.
+async fn annex_from(
+    list: impl Fn(&World) -> Document,
+    answers: &[Option<Vec<u8>>],
+) -> Result<Document, AnnexError> {
+    let count = answers.len() as u16;
+    let (world, links) = (World::new((0..count).map(address)), Links::default());
+    let list = list(&world);
+    for (number, answer) in (0..).zip(answers) {
+        let true_annex = || lanternway_codec::encode_annex(None, &list);
+        let annex = Some(answer.clone().unwrap_or_else(true_annex).into());
+        links.put(
+            number,
+            Cache {
+                annex,
+                ..Cache::new(&world.only(&list), Honest)
+            },
+        );
+    }
+    let client = world
+        .client()
+        .transport(links)
+        .holding(list)
+        .build()
+        .unwrap();
+    client.with_annex(&client.directory().unwrap(), None).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_annex_expands_far_past_the_list_held_only_if_two_witnesses_agree() {
+    // The annex has 11 MB of text, and is short on the wire.
+    let list = |world: &World| {
+        let mut entries: Vec<_> = (0..4000).map(entry).collect();
+        for entry in &mut entries {
+            entry.annex_extension = format!(" {}", "x".repeat(2800)).parse().unwrap();
+        }
+        world.test.sign(world.test.body(Period(100), None, entries))
+    };
+    let fault = &annex_from(list, &[None]).await.unwrap_err().faults[0];
+    assert!(
+        fault.ends_with(&DecodeError::DocumentTooLarge.to_string()),
+        "{fault}"
+    );
+    annex_from(list, &[None, None]).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_servers_annex_is_not_read_far_past_the_list_held() {
+    for (length, is_too_long) in [(1_500_000, false), (1_700_000, true)] {
+        let answers = [Some(vec![0xff; length])];
+        let error = annex_from(|world| world.document(100), &answers)
+            .await
+            .unwrap_err();
+        assert_eq!(
+            error.faults[0].contains("longer than the limit"),
+            is_too_long,
+            "{error}"
+        );
     }
 }
 

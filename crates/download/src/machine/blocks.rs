@@ -1,10 +1,12 @@
 //! The blocks of one long update, checked against its outline as they arrive.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
 use lanternway_format::Digest;
+use lanternway_net::pull::FIRST_BYTES;
 use lanternway_net::seal::Outline;
 
 use super::roster::SourceId;
@@ -31,13 +33,16 @@ pub(super) struct Blocks {
     /// Each checked block, and when it had come.
     checked: Vec<(Bytes, Duration)>,
     drafts: Vec<Draft>,
+    /// The first datagrams of each block, kept for whoever is asked for that block next.
+    starts: BTreeMap<u32, Vec<u8>>,
 }
 
 /// A block that is partly there. Each sender has its own, so that none can spoil another's.
 struct Draft {
     block: u32,
-    /// `None` for a block that several senders fill together. Nobody is blamed if it is false.
-    sender: Option<SourceId>,
+    sender: SourceId,
+    /// Whether it starts with another sender's bytes, so that nobody is blamed if it is false.
+    is_mixed: bool,
     bytes: Vec<u8>,
     /// What has been filled, in order, with gaps between.
     filled: Vec<Range<usize>>,
@@ -52,6 +57,7 @@ impl Blocks {
             missing: first_blocks(outline.blocks.len() as u32),
             checked: vec![Default::default(); outline.blocks.len()],
             drafts: Vec::new(),
+            starts: BTreeMap::new(),
             outline,
         }
     }
@@ -88,46 +94,67 @@ impl Blocks {
         }
     }
 
-    /// Takes bytes from `offset` on, and returns the blocks that they completed.
+    /// Takes bytes from `offset` on, and returns the blocks of which this sender has now sent all.
+    /// One of those is still missing if it began with another sender's bytes, and proved false.
     pub fn add(
         &mut self,
-        sender: Option<SourceId>,
+        sender: SourceId,
         mut offset: u64,
         mut bytes: &[u8],
         now: Duration,
     ) -> Result<BlockSet, Mismatch> {
-        let was_missing = self.missing;
+        let mut ended = 0;
         while let Some(range) = self.ranges(self.block_at(offset)).next()
             && !bytes.is_empty()
         {
             let (piece, rest) = bytes.split_at(bytes.len().min((range.end - offset) as usize));
             let block = self.block_at(offset);
             if self.missing & block != 0
-                && let Some(whole) = self.fill(sender, &range, offset, piece)
+                && let Some(draft) = self.fill(sender, &range, offset, piece)
             {
-                if self.outline.check(range.start, &whole) {
-                    self.checked[block.trailing_zeros() as usize] = (whole.into(), now);
+                self.starts.remove(&draft.block);
+                if self.outline.check(range.start, &draft.bytes) {
+                    self.checked[draft.block as usize] = (draft.bytes.into(), now);
                     self.missing &= !block;
-                } else if sender.is_some() {
+                    self.drafts.retain(|other| other.block != draft.block);
+                } else if !draft.is_mixed {
                     return Err(Mismatch);
                 }
+                ended |= block;
             }
             (offset, bytes) = (range.end, rest);
         }
-        let missing = self.missing;
-        self.drafts.retain(|draft| missing >> draft.block & 1 == 1);
-        Ok(was_missing & !missing)
+        Ok(ended)
     }
 
-    /// How many bytes from `start`, where a block begins, this sender has already given.
-    pub fn given_bytes(&self, sender: SourceId, start: u64) -> u64 {
-        let draft = self.find(Some(sender), start).map(|at| &self.drafts[at]);
-        let first = draft.and_then(|draft| draft.filled.first());
-        first.map_or(0, |it| if it.start == 0 { it.end as u64 } else { 0 })
+    /// The bytes of these blocks that `sender` needs to send.
+    pub fn left_for(&mut self, sender: SourceId, blocks: BlockSet) -> Vec<Range<u64>> {
+        let mut ranges = Vec::from_iter(each(blocks).map(|block| self.left_of(sender, block)));
+        ranges.dedup_by(|next, last| {
+            let follows = next.start == last.end;
+            last.end = if follows { next.end } else { last.end };
+            follows
+        });
+        ranges
+    }
+
+    /// A cache sends its first datagrams at once, and the rest after its queue. So the next cache
+    /// needn't send those again. It learns only that they came, and no length that another chose.
+    fn left_of(&mut self, sender: SourceId, block: BlockSet) -> Range<u64> {
+        let range = self.ranges(block).next().expect("it is a block");
+        let number = block.trailing_zeros();
+        if self.find(sender, number).is_none()
+            && let Some(start) = self.starts.get(&number).cloned()
+        {
+            self.fill(sender, &range, range.start, &start);
+            self.drafts.last_mut().expect("just begun").is_mixed = true;
+        }
+        let draft = self.find(sender, number).map(|at| &self.drafts[at]);
+        range.start + draft.map_or(0, Draft::unbroken_bytes) as u64..range.end
     }
 
     pub fn forget_drafts(&mut self, sender: SourceId, blocks: BlockSet) {
-        let is_kept = |it: &Draft| it.sender != Some(sender) || blocks >> it.block & 1 == 0;
+        let is_kept = |it: &Draft| it.sender != sender || blocks >> it.block & 1 == 0;
         self.drafts.retain(is_kept);
     }
 
@@ -141,26 +168,28 @@ impl Blocks {
         })
     }
 
-    /// How many blocks at the start may be kept for a later download.
-    pub fn keepable_blocks(&self) -> usize {
+    /// Puts the whole quarters that have come in `prefix`, if there are any and it lacks them.
+    pub fn update_prefix(&self, prefix: &mut Option<Prefix>) {
         let (count, whole) = (self.checked.len(), self.missing.trailing_zeros() as usize);
         let quarters = (0..4).map(|quarters| count * quarters / 4);
-        quarters.filter(|kept| *kept <= whole).max().unwrap_or(0)
-    }
-
-    pub fn prefix(&self) -> Prefix {
-        let blocks = self.checked[..self.keepable_blocks()].iter();
-        let blocks: Vec<_> = blocks.map(|(bytes, _)| &bytes[..]).collect();
-        Prefix {
-            outline: self.digest(),
-            bytes: blocks.concat().into(),
+        let kept = quarters.filter(|kept| *kept <= whole).max().unwrap_or(0);
+        let kept_bytes = kept as u64 * self.block_bytes();
+        let is_current = |it: &Prefix| it.bytes.len() as u64 == kept_bytes && self.is_source_of(it);
+        if kept > 0 && !prefix.as_ref().is_some_and(is_current) {
+            let blocks = Vec::from_iter(self.checked[..kept].iter().map(|(bytes, _)| &bytes[..]));
+            let (outline, bytes) = (self.digest(), blocks.concat().into());
+            *prefix = Some(Prefix { outline, bytes });
         }
     }
 
     pub fn resume(&mut self, prefix: &Prefix) {
         let is_whole = self.is_source_of(prefix) && self.outline.check(0, &prefix.bytes);
         if is_whole && (prefix.bytes.len() as u64) < self.length() {
-            let _checked_above = self.add(None, 0, &prefix.bytes, Duration::ZERO);
+            let block_bytes = self.block_bytes() as usize;
+            for (number, block) in prefix.bytes.chunks_exact(block_bytes).enumerate() {
+                self.checked[number].0 = prefix.bytes.slice_ref(block);
+                self.missing &= !(1 << number);
+            }
         }
     }
 
@@ -172,44 +201,70 @@ impl Blocks {
         Digest::of(&self.outline.to_bytes())
     }
 
-    fn find(&self, sender: Option<SourceId>, start: u64) -> Option<usize> {
-        let block = (start / self.block_bytes()) as u32;
+    fn find(&self, sender: SourceId, block: u32) -> Option<usize> {
         (self.drafts.iter()).position(|draft| draft.block == block && draft.sender == sender)
     }
 
-    /// Puts `piece` in the sender's draft of `block`, and returns that once it is full.
+    /// Puts `piece` in the sender's draft of the block in `range`, and returns that once it is full.
     fn fill(
         &mut self,
-        sender: Option<SourceId>,
-        block: &Range<u64>,
+        sender: SourceId,
+        range: &Range<u64>,
         offset: u64,
         piece: &[u8],
-    ) -> Option<Vec<u8>> {
-        let index = self.find(sender, block.start).unwrap_or_else(|| {
+    ) -> Option<Draft> {
+        let block = (range.start / self.block_bytes()) as u32;
+        let index = self.find(sender, block).unwrap_or_else(|| {
             self.drafts.push(Draft {
-                block: (block.start / self.block_bytes()) as u32,
+                block,
                 sender,
-                bytes: vec![0; (block.end - block.start) as usize],
+                is_mixed: false,
+                bytes: vec![0; (range.end - range.start) as usize],
                 filled: Vec::new(),
             });
             self.drafts.len() - 1
         });
-        let Draft { bytes, filled, .. } = &mut self.drafts[index];
-        let start = (offset - block.start) as usize;
+        let draft = &mut self.drafts[index];
+        let had_bytes = draft.unbroken_bytes();
+        draft.write((offset - range.start) as usize, piece);
+        if draft.unbroken_bytes() == draft.bytes.len() {
+            return Some(self.drafts.swap_remove(index));
+        }
+        let first_bytes = FIRST_BYTES as usize;
+        if (had_bytes + 1..=draft.unbroken_bytes()).contains(&first_bytes) {
+            let start = || draft.bytes[..first_bytes].to_vec();
+            self.starts.entry(block).or_insert_with(start);
+        }
+        None
+    }
+}
+
+impl Draft {
+    fn write(&mut self, start: usize, piece: &[u8]) {
         let new = start..start + piece.len();
-        bytes[new.clone()].copy_from_slice(piece);
-        filled.insert(filled.partition_point(|it| it.start < start), new);
-        filled.dedup_by(|next, last| {
+        self.bytes[new.clone()].copy_from_slice(piece);
+        let place = self.filled.partition_point(|it| it.start < start);
+        self.filled.insert(place, new);
+        self.filled.dedup_by(|next, last| {
             let touches = next.start <= last.end;
-            last.end = if touches {
-                last.end.max(next.end)
-            } else {
-                last.end
-            };
+            if touches {
+                last.end = last.end.max(next.end);
+            }
             touches
         });
-        (filled[0] == (0..bytes.len())).then(|| self.drafts.swap_remove(index).bytes)
     }
+
+    /// How many bytes it has before its first gap.
+    fn unbroken_bytes(&self) -> usize {
+        let first = self.filled.first().filter(|it| it.start == 0);
+        first.map_or(0, |it| it.end)
+    }
+}
+
+/// Each of these blocks by itself, in order.
+pub(super) fn each(blocks: BlockSet) -> impl DoubleEndedIterator<Item = BlockSet> {
+    let all = (0..BlockSet::BITS).map(|number| 1 << number);
+    all.filter(move |block| blocks & block != 0)
 }
 
 /// The first of these blocks, and those that follow it without a gap, up to `most` in all.

@@ -34,6 +34,7 @@ pub(super) struct Fetch {
     pub received_bytes: u64,
     /// What a new link brings at once whatever the queue. It isn't the start of the body.
     pub early_bytes: u64,
+    pub is_new_link: bool,
     /// Where in the update a stream's next byte belongs.
     pub offset: u64,
     /// The body of an update that has no blocks.
@@ -45,9 +46,9 @@ pub(super) struct Fetch {
     pub has_delivered: bool,
     pub was_late: bool,
     guessed_wait: Duration,
-    latest_start: Duration,
+    pub promises: u32,
     /// When its first byte is expected, or came.
-    start: Duration,
+    pub start: Duration,
     /// When it is late, unless it makes progress.
     quiet_due: Duration,
     /// When it is given up, unless it makes progress.
@@ -90,6 +91,7 @@ impl Fetch {
             length,
             received_bytes: 0,
             early_bytes: 0,
+            is_new_link: false,
             offset: 0,
             whole: Vec::new(),
             asked: session.now,
@@ -97,7 +99,7 @@ impl Fetch {
             has_delivered: false,
             was_late: false,
             guessed_wait: Duration::ZERO,
-            latest_start: NEVER,
+            promises: 1,
             start: NEVER,
             quiet_due: NEVER,
             lost: NEVER,
@@ -118,16 +120,21 @@ impl Fetch {
         self.start += self.guessed_wait;
     }
 
-    /// A pull's server repeats its estimate, which grows when small replies come later and still go
-    /// first. It is believed up to three times the first, or it could put a request off for ever.
+    /// A server's later words aren't heeded, or it could put a request off for ever. But a new pull
+    /// joins the line only with its second datagram, and is told its wait again then.
     pub fn handle_promise(&mut self, wait: Duration, session: &Session) {
-        let (now, wait) = (session.now, wait.min(MAX_PROMISE));
-        if !std::mem::replace(&mut self.is_answered, true) {
-            self.latest_start = now + 3 * wait;
-        }
-        if self.received_bytes == 0 && now <= self.latest_start {
-            self.expect_at((now + wait * 5 / 4).min(self.latest_start), session);
-            self.start = now + wait;
+        self.is_answered = true;
+        if self.received_bytes == 0 && self.promises > 0 {
+            self.promises -= 1;
+            let (joins, wait) = (
+                session.now + session.round_trip() * self.promises,
+                wait.min(MAX_PROMISE),
+            );
+            self.expect_at(
+                joins + wait * 5 / 4 + wait.min(2 * session.patience()),
+                session,
+            );
+            self.start = joins + wait;
         }
     }
 
@@ -135,6 +142,7 @@ impl Fetch {
         if self.early_bytes > 0 {
             self.early_bytes = self.early_bytes.saturating_sub(wire_bytes);
             self.length = self.length.saturating_sub(wire_bytes);
+            self.quiet_due = self.quiet_due.max(session.now + session.patience());
             return;
         }
         if self.received_bytes == 0 {
@@ -173,7 +181,7 @@ impl Fetch {
             (NEVER, Stage::Stalled)
         } else {
             let left_bytes = self.length.saturating_sub(self.received_bytes);
-            let left = time_at_rate(left_bytes, self.bytes_per_s(session));
+            let left = time_at_rate(left_bytes, self.bytes_per_s(session.patience(), session));
             // The later a request is, the longer we expect it still to take. Otherwise a cache could send
             // most of a body at once and then stall, and we would think for minutes that it was nearly done.
             let least = if is_link_full {
@@ -188,12 +196,16 @@ impl Fetch {
 
     /// Whether its server has told of a wait that isn't over.
     pub fn is_queued(&self, session: &Session) -> bool {
-        self.start > session.now + session.round_trip() * u32::from(!self.is_answered) + GRACE
+        self.start
+            > session.now
+                + session.round_trip() * u32::from(!self.is_answered || self.is_new_link)
+                + GRACE
     }
 
-    pub fn bytes_per_s(&self, session: &Session) -> f64 {
+    /// Its rate so far, counting at least `least` for the time.
+    pub fn bytes_per_s(&self, least: Duration, session: &Session) -> f64 {
         let time = session.now.saturating_sub(self.start);
-        self.received_bytes as f64 / time.max(session.patience()).as_secs_f64()
+        self.received_bytes as f64 / time.max(least).as_secs_f64()
     }
 
     fn promised_finish(&self, session: &Session) -> Duration {

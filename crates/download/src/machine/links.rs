@@ -137,7 +137,7 @@ impl Links {
     pub fn round_trip(&self, policy: &Policy) -> Duration {
         self.measured_round_trip
             .unwrap_or_default()
-            .min(policy.patience * 2)
+            .min(policy.patience * 5)
     }
 
     /// How long one round trip's silence may last before it is taken for a fault.

@@ -34,7 +34,7 @@ pub enum Action {
         /// To whom.
         server: Server,
     },
-    /// Fetch these bytes by datagram, after any that the link has been asked for. The driver paces
+    /// Fetch these bytes by datagram, besides any that the link has been asked for. The driver paces
     /// them and repeats what is lost. The first on an id opens the link, unless a question did.
     Pull {
         /// The link.

@@ -31,10 +31,11 @@ use lanternway_net::wire::SMALL_BYTES;
 
 pub use self::blocks::Prefix;
 pub use self::message::{Action, Answer, Event, Head, LinkId, Request, Subject};
+use self::offer::Offer;
 use self::offers::Offers;
 use self::questions::{Finding, Questions};
 pub use self::roster::MAX_SEEN_BY;
-use self::roster::{SourceId, SourceState};
+use self::roster::{Source, SourceId, SourceState};
 use self::session::{Delivery, SLOW, Session};
 use super::{Guards, Job, Offence, Outcome, Outsized, Receiver, Report, ServerTime};
 
@@ -283,39 +284,35 @@ impl<'a> Download<'a> {
 
     fn keep_prefix(&mut self) {
         let session = &self.session;
-        // All of that update has come, so it was false if it hasn't been accepted.
-        let outlined = self.offers.0.iter().filter_map(|it| it.blocks.as_ref());
-        for (_, blocks) in outlined.filter(|(_, blocks)| blocks.missing == 0) {
-            self.prefix.take_if(|prefix| blocks.is_source_of(prefix));
-        }
-        // Only a slow download saves its progress. A quick one has little to lose, and shouldn't wait for the
-        // disk.
-        let leader = self
-            .offers
-            .leader(session)
-            .filter(|_| session.now > SLOW / 3);
-        let Some((offer, (_, blocks))) = leader.and_then(|(it, _)| Some((it, it.blocks.as_ref()?)))
-        else {
-            return;
-        };
         // A server could give an outline of its own making, and see later who resumes it. So a second
         // source must have given the same, unless no other has answered at all.
-        let answered = session
+        let has_answered = |it: &&Source| it.is_absent() || it.state == SourceState::Offered;
+        let needed = session
             .roster
             .independent()
-            .filter(|it| it.is_absent() || it.state == SourceState::Offered);
-        let vouchers = offer
-            .vouchers()
-            .filter(|it| session.roster.guide(*it).is_none());
-        let kept_bytes = blocks.keepable_blocks() as u64 * blocks.block_bytes();
-        if kept_bytes > 0
-            && vouchers.count() >= answered.count().min(2)
-            && self
-                .prefix
-                .as_ref()
-                .is_none_or(|it| it.bytes.len() as u64 != kept_bytes || !blocks.is_source_of(it))
+            .filter(has_answered)
+            .count()
+            .min(2);
+        let is_vouched = |offer: &Offer| {
+            let vouchers = offer
+                .vouchers()
+                .filter(|it| session.roster.guide(*it).is_none());
+            vouchers.count() >= needed
+        };
+        for offer in &self.offers.0 {
+            // If all of an update has come and it hasn't been accepted, it was false.
+            if let Some((_, blocks)) = &offer.blocks
+                && (blocks.missing == 0 || offer.is_alive() && !is_vouched(offer))
+            {
+                self.prefix.take_if(|prefix| blocks.is_source_of(prefix));
+            }
+        }
+        // A quick download has little to lose, and shouldn't wait for the disk.
+        if session.now > SLOW / 3
+            && let Some((leader, _)) = self.offers.leader(session)
+            && let Some((_, blocks)) = leader.blocks.as_ref().filter(|_| is_vouched(leader))
         {
-            self.prefix = Some(blocks.prefix());
+            blocks.update_prefix(&mut self.prefix);
         }
     }
 

@@ -14,7 +14,7 @@ use lanternway_net::wire::{MAX_PROMISE, MAX_UPDATE_BYTES};
 
 use super::blocks::{BlockSet, Blocks, Mismatch};
 use super::fetch::{Carrier, Fetch};
-use super::links::GRACE;
+use super::links::{FIRST_WINDOW_BYTES, GRACE};
 use super::message::{Action, Answer, Event, Head, LinkId, Subject};
 use super::roster::{SourceId, SourceState};
 use super::session::{Delivery, Session, check_length};
@@ -45,24 +45,10 @@ pub(super) struct Offer {
     pub progressed: Duration,
     /// When the first bytes came since it was taken up, and how many have.
     pub flow: Option<(Duration, u64)>,
-    /// Whether the blocks that were spread have been taken back, as the link proved slow.
-    pub is_gathered: bool,
-    pub survey: Survey,
-    /// While the link is full, no block is asked for a second time before then.
-    pub next_trial: Duration,
+    /// Until then the hinted caches are telling their queues, and no more blocks are asked for.
+    pub survey_ends: Duration,
     /// An update without blocks that has come whole.
     whole: Option<Delivery>,
-}
-
-/// The round trip in which hinted caches tell their queues, and each sends a few datagrams.
-#[derive(Default)]
-pub(super) struct Survey {
-    /// Until then no blocks are asked for.
-    pub until: Duration,
-    /// The blocks that those datagrams should fill, and when the first cache answered.
-    pub blocks: BlockSet,
-    pub answered: Option<Duration>,
-    pub pulls: Vec<(LinkId, Range<u64>)>,
 }
 
 pub(super) struct Holder {
@@ -78,9 +64,10 @@ pub(super) struct Holder {
     pub wait: Option<Duration>,
     /// Whether it was surveyed, and hasn't answered.
     pub is_silent: bool,
+    pub was_asked: bool,
     pub lates: u32,
-    /// Whether it has brought a block in time while another was late, and not been late since.
-    pub has_overtaken: bool,
+    /// The rate at which it brought a block in time, unless it has been late since.
+    pub proved_bytes_per_s: f64,
     /// Its rate when it was last late. Until then there is no limit.
     pub bytes_per_s: f64,
     /// If it refused its last request, when it may be asked again.
@@ -88,10 +75,17 @@ pub(super) struct Holder {
 }
 
 impl Holder {
-    /// Whether a request to it needs neither room on the link nor the budget. The question that made
-    /// a source describe the update has paid for all until it fails, and so does overtaking another.
-    pub fn has_credit(&self) -> bool {
-        self.has_overtaken || self.vouches && !self.has_failed()
+    /// Whether a request to it is free: it is the first to a source that described the update, or
+    /// more of a pull that hasn't failed, or the holder has brought a block in time.
+    pub fn has_credit(&self, session: &Session) -> bool {
+        let is_paid = self.vouches && !self.was_asked
+            || self.link.is_some()
+            || session.links.has_open_spare(self.source);
+        self.is_proved() || is_paid && !self.has_failed()
+    }
+
+    pub fn is_proved(&self) -> bool {
+        self.proved_bytes_per_s > 0.0
     }
 
     pub fn has_failed(&self) -> bool {
@@ -114,9 +108,7 @@ impl Offer {
             has_lost: false,
             progressed: Duration::ZERO,
             flow: None,
-            is_gathered: false,
-            survey: Survey::default(),
-            next_trial: Duration::ZERO,
+            survey_ends: Duration::ZERO,
             whole: None,
         }
     }
@@ -132,8 +124,9 @@ impl Offer {
                 link: None,
                 wait: None,
                 is_silent: false,
+                was_asked: false,
                 lates: 0,
-                has_overtaken: false,
+                proved_bytes_per_s: 0.0,
                 bytes_per_s: f64::INFINITY,
                 refused_until: None,
             });
@@ -222,9 +215,8 @@ impl Offer {
             holder.wait = Some(*wait);
         }
         // The survey is of the hinted caches, and the source of the outline was heard before.
-        if std::mem::take(&mut holder.is_silent) && self.survey.answered.is_none() {
-            (self.survey.answered, self.survey.until) =
-                (Some(now), self.survey.until.min(now + GRACE));
+        if std::mem::take(&mut holder.is_silent) {
+            self.survey_ends = self.survey_ends.min(now + GRACE);
         }
     }
 
@@ -267,7 +259,6 @@ impl Offer {
         self.close_fetches(session, |fetch| fetch.link == id);
         if let Some(holder) = self.holder(source).filter(|it| it.link == Some(id)) {
             (holder.carrier, holder.link) = (Carrier::Stream, None);
-            self.survey.blocks = 0;
             session.links.close(id);
         } else if has_delivered {
             session.record(source, offence);
@@ -383,6 +374,9 @@ impl Offer {
             }
             Event::Answer(_) => self.handle_lack(source, None, session),
             Event::StreamsOnly => {
+                // Such a server takes the pull for a probe.
+                session.report.requests -= u32::from(self.fetches.iter().any(|it| it.link == id));
+                self.add_holder(source).was_asked = false;
                 session.prepare(source);
                 return Err(Offence::WrongRange);
             }
@@ -403,22 +397,11 @@ impl Offer {
         bytes: &[u8],
         session: &mut Session,
     ) {
-        let Some((subject, blocks)) = &self.blocks else {
-            return;
-        };
-        let block = blocks.block_at(offset);
-        let index = (self.fetches.iter()).position(|it| it.link == id && it.blocks & block != 0);
+        let index = self.fetches.iter().position(|it| it.link == id);
         if let Some(index) = index {
             self.fetches[index].handle_bytes(bytes.len() as u64, session);
         }
-        let is_surveyed = index.is_none() && matches!(subject, Subject::Snapshot { .. });
-        let sender = Some(source).filter(|_| !is_surveyed);
-        if is_surveyed && self.survey.answered.is_none() && session.now <= self.survey.until {
-            // On a slow link the caches' reports of their queues arrive behind these datagrams, so wait
-            // longer for them.
-            self.survey.until = self.survey.until.max(session.now + session.patience());
-        }
-        self.add_bytes(sender, index, offset, bytes, session);
+        self.add_bytes(source, index, offset, bytes, session);
     }
 
     fn handle_stream_event(
@@ -438,7 +421,7 @@ impl Offer {
                 let offset = fetch.offset;
                 fetch.offset += body.len() as u64;
                 if self.blocks.is_some() {
-                    self.add_bytes(Some(source), Some(index), offset, &body, session);
+                    self.add_bytes(source, Some(index), offset, &body, session);
                 } else if fetch.offset > fetch.length {
                     return Err(self
                         .length
@@ -542,7 +525,7 @@ impl Offer {
 
     fn add_bytes(
         &mut self,
-        sender: Option<SourceId>,
+        sender: SourceId,
         fetch: Option<usize>,
         offset: u64,
         bytes: &[u8],
@@ -551,33 +534,38 @@ impl Offer {
         let Some((_, blocks)) = &mut self.blocks else {
             return;
         };
-        let completed = match (blocks.add(sender, offset, bytes, session.now), sender) {
-            (Ok(completed @ 1..), _) => completed,
-            (Err(Mismatch), Some(sender)) => {
+        let ended = match blocks.add(sender, offset, bytes, session.now) {
+            Ok(0) => return,
+            Ok(ended) => ended,
+            Err(Mismatch) => {
                 self.suspects.push(sender);
                 return self.dismiss(sender, session);
             }
-            _ => return,
         };
+        let missing = blocks.missing;
         self.progressed = session.now;
-        let was_overdue = (self.fetches.iter()).any(|it| it.was_late);
         if let Some(fetch) = fetch.map(|index| &mut self.fetches[index]) {
-            let holders = self
-                .holders
-                .iter_mut()
-                .filter(|it| it.source == fetch.source);
-            holders.for_each(|it| it.has_overtaken |= was_overdue && !fetch.was_late);
-            fetch.blocks &= !completed;
+            fetch.blocks &= !ended;
+            let holder = self.holders.iter_mut().find(|it| it.source == sender);
+            if let Some(holder) = holder.filter(|_| !fetch.was_late) {
+                // The last block may be too short to tell a rate.
+                if fetch.received_bytes > FIRST_WINDOW_BYTES / 2 {
+                    holder.proved_bytes_per_s = fetch.bytes_per_s(GRACE, session);
+                }
+                // A pull that has had its turn stays at the front of the cache's line.
+                if fetch.carrier == Carrier::Pull {
+                    holder.wait = Some(Duration::ZERO);
+                }
+            }
             if !std::mem::replace(&mut fetch.has_delivered, true) {
                 session.budget.earn();
             }
         }
         // Whoever sends the last block is the one that delivered.
-        self.tails
-            .sort_by_key(|(source, ..)| Some(*source) == sender);
+        self.tails.sort_by_key(|(source, ..)| *source == sender);
         for index in (0..self.fetches.len()).rev() {
-            self.withdraw(index, completed, session);
+            self.withdraw(index, !missing, session);
         }
-        (self.fetches.iter_mut()).for_each(|fetch| fetch.blocks &= !completed);
+        (self.fetches.iter_mut()).for_each(|fetch| fetch.blocks &= missing);
     }
 }

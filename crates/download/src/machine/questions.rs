@@ -166,9 +166,10 @@ impl Questions {
             {
                 return;
             }
-            let Some(source) = session
-                .roster
-                .next_opinion(session.report.held, session.now)
+            let Some(source) =
+                session
+                    .roster
+                    .next_opinion(session.report.held, is_believed, session.now)
             else {
                 return;
             };
@@ -206,6 +207,9 @@ impl Questions {
             self.open_stream(source, State::OnTime, !by_datagram, session);
             // A refusal would otherwise cost two round trips more, and not one.
             let prepares = is_first && session.job.policy.spare_connections;
+            if prepares && session.job.base.is_none() {
+                session.prepare(source);
+            }
             if let Some(next) = prepares.then(|| session.roster.next_guard()).flatten() {
                 session.prepare(next);
                 if by_datagram {
@@ -255,8 +259,10 @@ impl Questions {
 
     /// Blames the sources that are late, as the download ends.
     pub fn finish(&mut self, session: &mut Session) {
-        while let Some(index) = self.open.iter().position(|it| it.state == State::Late) {
-            self.abandon(index, session);
+        while let Some(late) = self.open.iter().find(|it| it.state == State::Late) {
+            let (source, waited) = (late.source, session.now - late.asked);
+            self.leave(source, session);
+            session.blame(source, Offence::Slow(waited));
         }
     }
 
@@ -314,7 +320,7 @@ impl Questions {
     ) {
         // While nothing at all has been heard, the client's own path may be a long one.
         let is_far = session.roster.silent() > 1 && session.links.measured_round_trip.is_none();
-        let due = session.now + session.patience() * (1 + u32::from(is_far));
+        let due = session.now + session.patience() * if is_far { 5 } else { 1 };
         session.is_past(due);
         let (way, asked) = (session.way_of(id), session.now);
         self.open.push(Question {

@@ -131,12 +131,17 @@ impl<'a> Roster<'a> {
     ///
     /// Those that had nothing are asked again, or a cache that offered a list before there was one
     /// could keep the client reading while the true one came out.
-    pub fn next_opinion(&mut self, held: Option<Period>, now: Duration) -> Option<SourceId> {
+    pub fn next_opinion(
+        &mut self,
+        held: Option<Period>,
+        is_believed: bool,
+        now: Duration,
+    ) -> Option<SourceId> {
         let had_nothing =
             |source: &Source| matches!(source.state, SourceState::Absent(newest) if newest <= held);
         let id = (self
             .next_guard()
-            .or_else(|| self.next_witness(Witnesses::ALL)))
+            .or_else(|| self.next_witness(Witnesses::ALL, is_believed)))
         .or_else(|| self.least_recent(|source| had_nothing(source) || source.is_busy()))?;
         Some(self.mark_asked(id, now))
     }
@@ -146,7 +151,7 @@ impl<'a> Roster<'a> {
         let id = self.next_guard().or_else(|| {
             let asked = |source: &&Source| source.is_witness() && source.asked_at.is_some();
             let has_more = self.sources.iter().filter(asked).count() < Witnesses::ALL.count;
-            has_more.then(|| self.next_witness(Witnesses::ALL))?
+            has_more.then(|| self.next_witness(Witnesses::ALL, false))?
         })?;
         Some(self.mark_asked(id, now))
     }
@@ -260,12 +265,12 @@ impl<'a> Roster<'a> {
             }
         }
         (self
-            .next_witness(self.witnesses)
+            .next_witness(self.witnesses, false)
             .or_else(|| self.next_hinted()))
         .or_else(|| self.next_retry())
     }
 
-    fn next_witness(&mut self, witnesses: Witnesses) -> Option<SourceId> {
+    fn next_witness(&mut self, witnesses: Witnesses, is_served: bool) -> Option<SourceId> {
         // An outage mustn't send every client to every fallback. Only once someone has said that
         // there is no list can this be one, and then refusals and open questions count too.
         let in_outage = self.independent().any(Source::is_absent);
@@ -304,7 +309,7 @@ impl<'a> Roster<'a> {
                 .sources
                 .iter()
                 .any(|source| source.role == Role::Fallback && source.is_busy());
-        let spares_authorities = has_fallbacks_enough && (in_outage || is_overloaded)
+        let spares_authorities = has_fallbacks_enough && (in_outage || is_overloaded || is_served)
             || in_outage
                 && counted()
                     .filter(|source| source.role == Role::Authority)
@@ -418,6 +423,10 @@ impl Source {
 
     pub fn is_busy(&self) -> bool {
         self.state == SourceState::Busy
+    }
+
+    pub fn is_authority(&self) -> bool {
+        self.role == Role::Authority
     }
 
     /// Whether the network file names it.

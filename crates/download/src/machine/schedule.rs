@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use lanternway_net::pull::FIRST_BYTES;
 
-use super::blocks::{BlockSet, first_run};
+use super::blocks::{BlockSet, each, first_run};
 use super::fetch::{Carrier, Fetch, NEVER, Outlook, Stage, time_at_rate};
 use super::links::{FIRST_WINDOW_BYTES, GRACE};
-use super::message::{Action, Request, Subject};
-use super::offer::{Holder, Offer, Survey};
+use super::message::{Request, Subject};
+use super::offer::{Holder, Offer};
 use super::roster::{HINTS_FOLLOWED, SourceState};
 use super::session::{MARGIN, SLOW, Session, VERY_SLOW};
 use crate::Offence;
@@ -48,41 +48,39 @@ impl Offer {
                 hinted.push(source);
             }
         }
-        let Some((subject, blocks)) = &self.blocks else {
-            return;
-        };
         if hinted.is_empty() || !session.job.policy.spare_connections {
             return;
         }
-        self.survey = Survey {
-            until: session.now + session.patience(),
-            ..Survey::default()
-        };
+        self.survey_ends = session.now + session.patience();
         for source in self.vouchers().collect::<Vec<_>>() {
             if session.may_pull() {
                 session.probe(source);
             }
         }
-        // We learn each hinted cache's queue by asking it for a few of the snapshot's datagrams. Each is
-        // asked for different ones, so none is wasted.
-        let Some(mut rest) = blocks.ranges(blocks.missing).next() else {
-            return;
-        };
-        for holder in (self.holders.iter_mut()).filter(|it| hinted.contains(&it.source)) {
-            holder.is_silent = true;
-            if !session.links.datagram_answered || rest.is_empty() {
-                session.prepare(holder.source);
+        let mut blocks = each(self.unasked());
+        for holder in self.holders.len() - hinted.len()..self.holders.len() {
+            self.holders[holder].is_silent = true;
+            if !session.links.datagram_answered {
+                session.prepare(self.holders[holder].source);
             }
-            if session.may_pull() && !rest.is_empty() {
-                let range = rest.start..rest.end.min(rest.start + u64::from(FIRST_BYTES));
-                rest.start = range.end;
-                if range.end == rest.end || range.end.is_multiple_of(blocks.block_bytes()) {
-                    self.survey.blocks |= blocks.block_at(range.start);
-                }
-                let link = session.pull(None, holder.source, *subject, range.clone());
-                holder.link = Some(link);
-                self.survey.pulls.push((link, range));
+            if !session.may_pull() {
+                let source = self.holders[holder].source;
+                session
+                    .links
+                    .prepare(source, &session.roster[source].server, session.now);
             }
+            if let Some(block) = blocks.next().filter(|_| session.may_pull()) {
+                self.ask_by(Carrier::Pull, holder, block, session);
+            }
+        }
+        // While those connections open, one range tells whether the queues or our link will limit us.
+        let first = self.first_range(self.unasked(), 0, session);
+        if !session.may_pull()
+            && first != self.missing()
+            && self.fetches.is_empty()
+            && session.links.has_open_spare(self.holders[0].source)
+        {
+            self.ask(0, first, session);
         }
     }
 
@@ -100,9 +98,9 @@ impl Offer {
         if self.lacks_hints() && !self.hints.is_empty() {
             self.follow_hints(session);
         }
-        if session.is_past(self.survey.until) {
-            self.gather_pulls(session);
+        if session.is_past(self.survey_ends) {
             self.ask_for_the_rest(session);
+            self.gather_pulls(session);
             self.ask_again(session);
         }
     }
@@ -150,7 +148,9 @@ impl Offer {
 
     /// Whether the client's own link is what the rest of this update waits for.
     pub fn is_link_full(&self, session: &Session) -> bool {
+        let is_quicker = |it: &Holder| it.proved_bytes_per_s > 2.0 * session.inflow.bytes_per_s();
         session.now < session.inflow.busy_until
+            && !self.holders.iter().any(is_quicker)
             && session.inflow.time_for(self.left_bytes()) > session.patience()
     }
 
@@ -179,7 +179,7 @@ impl Offer {
             if let Some(holder) =
                 holders.find(|it| it.source == fetch.source && fetch.received_bytes > 0)
             {
-                holder.bytes_per_s = fetch.bytes_per_s(session);
+                holder.bytes_per_s = fetch.bytes_per_s(session.patience(), session);
             }
             // Its outlook now worsens by the moment.
             session.is_past(session.now + session.patience() / 4);
@@ -189,7 +189,7 @@ impl Offer {
             let is_broken_promise = fetch.received_bytes == 0 && session.now > fetch.asked + SLOW;
             for holder in &mut self.holders {
                 if holder.source == fetch.source {
-                    (holder.lates, holder.has_overtaken) = (holder.lates + 1, false);
+                    (holder.lates, holder.proved_bytes_per_s) = (holder.lates + 1, 0.0);
                     // A path may pass a question and its answer, and drop a run of datagrams.
                     if fetch.received_bytes == 0 && !is_link_full {
                         holder.carrier = Carrier::Stream;
@@ -216,10 +216,13 @@ impl Offer {
             .enumerate()
             .map(|(place, (index, outlook, _))| {
                 let better = ranked[..place].iter().filter(|it| it.1.outdoes(*outlook));
-                (
-                    *index,
-                    better.fold(0, |set, it| set | self.fetches[it.0].blocks),
-                )
+                let fetch = &self.fetches[*index];
+                let taken = better.fold(0, |set, it| set | self.fetches[it.0].blocks);
+                // A pull keeps its place in line with its last block, in case the better one fails.
+                let waits =
+                    fetch.carrier == Carrier::Pull && outlook.stage == Stage::Queued && place < 3;
+                let kept = each(fetch.blocks).next_back().filter(|_| waits);
+                (*index, taken & !kept.unwrap_or(0))
             });
         let mut outdone: Vec<_> = outdone.collect();
         outdone.sort_unstable();
@@ -243,59 +246,59 @@ impl Offer {
         self.withdraw(index, set, session);
     }
 
-    /// A policer lets a first burst pass, so its link is taken for fast, and the blocks are spread. Once
-    /// it proves slow, each cache but one is left with the block that it is sending.
+    /// On a slow link, one cache is as quick as several, loses fewer packets, and sends the blocks in
+    /// order. So each other pull is left with the block that it is sending, unless it waits in a queue.
     fn gather_pulls(&mut self, session: &mut Session) {
-        if self.is_gathered
-            || !self.is_link_full(session)
-            || !self.is_measured(session)
-            || !self.is_link_slow(SLOW, session)
-        {
+        if !self.is_link_full(session) || !self.is_link_slow(SLOW / 3, session) {
             return;
         }
-        self.is_gathered = true;
-        for index in (0..self.fetches.len()).rev() {
-            let Fetch {
-                blocks,
-                carrier,
-                received_bytes,
-                ..
-            } = self.fetches[index];
-            if carrier == Carrier::Pull && self.fetches.len() > 1 {
-                let kept = first_run(blocks, u32::from(received_bytes > 0));
-                self.withdraw(index, !kept, session);
-            }
+        let is_about_to_start = |fetch: &Fetch| {
+            fetch.received_bytes == 0 && fetch.is_answered && !fetch.is_queued(session)
+        };
+        let pulls = self.fetches.iter().filter(|it| it.carrier == Carrier::Pull);
+        let pulls =
+            pulls.filter(|it| it.received_bytes > 0 || it.was_late || is_about_to_start(it));
+        let Some(main) = pulls.clone().max_by_key(|it| {
+            (
+                it.received_bytes / FIRST_WINDOW_BYTES,
+                it.blocks.count_ones(),
+            )
+        }) else {
+            return;
+        };
+        let (main, mut moved) = (main.source, 0);
+        let is_surveyed = |it: &Fetch| {
+            it.blocks.is_power_of_two()
+                && is_about_to_start(it)
+                && self.vouchers().all(|voucher| voucher != it.source)
+        };
+        let others = pulls.filter(|it| it.source != main && (it.was_late || is_surveyed(it)));
+        for link in Vec::from_iter(others.map(|it| it.link)) {
+            let index = self
+                .fetches
+                .iter()
+                .position(|it| it.link == link)
+                .expect("just seen");
+            let fetch = &self.fetches[index];
+            let set = fetch.blocks & !first_run(fetch.blocks, u32::from(fetch.received_bytes > 0));
+            self.withdraw(index, set, session);
+            moved |= set;
+        }
+        let holder = self.holders.iter().position(|it| it.source == main);
+        if let Some(holder) = holder.filter(|_| moved & self.unasked() != 0) {
+            self.ask_by(Carrier::Pull, holder, moved & self.unasked(), session);
         }
     }
 
     /// Shares out the blocks that nobody has been asked for, in order, so that a download which is
     /// cut short has a prefix to keep.
     fn ask_for_the_rest(&mut self, session: &mut Session) {
-        let surveyed_bytes = HINTS_FOLLOWED as u64 * u64::from(FIRST_BYTES);
-        let grace = 2 * GRACE + session.inflow.time_for(surveyed_bytes).min(SLOW);
-        if self.survey.blocks & self.missing() != 0
-            && session.is_past(self.survey.answered.map_or(Duration::ZERO, |at| at + grace))
-        {
-            self.survey.blocks = 0;
-        }
-        if self.survey.blocks == 0 {
-            // A busy cache holds these datagrams in its queue, and would send them long after.
-            for (id, range) in std::mem::take(&mut self.survey.pulls) {
-                let block = self
-                    .blocks
-                    .as_ref()
-                    .map_or(0, |it| it.1.block_at(range.start));
-                if !(self.fetches.iter()).any(|it| it.link == id && it.blocks & block != 0) {
-                    session.links.push(Action::Withdraw { id, range });
-                }
-            }
-        }
         let mut rest = self.unasked();
         while rest != 0 {
             let (has_stream, stream_bytes) = self.next_stream(session);
             let set = self.first_range(rest, 0, session);
             let may_ask = |holder: &Holder| {
-                has_stream || holder.carrier == Carrier::Pull || holder.has_overtaken
+                has_stream || holder.carrier == Carrier::Pull || holder.is_proved()
             };
             let Some((holder, _)) = self.best_holder(self.bytes_of(set), session, may_ask) else {
                 break;
@@ -321,7 +324,7 @@ impl Offer {
     }
 
     fn unasked(&self) -> BlockSet {
-        let asked = (self.fetches.iter()).fold(self.survey.blocks, |set, it| set | it.blocks);
+        let asked = (self.fetches.iter()).fold(0, |set, it| set | it.blocks);
         self.missing() & !asked
     }
 
@@ -362,23 +365,12 @@ impl Offer {
     /// Asks a second holder for the blocks of each request that it would beat.
     fn ask_again(&mut self, session: &mut Session) {
         let is_link_full = self.is_link_full(session);
-        let is_slow = is_link_full
-            && self.is_measured(session)
-            && self.outlook(session).finish > session.now + SLOW;
-        for (index, outlook, mut set) in self.ranked(session).into_iter().rev() {
-            // If bytes come slowly but steadily, either our own link is full or the caches are trickling them
-            // in collusion. To tell which, we fetch one block from a source that none of them recommended.
-            let is_trial = is_link_full && outlook.is_late();
-            if set == 0 || outlook.stage == Stage::Flowing || is_trial && !is_slow {
+        if is_link_full {
+            self.try_others(session);
+        }
+        for (index, outlook, set) in self.ranked(session).into_iter().rev() {
+            if set == 0 || outlook.stage == Stage::Flowing || is_link_full && outlook.is_late() {
                 continue;
-            }
-            if is_trial && !self.holders.iter().any(|holder| holder.has_overtaken) {
-                if !session.is_past(self.next_trial) {
-                    continue;
-                }
-                // A block that nobody has been asked for wastes nothing.
-                let unasked = self.unasked();
-                set = 1 << if unasked == 0 { set } else { unasked }.ilog2();
             }
             let Fetch {
                 source,
@@ -387,34 +379,62 @@ impl Offer {
             } = self.fetches[index];
             let may_ask = |holder: &Holder| {
                 let mut fetches = self.fetches.iter().filter(|it| it.source == holder.source);
-                match is_trial {
-                    true => holder.has_overtaken || holder.has_credit() && fetches.next().is_none(),
-                    false if holder.source == source && !outlook.is_late() => false,
-                    // One request at a time finds out a queue that isn't known.
-                    false => holder.wait.is_some() || fetches.all(|fetch| fetch.is_answered),
-                }
+                // One request at a time finds out a queue that isn't known.
+                (holder.source != source || outlook.is_late())
+                    && fetches
+                        .clone()
+                        .all(|it| it.blocks & set == 0 || it.was_late)
+                    && (holder.wait.is_some() || fetches.all(|fetch| fetch.is_answered))
             };
+            let margin = MARGIN + (outlook.finish - session.now) / 10;
             let beats = |needs_credit: bool, session: &Session| {
-                let may_ask = |it: &Holder| may_ask(it) && (it.has_credit() || !needs_credit);
+                let may_ask =
+                    |it: &Holder| may_ask(it) && (it.has_credit(session) || !needs_credit);
                 let (holder, finish) = self.best_holder(self.bytes_of(set), session, may_ask)?;
-                (finish + MARGIN < outlook.finish).then_some(holder)
+                (finish + margin < outlook.finish).then_some(holder)
             };
             let Some(best) = beats(false, session) else {
                 continue;
             };
             let is_second_try =
                 !has_delivered && (self.holders[best].has_failed() || self.rests_on_failures());
-            let is_paid = self.holders[best].has_credit() || session.pay(is_second_try);
+            let is_paid = self.holders[best].has_credit(session) || session.pay(is_second_try);
             if let Some(holder) = if is_paid {
                 Some(best)
             } else {
                 beats(true, session)
             } {
-                session.report.hedges += 1;
-                let cost = session.inflow.time_for(FIRST_WINDOW_BYTES);
-                self.next_trial = session.now + cost;
                 self.ask(holder, set, session);
             }
+        }
+    }
+
+    /// If bytes come slowly but steadily, either our own link is full or the caches are trickling
+    /// them. To tell which, we fetch one block from each source that none of them recommended.
+    fn try_others(&mut self, session: &mut Session) {
+        let outlook = self.outlook(session);
+        let is_tried =
+            |it: &Fetch| !it.was_late && self.vouchers().any(|voucher| voucher == it.source);
+        if !self.is_measured(session)
+            || self.fetches.iter().any(is_tried)
+            || !outlook.is_late()
+            || outlook.finish <= session.now + SLOW
+        {
+            return;
+        }
+        let is_untried =
+            |holder: &Holder| holder.vouches && !holder.was_asked && !holder.has_failed();
+        // It is a block that nobody is about to send, but early enough to count towards a prefix.
+        let waiting = self.fetches.iter().filter(|it| it.carrier == Carrier::Pull);
+        let waiting = waiting.fold(self.unasked(), |set, it| {
+            set | it.blocks & !first_run(it.blocks, 5)
+        });
+        let block = each(waiting).next().or(each(self.missing()).next_back());
+        if let (Some(holder), Some(block)) = (self.holders.iter().position(is_untried), block) {
+            for index in (0..self.fetches.len()).rev().filter(|_| waiting != 0) {
+                self.withdraw(index, block, session);
+            }
+            self.ask(holder, block, session);
         }
     }
 
@@ -470,21 +490,32 @@ impl Offer {
             (false, false) => Duration::ZERO,
         };
         let fetches = self.fetches.iter().filter(|it| it.source == holder.source);
+        // More of a pull needs no new place in the cache's line.
+        let place = fetches.clone().find(|it| {
+            it.carrier == Carrier::Pull && holder.carrier == Carrier::Pull && it.is_answered
+        });
+        let asked = session.now + session.round_trip() * (2 - u32::from(is_connected));
+        let start = place.map_or(asked + holder.wait.unwrap_or(untold), |it| {
+            it.start.max(asked)
+        });
         let backlog = fetches.map(|it| it.length.saturating_sub(it.received_bytes));
         // On a slow link one cache is as quick as several, and sends the blocks in order.
         let is_spread = holder.carrier == Carrier::Stream || !self.is_link_slow(SLOW / 3, session);
         // Whoever gave a hint may have chosen caches that are all alike.
         let late_hints = self.holders.iter().filter(|it| !it.vouches && it.lates > 0);
-        let kin = if holder.vouches || holder.has_overtaken {
+        let kin = if holder.vouches || holder.is_proved() {
             0
         } else {
             late_hints.count() as u32 / 2
         };
         let doubts =
             kin + holder.lates + 3 * u32::from(holder.is_silent || holder.refused_until.is_some());
-        session.now
-            + session.round_trip() * (2 - u32::from(is_connected))
-            + holder.wait.unwrap_or(untold)
+        // The authorities' links are thin, and the round needs them.
+        let is_spared = session.roster[holder.source].is_authority()
+            && !holder.is_proved()
+            && self.holders.iter().any(|it| !it.vouches);
+        start
+            + VERY_SLOW * u32::from(is_spared)
             + Carrier::Pull.time_for(backlog.filter(|_| is_spread).sum(), session)
             + holder
                 .carrier
@@ -494,12 +525,24 @@ impl Offer {
     }
 
     /// A stream is asked for the first run of these blocks, and a pull for all of them.
-    fn ask(&mut self, holder: usize, mut set: BlockSet, session: &mut Session) {
+    fn ask(&mut self, holder: usize, set: BlockSet, session: &mut Session) {
+        self.ask_by(self.holders[holder].carrier, holder, set, session);
+    }
+
+    fn ask_by(
+        &mut self,
+        carrier: Carrier,
+        holder: usize,
+        mut set: BlockSet,
+        session: &mut Session,
+    ) {
+        session.report.hedges += u32::from(set & self.unasked() == 0);
         let (mut offset, mut length) = (0, self.bytes_of(set));
         let holder = &mut self.holders[holder];
-        let (source, carrier) = (holder.source, holder.carrier);
+        let source = holder.source;
+        holder.was_asked = true;
         let is_unproved = carrier == Carrier::Pull && holder.link.is_none();
-        let link = match (&self.blocks, carrier) {
+        let link = match (&mut self.blocks, carrier) {
             (None, _) if holder.ignores_ranges => session.ask(source, Request::Plain(0)),
             (None, _) => session.ask(source, session.update_request(source)),
             (Some((subject, blocks)), Carrier::Stream) => {
@@ -509,9 +552,9 @@ impl Offer {
                 session.ask(source, session.range_request(source, *subject, range))
             }
             (Some((subject, blocks)), Carrier::Pull) => {
-                for mut range in blocks.ranges(set) {
-                    let given_bytes = blocks.given_bytes(source, range.start);
-                    (range.start, length) = (range.start + given_bytes, length - given_bytes);
+                length = 0;
+                for range in blocks.left_for(source, set) {
+                    length += range.end - range.start;
                     holder.link = Some(session.pull(holder.link, source, *subject, range));
                 }
                 // A link has one fetch, which grows.
@@ -527,6 +570,11 @@ impl Offer {
         let mut fetch = Fetch::new((link, source, carrier), set, length, session);
         fetch.offset = offset;
         fetch.early_bytes = if is_unproved { FIRST_BYTES.into() } else { 0 };
+        fetch.is_new_link = is_unproved;
+        fetch.promises = 1 + u32::from(is_unproved);
+        if carrier == Carrier::Pull && holder.is_proved() {
+            fetch.is_answered = true;
+        }
         fetch.expect_wait(holder.wait.unwrap_or_default());
         session.is_past(fetch.due(session));
         self.fetches.push(fetch);

@@ -45,7 +45,7 @@ pub(super) struct Link {
     key: Option<PieceKey>,
     /// Whether the server's answer to a question must come before any pull.
     awaits_answer: bool,
-    /// What hasn't been given a number, in the order in which it will be.
+    /// What hasn't been given a number, in order. So a download that is cut short has a prefix.
     wanted: VecDeque<Range<u32>>,
     asked: BTreeMap<u32, Range<u32>>,
     asked_bytes: u32,
@@ -116,10 +116,12 @@ impl Link {
 
     pub fn want(&mut self, range: Range<u32>) {
         self.has_refused &= range.is_empty();
-        match self.wanted.back_mut() {
-            _ if range.is_empty() => {}
-            Some(last) if last.end == range.start => last.end = range.end,
-            _ => self.wanted.push_back(range),
+        if !range.is_empty() {
+            let place = self.wanted.partition_point(|it| it.start < range.start);
+            match place.checked_sub(1).map(|before| &mut self.wanted[before]) {
+                Some(before) if before.end == range.start => before.end = range.end,
+                _ => self.wanted.insert(place, range),
+            }
         }
     }
 

@@ -140,7 +140,7 @@ impl<K: Copy + Ord> Puller<K> {
         }
     }
 
-    /// Asks a link for these bytes, after all that it has been asked for.
+    /// Asks a link for these bytes too. It fetches the earliest first.
     pub fn want(&mut self, link: K, range: Range<u32>) {
         if let Some(link) = self.links.get_mut(&link) {
             link.want(range);
