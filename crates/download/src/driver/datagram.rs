@@ -106,9 +106,12 @@ async fn ask_in_parts(
                 repeat_at = repeat_at.max(Some(Instant::now() + patience));
             }
             // One refusal says that this server is popular, and the next is probably idle. A second
-            // says that all are full, and a place in a queue then beats asking around.
+            // says that all are full, and a place in a queue then beats asking around. A server that
+            // refuses with no queue is being flooded, and wants only the proof.
             Progress::Deferred(wait)
-                if !is_queued && !was_refused && outbox.mailbox.was_refused.load(Relaxed) =>
+                if !is_queued
+                    && !was_refused
+                    && (wait.is_zero() || outbox.mailbox.was_refused.load(Relaxed)) =>
             {
                 (sent, is_queued) = (outbox.mailbox.now() + wait, true);
                 outbox.tell(Event::Queue(wait));

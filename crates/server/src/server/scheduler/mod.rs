@@ -276,6 +276,11 @@ impl<T> Scheduler<T> {
     /// A place for a reply that has been let in already.
     pub(super) fn join(&mut self, now: Duration, party: Party, class: Class) -> Ticket {
         self.issued_tickets += 1;
+        // A proved question has spent round trips on refusals, so it passes the unproved ones.
+        let now = match (class, party) {
+            (Class::Datagram, Party::Unproved) => now + 2 * MAX_SMALL_WAIT,
+            _ => now,
+        };
         Ticket {
             expected_wait: Duration::ZERO,
             turn_bytes: match class.goes_whole() {
