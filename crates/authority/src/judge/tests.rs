@@ -284,3 +284,44 @@ fn the_first_format_of_the_history_opens() {
     );
     assert_eq!(history.own_figure(&relay), Some(1000));
 }
+
+#[test]
+fn facts_from_before_the_cut_count_only_while_nothing_behind_them_has_changed() {
+    let mut court = Court::new(2);
+    let knowledge = court.judge.knowledge.clone();
+    let list = Arc::new(Body {
+        entries: court.entries.clone(),
+        ..Body::default()
+    });
+    knowledge.list.send_replace(Some(list.clone()));
+    let uploaded = list.entries[1].profile.clone();
+    let subjects = [(&list.entries[0].profile, 0), (&uploaded, 1)].map(|(profile, at)| Subject {
+        profile,
+        listed: Some(&list.entries[at]),
+    });
+    let probe = |answered| {
+        for Subject { profile, .. } in subjects {
+            let asked = (
+                profile.identity,
+                profile.address().unwrap(),
+                Question::First,
+            );
+            knowledge.findings.record(asked, answered);
+        }
+    };
+    let wall = knowledge.network.schedule().cut(Period(2));
+    let mut vote = |lead_seconds, meanwhile: fn(&Court)| {
+        probe(true);
+        knowledge.prepare(wall - Duration::from_secs(lead_seconds));
+        probe(false);
+        meanwhile(&court);
+        let now = Now {
+            wall,
+            ..Now::default()
+        };
+        on(Flags::RUNNING, &court.judge.opinions(&subjects, now))
+    };
+    assert_eq!(vote(1, |_| {}), [Some(true), Some(false)]);
+    assert_eq!(vote(3, |_| {}), [Some(false); 2]);
+    assert_eq!(vote(1, |court| court.set(|_| {})), [Some(false); 2]);
+}
