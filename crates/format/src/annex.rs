@@ -65,7 +65,8 @@ impl AnnexEntry {
                 probe_port: self.probe_port,
                 contact: self.contact,
                 standing: self.standing,
-            },
+            }
+            .into(),
             flags: line.flags,
             weight: line.weight,
             idle_since: self.idle_since,

@@ -45,7 +45,7 @@ impl Relay {
     pub fn descriptor(&self, network: &Network, published: Timestamp) -> Descriptor {
         let (profile, bandwidth) = (self.entry.profile.clone(), self.entry.weight);
         let mut descriptor = Descriptor {
-            profile,
+            profile: (*profile).clone(),
             published,
             bandwidth,
             family_proof: None,
