@@ -34,7 +34,7 @@ impl Listing {
         };
         if entry.profile.standing == Standing::Retired {
             Self::Retired
-        } else if *entry.profile == *own {
+        } else if entry.profile == *own {
             Self::Own {
                 flags: entry.flags,
                 weight: entry.weight,

@@ -113,8 +113,9 @@ fn code<C: Coder>(
     let (mut before, mut last_newcomer) = (old.entries.iter().peekable(), blank.clone());
     for (index, line) in lean.entries.iter().enumerate() {
         while before.next_if(|old| old.id() < line.id).is_some() {}
-        let listed = before.next_if(|old| old.id() == line.id);
-        let old = listed.map(AnnexEntry::of);
+        let old = before
+            .next_if(|old| old.id() == line.id)
+            .map(AnnexEntry::of);
         let wanted = new
             .entries
             .get(index)
@@ -129,11 +130,7 @@ fn code<C: Coder>(
         };
         coder.spend(entry.extension.as_str().len())?;
         if !C::ENCODING {
-            let mut entry = entry.join(line);
-            if let Some(listed) = listed.filter(|listed| listed.profile == entry.profile) {
-                entry.profile = listed.profile.clone();
-            }
-            body.entries.push(entry);
+            body.entries.push(entry.join(line));
         }
     }
     Ok(body)

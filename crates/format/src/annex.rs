@@ -65,8 +65,7 @@ impl AnnexEntry {
                 probe_port: self.probe_port,
                 contact: self.contact,
                 standing: self.standing,
-            }
-            .into(),
+            },
             flags: line.flags,
             weight: line.weight,
             idle_since: self.idle_since,

@@ -3,9 +3,7 @@
 use std::{
     fmt,
     net::{SocketAddr, SocketAddrV4, SocketAddrV6},
-    ops::{Deref, DerefMut},
     str::FromStr,
-    sync::Arc,
 };
 
 use serde::{Deserialize, Serialize};
@@ -19,7 +17,7 @@ use crate::{
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
     /// From its newest certified descriptor.
-    pub profile: SharedProfile,
+    pub profile: Profile,
     /// As voted.
     pub flags: Flags,
     /// A relay's share of paths, or a cache's capacity, in kB/s with three significant digits.
@@ -66,8 +64,7 @@ pub enum Standing {
 
 impl Entry {
     /// An entry with no flags, weight or past, whose second address is taken on trust.
-    pub fn new(profile: impl Into<SharedProfile>) -> Self {
-        let profile = profile.into();
+    pub fn new(profile: Profile) -> Self {
         Self {
             second_confirmed: profile.second_address().is_some(),
             profile,
@@ -126,31 +123,6 @@ pub struct Profile {
     pub contact: Option<Contact>,
     /// Whether it stays.
     pub standing: Standing,
-}
-
-/// A profile that documents share until it changes.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SharedProfile(Arc<Profile>);
-
-impl From<Profile> for SharedProfile {
-    fn from(profile: Profile) -> Self {
-        Self(Arc::new(profile))
-    }
-}
-
-impl Deref for SharedProfile {
-    type Target = Profile;
-
-    #[inline]
-    fn deref(&self) -> &Profile {
-        &self.0
-    }
-}
-
-impl DerefMut for SharedProfile {
-    fn deref_mut(&mut self) -> &mut Profile {
-        Arc::make_mut(&mut self.0)
-    }
 }
 
 impl Profile {

@@ -46,7 +46,7 @@ pub use committee::{
 pub use counts::{Epoch, Height};
 pub use descriptor::{Descriptor, DescriptorError, SignedDescriptor};
 pub use document::{Body, DocumentId, Format, Position, PositionWeights};
-pub use entry::{Allowance, Entry, Flags, Profile, Role, SharedProfile, Standing};
+pub use entry::{Allowance, Entry, Flags, Profile, Role, Standing};
 pub use extension::{Extension, UnknownLine};
 pub use field::{Contact, ExitPolicy, FieldError, Nickname, Word};
 pub use keys::{

@@ -32,7 +32,7 @@ fn a_document_supersedes_what_it_shows_anything_of_a_lower_rank_and_all_of_a_ret
     let profile = |relay, revision, standing| Profile {
         revision,
         standing,
-        ..(*testing::entry(relay).profile).clone()
+        ..testing::entry(relay).profile
     };
     let body = Body {
         entries: vec![Entry::new(profile(1, 5, Standing::Active))],

@@ -67,7 +67,7 @@ pub(crate) fn merge<'a>(
         // Admission stops so far short that this never binds. If it did, an upload would wait,
         // where otherwise every authority would sign a list that nobody can read.
         let upload = upload.filter(|Descriptor { profile, .. }| {
-            let growth = Size::growth(before.map(|entry| &*entry.profile), profile);
+            let growth = Size::growth(before.map(|entry| &entry.profile), profile);
             let fits =
                 profile.standing == Standing::Retired || size.has_room(growth, Size::READABLE);
             if fits && profile.standing != Standing::Retired {

@@ -81,7 +81,7 @@ fn relay(number: u32, wide: u8, narrow: u8) -> Profile {
     let ip = Ipv4Addr::new(127, wide, narrow, number as u8);
     Profile {
         ipv4: Some(SocketAddrV4::new(ip, 9001)),
-        ..(*testing::entry(number).profile).clone()
+        ..testing::entry(number).profile
     }
 }
 

@@ -63,7 +63,7 @@ fn of_a_relays_uploads_the_highest_revision_wins_and_then_the_smaller_digest() {
         &[&twins[1], &twins[0], &upload(1, 3)],
     );
     assert_eq!(
-        (&*body.entries[0].profile, body.entries[0].bandwidth),
+        (&body.entries[0].profile, body.entries[0].bandwidth),
         (twins[0].profile(), 1000)
     );
 }
@@ -99,7 +99,7 @@ fn a_second_address_stays_confirmed_through_an_upload_only_if_it_is_the_same() {
     for (uploaded, stays) in [(1, true), (2, false)] {
         let entry = Entry::new(Profile {
             ipv6: second(1),
-            ..(*testing::entry(0).profile).clone()
+            ..testing::entry(0).profile
         });
         let body = revised(entry, |profile| profile.ipv6 = second(uploaded));
         assert_eq!(body.entries[0].second_confirmed, stays);

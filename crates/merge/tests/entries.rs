@@ -109,7 +109,7 @@ fn a_retirement_outranks_the_last_revision_and_outlives_the_entry() {
         standing: Standing::Retired,
         ..thief.profile().clone()
     };
-    assert_eq!(world.entries()[0].profile, expected.into());
+    assert_eq!(world.entries()[0].profile, expected);
     assert_eq!(world.documents_until_dropped(UP), 24);
     world.step(UP, &[&thief]);
     assert_eq!(world.entries(), []);

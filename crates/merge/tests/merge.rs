@@ -126,7 +126,7 @@ fn running_does_not_follow_a_key_to_another_address() {
     let mut votes = vec![world.vote(vec![UP]); 6];
     let entry = &world.merge(&votes, &[&moved]).entries[0];
     assert_eq!(
-        (&*entry.profile, entry.flags, entry.weight),
+        (&entry.profile, entry.flags, entry.weight),
         (moved.profile(), Flags::VALID, 1000)
     );
     votes[..4]

@@ -27,7 +27,7 @@ fn budgets(edit: impl FnOnce(&mut Body)) -> Budgets {
 fn edited(relay: u32, edit: fn(&mut Profile)) -> Profile {
     let mut profile = testing::entry(relay).profile;
     edit(&mut profile);
-    (*profile).clone()
+    profile
 }
 
 #[test]

@@ -134,7 +134,7 @@ impl<'a> RelayModel<'a> {
                 running.extend(importer.import(&consensus).into_iter().map(|tor| Relay {
                     key: tor.key,
                     family: tor.family,
-                    profile: (*tor.entry.profile).clone(),
+                    profile: tor.entry.profile,
                     weight: tor.entry.weight,
                     earned: tor.entry.flags & Flags::BAD_EXIT,
                     stopped_at: None,

@@ -53,7 +53,7 @@ pub fn refusals(relays: &[Relay], network: &Network, now: Timestamp) -> Vec<Refu
 pub fn refused_changes(relays: &[Relay], network: &Network, parent: &Body) -> Vec<Refusal> {
     let uploads = relays.iter().filter(|relay| relay.uploads);
     over_budget(
-        uploads.map(|relay| (*relay.entry.profile).clone()),
+        uploads.map(|relay| relay.entry.profile.clone()),
         network,
         parent,
         "in its hour",
@@ -65,7 +65,7 @@ pub fn refused_rekeys(network: &Network, body: &Body) -> Vec<Refusal> {
     let rekeyed = body.entries.iter().map(|entry| Profile {
         onion_key: PublicKey(Digest::of(&entry.profile.onion_key.0).0),
         version: "10.10.10-fixed".parse().expect("a word"),
-        ..(*entry.profile).clone()
+        ..entry.profile.clone()
     });
     over_budget(rekeyed, network, body, "when all get new keys")
 }

@@ -45,7 +45,7 @@ impl Relay {
     pub fn descriptor(&self, network: &Network, published: Timestamp) -> Descriptor {
         let (profile, bandwidth) = (self.entry.profile.clone(), self.entry.weight);
         let mut descriptor = Descriptor {
-            profile: (*profile).clone(),
+            profile,
             published,
             bandwidth,
             family_proof: None,

@@ -78,7 +78,7 @@ impl Knowledge {
         });
         let known = |index: usize| {
             let Prepared { list, facts, .. } = prepared.as_ref()?;
-            ptr::eq(&*list.entries.get(index)?.profile, subjects[index].profile)
+            ptr::eq(&list.entries.get(index)?.profile, subjects[index].profile)
                 .then(|| facts[index])
         };
         let changed = (0..subjects.len()).filter(|index| known(*index).is_none());

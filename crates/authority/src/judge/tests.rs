@@ -41,7 +41,7 @@ impl Court {
     fn claim(&mut self, relay: usize, bandwidth: u32) {
         let profile = self.entries[relay].profile.clone();
         self.judge.certified(&Descriptor {
-            profile: (*profile).clone(),
+            profile,
             bandwidth,
             ..testing::descriptor(0, Timestamp(0))
         });

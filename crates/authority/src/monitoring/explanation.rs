@@ -116,7 +116,7 @@ impl<'a> Trace<'a> {
     }
 
     fn explain(&self) -> Explanation {
-        let profile = self.after.or(self.before).map(|entry| &*entry.profile);
+        let profile = self.after.or(self.before).map(|entry| &entry.profile);
         let opinions = self.opinions(profile);
         let votes = self.ballots(&opinions);
         let flags = Flags::all().iter().zip(Flags::NAMES);

@@ -86,7 +86,7 @@ fn blend(old: &Entry, new: &Entry, changed: u16) -> Entry {
         idle_since: from(11).idle_since,
         extension: from(9).extension.clone(),
         second_confirmed: from(15).second_confirmed,
-        profile: profile.into(),
+        profile,
         ..from(14).clone()
     }
 }

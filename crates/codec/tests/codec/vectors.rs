@@ -87,9 +87,8 @@ fn a_stored_snapshot_and_delta_give_signed_documents_and_the_same_bytes_again() 
         (entry.flags, entry.weight) = (other.flags, other.weight);
         entry.profile = Profile {
             identity: entry.profile.identity,
-            ..(*other.profile).clone()
-        }
-        .into();
+            ..other.profile.clone()
+        };
     }
     let new = network().sign(network().body(Period(8), Some(&old), entries));
     for (name, base, document) in [

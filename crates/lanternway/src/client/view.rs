@@ -145,7 +145,7 @@ fn signing_key(key: &KeyRecord) -> String {
 
 impl<'a> Row<'a> {
     pub fn new(line: &'a LeanEntry, whole: Option<&'a Entry>) -> Self {
-        let profile = whole.map(|entry| &*entry.profile);
+        let profile = whole.map(|entry| &entry.profile);
         Self {
             role: line.role,
             nickname: profile.map(|profile| profile.nickname),

@@ -92,10 +92,7 @@ fn it_runs_beside_a_server_that_owns_the_relays_port() {
         (profile.address(), profile.version.as_str()),
         (Some(address), "0.4.8.1")
     );
-    assert_eq!(
-        profile.contact.as_ref().unwrap().as_str(),
-        "<admin@example.org>"
-    );
+    assert_eq!(profile.contact.unwrap().as_str(), "<admin@example.org>");
     assert!(
         !net.dir().join("tor/identity.key").exists() && !net.dir().join("tor/onion.key").exists()
     );

@@ -79,13 +79,13 @@ impl Change<'_> {
     }
 
     fn old(&self) -> Option<&Profile> {
-        self.listed.map(|entry| &*entry.profile)
+        self.listed.map(|entry| &entry.profile)
     }
 
     /// The listed profile, if that is sure to be there when this one replaces it.
     fn lasting(&self, rules: &Rules) -> Option<&Profile> {
         let lasting = self.listed.filter(|entry| lasts(rules, entry));
-        lasting.map(|entry| &*entry.profile)
+        lasting.map(|entry| &entry.profile)
     }
 
     fn growth(&self, rules: &Rules) -> Size {
@@ -216,7 +216,7 @@ impl Budgets {
         profile: &'a Profile,
     ) -> Change<'a> {
         let lasting = listed.filter(|entry| lasts(&self.rules, entry));
-        let old = lasting.map(|entry| &*entry.profile);
+        let old = lasting.map(|entry| &entry.profile);
         // Any of them may be the one that this replaces.
         let replaced = earlier.iter().map(|(profile, _)| Some(*profile));
         let prices = (replaced.chain([old])).map(|old| self.vocabulary.delta_bytes(old, profile));

@@ -160,7 +160,7 @@ impl Ledger {
         }
         let earlier: Vec<_> = (earlier.iter().map(|each| (&each.profile, each.charge))).collect();
         let known = || {
-            let listed = listed.map(|entry| &*entry.profile);
+            let listed = listed.map(|entry| &entry.profile);
             earlier.iter().map(|(profile, _)| *profile).chain(listed)
         };
         let moves_in = !known().any(|other| Crowding::same_host(other, profile));
@@ -421,7 +421,7 @@ impl Ledger {
 /// a former tenant could use it up. `Running` is the authorities' word that it still answers.
 fn needs_probe(listed: Option<&Entry>, earlier: &[(&Profile, Charge)], profile: &Profile) -> bool {
     let known =
-        || (earlier.iter().map(|(known, _)| *known)).chain(listed.map(|entry| &*entry.profile));
+        || (earlier.iter().map(|(known, _)| *known)).chain(listed.map(|entry| &entry.profile));
     // A relay that has already stopped may say so, once.
     let says_farewell = profile.standing == Standing::Leaving
         && known().any(|known| continues(known, profile))
@@ -495,7 +495,7 @@ fn is_repeat(
     let revisions = earlier
         .iter()
         .map(|waiting| &waiting.profile)
-        .chain(listed.map(|entry| &*entry.profile));
+        .chain(listed.map(|entry| &entry.profile));
     let known = revisions.map(|other| other.revision).max().unwrap_or(0);
     is_same
         .then_some(true)
@@ -506,6 +506,6 @@ fn is_repeat(
 /// receipt would promise what no document will show, and the relay could move its weight unpaid.
 fn shows(entry: &Entry, descriptor: &SignedDescriptor) -> bool {
     let is_from_format_1 = (entry.listed_since, entry.bandwidth) == (Height::ZERO, 0);
-    *entry.profile == *descriptor.profile()
+    entry.profile == *descriptor.profile()
         && (entry.bandwidth == descriptor.descriptor().bandwidth || is_from_format_1)
 }

@@ -70,7 +70,7 @@ pub fn compare(history: &History) -> anyhow::Result<Vec<Comparison>> {
             match listed.remove(&relay.profile.identity) {
                 None => comparison.missing += 1,
                 Some(entry) => {
-                    comparison.other_profile += usize::from(*entry.profile != relay.profile);
+                    comparison.other_profile += usize::from(entry.profile != relay.profile);
                     comparison.other_weight +=
                         usize::from(entry.weight != round_weight(relay.weight));
                 }

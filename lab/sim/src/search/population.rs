@@ -67,7 +67,7 @@ pub(crate) fn prebuilt(plan: &Plan, network: &TestNetwork) -> Option<Document> {
         ..testing::entry(0)
     };
     let entry = |(_, descriptor): &(_, Descriptor)| Entry {
-        profile: descriptor.profile.clone().into(),
+        profile: descriptor.profile.clone(),
         ..template.clone()
     };
     let entries = LISTED[..count(plan) as usize].iter().map(entry).collect();
