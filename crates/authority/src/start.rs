@@ -139,12 +139,6 @@ async fn serve(
         Files::open(state.clone(), links.clone(), config_file).watch(),
     );
 
-    let preparing = state
-        .knowledge
-        .clone()
-        .prepare_each_vote(state.clock.clone());
-    threads.keep(&files_runtime, preparing);
-
     let prober_runtime = threads.runtime("prober")?;
     let prober = Prober::new(network.clone(), state.findings.clone());
     // Each authority starts at its own place in the list, so that a relay's probes are spread out.

@@ -8,7 +8,7 @@ use std::{
 use lanternway_format::{Body, Network, PublicKey, admission::params::Rules};
 use tokio::sync::watch;
 
-use super::{History, Policy, Thresholds, facts::Prepared};
+use super::{History, Policy, Thresholds};
 use crate::{
     Config,
     prober::{Findings, Unlisted},
@@ -27,7 +27,6 @@ pub(crate) struct Knowledge {
     pub held_back: watch::Sender<HashMap<PublicKey, &'static str>>,
     /// What this authority's port opens questions with.
     pub sealing_key: watch::Sender<Option<PublicKey>>,
-    pub(super) prepared: watch::Sender<Option<Prepared>>,
     history: Mutex<History>,
 }
 
@@ -46,7 +45,6 @@ impl Knowledge {
             thresholds: watch::Sender::new(Thresholds::ENOUGH),
             held_back: watch::Sender::default(),
             sealing_key: watch::Sender::default(),
-            prepared: watch::Sender::default(),
             history: Mutex::default(),
         })
     }

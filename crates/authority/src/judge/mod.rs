@@ -1,7 +1,6 @@
 //! The authority's opinions on relays. `docs/authorities.md` states the rules for operators.
 
 mod bandwidth;
-mod facts;
 mod history;
 mod knowledge;
 mod policy;
@@ -27,11 +26,10 @@ pub(crate) use knowledge::Knowledge;
 pub(crate) use policy::Policy;
 pub use rules::{MAX_CACHE_CAPACITY, MAX_UNMEASURED_WEIGHT, Merits, Thresholds, is_exit};
 
-use facts::{Facts, QUESTIONS};
 pub(crate) use weights::earned;
 use weights::{Basis, Shares, WeightClaim};
 
-use crate::prober::Question;
+use crate::prober::{Question, sweep_time};
 
 /// With less history than this, an authority leaves `Stable` and `Guard` to the others, unless
 /// the network is so young that they know no more.
@@ -52,7 +50,12 @@ pub(crate) struct Judge {
 /// What this authority has found out about a subject.
 struct Case<'a> {
     subject: &'a Subject<'a>,
-    facts: Facts,
+    running: Option<bool>,
+    /// Whether a cache passed its test download.
+    serves: Option<bool>,
+    own_figure: Option<u32>,
+    measurement: Measurement,
+    is_exit: bool,
     age: u32,
 }
 
@@ -64,17 +67,30 @@ impl Judge {
         }
     }
 
-    /// Forgets the failures of the question at this index, if so many failed that the fault may be ours.
-    fn doubt(&mut self, cases: &mut [Case<'_>], period: Period, index: usize) {
-        let question = QUESTIONS[index];
+    /// How each subject answered a question, where this authority can tell.
+    fn answers(
+        &mut self,
+        subjects: &[Subject<'_>],
+        period: Period,
+        question: Question,
+    ) -> Vec<Option<bool>> {
+        let Knowledge {
+            findings, network, ..
+        } = &*self.knowledge;
+        let asked = subjects.iter().map(|Subject { profile, .. }| {
+            Some((profile.identity, question.address(profile)?, question))
+        });
+        let mut answers = findings.fresh(sweep_time(network, subjects.len()), asked);
+
         let passed_before = |entry: &Entry| match question {
             Question::First => entry.flags.contains(Flags::RUNNING),
             Question::Second => entry.second_confirmed,
             Question::Download => entry.weight > 0,
         };
         let those_that = |answered: bool| {
-            let alike = (cases.iter()).filter(move |it| it.facts.answers[index] == Some(answered));
-            alike.filter_map(|case| case.subject.listed.filter(|entry| passed_before(entry)))
+            let outcomes = subjects.iter().zip(&answers);
+            let alike = outcomes.filter(move |(_, outcome)| **outcome == Some(answered));
+            alike.filter_map(|(subject, _)| subject.listed.filter(|entry| passed_before(entry)))
         };
         // Compare weights, not numbers of relays. Keys are free, so a party could otherwise stop many relays
         // at once and make us doubt our own network instead of marking them down.
@@ -84,16 +100,16 @@ impl Judge {
         let failures = those_that(false).count();
         if failures < MIN_SUSPICIOUS_FAILURES || weight(false) <= weight(true) {
             self.doubting_since.remove(&question);
-            return;
+            return answers;
         }
         let since = *self.doubting_since.entry(question).or_insert(period);
-        let none_passed = || cases.iter().all(|it| it.facts.answers[index] != Some(true));
-        if period.0.abs_diff(since.0) < DOUBT_PERIODS || none_passed() {
+        if period.0.abs_diff(since.0) < DOUBT_PERIODS || !answers.contains(&Some(true)) {
             warn!(%period, "{failures} {question} failed at once, so this authority abstains on them; check its own network");
-            for case in cases {
-                case.facts.answers[index].take_if(|answered| !*answered);
+            for outcome in &mut answers {
+                *outcome = outcome.filter(|answered| *answered);
             }
         }
+        answers
     }
 
     /// Adds `Fast`, `Stable` and `Guard` to the opinions on running, valid relays.
@@ -106,7 +122,7 @@ impl Judge {
             let usable = opinion.set.contains(Flags::RUNNING | Flags::VALID);
             if let Some(weight) = weight.filter(|_| usable && profile.role == Role::Relay) {
                 let uptime = history.of(&profile.identity);
-                let merits = Merits::new(weight, uptime, case.age, case.facts.measurement, rules);
+                let merits = Merits::new(weight, uptime, case.age, case.measurement, rules);
                 candidates.push((opinion, merits));
             }
         }
@@ -128,27 +144,39 @@ impl Judge {
 impl lanternway_protocol::Judge for Judge {
     fn opinions(&mut self, subjects: &[Subject<'_>], now: Now) -> Vec<Opinion> {
         let period = self.knowledge.network.schedule().round_at(now.wall);
+        let [running, seconds, serving] = [Question::First, Question::Second, Question::Download]
+            .map(|question| self.answers(subjects, period, question));
         let policy = self.knowledge.policy.borrow().clone();
         let rules = self.knowledge.rules();
-        let facts = self.knowledge.facts(subjects, &policy, now.wall);
-        let cases = subjects.iter().zip(facts).map(|(subject, facts)| Case {
-            subject,
-            facts,
-            age: rules.age((subject.listed).filter(|it| it.profile.role == subject.profile.role)),
-        });
-        let mut cases: Vec<_> = cases.collect();
-        (0..QUESTIONS.len()).for_each(|index| self.doubt(&mut cases, period, index));
+        let file = policy.fresh_measurements(now.wall);
 
         let mut history = self.knowledge.history();
-        let seen = |case: &Case<'_>| Some((case.subject.profile.identity, case.running()?));
-        history.record(period, cases.iter().filter_map(seen));
+        let seen = subjects.iter().zip(&running);
+        history.record(
+            period,
+            seen.filter_map(|(subject, up)| Some((subject.profile.identity, (*up)?))),
+        );
+        let case = |(index, subject): (usize, &'_ Subject<'_>)| Case {
+            subject: &subjects[index],
+            running: running[index],
+            serves: serving[index],
+            own_figure: history.own_figure_of(subject.profile, subject.listed),
+            measurement: Measurement::of(&subject.profile.identity, file),
+            is_exit: is_exit(&subject.profile.policy),
+            age: rules.age(
+                subject
+                    .listed
+                    .filter(|entry| entry.profile.role == subject.profile.role),
+            ),
+        };
+        let cases: Vec<_> = subjects.iter().enumerate().map(case).collect();
         let wanted: Vec<_> = cases
             .iter()
             .map(|case| policy.wanted(case, &rules))
             .collect();
         let weights = share_out(&cases, &wanted, &rules);
         let held_back = cases.iter().enumerate().filter_map(|(index, case)| {
-            let why = match case.serves() {
+            let why = match case.serves {
                 Some(false) => "it failed a test download",
                 _ if weights[index] < wanted[index].0 => {
                     "its range of addresses has its full share"
@@ -159,9 +187,9 @@ impl lanternway_protocol::Judge for Judge {
         });
         self.knowledge.held_back.send_replace(held_back.collect());
         let mut opinions = Vec::with_capacity(cases.len());
-        for (case, mut weight) in cases.iter().zip(weights) {
+        for ((case, mut weight), second_answers) in cases.iter().zip(weights).zip(seconds) {
             let Subject { profile, listed } = case.subject;
-            if let Measurement::Of(measured) = case.facts.measurement
+            if let Measurement::Of(measured) = case.measurement
                 && let (Role::Relay, Some(entry)) = (profile.role, listed)
             {
                 weight =
@@ -169,8 +197,8 @@ impl lanternway_protocol::Judge for Judge {
             }
             opinions.push(Opinion {
                 weight: weight.map(round_weight),
-                second_answers: case.facts.answers[1],
-                ..case.verdicts()
+                second_answers,
+                ..policy.verdicts(case)
             });
         }
         history.quiet.keep_only(period);
@@ -208,6 +236,29 @@ impl lanternway_protocol::Judge for Judge {
 }
 
 impl Policy {
+    /// The flags that don't depend on the other relays.
+    fn verdicts(&self, case: &Case<'_>) -> Opinion {
+        let profile = case.subject.profile;
+        let is_relay = profile.role == Role::Relay;
+        // A bad exit that turned into a cache and back would otherwise return unmarked.
+        let is_marked = case.is_listed_as_bad();
+        let verdicts = [
+            (Flags::RUNNING, case.running),
+            (Flags::VALID, Some(!self.config.reject.name(profile))),
+            (Flags::EXIT, Some(is_relay && case.is_exit)),
+            (
+                Flags::BAD_EXIT,
+                Some((is_relay || is_marked) && self.config.bad_exits.name(profile)),
+            ),
+        ];
+        let mut opinion = Opinion::default();
+        for (flag, verdict) in verdicts {
+            opinion.known.set(flag, verdict.is_some());
+            opinion.set.set(flag, verdict == Some(true));
+        }
+        opinion
+    }
+
     /// What a case would get without its neighbours, and whether that was measured.
     fn wanted(&self, case: &Case<'_>, rules: &Rules) -> (Option<u32>, bool) {
         let profile = case.subject.profile;
@@ -215,25 +266,25 @@ impl Policy {
         let up_to = |figure: Option<u32>, most: u32| figure.map(|figure| figure.min(most));
         let earned = earned(rules, case.age, cap);
         let listed = case.listed_weight();
-        let weight = match (profile.role, case.facts.measurement) {
-            (Role::Cache, _) if rules.are_strict() => match case.serves() {
-                Some(true) => up_to(case.facts.own_figure, earned),
+        let weight = match (profile.role, case.measurement) {
+            (Role::Cache, _) if rules.are_strict() => match case.serves {
+                Some(true) => up_to(case.own_figure, earned),
                 None if case.stays() => None,
                 // Only listed addresses get a test download. A cache that has moved gets no capacity, or it
                 // could avoid the test for ever by moving again.
                 Some(false) | None => Some(0),
             },
-            (Role::Cache, _) => up_to(case.facts.own_figure, earned),
+            (Role::Cache, _) => up_to(case.own_figure, earned),
             (Role::Relay, Measurement::Of(measured)) => return (Some(measured), true),
             (Role::Relay, Measurement::Missing) => up_to(
-                case.facts.own_figure.or(listed),
+                case.own_figure.or(listed),
                 earned.min(rules.get(UNMEASURED_WEIGHT)),
             ),
             // Only a majority with scanners lifts a weight past the cap. Without this, the loss
             // of one scanner too many would cut every fast relay down at once.
             (Role::Relay, Measurement::NoFile) => match listed.filter(|listed| *listed > cap) {
-                Some(measured) => return (up_to(case.facts.own_figure, measured), true),
-                None => up_to(case.facts.own_figure, earned),
+                Some(measured) => return (up_to(case.own_figure, measured), true),
+                None => up_to(case.own_figure, earned),
             },
         };
         (weight, false)
@@ -267,37 +318,6 @@ fn share_out(
 }
 
 impl Case<'_> {
-    fn running(&self) -> Option<bool> {
-        self.facts.answers[0]
-    }
-
-    /// Whether a cache passed its test download.
-    fn serves(&self) -> Option<bool> {
-        self.facts.answers[2]
-    }
-
-    /// The flags that don't depend on the other relays.
-    fn verdicts(&self) -> Opinion {
-        let is_relay = self.subject.profile.role == Role::Relay;
-        // A bad exit that turned into a cache and back would otherwise return unmarked.
-        let is_marked = self.is_listed_as_bad();
-        let verdicts = [
-            (Flags::RUNNING, self.running()),
-            (Flags::VALID, Some(!self.facts.is_rejected)),
-            (Flags::EXIT, Some(is_relay && self.facts.is_exit)),
-            (
-                Flags::BAD_EXIT,
-                Some((is_relay || is_marked) && self.facts.is_named_bad),
-            ),
-        ];
-        let mut opinion = Opinion::default();
-        for (flag, verdict) in verdicts {
-            opinion.known.set(flag, verdict.is_some());
-            opinion.set.set(flag, verdict == Some(true));
-        }
-        opinion
-    }
-
     fn is_listed_as_bad(&self) -> bool {
         let listed = self.subject.listed;
         listed.is_some_and(|entry| entry.flags.contains(Flags::BAD_EXIT))
@@ -318,7 +338,7 @@ impl Case<'_> {
     fn claim(&self, rules: &Rules, (wanted, is_measured): (Option<u32>, bool)) -> WeightClaim {
         let Subject { profile, listed } = *self.subject;
         let listed_weight = self.listed_weight().unwrap_or(0);
-        let is_exit = self.facts.is_exit;
+        let is_exit = self.is_exit;
         // An upload that names another second address has yet to answer there.
         let has_answered = |second: &_| {
             listed
@@ -341,7 +361,11 @@ impl Case<'_> {
             addresses: [profile.address(), second.map(SocketAddr::V6)],
             in_use,
             // Clients exit wherever a policy allows their port, with or without the flag.
-            positions: [self.age >= rules.get(GUARD_AGE), true, self.facts.may_exit],
+            positions: [
+                self.age >= rules.get(GUARD_AGE),
+                true,
+                profile.policy.allows_any(),
+            ],
         }
     }
 }
