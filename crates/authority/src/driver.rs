@@ -1,6 +1,7 @@
 //! The protocol's thread: it feeds the [`Node`], and never waits for a socket or a sync.
 
 use std::{
+    mem,
     sync::{Arc, mpsc::SyncSender},
     time::Duration,
 };
@@ -79,7 +80,7 @@ impl Driver {
             let started = since_boot();
             self.node.handle(Input::Tick, self.clock.now());
             turn = (4 * (since_boot() - started)).clamp(SHORTEST_TURN, LONGEST_TURN);
-            self.take_actions(Source::Uploads, &mut ordered);
+            self.take_actions(Source::Uploads, &mut ordered)?;
             if !ordered.is_empty() {
                 self.ordered.send(ordered).map_err(|_| Closed)?;
             }
@@ -105,7 +106,7 @@ impl Driver {
             for input in item.inputs {
                 self.node.handle(input, now);
             }
-            self.take_actions(item.source, ordered);
+            self.take_actions(item.source, ordered)?;
             let took = self.clock.now().monotonic - now.monotonic;
             self.state.inbox.charge(item.source, took);
             spent += took;
@@ -115,8 +116,10 @@ impl Driver {
     }
 
     /// Probes count against `cause`. Those that a tick asks for are for our own uploads.
-    fn take_actions(&mut self, cause: Source, ordered: &mut Vec<Action>) {
+    fn take_actions(&mut self, cause: Source, ordered: &mut Vec<Action>) -> Result<(), Closed> {
+        let mut publishes = false;
         while let Some(action) = self.node.poll_action() {
+            publishes |= matches!(action, Action::Publish(_));
             match action {
                 Action::Probe {
                     identity,
@@ -153,6 +156,11 @@ impl Driver {
                 | Action::Publish(_) => ordered.push(action),
             }
         }
+        // The protocol's next step is a long one, and caches are waiting for the document.
+        if publishes {
+            self.ordered.send(mem::take(ordered)).map_err(|_| Closed)?;
+        }
+        Ok(())
     }
 
     fn take_event(&self, event: Event) {

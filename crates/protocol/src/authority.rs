@@ -52,6 +52,8 @@ pub struct Authority {
     /// The newest document that it has signed.
     signed: Option<DocumentId>,
     round: Round,
+    /// Whether a document was published in the last input, and the uploads have yet to be held against it.
+    must_recount: bool,
     /// The last reason that it gave for not voting, so that each is reported once.
     reported: Option<(Period, Waiting)>,
     origin: Origin,
@@ -138,6 +140,7 @@ impl Authority {
             entered,
             signed: records::read(&stored, SIGNED)?,
             round,
+            must_recount: false,
             reported: None,
             origin: Origin::default(),
             acceptor: Acceptor::default(),
@@ -341,6 +344,7 @@ impl Authority {
             // Our peers take the same signatures, and need not wait until we have stored it.
             (self.effects).send_to(&self.cx.peers(), Message::published(&document));
             self.publish(document);
+            return self.effects.send_first();
         }
         let next = self.next_vote();
         let (cx, effects, held) = (&self.cx, &mut self.effects, &mut self.held);
@@ -440,6 +444,8 @@ impl Authority {
         Ok(())
     }
 
+    /// This must be the last step of an input. The next begins with [`Self::recount`], which takes long
+    /// enough that the driver should be serving the document meanwhile.
     fn publish(&mut self, document: Document) {
         let (cx, effects) = (&mut self.cx, &mut self.effects);
         effects.act(Action::Publish(document.clone()));
@@ -451,9 +457,16 @@ impl Authority {
         self.seating.learn(effects, &document);
         cx.trust = self.seating.trust();
         self.round.forget_revoked(cx);
-        // The document may have expired certificates or revoked their keys. Our next vote must name
-        // none that a peer with this document would refuse.
-        effects.timed(document.period(), Work::Adopt, |effects| {
+        self.must_recount = true;
+        // The vote, the committee and what is worth fetching may all have changed.
+        effects.wake_at_once();
+    }
+
+    /// The newest document may have expired certificates or revoked their keys. Our next vote must name
+    /// none that a peer with this document would refuse.
+    fn recount(&mut self) {
+        let (cx, effects) = (&self.cx, &mut self.effects);
+        effects.timed(cx.newest_period(), Work::Adopt, |effects| {
             self.held.prune(cx, effects);
             self.stamper.handle_document(cx, &self.held);
             self.spreader.start_again(cx, effects, &self.held);
@@ -461,8 +474,6 @@ impl Authority {
         });
         self.origin.handle_document();
         self.acceptor.handle_document();
-        // The vote, the committee and what is worth fetching may all have changed.
-        effects.wake_at_once();
     }
 
     /// Takes a certificate from our operator. Peers hear at once of any keys that it revokes.
@@ -505,6 +516,9 @@ impl Authority {
 
 impl Node for Authority {
     fn handle(&mut self, input: Input, now: Now) {
+        if mem::take(&mut self.must_recount) {
+            self.recount();
+        }
         let (cx, effects) = (&mut self.cx, &mut self.effects);
         effects.begin_input(now.monotonic);
         cx.now = self.clocks.read(cx, effects, now);

@@ -29,6 +29,12 @@ struct Finding {
     at: Instant,
 }
 
+impl Finding {
+    fn is_fresh(&self, now: Instant, sweep: Duration) -> bool {
+        now - self.at <= sweep * 5 / 2
+    }
+}
+
 impl Findings {
     pub fn record(&self, asked: Asked, answered: bool) {
         let (key, at) = (self.hasher.hash_one(asked), Instant::now());
@@ -47,17 +53,20 @@ impl Findings {
         sweep: Duration,
         questions: impl Iterator<Item = Option<Asked>>,
     ) -> Vec<Option<bool>> {
-        self.forget_old(sweep);
-        let latest = self.lock();
-        let outcome =
-            |asked: Option<Asked>| Some(latest.get(&self.hasher.hash_one(asked?))?.answered);
-        questions.map(outcome).collect()
+        // With the hashing done first, the lookups' waits for memory overlap.
+        let keys = Vec::from_iter(questions.map(|asked| Some(self.hasher.hash_one(asked?))));
+        let (latest, now) = (self.lock(), Instant::now());
+        let outcome = |key: Option<u64>| {
+            let finding = latest.get(&key?).filter(|it| it.is_fresh(now, sweep))?;
+            Some(finding.answered)
+        };
+        keys.into_iter().map(outcome).collect()
     }
 
     pub fn forget_old(&self, sweep: Duration) {
         let now = Instant::now();
         self.lock()
-            .retain(|_, finding| now - finding.at <= sweep * 5 / 2);
+            .retain(|_, finding| finding.is_fresh(now, sweep));
     }
 
     fn lock(&self) -> MutexGuard<'_, HashMap<u64, Finding>> {

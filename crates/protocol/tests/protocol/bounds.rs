@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lanternway_format::{Period, UnverifiedDocument};
-use lanternway_protocol::{Action, Event, Lane, Message, Topic, View, Work, message::Item};
+use lanternway_protocol::{Action, Event, Input, Lane, Message, Topic, View, Work, message::Item};
 
 use crate::rig::*;
 
@@ -29,6 +29,28 @@ fn a_follower_has_merged_by_the_time_that_the_proposal_comes() {
     let merged = rig.merge(&votes).digest();
     rig.hear_proposal(&rig.proposal(0, merged, &votes)).unwrap();
     assert_eq!((rig.said(PREPARE), work_done(&rig)), (Some(merged), [1, 1]));
+}
+
+#[test]
+fn a_document_is_published_first_and_the_uploads_are_recounted_before_the_next_input() {
+    let mut rig = voting_in(START + 1);
+    let document = rig.net.sign(rig.child(Period(START + 1)));
+    let recounts = |rig: &Rig| {
+        count!(
+            rig.events(),
+            Event::Took {
+                work: Work::Adopt,
+                ..
+            }
+        )
+    };
+    rig.give_alone(Input::Document((*document).clone()));
+    assert_eq!(
+        (count!(&rig.actions, Action::Publish(_)), recounts(&rig)),
+        (1, 0)
+    );
+    rig.give_alone(Input::FallbacksChecked);
+    assert_eq!(recounts(&rig), 1);
 }
 
 #[test]

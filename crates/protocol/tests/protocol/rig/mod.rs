@@ -276,6 +276,14 @@ impl Rig {
         assert!(holds(self), "it didn't happen after {time:?}");
     }
 
+    /// Gives it one input and no tick.
+    pub fn give_alone(&mut self, input: Input) {
+        let (now, node) = (self.now(), self.node.as_mut().expect("it has started"));
+        node.handle(input, now);
+        let actions: Vec<_> = std::iter::from_fn(|| node.poll_action()).collect();
+        actions.into_iter().for_each(|action| self.perform(action));
+    }
+
     /// Gives it these inputs and a tick, and then the same for its peers' and relays' answers.
     pub fn give_all(&mut self, inputs: impl IntoIterator<Item = Input>) {
         self.answers.extend(inputs);
