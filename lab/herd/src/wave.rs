@@ -11,14 +11,17 @@ use tokio::time::Instant;
 use crate::assignment::Assignment;
 use crate::library::Library;
 use crate::prepare::Prepared;
-use crate::tally::{Effort, Finish, Tally};
+use crate::tally::{Effort, Ending, Finish, Tally};
 use crate::visit::{self, FirstChoice, Kind, Visit};
-use crate::{Clients, Setup, WaveRecord, light, real};
+use crate::{Clients, Setup, Via, WaveRecord, light, real};
 
 /// Past this many caches only real clients name their source, or records would grow too large.
 const MAX_NAMED_SOURCES: usize = 64;
 /// A slow reader takes one piece of its reply, 64 KiB at most, this often.
 const SLOW_READ_INTERVAL: Duration = Duration::from_secs(5);
+/// What rebuilding and verifying a list took on real sockets, with 8,000 and with 80,000 relays.
+const DELTA_WORK_AN_ENTRY: Duration = Duration::from_nanos(850);
+const SNAPSHOT_WORK_AN_ENTRY: Duration = Duration::from_nanos(2300);
 
 pub(crate) struct Wave {
     pub setup: Arc<Setup>,
@@ -132,7 +135,7 @@ impl Wave {
             };
             ending.skipped_work += self.prepared.work * assignment.path.agreements_taken();
             if self.setup.medium.is_simulated() {
-                ending.skipped_work = Duration::ZERO;
+                ending.skipped_work = self.typical_work(&ending);
             }
             Finish {
                 wait: (Instant::now() + ending.skipped_work).saturating_duration_since(since),
@@ -144,6 +147,16 @@ impl Wave {
         match visit.kind {
             Kind::Light | Kind::Real => tally.add(&assignment, effort, finish),
             Kind::Aborts | Kind::ReadsSlowly => tally.record.nuisances += 1,
+        }
+    }
+
+    /// A measured time would make one seed's figures differ from run to run.
+    fn typical_work(&self, ending: &Ending) -> Duration {
+        let held = self.library.at_or_before(ending.period);
+        let entries = held.map_or(0, |held| held.document.body().entries.len() as u32);
+        match ending.via {
+            Via::Delta => DELTA_WORK_AN_ENTRY * entries,
+            Via::Snapshot => SNAPSHOT_WORK_AN_ENTRY * entries,
         }
     }
 

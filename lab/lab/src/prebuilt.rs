@@ -103,7 +103,9 @@ pub fn sign(
     };
     let mut model = RelayModel::new(stage, &mut sign_next)?;
     for round in stage.scenario.run.last_prebuilt() + 1..=last_round {
-        model.advance(round)?;
+        if round <= stage.scenario.run.periods {
+            model.advance(round)?;
+        }
         model.population().map(&mut sign_next).transpose()?;
     }
     Ok(())

@@ -85,12 +85,16 @@ async fn simulate(stage: Arc<Stage>) -> anyhow::Result<Simulated> {
         archive,
     };
     let mut documents = Vec::new();
-    prebuilt::sign(&world.stage, world.stage.scenario.run.periods, |document| {
+    // Slow clients outlast their period, and must then cope with the next document.
+    let periods = world.stage.scenario.run.periods;
+    let last_round = (world.stage).open_round_at(world.stage.last_client());
+    prebuilt::sign(&world.stage, last_round.max(periods), |document| {
         documents.push(document);
         Ok(())
     })?;
     let generator = Generator::new(world.setup()?);
-    for document in &documents {
+    let in_run = |document: &&Document| document.period() <= world.stage.period(periods);
+    for document in documents.iter().filter(in_run) {
         generator.add(UnverifiedLean::clone(document))?;
     }
 
