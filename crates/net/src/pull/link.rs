@@ -74,16 +74,8 @@ impl Link {
         Self {
             pull: Pull {
                 id,
-                serial: 0,
-                token: Token::default(),
                 period,
-                question: Vec::new(),
-                bytes_per_s: 0,
-                later_bytes: 0,
-                round_trip_ms: 0,
-                status_now: false,
-                status_after: false,
-                runs: Vec::new(),
+                ..Pull::default()
             },
             key: None,
             awaits_answer,

@@ -48,7 +48,7 @@ const MAX_RUNS: usize = 64;
 pub type Id = [u8; 4];
 
 /// All that a client wants of one server at present.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pull {
     /// Repeated in every reply.
     pub id: Id,

@@ -30,7 +30,7 @@ pub(super) struct Paced {
     sent_bytes: Option<IntCounter>,
     progress: Option<Arc<Progress>>,
     /// Held until the body has gone.
-    pub(super) slot: Option<Slot>,
+    pub(super) slot: Option<Arc<Slot>>,
     /// Runs while a peer that has closed its side is tested for having hung up.
     reset_wait: Option<Pin<Box<Sleep>>>,
 }

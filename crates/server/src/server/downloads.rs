@@ -269,6 +269,7 @@ impl Downloads {
             return missing();
         };
         let mut reply = self.send_finished(item, &finished, lifetime, request).await;
+        self.old_texts.begin(&slot, &finished.content);
         reply.body_mut().slot = Some(slot);
         reply
     }

@@ -1,27 +1,41 @@
 //! Bounds the old documents that are being sent as text. Each takes the core for a while to
 //! rebuild, and megabytes of disk for as long as its reader takes.
+//!
+//! Ranges of addresses take turns at a few slots. While one waits, the reader that has had its slot
+//! longest loses it after a few seconds, and can come back for the rest of its text as a range.
 
-use std::collections::HashMap;
-use std::sync::{Arc, Mutex, Weak};
+use std::collections::{HashMap, VecDeque};
+use std::fs::File;
+use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::scheduler::{Party, Range};
+use crate::archive::Content;
 
 const SLOTS: usize = 4;
-const PATIENCE: Duration = Duration::from_secs(5);
+/// How long a slot is safe, and how long a request waits for another from its own range.
+const TURN: Duration = Duration::from_secs(5);
 
 pub(super) struct OldTexts {
     slots: Arc<Semaphore>,
     /// A range's requests wait here, so that it holds or waits for only one slot at a time.
     turnstiles: Mutex<HashMap<Range, Weak<Semaphore>>>,
+    /// Only the request that has waited longest may take a slot from a reader.
+    front: tokio::sync::Mutex<()>,
+    /// Oldest first.
+    readers: Mutex<VecDeque<Reader>>,
 }
+
+/// When a reply began, its slot, and the file that it is sent from.
+type Reader = (Instant, Weak<Slot>, Weak<File>);
 
 /// The right to send one old text.
 pub(super) struct Slot {
-    _permits: [OwnedSemaphorePermit; 2],
+    _turn: OwnedSemaphorePermit,
+    permit: Mutex<Option<OwnedSemaphorePermit>>,
 }
 
 impl OldTexts {
@@ -29,20 +43,46 @@ impl OldTexts {
         Self {
             slots: Arc::new(Semaphore::new(SLOTS)),
             turnstiles: Mutex::default(),
+            front: tokio::sync::Mutex::default(),
+            readers: Mutex::default(),
         }
     }
 
-    /// `None` if none comes free in time.
-    pub(super) async fn slot(&self, party: Party) -> Option<Slot> {
+    /// `None` if the party's own range keeps it waiting.
+    pub(super) async fn slot(&self, party: Party) -> Option<Arc<Slot>> {
         let turnstile = self.turnstile(party.ranges().last()?);
-        let wait = async {
-            let turn = turnstile.acquire_owned().await.ok()?;
-            let slot = self.slots.clone().acquire_owned().await.ok()?;
-            Some(Slot {
-                _permits: [turn, slot],
-            })
-        };
-        timeout(PATIENCE, wait).await.ok()?
+        let _turn = timeout(TURN, turnstile.acquire_owned()).await.ok()?.ok()?;
+        let _front = self.front.lock().await;
+        loop {
+            let oldest = self.readers().front().map(|(since, ..)| *since);
+            let deadline = oldest.unwrap_or_else(Instant::now) + TURN;
+            if let Ok(permit) = timeout_at(deadline, self.slots.clone().acquire_owned()).await {
+                let permit = Mutex::new(permit.ok());
+                return Some(Arc::new(Slot { _turn, permit }));
+            }
+            if let Some((_, slot, file)) = self.readers().pop_front_if(|it| Some(it.0) == oldest)
+                && let (Some(slot), Some(file)) = (slot.upgrade(), file.upgrade())
+                // This frees the disk now, and the reply fails when it next reads.
+                && file.set_len(0).is_ok()
+            {
+                slot.permit.lock().expect("no panic under the lock").take();
+            }
+        }
+    }
+
+    /// Notes that the text of `slot` is about to be sent. One that the disk had no room for stays
+    /// in memory until it has gone, so it keeps its slot.
+    pub(super) fn begin(&self, slot: &Arc<Slot>, text: &Content) {
+        if let Content::File(file, _) = text {
+            let reader = (Instant::now(), Arc::downgrade(slot), Arc::downgrade(file));
+            self.readers().push_back(reader);
+        }
+    }
+
+    fn readers(&self) -> MutexGuard<'_, VecDeque<Reader>> {
+        let mut readers = self.readers.lock().expect("no panic under the lock");
+        readers.retain(|(_, slot, _)| slot.strong_count() > 0);
+        readers
     }
 
     fn turnstile(&self, range: Range) -> Arc<Semaphore> {

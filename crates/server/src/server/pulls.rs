@@ -23,6 +23,8 @@ const MAX_OPEN: usize = 16_384;
 const EVICTED: usize = MAX_OPEN / 16;
 /// A place in the queue is good for a body and its losses. Whoever pulls more goes to the back.
 const BODIES_PER_PLACE: usize = 2;
+/// A transfer keeps its body in memory, so it must end. No client spends longer on a download.
+const MAX_AGE: Duration = Duration::from_secs(600);
 
 pub(super) struct Pulls<'a> {
     port: &'a DatagramPort,
@@ -140,7 +142,8 @@ impl<'a> Pulls<'a> {
     ) {
         let mut entry = pulls.clone();
         let work = async {
-            if let Err(verdict) = self.transfer(peer, &mut pulls, opened).await {
+            let ended = timeout(MAX_AGE, self.transfer(peer, &mut pulls, opened)).await;
+            if let Err(verdict) = ended.unwrap_or(Err(Verdict::Busy)) {
                 let status = self.status(peer, &pulls.borrow(), 0, verdict);
                 self.send_status(peer, status).await;
             }

@@ -350,3 +350,25 @@ async fn texts_are_sent_from_the_disk_and_take_no_memory() {
     eventually("fresh gauges", async || host.metric("connections") == 1).await;
     assert!(host.metric("archive_reply_bytes") < text.len() as u64 / 2);
 }
+
+#[tokio::test]
+async fn four_ranges_that_read_slowly_cannot_keep_all_the_slots_for_old_texts() {
+    let test = network_at(4, |_| {});
+    let documents = chain(&test, 1..=4, relays(2000));
+    let limits = Limits {
+        patience: PATIENCE,
+        ..Limits::default()
+    };
+    let (host, mut readers) = (Host::open(&test, &documents, limits), Vec::new());
+    for range in 66..70 {
+        let request = b"GET /v1/document/1 HTTP/1.1\r\n\r\n";
+        let mut reader = stall_from([127, range, 0, 1], host.address, request).await;
+        let mut status = [0; 12];
+        reader.read_exact(&mut status).await.unwrap();
+        assert_eq!(&status, b"HTTP/1.1 200");
+        readers.push(reader);
+    }
+    let old = fetch(host.address, "/v1/document/2").await;
+    assert_eq!(old.status(), StatusCode::OK);
+    assert_eq!(old.body(), documents[1].text());
+}

@@ -1,6 +1,7 @@
 //! The archive and the server, through their public interfaces and real sockets.
 
 mod archive;
+mod carried;
 mod downloads;
 mod fan_out;
 mod history;

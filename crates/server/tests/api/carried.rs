@@ -1,0 +1,182 @@
+//! A server's datagrams in virtual time, for limits that take a flood or many minutes to reach.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use lanternway_net::datagram::DATAGRAM_BYTES;
+use lanternway_net::pull::{Pull, Puller, Run, Status, Token, Verdict};
+use lanternway_net::seal::{Ask, Extent, Question};
+use lanternway_net::{Clock, Stream};
+use lanternway_server::{Archive, Carrier, Limits, Server};
+use tempfile::TempDir;
+use tokio::time::{Instant, sleep};
+
+use crate::support::*;
+
+const NOW: u64 = 3;
+const MOMENT: Duration = Duration::from_millis(10);
+
+type Datagram = (SocketAddr, Vec<u8>);
+
+#[derive(Default)]
+struct Wire {
+    to_server: Mutex<(VecDeque<Datagram>, Option<Waker>)>,
+    from_server: Mutex<Vec<Datagram>>,
+}
+
+impl Carrier for Wire {
+    fn poll_accept(&self, _: &mut Context<'_>) -> Poll<(Box<dyn Stream>, SocketAddr)> {
+        Poll::Pending
+    }
+
+    fn poll_receive(
+        &self,
+        context: &mut Context<'_>,
+        buffer: &mut [u8],
+    ) -> Poll<(usize, SocketAddr)> {
+        let (datagrams, reader) = &mut *self.to_server.lock().unwrap();
+        *reader = Some(context.waker().clone());
+        let Some((from, bytes)) = datagrams.pop_front() else {
+            return Poll::Pending;
+        };
+        buffer[..bytes.len()].copy_from_slice(&bytes);
+        Poll::Ready((bytes.len(), from))
+    }
+
+    fn send(&self, to: SocketAddr, datagram: &[u8]) {
+        self.from_server
+            .lock()
+            .unwrap()
+            .push((to, datagram.to_vec()));
+    }
+}
+
+impl Wire {
+    fn with_server() -> Arc<Self> {
+        let (test, folder) = (network_at(NOW as u32, |_| {}), TempDir::new().unwrap());
+        let (archive, worker) =
+            Archive::open_stepped(folder.path(), &test.network, Clock::system()).unwrap();
+        archive.build_ahead();
+        for document in chain(&test, 1..=NOW, relays(600)) {
+            archive.insert(document).unwrap();
+        }
+        worker.catch_up();
+        let wire = Arc::new(Self::default());
+        let server = Server::carried(wire.clone(), client(1, 1), archive, Limits::default(), 1);
+        server.gate().open();
+        tokio::spawn(async move {
+            let _kept = (folder, worker);
+            let no_routes = |_| std::future::pending();
+            server.with_key(server_key()).serve(no_routes).await
+        });
+        wire
+    }
+
+    /// Hands the server these datagrams all at once, and gives what it has sent a moment later.
+    async fn exchange(&self, datagrams: impl IntoIterator<Item = Datagram>) -> Vec<Datagram> {
+        {
+            let (waiting, reader) = &mut *self.to_server.lock().unwrap();
+            waiting.extend(datagrams);
+            reader.take().into_iter().for_each(Waker::wake);
+        }
+        sleep(MOMENT).await;
+        std::mem::take(&mut self.from_server.lock().unwrap())
+    }
+
+    async fn prove(&self, client: SocketAddr) -> Token {
+        let replies = self.exchange([(client, pull([0; 8], 1).to_bytes())]).await;
+        statuses(&replies, client).next().unwrap().token
+    }
+}
+
+fn client(range: u8, port: u16) -> SocketAddr {
+    ([127, range, 0, 1], port).into()
+}
+
+fn statuses(replies: &[Datagram], client: SocketAddr) -> impl Iterator<Item = Status> {
+    let own = replies.iter().filter(move |(to, _)| *to == client);
+    own.filter_map(|(_, bytes)| Status::parse(bytes))
+}
+
+/// Asks for one byte, and for a status after it.
+fn pull(token: Token, serial: u32) -> Pull {
+    let run = Run {
+        number: serial,
+        start: 0,
+        length: 1,
+    };
+    Pull {
+        id: [1; 4],
+        serial,
+        token,
+        period: NOW,
+        status_after: true,
+        runs: vec![run],
+        ..Pull::default()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_range_cannot_take_all_the_key_agreements_for_pulls() {
+    let (wire, honest) = (Wire::with_server(), client(2, 1));
+    let ask = Ask::update(NOW - 1).padded(NOW, 1, Extent::ALL);
+    let question = Question::new(&server_key().public(), &ask).unwrap();
+    let mut pulls = Vec::new();
+    for from in (1..=1000).map(|port| client(66, port)).chain([honest]) {
+        let pull = Pull {
+            question: question.bytes().to_vec(),
+            ..pull(wire.prove(from).await, 1)
+        };
+        pulls.push((from, pull.to_bytes()));
+    }
+    let replies = wire.exchange(pulls).await;
+    let verdict = |client| statuses(&replies, client).next().unwrap().verdict;
+    assert_eq!(verdict(client(66, 1000)), Verdict::Busy);
+    assert_ne!(verdict(honest), Verdict::Busy);
+}
+
+/// It would otherwise keep its body in memory, long after the server has dropped that.
+#[tokio::test(start_paused = true)]
+async fn a_pull_that_is_renewed_for_ever_ends_after_ten_minutes() {
+    let (wire, client) = (Wire::with_server(), client(2, 1));
+    let (mut token, began) = (wire.prove(client).await, Instant::now());
+    for serial in 1..1000 {
+        let replies = wire
+            .exchange([(client, pull(token, serial).to_bytes())])
+            .await;
+        for status in statuses(&replies, client) {
+            if status.verdict == Verdict::Busy {
+                return assert_eq!(began.elapsed().as_secs(), 600);
+            }
+            token = status.token;
+        }
+        sleep(Duration::from_secs(1) - MOMENT).await;
+    }
+    panic!("it never ended");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_router_that_gives_each_datagram_another_port_draws_only_a_few_pulls_a_second() {
+    let (wire, mut puller, began) = (Wire::with_server(), Puller::default(), Instant::now());
+    puller.open(0, [1; 4], NOW);
+    puller.want(0, 0..30_000);
+    let (mut port, mut replied_bytes) = (0, 0);
+    while began.elapsed() < Duration::from_secs(30) {
+        let pulls = puller
+            .poll_transmit(began.elapsed())
+            .into_iter()
+            .map(|(_, pull)| {
+                port += 1;
+                (client(2, port), pull)
+            });
+        for (_, reply) in wire.exchange(pulls).await {
+            replied_bytes += reply.len();
+            puller.handle_datagram(began.elapsed(), 0, &reply);
+        }
+    }
+    assert!((4..=90).contains(&port), "{port} pulls");
+    assert!(replied_bytes < 5 * DATAGRAM_BYTES, "{replied_bytes} bytes");
+}
