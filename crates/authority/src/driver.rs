@@ -6,7 +6,6 @@ use std::{
     time::Duration,
 };
 
-use http::HeaderValue;
 use lanternway_format::{Epoch, Trust};
 use lanternway_protocol::{Action, Event, Input, Node, Now};
 use tokio::runtime::Handle;
@@ -16,6 +15,7 @@ use crate::{
     link::Links,
     prober::{Prober, Target},
     state::State,
+    threads::NAP,
 };
 
 /// How long inputs are handled before a tick. A turn is longer after a slow tick, or ticks would
@@ -84,11 +84,9 @@ impl Driver {
             if !ordered.is_empty() {
                 self.ordered.send(ordered).map_err(|_| Closed)?;
             }
-            wait = self
-                .node
-                .wakeup()
-                .saturating_sub(self.clock.now().monotonic)
-                .min(MAX_WAIT);
+            let until_wakeup = || (self.node.wakeup()).saturating_sub(self.clock.now().monotonic);
+            self.state.inbox.nap(until_wakeup().min(NAP));
+            wait = until_wakeup().min(MAX_WAIT);
         }
     }
 
@@ -176,8 +174,7 @@ impl Driver {
         let identity = self.state.signer.borrow().identity;
         let members = trust.committee().members();
         if let Some(own) = members.iter().find(|member| member.identity == identity) {
-            let name = HeaderValue::from_str(own.name.as_str()).expect("a word is plain ASCII");
-            self.prober.name.send_replace(name);
+            self.prober.name.send_replace(own.name.clone());
         }
         self.state.record().trust = trust.clone();
         self.links.set_members(trust, epoch);

@@ -24,6 +24,12 @@ pub enum Source {
     Peer(PublicKey, Lane),
 }
 
+impl Source {
+    fn ends_a_nap(self) -> bool {
+        matches!(self, Self::Local | Self::Peer(_, Lane::Round | Lane::Bulk))
+    }
+}
+
 #[derive(Default)]
 pub struct Inbox {
     state: Mutex<State>,
@@ -35,6 +41,9 @@ struct State {
     queues: HashMap<Source, Queue>,
     /// The time spent on the source served last. An idle source saves up no credit beyond it.
     level: Duration,
+    /// Whether the input served last was of a kind that can wait, so that more are likely.
+    is_drowsy: bool,
+    is_napping: bool,
     closed: bool,
 }
 
@@ -67,8 +76,20 @@ impl Inbox {
             inputs,
             _room: room,
         });
-        drop(state);
-        self.filled.notify_one();
+        state.is_napping &= !source.ends_a_nap();
+        if !state.is_napping {
+            drop(state);
+            self.filled.notify_one();
+        }
+    }
+
+    /// If nothing waits, lets uploads gather for this long, so that they share a tick, a sync and
+    /// a batch of signatures. A round's messages end the nap.
+    pub fn nap(&self, time: Duration) {
+        let mut state = self.state();
+        state.is_napping = std::mem::take(&mut state.is_drowsy) && state.neediest().is_none();
+        let waited = (self.filled).wait_timeout_while(state, time, |state| state.is_napping);
+        waited.expect("no holder panics").0.is_napping = false;
     }
 
     /// The next input, or `None` if there was none for `patience`.
@@ -84,6 +105,7 @@ impl Inbox {
         };
         let item = queue.items.pop_front();
         state.level = queue.spent;
+        state.is_drowsy = item.as_ref().is_some_and(|it| !it.source.ends_a_nap());
         Ok(item)
     }
 
@@ -139,5 +161,23 @@ mod tests {
             inbox.charge(source, Duration::from_millis(cost_ms));
         }
         assert_eq!(floods, 5);
+    }
+
+    #[test]
+    fn a_rounds_message_ends_a_nap_and_an_upload_does_not() {
+        let inbox = Inbox::default();
+        inbox.push(Source::Uploads, vec![Input::Tick], None);
+        inbox.pop(Duration::ZERO).unwrap();
+        std::thread::scope(|scope| {
+            scope.spawn(|| inbox.nap(Duration::from_secs(3600)));
+            while !inbox.state().is_napping {
+                std::thread::yield_now();
+            }
+            inbox.push(Source::Uploads, vec![Input::Tick], None);
+            let slept_on = inbox.state().is_napping;
+            let peer = Source::Peer(PublicKey::default(), Lane::Round);
+            inbox.push(peer, vec![Input::Tick], None);
+            assert!(slept_on);
+        });
     }
 }

@@ -1,6 +1,6 @@
 //! Finds out which relays answer: each listed one once a [sweep](Sweep), and a newcomer when asked.
 
-mod connection;
+mod challenge;
 mod download;
 mod findings;
 mod sweep;
@@ -18,13 +18,10 @@ use std::{
 };
 
 use lanternway_format::{
-    Digest, Network, Profile, PublicKey, Role, Signature, Standing, Statement,
+    Digest, Network, Profile, PublicKey, Role, Signature, Standing, Statement, Word,
     admission::{self, params::Rules},
 };
-use lanternway_net::{
-    http::{self, HeaderValue, StatusCode},
-    probe, wire,
-};
+use lanternway_net::{probe, wire};
 use lanternway_protocol::Timing;
 use tokio::{
     net::TcpStream,
@@ -33,7 +30,6 @@ use tokio::{
 };
 
 use crate::inbox::Source;
-use connection::Connection;
 pub use download::Downloads;
 pub use findings::Findings;
 pub use sweep::{Sweep, sweep_time};
@@ -42,13 +38,10 @@ pub use unlisted::Unlisted;
 /// The most probes open at once for the sweep, for second tries, and for each origin's newcomers.
 const MAX_OPEN_PROBES: usize = 384;
 
-/// Room for the text of a refusal.
-const MAX_REPLY_BYTES: usize = 1024;
-
 pub struct Prober {
     network: Arc<Network>,
     /// What the authority calls itself in a probe.
-    pub name: watch::Sender<HeaderValue>,
+    pub name: watch::Sender<Word>,
     findings: Arc<Findings>,
     /// Apart, so that an origin that names silent addresses holds up only its own uploads.
     newcomers: Mutex<HashMap<Source, Arc<Semaphore>>>,
@@ -135,7 +128,7 @@ impl Prober {
     pub fn new(network: Arc<Network>, findings: Arc<Findings>) -> Arc<Self> {
         Arc::new(Self {
             network,
-            name: watch::Sender::new(HeaderValue::from_static("unseated")),
+            name: watch::Sender::new("unseated".parse().expect("a word")),
             findings,
             newcomers: Mutex::default(),
         })
@@ -171,44 +164,29 @@ impl Prober {
         if !may_dial(at) || !may_dial(agent) {
             return Outcome::Failed;
         }
+        let nonce = Digest(rand::random());
+        let request = format!(
+            "GET {} HTTP/1.1\r\nhost: {agent}\r\nconnection: close\r\n{}: {}\r\n\r\n",
+            probe::path(&target.identity, &nonce),
+            wire::PROBER,
+            *self.name.borrow()
+        );
         let both = async {
-            let answer = self
-                .challenge(target, Connection::open(agent).await?, agent)
-                .await;
+            let signature = challenge::ask(challenge::connect(agent).await?, &request).await;
             // An agent beside a relay proves the key. `Running` also needs the relay's own port.
-            if answer.is_some() && agent != at {
+            if signature.is_some() && agent != at {
                 TcpStream::connect(at).await?;
             }
-            Ok(answer)
+            Ok(signature)
         };
         match timeout(self.timeout(), both).await {
-            Ok(Ok(Some(answer))) => Outcome::Answered(answer),
+            Ok(Ok(Some(signature))) => {
+                let statement = probe::statement(&self.network, target.address, &nonce);
+                Outcome::Answered((target.identity, statement, signature))
+            }
             Ok(Err(error)) if !is_relays_fault(&error) => Outcome::NotAsked,
             _ => Outcome::Failed,
         }
-    }
-
-    async fn challenge(
-        &self,
-        target: Target,
-        stream: Connection,
-        agent: SocketAddr,
-    ) -> Option<Answer> {
-        let nonce = Digest(rand::random());
-        let mut request = http::get(&probe::path(&target.identity, &nonce));
-        let name = self.name.borrow().clone();
-        request.headers_mut().insert(wire::PROBER, name);
-        let reply = http::send_on(Box::new(stream), &agent.into(), request).await;
-        let reply = reply
-            .ok()
-            .filter(|reply| reply.status() == StatusCode::OK)?;
-        let body = reply.into_body().collect(MAX_REPLY_BYTES).await.ok()?;
-        let statement = probe::statement(&self.network, target.address, &nonce);
-        Some((
-            target.identity,
-            statement,
-            Signature(body[..].try_into().ok()?),
-        ))
     }
 
     fn timeout(&self) -> Duration {

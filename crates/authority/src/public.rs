@@ -1,6 +1,9 @@
 //! The public port's routes, other than the downloads that every cache serves too.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use http::{HeaderValue, Method, Request, Response, StatusCode, header};
@@ -16,9 +19,14 @@ pub struct Routes {
 
 impl Routes {
     pub async fn reply(self: Arc<Self>, request: Request<Bytes>) -> Response<Bytes> {
-        let peer: &SocketAddr = (request.extensions().get()).expect("the server adds it");
+        let peer: SocketAddr = *(request.extensions().get()).expect("the server adds it");
         match (request.method(), request.uri().path()) {
-            (&Method::POST, wire::UPLOAD_PATH) => self.upload(&request).await,
+            (&Method::POST, wire::UPLOAD_PATH) => {
+                // The request's parts keep the connection's whole buffer alive, and an upload waits long.
+                let descriptor = Bytes::copy_from_slice(request.body());
+                drop(request);
+                self.upload(peer.ip(), descriptor).await
+            }
             (_, wire::UPLOAD_PATH) => {
                 let mut reply = text_reply(StatusCode::METHOD_NOT_ALLOWED, "an upload is a POST");
                 reply
@@ -35,14 +43,11 @@ impl Routes {
         }
     }
 
-    async fn upload(&self, request: &Request<Bytes>) -> Response<Bytes> {
-        let reply = self.uploads.reply(request).await;
+    async fn upload(&self, sender: IpAddr, descriptor: Bytes) -> Response<Bytes> {
+        let reply = self.uploads.reply(sender, descriptor.clone()).await;
         if reply.status().is_client_error() {
-            self.monitor.refused_uploads.add(
-                request.body(),
-                reply.body(),
-                self.monitor.state.clock.now(),
-            );
+            let now = self.monitor.state.clock.now();
+            (self.monitor.refused_uploads).add(&descriptor, reply.body(), now);
         }
         reply
     }

@@ -139,7 +139,7 @@ async fn serve(
         Files::open(state.clone(), links.clone(), config_file).watch(),
     );
 
-    let prober_runtime = threads.runtime("prober")?;
+    let prober_runtime = threads.napping_runtime("prober")?;
     let prober = Prober::new(network.clone(), state.findings.clone());
     // Each authority starts at its own place in the list, so that a relay's probes are spread out.
     threads.keep(

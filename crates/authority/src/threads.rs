@@ -1,11 +1,14 @@
 //! The authority's own threads. When any of them ends, all do.
 
-use std::{io, thread::JoinHandle};
+use std::{io, thread::JoinHandle, time::Duration};
 
 use tokio::runtime::{Builder, Handle};
 use tokio_util::sync::CancellationToken;
 
 use crate::Error;
+
+/// How long work that can wait is left to gather.
+pub const NAP: Duration = Duration::from_millis(10);
 
 pub struct Threads {
     stop: CancellationToken,
@@ -38,7 +41,19 @@ impl Threads {
 
     /// A thread for tasks that no other load may delay.
     pub fn runtime(&mut self, name: &str) -> io::Result<Handle> {
-        let runtime = Builder::new_current_thread().enable_all().build()?;
+        self.start(name, Builder::new_current_thread())
+    }
+
+    /// A thread for many small tasks that can wait. It naps whenever it runs out of work, and then
+    /// takes all that has come. Waking it for each packet would cost more than the work does.
+    pub fn napping_runtime(&mut self, name: &str) -> io::Result<Handle> {
+        let mut builder = Builder::new_current_thread();
+        builder.on_thread_park(|| std::thread::sleep(NAP));
+        self.start(name, builder)
+    }
+
+    fn start(&mut self, name: &str, mut builder: Builder) -> io::Result<Handle> {
+        let runtime = builder.enable_all().build()?;
         let (handle, stop) = (runtime.handle().clone(), self.stop.clone());
         self.spawn(name, move || {
             runtime.block_on(stop.cancelled());

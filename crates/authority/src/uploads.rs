@@ -2,7 +2,7 @@
 
 use std::{
     collections::HashMap,
-    net::{IpAddr, SocketAddr},
+    net::IpAddr,
     sync::{
         Arc, Mutex, MutexGuard,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use http::{HeaderValue, Request, Response, StatusCode, header};
+use http::{HeaderValue, Response, StatusCode, header};
 use lanternway_format::{Receipt, SignedDescriptor};
 use lanternway_net::wire;
 use lanternway_protocol::{Input, Timing, UploadError};
@@ -54,15 +54,9 @@ impl Uploads {
     }
 
     /// The reply to an upload.
-    pub async fn reply(&self, request: &Request<Bytes>) -> Response<Bytes> {
-        let sender = request
-            .extensions()
-            .get::<SocketAddr>()
-            .filter(|_| !self.state.network.is_test());
-        match self
-            .submit(sender.map(SocketAddr::ip), request.body())
-            .await
-        {
+    pub async fn reply(&self, sender: IpAddr, descriptor: Bytes) -> Response<Bytes> {
+        let sender = Some(sender).filter(|_| !self.state.network.is_test());
+        match self.submit(sender, descriptor).await {
             Ok(receipt) => {
                 let mut reply = Response::new(receipt.to_bytes().into());
                 let binary = HeaderValue::from_static("application/octet-stream");
@@ -98,15 +92,8 @@ impl Uploads {
         }
     }
 
-    async fn submit(&self, sender: Option<IpAddr>, body: &[u8]) -> Outcome {
-        // A copy, since the body may be a slice that keeps a connection's whole buffer alive.
-        let bytes = Bytes::copy_from_slice(body);
-        let descriptor = SignedDescriptor::parse(bytes.clone())?;
-        if Instant::now() < *self.wary_until() {
-            descriptor
-                .verify(&self.state.network)
-                .inspect_err(|_| self.beware())?;
-        }
+    async fn submit(&self, sender: Option<IpAddr>, bytes: Bytes) -> Outcome {
+        self.screen(bytes.clone())?;
         let answered = async {
             let room = self.room.clone().acquire_owned().await.ok();
             let ticket = self.next_ticket.fetch_add(1, Relaxed);
@@ -126,6 +113,14 @@ impl Uploads {
             Ok(Ok(outcome)) => outcome,
             _ => Err(UploadError::NoQuorum),
         }
+    }
+
+    fn screen(&self, bytes: Bytes) -> Result<(), UploadError> {
+        let descriptor = SignedDescriptor::parse(bytes)?;
+        if Instant::now() < *self.wary_until() {
+            (descriptor.verify(&self.state.network)).inspect_err(|_| self.beware())?;
+        }
+        Ok(())
     }
 
     fn beware(&self) {

@@ -1,0 +1,94 @@
+//! One probe's connection.
+//!
+//! An authority makes one for every relay in each sweep, so it sends as few packets as it can. It
+//! uses only the HTTP library's parser, since its client's buffers and channels cost a third of a probe.
+
+use std::{io, net::SocketAddr};
+
+use httparse::{EMPTY_HEADER, Header, Response, Status::Complete, parse_chunk_size};
+use lanternway_format::Signature;
+use tokio::{
+    io::{AsyncReadExt as _, AsyncWriteExt as _},
+    net::{TcpSocket, TcpStream},
+};
+
+/// A relay may answer from a web server of its own, which adds any headers that it likes.
+const MAX_REPLY_BYTES: u64 = 16 << 10;
+const MAX_HEADERS: usize = 100;
+
+/// Each parse starts from the beginning, so a reply that came a byte at a time would be costly.
+const MAX_READS: usize = 64;
+
+/// The request will go in the handshake's last packet. The connection ends with one reset when it is
+/// dropped, after which neither host has anything to remember.
+pub async fn connect(agent: SocketAddr) -> io::Result<TcpStream> {
+    let socket = match agent {
+        SocketAddr::V4(_) => TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+    };
+    socket.set_zero_linger()?;
+    rustix::net::sockopt::set_tcp_quickack(&socket, false)?;
+    socket.connect(agent).await
+}
+
+/// Sends the request, and gives the signature with which the reply's body begins.
+pub async fn ask(mut stream: TcpStream, request: &str) -> Option<Signature> {
+    stream.write_all(request.as_bytes()).await.ok()?;
+    let (mut stream, mut reply) = (stream.take(MAX_REPLY_BYTES), Vec::with_capacity(256));
+    for _ in 0..MAX_READS {
+        stream.read_buf(&mut reply).await.ok().filter(|n| *n > 0)?;
+        if let Some(signature) = body(&reply)?.first_chunk() {
+            return Some(Signature(*signature));
+        }
+    }
+    None
+}
+
+/// As much of the body as has come, or `None` if the reply is broken or no success.
+fn body(mut rest: &[u8]) -> Option<Vec<u8>> {
+    let (mut headers, mut content) = ([EMPTY_HEADER; MAX_HEADERS], Vec::new());
+    let is_coding = |header: &Header| header.name.eq_ignore_ascii_case("transfer-encoding");
+    loop {
+        let mut head = Response::new(&mut headers);
+        let Complete(length) = head.parse(rest).ok()? else {
+            return Some(content);
+        };
+        rest = &rest[length..];
+        match head.code? {
+            100..200 => {}
+            200 if head.headers.iter().any(is_coding) => break,
+            200 => return Some(rest.into()),
+            _ => return None,
+        }
+    }
+    while let Complete((start, length @ 1..)) = parse_chunk_size(rest).ok()? {
+        let chunk = &rest[start..];
+        let (chunk, after) = chunk.split_at(chunk.len().min(length as usize));
+        content.extend(chunk);
+        rest = after.get("\r\n".len()..).unwrap_or_default();
+    }
+    Some(content)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_form_of_reply_is_read_wherever_its_packets_end() {
+        for reply in [
+            "HTTP/1.1 200 OK\r\ncontent-length: 6\r\n\r\nsigned",
+            "HTTP/1.0 200 OK\r\n\r\nsigned",
+            "HTTP/1.1 103 Early Hints\r\nlink: x\r\n\r\nHTTP/1.1 200 OK\r\n\r\nsigned",
+            "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nsi\r\n4;x\r\ngned\r\n0\r\n\r\n",
+        ] {
+            let reply = reply.as_bytes();
+            assert_eq!(body(reply).unwrap(), b"signed");
+            for end in 0..reply.len() {
+                assert!(b"signed".starts_with(&body(&reply[..end]).unwrap()));
+            }
+        }
+        assert_eq!(body(b"HTTP/1.1 404 Not Found\r\n\r\nsigned"), None);
+        assert_eq!(body(b"SSH-2.0\r\n"), None);
+    }
+}
