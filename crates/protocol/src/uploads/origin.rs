@@ -25,6 +25,11 @@ use crate::{UploadError, context::Context, effects::Effects, message::Batch};
 /// signatures at any size, so slow peers get fewer and fuller ones.
 const BATCH_INTERVAL: Duration = Duration::from_millis(50);
 
+/// Under a steady trickle they are this far apart on average, since each also costs every authority a
+/// sync and several wake-ups. A queue that was quiet may first send [`SAVED_BATCHES`] sooner.
+const STEADY_BATCH_INTERVAL: Duration = Duration::from_millis(300);
+const SAVED_BATCHES: u32 = 8;
+
 /// The least room for which a batch goes, which holds 64 ordinary descriptors. If each freed byte were
 /// filled at once, a long queue would go in tiny batches.
 const LEAST_ROOM_BYTES: usize = 12_000;
@@ -42,6 +47,8 @@ pub(crate) struct Origin {
     queues: [Queue; 2],
     /// When each queue's last batch went.
     last_batches: [Duration; 2],
+    /// When each queue may send its next at the steady pace.
+    steady_turns: [Duration; 2],
     quota: OwnQuota,
     tickets: Tickets,
     pub receipts: Receipts,
@@ -243,8 +250,13 @@ impl Origin {
             return None;
         }
         let pause = BATCH_INTERVAL * open.max(1) as u32;
-        if queue.len() < MAX_BATCH_DESCRIPTORS && !effects.wait_until(*last_batch + pause) {
-            return None;
+        if queue.len() < MAX_BATCH_DESCRIPTORS {
+            let turn = &mut self.steady_turns[kind];
+            let saved = turn.saturating_sub(STEADY_BATCH_INTERVAL * SAVED_BATCHES);
+            if !effects.wait_until(saved.max(*last_batch + pause)) {
+                return None;
+            }
+            *turn = cx.now.monotonic.max(*turn) + STEADY_BATCH_INTERVAL;
         }
         *last_batch = cx.now.monotonic;
         Some(queue.take(room_bytes))

@@ -167,3 +167,16 @@ fn ranges_that_come_one_after_another_do_not_use_up_an_origins_share() {
         assert!(matches!(rig.replies.get(&ticket), Some(Ok(_))), "{relay}");
     }
 }
+
+#[test]
+fn a_steady_trickle_goes_in_a_batch_every_300_ms_once_eight_have_gone_sooner() {
+    let mut rig = Rig::with(|body| list(body, 0..600));
+    let mut tickets = Vec::new();
+    for relay in 0..600 {
+        tickets.extend(rig.post([&rig.revision(relay, 2)]));
+        rig.wait(millis(10));
+    }
+    assert_eq!(rig.batches().len(), 8 + 6000 / 300 + 1);
+    rig.wait(millis(300));
+    assert!(tickets.iter().all(|it| rig.replies[it].is_ok()));
+}

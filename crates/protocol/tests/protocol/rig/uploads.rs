@@ -67,6 +67,10 @@ impl Rig {
     pub fn upload(&mut self, descriptor: &SignedDescriptor) -> Result<Receipt, UploadError> {
         let ticket = self.post([descriptor])[0];
         self.wait(millis(50));
+        if !self.replies.contains_key(&ticket) {
+            // Batches are further apart once several have gone in a row.
+            self.wait(millis(250));
+        }
         self.replies.remove(&ticket).expect("it has replied")
     }
 
