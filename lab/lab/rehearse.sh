@@ -1,11 +1,12 @@
 #!/bin/bash
-# Runs a scenario on separate hosts that are network namespaces on this machine, and kills all
-# that runs on one of them part of the way through. Needs unshare and ip, and no root.
+# Runs a scenario on separate hosts that are network namespaces on this machine. Needs unshare and
+# ip, and no root. Given a time, it kills all that runs on one host then. With CORES=2, each
+# authority's host has two cores to itself, and the other hosts share the rest.
 #
 #   lab/lab/rehearse.sh target/release/lanternway-lab scenarios/quick.toml /tmp/rehearsal 3 14
 set -euo pipefail
-usage="usage: $0 LAB SCENARIO NEW-FOLDER CACHES SECONDS-UNTIL-THE-KILL"
-lab=${1:?$usage} scenario=${2:?$usage} dir=${3:?$usage} caches=${4:?$usage} kill_after=${5:?$usage}
+usage="usage: $0 LAB SCENARIO NEW-FOLDER CACHES [SECONDS-UNTIL-THE-KILL]"
+lab=${1:?$usage} scenario=${2:?$usage} dir=${3:?$usage} caches=${4:?$usage} kill_after=${5:-}
 
 if [ -z "${REHEARSING:-}" ]; then
     REHEARSING=1 exec unshare --map-root-user --net --mount --pid --fork --kill-child --mount-proc "$0" "$@"
@@ -31,15 +32,21 @@ done
 "$lab" prepare "$scenario" --hosts "$dir/hosts.txt" --dir "$dir/prepared"
 start=$(($(date +%s) + 3))
 start_host() {
-    ip netns exec "host$1" "$lab" host --dir "$dir/prepared" --index "$1" --start "$start" \
+    local pin=() each=${CORES:-0}
+    if ((each > 0)); then
+        pin=(taskset -c "$(($1 < 9 ? $1 * each : 9 * each))-$((($1 < 9 ? ($1 + 1) * each : $(nproc)) - 1))")
+    fi
+    ip netns exec "host$1" "${pin[@]}" "$lab" host --dir "$dir/prepared" --index "$1" --start "$start" \
         --data "$dir/data" --records "$dir/records/$1" >>"$dir/host$1.log" 2>&1 &
     pids[$1]=$!
 }
 for index in "${!roles[@]}"; do start_host "$index"; done
 
-sleep $((3 + kill_after))
-kill -KILL "${pids[0]}"
-sleep 2
-start_host 0
+if [ -n "$kill_after" ]; then
+    sleep $((3 + kill_after))
+    kill -KILL "${pids[0]}"
+    sleep 2
+    start_host 0
+fi
 wait
 "$lab" report --dir "$dir/prepared" --out "$dir/history" "$dir/records"

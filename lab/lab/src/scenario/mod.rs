@@ -51,6 +51,8 @@ pub struct Authorities {
     pub noise: f64,
     /// How many have a bandwidth file, from the first on. All, if not given.
     pub bandwidth_files: Option<usize>,
+    /// Each one's `download_capacity`, for the whole run.
+    pub capacity: Option<u32>,
 }
 
 impl Default for Authorities {
@@ -60,6 +62,7 @@ impl Default for Authorities {
             out_of_reach: 0.02,
             noise: Scanner::NOISE,
             bandwidth_files: None,
+            capacity: None,
         }
     }
 }

@@ -108,8 +108,8 @@ impl Surroundings {
                 }
                 let inner = inner.to_string();
                 node.configure(toml! { peer_listen = inner  peer_addresses = peer_addresses })?;
-                if stage.is_shaped() {
-                    let capacity = stage.authority_capacity();
+                let shaped = stage.is_shaped().then(|| stage.authority_capacity());
+                if let Some(capacity) = stage.scenario.settings(0).authorities.capacity.or(shaped) {
                     node.configure(toml! { download_capacity = capacity })?;
                 }
                 Front::Authority {
