@@ -50,6 +50,27 @@ So 25 of 28 are within 15%, and the three in bold aren't. The two warm ones are 
 generator was 0.034 s late in the first, and junk costs a real cache a key agreement each. I don't know the cause of the third. The
 simulation gives the same figures for the same seed, and took 42 s for 200,000 clients on one core of a busy machine, built without link-time optimisation.
 
+## With the new client
+
+The first real runs of the rewritten download seemed to contradict the simulation on four loads. Each had its own cause, and none was the model of TCP, which I had suspected.
+
+| Load | What differed | Cause |
+|---|---|---|
+| `range-calm` | Warm 0.43 s, against 0.25 simulated | The simulated figure was of an earlier draft. The same commit and seed give 0.42 |
+| `third-fails` | 7.2 and 18.7 s, against 2.8 and 7.0 | The seeds differed, and with one of them the lot took the last fallback too. The failing caches are now named (ce86626) |
+| `forged-junk` | Warm 0.94 s, against 0.61 | The flood came in a burst every 10 ms, and honest questions slipped in between. Real timers drift apart, and simulated ones never do |
+| `stopped` | 82 of 100 never finished, against 3 | The simulation published nothing after the run's last period. Really the next list comes after 60 s, and a client that isn't done starts again. Now 73 (b41302f) |
+
+The last two had hidden real faults of the product. With an even flood the simulated waits rose from 0.6 and 5.3 s to 2.3 and 10.8. That overshot: tasks run only at
+whole milliseconds, so the flood always came on the same side of the honest packets, and a full queue admits whoever is first. Each flow now has its own place within the tick (71b4bad), which gave 2.1 and 7.7.
+
+The rig had a fault in both forms, which only showed once clients trusted a server's word on its queue. The nine authorities share one uplink, but each was configured with all of it. So they
+promised no wait while the link dropped their replies (c3c4eb9).
+
+`far-and-slow` was much milder than the load that it stands for, on which release 0.2 had taken 13 to 18 s warm, and 6 to 8% of cold clients never finished. I varied it under 0.2's
+client, and never looked at the new one's figures. Round trips of 0.6 to 1.5 s, 8% loss, half the lines at 256 kbit/s and lists up to 48 periods old give 11 to 12 s, and about 5% that need over a minute.
+Round trips of up to 2 s gave 43 s warm, and twelve times the clients changed little.
+
 ## The search
 
 A mix is ten traits drawn by lot, and a climb redraws one trait in each of the worst mixes. Twelve mixes and one step, against the first draft of the

@@ -25,15 +25,25 @@ fn simulate(scenario: &str, seed: u64) -> Value {
     report["periods"][0].clone()
 }
 
-/// Every client must finish, and the p99 of each class be within these seconds.
-fn assert_within(load: &str, warm_s: f64, cold_s: f64) {
-    let period = simulate(&format!("{HERD}{load}"), 1);
-    for (class, most) in [("warm", warm_s), ("cold", cold_s)] {
-        let waits = &period["waits"][class];
-        assert_eq!(waits["unfinished"], 0, "{class} in {load}");
-        let p99 = waits["p99"].as_f64().unwrap();
-        assert!(p99 <= most, "{class} took {p99} s in {load}");
-    }
+/// Under each load every client must finish, and the warm and the cold p99 be within these seconds.
+fn assert_within(loads: &[(String, f64, f64)]) {
+    let misses = |(load, warm_s, cold_s): &(String, f64, f64)| {
+        let waits = &simulate(&format!("{HERD}{load}"), 1)["waits"];
+        let is_within = |class: &str, most: f64| {
+            waits[class]["unfinished"] == 0 && waits[class]["p99"].as_f64().unwrap() <= most
+        };
+        let (warm, cold) = (&waits["warm"]["p99"], &waits["cold"]["p99"]);
+        (!is_within("warm", *warm_s) || !is_within("cold", *cold_s))
+            .then(|| format!("{warm} s and {cold} s, or some never, in {load}"))
+    };
+    let misses: Vec<_> = std::thread::scope(|scope| {
+        let runs = loads.iter().map(|load| scope.spawn(move || misses(load)));
+        let runs: Vec<_> = runs.collect();
+        runs.into_iter()
+            .flat_map(|run| run.join().unwrap())
+            .collect()
+    });
+    assert!(misses.is_empty(), "{misses:#?}");
 }
 
 fn fault(keys: &str) -> String {
@@ -121,46 +131,60 @@ fn one_connection_fills_a_slow_line_whether_that_queues_polices_or_loses() {
 
 #[test]
 fn a_calm_herd_is_served_within_its_targets() {
-    assert_within("", 0.55, 1.8);
-    assert_within("clients.streams_only = true", 0.75, 2.6);
-    assert_within(
-        "clients.shared_addresses = { count = 10, share = 0.5 }",
-        0.55,
-        1.8,
-    );
+    let shared = "clients.shared_addresses = { count = 10, share = 0.5 }";
+    assert_within(&[
+        (String::new(), 0.55, 1.8),
+        ("clients.streams_only = true".into(), 0.75, 2.6),
+        (shared.into(), 0.55, 1.8),
+    ]);
 }
 
 #[test]
 fn a_herd_gets_past_caches_that_go_silent_die_or_restart() {
-    for kind in ["silence", "kill", "restart"] {
-        let load = fault(&format!(
+    let busiest = |kind| {
+        fault(&format!(
             "kind = '{kind}', caches = {{ busiest = 1 }}, at = 'top+2s'"
-        ));
-        assert_within(&load, 1.0, 2.9);
-    }
+        ))
+    };
+    assert_within(&[
+        (busiest("silence"), 1.0, 2.9),
+        (busiest("kill"), 1.0, 2.9),
+        (busiest("restart"), 1.0, 2.9),
+    ]);
 }
 
 #[test]
 fn a_herd_gets_past_every_kind_of_bad_cache() {
-    let kinds = "stale corrupt truncated trickling five-signatures expanding inflated-capacity \
-                 false-hints silent dawdling accomplices always-busy false-range";
-    for how in kinds.split_whitespace() {
-        let load = fault(&format!("kind = 'bad-cache', how = '{how}', caches = [1]"));
-        assert_within(&load, 2.5, 9.0);
-    }
+    let bad = |how| fault(&format!("kind = 'bad-cache', how = '{how}', caches = [1]"));
+    assert_within(&[
+        (bad("stale"), 2.5, 9.0),
+        (bad("corrupt"), 2.5, 9.0),
+        (bad("truncated"), 2.5, 9.0),
+        (bad("trickling"), 2.5, 9.0),
+        (bad("five-signatures"), 2.5, 9.0),
+        (bad("expanding"), 2.5, 9.0),
+        (bad("inflated-capacity"), 2.5, 9.0),
+        (bad("false-hints"), 2.5, 9.0),
+        (bad("silent"), 2.5, 9.0),
+        (bad("dawdling"), 2.5, 9.0),
+        (bad("accomplices"), 2.5, 9.0),
+        (bad("always-busy"), 2.5, 9.0),
+        (bad("false-range"), 2.5, 9.0),
+    ]);
 }
 
 #[test]
 fn a_herd_is_served_through_floods() {
-    for keys in [
-        "connections = 1000, requests_a_second = 300, datagrams_a_second = 100, varied = true",
-        "datagrams_a_second = 2000, varied = true, forged = true",
-    ] {
-        let load = fault(&format!(
-            "kind = 'flood', caches = 'all', at = 'top-2s', {keys}"
-        ));
-        assert_within(&load, 0.75, 5.0);
-    }
+    let flood = |keys| {
+        fault(&format!(
+            "kind = 'flood', caches = 'all', at = 'top-2s', varied = true, {keys}"
+        ))
+    };
+    let one_range = "connections = 1000, requests_a_second = 300, datagrams_a_second = 100";
+    assert_within(&[
+        (flood(one_range), 0.75, 5.0),
+        (flood("datagrams_a_second = 2000, forged = true"), 0.75, 5.0),
+    ]);
 }
 
 #[test]
