@@ -72,7 +72,7 @@ impl Desk {
         entries.sort_by_key(Entry::id);
         entries.dedup_by_key(|entry| entry.id());
         self.body.height = self.body.height.next();
-        (self.budgets).advance(&self.world.test.network, &self.body.clone().into(), []);
+        (self.budgets).advance(&self.world.test.network, &self.body, []);
     }
 }
 
@@ -127,7 +127,7 @@ fn uploads_that_a_liar_holds_back_keep_their_place_in_the_budget() {
         profile,
         charge: *charge,
     });
-    (desk.budgets).advance(&desk.world.test.network, &desk.body.clone().into(), waiting);
+    (desk.budgets).advance(&desk.world.test.network, &desk.body, waiting);
     assert!(matches!(
         desk.upload(relay(9000, 5, 5)),
         Err(OverBudget::Delta { .. })

@@ -20,7 +20,7 @@ fn budgets(edit: impl FnOnce(&mut Body)) -> Budgets {
     };
     edit(&mut body);
     let mut budgets = Budgets::new(&world.test.network);
-    budgets.advance(&world.test.network, &body.clone().into(), []);
+    budgets.advance(&world.test.network, &body, []);
     budgets
 }
 

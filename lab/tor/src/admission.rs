@@ -110,7 +110,7 @@ fn over_budget(
     when: &str,
 ) -> Vec<Refusal> {
     let mut budgets = Budgets::new(network);
-    budgets.advance(network, &parent.clone().into(), []);
+    budgets.advance(network, parent, []);
     let refusal = |profile: Profile| {
         let error = spend(&mut budgets, parent.entry(&profile.identity), &profile).err()?;
         Some(Refusal::of(&profile, format!("{when}, {error}")))

@@ -4,7 +4,7 @@
 //! are part of the merge's rules, so they don't follow the codec from one version to the next.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeSet, HashMap},
     net::IpAddr,
     ops::Deref,
 };
@@ -66,16 +66,7 @@ impl Vocabulary {
         vocabulary
     }
 
-    pub fn remove(&mut self, profile: &Profile) {
-        for value in Shared::of(profile) {
-            match self.0.get_mut(&value) {
-                Some(holders @ 2..) => *holders -= 1,
-                _ => drop(self.0.remove(&value)),
-            }
-        }
-    }
-
-    pub fn add(&mut self, profile: &Profile) {
+    fn add(&mut self, profile: &Profile) {
         for value in Shared::of(profile) {
             *self.0.entry(value).or_default() += 1;
         }
@@ -192,8 +183,8 @@ pub fn allowance(rules: &Rules, entry: &Entry) -> Allowance {
 pub struct Footprint {
     /// A number for each shared value, since prefixes are many and a number is quick to compare.
     numbers: HashMap<Shared, u32>,
-    /// Each prefix's bytes, and how many of its entries have each value, by its number.
-    prefixes: HashMap<Prefix, (u32, BTreeMap<u32, u32>)>,
+    /// Each prefix's bytes, and the numbers of the values that it has paid for.
+    prefixes: HashMap<Prefix, (u32, BTreeSet<u32>)>,
 }
 
 impl Footprint {
@@ -226,7 +217,7 @@ impl Footprint {
     pub(crate) fn growth(&self, prefix: Prefix, old: Option<&Profile>, new: &Profile) -> u32 {
         let is_new = |value: &&Shared| {
             let known = self.prefixes.get(&prefix).zip(self.numbers.get(value));
-            known.is_none_or(|((_, paid), number)| !paid.contains_key(number))
+            known.is_none_or(|((_, paid), number)| !paid.contains(number))
         };
         let spelling: u32 = Shared::of(new)
             .iter()
@@ -243,33 +234,10 @@ impl Footprint {
         });
         for prefix in new.prefixes() {
             let (bytes, paid) = self.prefixes.entry(prefix).or_default();
-            let spelled = values.iter().filter(|(bytes, number)| {
-                let holders = paid.entry(*number).or_default();
-                *holders += 1;
-                *bytes > 0 && *holders == 1
-            });
+            let spelled = values
+                .iter()
+                .filter(|(bytes, number)| *bytes > 0 && paid.insert(*number));
             *bytes += own_growth(prefix, old, new) + spelled.map(|(bytes, _)| bytes).sum::<u32>();
-        }
-    }
-
-    /// Takes out a profile that was added as a new one. Its values keep their numbers.
-    pub(crate) fn remove(&mut self, profile: &Profile) {
-        for prefix in profile.prefixes() {
-            let (bytes, paid) = self.prefixes.entry(prefix).or_default();
-            *bytes -= own_growth(prefix, None, profile);
-            for value in Shared::of(profile) {
-                let number = self.numbers[&value];
-                match paid.get_mut(&number) {
-                    Some(holders @ 2..) => *holders -= 1,
-                    _ => *bytes -= paid.remove(&number).map_or(0, |_| value.bytes()),
-                }
-            }
-        }
-    }
-
-    pub(crate) fn remove_second(&mut self, prefixes: [Prefix; 2]) {
-        for prefix in prefixes {
-            self.prefixes.entry(prefix).or_default().0 -= IPV6_BYTES;
         }
     }
 

@@ -5,10 +5,9 @@
 //! network as a whole can admit 7/4 of what each authority does. The defaults leave room for that.
 
 pub(crate) mod cost;
-mod listed;
 pub(crate) mod size;
 
-use std::{collections::HashMap, sync::Arc};
+use std::collections::HashMap;
 
 use lanternway_format::{
     Body, Entry, Network, Profile, Standing,
@@ -140,7 +139,6 @@ pub enum Part {
 #[derive(Clone, Debug)]
 pub struct Budgets {
     rules: Rules,
-    listed: listed::Listed,
     vocabulary: Vocabulary,
     /// These three count what is listed and what waits to be.
     footprint: Footprint,
@@ -167,7 +165,6 @@ impl Budgets {
     pub fn after(network: &Network, body: Option<&Body>) -> Self {
         Self {
             rules: Rules::after(network, body),
-            listed: Default::default(),
             vocabulary: Vocabulary::default(),
             footprint: Footprint::default(),
             size: Size::default(),
@@ -185,7 +182,7 @@ impl Budgets {
     pub fn advance<'a>(
         &mut self,
         network: &Network,
-        body: &Arc<Body>,
+        body: &Body,
         waiting: impl IntoIterator<Item = Change<'a>>,
     ) {
         let rules = Rules::after(network, Some(body));
@@ -198,11 +195,16 @@ impl Budgets {
             };
             account.spent_bytes > 0
         });
+        self.vocabulary = Vocabulary::of(body.entries.iter().filter(|entry| lasts(&rules, entry)));
         self.rules = rules;
-        self.listed.advance(body);
-        self.vocabulary = self.listed.vocabulary.clone();
-        self.footprint = self.listed.footprint.clone();
-        (self.size, self.sizes) = (self.listed.size, self.listed.sizes.clone());
+        self.footprint = Footprint::of(&body.entries);
+        self.size = Size::default();
+        self.sizes.clear();
+        for Entry { profile, .. } in &body.entries {
+            let size = Size::growth(None, profile);
+            self.size = self.size.plus(size);
+            (profile.prefixes()).for_each(|prefix| self.grow(prefix, size));
+        }
         waiting.into_iter().for_each(|change| self.hold(change));
     }
 

@@ -55,14 +55,6 @@ impl Size {
         }
     }
 
-    pub fn minus(self, less: Self) -> Self {
-        Self {
-            entries: self.entries - less.entries,
-            document_bytes: self.document_bytes - less.document_bytes,
-            annex_bytes: self.annex_bytes - less.annex_bytes,
-        }
-    }
-
     /// The room that is left below a limit, with each of its measures put through `share`.
     pub fn room(self, limit: Self, share: impl Fn(usize) -> usize) -> Self {
         let left = |now: usize, limit: usize| share(limit.saturating_sub(now));

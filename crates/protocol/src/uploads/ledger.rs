@@ -381,9 +381,7 @@ impl Ledger {
 
     /// Counts everything anew, from the newest document and what still waits to be listed.
     pub fn handle_document(&mut self, cx: &Context, effects: &mut Effects, held: &Holdings) {
-        let Some(body) = cx.newest().map(|it| it.body()) else {
-            return;
-        };
+        let Some(body) = cx.newest_body() else { return };
         self.unlisted_retirements.clear();
         self.restatements.clear();
         self.waiting.handle_document(effects, body);
