@@ -125,5 +125,7 @@ fn vote(test: &TestNetwork, old: &Body, all: &Population, uploads: &[SignedDescr
         }
     }
     vote.newcomers.sort_by_key(|newcomer| newcomer.upload);
+    vote.uploads = uploads.iter().map(SignedDescriptor::digest).collect();
+    vote.uploads.sort_unstable();
     vote
 }
