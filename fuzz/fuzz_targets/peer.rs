@@ -10,7 +10,7 @@ use lanternway_fuzz::{
 };
 use lanternway_protocol::{
     Equivocation, Message,
-    message::{Certificate, SignedVote},
+    message::{Certificate, Encoded, SignedVote},
 };
 use libfuzzer_sys::Corpus;
 use rand::prelude::*;
@@ -217,7 +217,8 @@ fn variations(message: Message) -> Vec<Vec<Message>> {
                 },
                 Message::Body {
                     digest: id.digest,
-                    encoded,
+                    signatures: DOCUMENTS[2].signatures().to_vec(),
+                    encoded: Encoded::Whole(encoded),
                 },
             ]
         }

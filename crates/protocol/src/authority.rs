@@ -21,6 +21,7 @@ use crate::{
     fetch::Fetcher,
     message::{Item, SignedVote},
     nonces::Nonces,
+    parts::Parts,
     proofs::Proofs,
     records::{self, ENTERED, FIRST_ROUND, SIGNED, StartError, VOTE},
     revocations::Revocations,
@@ -65,6 +66,7 @@ pub struct Authority {
     fetcher: Fetcher,
     /// Documents that peers have fetched, as they were sent.
     coded: Coded,
+    parts: Parts,
     proofs: Proofs,
     peers: BTreeMap<PublicKey, Peer>,
 }
@@ -73,6 +75,8 @@ pub struct Authority {
 struct Peer {
     /// The newest document that it claims.
     newest: Option<DocumentId>,
+    /// What it has published, while we lack the body.
+    published: Option<Message>,
     /// Its latest message of each kind for a round that has not opened here.
     early: Vec<(Purpose, Message)>,
     /// Whether its link was made anew since we last repeated everything to it.
@@ -82,7 +86,7 @@ struct Peer {
     next_body: Duration,
     next_holdings: Duration,
     next_published: Duration,
-    next_votes: BTreeMap<Digest, Duration>,
+    next_answers: BTreeMap<Digest, Duration>,
 }
 
 impl Authority {
@@ -150,6 +154,7 @@ impl Authority {
             spreader: Spreader::default(),
             fetcher: Fetcher::default(),
             coded: Coded::default(),
+            parts: Parts::default(),
             proofs: Proofs::restore(&mut effects, &stored)?,
             peers: BTreeMap::new(),
             nonces,
@@ -179,6 +184,7 @@ impl Authority {
         loop {
             self.follow_clocks();
             self.advance();
+            (self.parts).tick(&self.cx, &mut self.effects, &mut self.fetcher);
             self.fetcher.flush(&self.cx, &mut self.effects);
             if !self.effects.goes_on() {
                 return;
@@ -450,7 +456,6 @@ impl Authority {
         let (cx, effects) = (&mut self.cx, &mut self.effects);
         effects.act(Action::Publish(document.clone()));
         cx.push_document(document.clone());
-        self.coded = Coded::default();
         if document.period() == self.round.period() {
             self.round.handle_published(cx, effects, &document);
         }

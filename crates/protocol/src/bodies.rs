@@ -1,24 +1,50 @@
 //! Documents between peers and in the journal, as deltas from a recent one where possible.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use bytes::Bytes;
 use lanternway_codec::DecodeError;
 use lanternway_format::{Digest, Document, UnverifiedDocument};
 
-use crate::context::Context;
+use crate::{
+    context::Context,
+    message::{Encoded, PARTS},
+};
+
+/// The lengths that are sent in [parts](crate::parts). A shorter body isn't worth a second round trip,
+/// and a longer one would let a liar have us keep more.
+const IN_PARTS: RangeInclusive<usize> = 64 << 10..=3 << 20;
 
 /// Coded documents, by their digest and their base's. We hold few documents, so however often peers
 /// ask, there are few to code.
 #[derive(Default)]
-pub(crate) struct Coded(BTreeMap<(Digest, Option<Digest>), Bytes>);
+pub(crate) struct Coded {
+    bodies: BTreeMap<(Digest, Option<Digest>), Encoded>,
+    parts: BTreeMap<Digest, Bytes>,
+}
 
 impl Coded {
-    pub fn get(&mut self, base: Option<&Document>, target: &UnverifiedDocument) -> Bytes {
+    pub fn get(&mut self, base: Option<&Document>, target: &UnverifiedDocument) -> Encoded {
         let base = base.filter(|base| base.period() < target.period());
         let key = (target.digest(), base.map(|base| base.digest()));
-        let coded = self.0.entry(key).or_insert_with(|| encode(base, target));
+        let coded = self.bodies.entry(key).or_insert_with(|| {
+            // Without signatures, every peer's parts are the same.
+            let whole = encode(base, &target.with_signatures(Vec::new()));
+            if !IN_PARTS.contains(&whole.len()) {
+                return Encoded::Whole(whole);
+            }
+            Encoded::InParts(std::array::from_fn(|at| {
+                let part = whole.slice(whole.len() * at / PARTS..whole.len() * (at + 1) / PARTS);
+                let digest = Digest::of(&part);
+                self.parts.insert(digest, part);
+                digest
+            }))
+        });
         coded.clone()
+    }
+
+    pub fn part(&self, digest: &Digest) -> Option<&Bytes> {
+        self.parts.get(digest)
     }
 }
 

@@ -59,6 +59,33 @@ impl Fetcher {
     /// Says that we lack an item, and that this peer should have it. It is asked when its turn
     /// comes.
     pub fn want(&mut self, cx: &Context, effects: &mut Effects, item: Item, peer: PublicKey) {
+        self.want_for_turn(cx, effects, item, peer, cx.timing.grace / 2);
+    }
+
+    /// The same where there is no time for turns.
+    pub fn want_at_once(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        item: Item,
+        peer: PublicKey,
+    ) {
+        self.want_for_turn(cx, effects, item, peer, Duration::ZERO);
+    }
+
+    /// Whether we have said so in this tick, and have named that peer.
+    pub fn is_wanted(&self, item: Item, peer: &PublicKey) -> bool {
+        (self.wants.get(&item)).is_some_and(|want| want.live && want.sources.contains_key(peer))
+    }
+
+    fn want_for_turn(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        item: Item,
+        peer: PublicKey,
+        turn: Duration,
+    ) {
         if peer == cx.identity {
             return;
         }
@@ -70,7 +97,7 @@ impl Fetcher {
         want.live = true;
         let source = want.sources.entry(peer).or_insert_with(|| {
             let due = want.next_turn;
-            want.next_turn += cx.timing.grace / 2;
+            want.next_turn += turn;
             Source {
                 due,
                 asked: Duration::ZERO,
@@ -78,6 +105,9 @@ impl Fetcher {
                 owes_answer: false,
             }
         });
+        if turn.is_zero() && source.times_asked == 0 {
+            source.due = Duration::ZERO;
+        }
         if !effects.wait_until(source.due) {
             return;
         }

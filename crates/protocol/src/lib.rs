@@ -36,6 +36,7 @@ mod merge_versions;
 pub mod message;
 mod nonces;
 mod offence;
+mod parts;
 mod proofs;
 mod records;
 mod revocations;

@@ -32,8 +32,12 @@ pub const MAX_SMALL_MESSAGE_BYTES: usize = 256 << 10;
 pub enum Message {
     /// A vote, sent at the cut if it names few uploads, or fetched.
     Vote(SignedVote),
-    /// A fetched document or unsigned body, as a delta or snapshot.
-    Body { digest: Digest, encoded: Bytes },
+    /// A fetched document, or a proposed one, which has no signatures yet.
+    Body {
+        digest: Digest,
+        signatures: Vec<Endorsement>,
+        encoded: Encoded,
+    },
     /// Answers `CatchUp`: the newest document, and the recent or unlisted uploads stamped.
     Holdings {
         nonce: u64,
@@ -110,6 +114,8 @@ pub enum Message {
     Ready(Ready),
     /// The sender's vote at the cut, if it names many uploads.
     VoteInBrief(Brief),
+    /// A fetched part of an encoded body.
+    Part(Bytes),
 }
 
 impl Message {
@@ -145,7 +151,9 @@ impl Message {
             Self::Admit(_) | Self::Accept { .. } | Self::Hold(_) | Self::Stamp { .. } => {
                 Lane::Uploads
             }
-            Self::Body { .. } | Self::Holdings { .. } | Self::Certificate(_) => Lane::Bulk,
+            Self::Body { .. } | Self::Part(_) | Self::Holdings { .. } | Self::Certificate(_) => {
+                Lane::Bulk
+            }
             _ => Lane::Round,
         }
     }
@@ -215,7 +223,21 @@ pub enum Item {
     Descriptor(Dated),
     /// By the body's digest.
     Body(Digest),
+    /// By the digest of its bytes.
+    Part(Digest),
 }
+
+/// A delta or snapshot without signatures.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Encoded {
+    /// Its bytes.
+    Whole(Bytes),
+    /// The digests of the parts that it can be fetched in, from several peers at once.
+    InParts([Digest; PARTS]),
+}
+
+/// How many parts that is.
+pub const PARTS: usize = 16;
 
 /// Uploads on their way to being certified.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

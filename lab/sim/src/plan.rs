@@ -247,6 +247,7 @@ impl Class {
             Message::Published { .. } => Self::Published,
             Message::Fetch { .. }
             | Message::Body { .. }
+            | Message::Part(_)
             | Message::Certificate(_)
             | Message::Told(_) => Self::Fetch,
             message => match message.round_claim().map(|claim| claim.purpose()) {

@@ -2,16 +2,15 @@
 
 use std::{mem, time::Duration};
 
-use bytes::Bytes;
 use lanternway_codec::DecodeError;
 use lanternway_format::{Digest, DocumentId, Endorsement, PublicKey, Purpose};
 
-use super::Authority;
+use super::{Authority, Peer};
 use crate::{
     Lane, Message, bodies,
     context::Context,
     fetch::MAX_FETCH_ITEMS,
-    message::{Item, MessageError},
+    message::{Encoded, Item, MessageError},
     offence::{Offence, require},
 };
 
@@ -117,7 +116,15 @@ impl Authority {
                 }
             }
             Message::Fetch { items, base } => self.handle_fetch(from, &items, base)?,
-            Message::Body { digest, encoded } => self.handle_body(from, digest, &encoded)?,
+            Message::Body {
+                digest,
+                signatures,
+                encoded,
+            } => self.handle_body(from, digest, signatures, encoded)?,
+            Message::Part(part) => {
+                self.parts.handle_part(from, part);
+                self.take_whole_bodies();
+            }
             Message::Published { id, signatures } => self.handle_published(from, id, signatures)?,
             Message::Equivocation(proof) => self.proofs.handle(cx, effects, *proof)?,
             Message::Vote(_)
@@ -175,12 +182,15 @@ impl Authority {
         let (cx, effects) = (&self.cx, &mut self.effects);
         let peer = self.peers.entry(from).or_default();
         let mut descriptors = Vec::new();
-        peer.next_votes.retain(|_, next| *next > cx.now.monotonic);
+        peer.next_answers.retain(|_, next| *next > cx.now.monotonic);
         for item in items {
             let answer = match item {
                 Item::Vote(digest) => (self.round.vote(digest))
-                    .filter(|_| may_answer(cx, peer.next_votes.entry(*digest).or_default()))
+                    .filter(|_| may_answer(cx, peer.next_answers.entry(*digest).or_default()))
                     .map(|vote| Message::Vote(vote.clone())),
+                Item::Part(digest) => (self.coded.part(digest))
+                    .filter(|_| may_answer(cx, peer.next_answers.entry(*digest).or_default()))
+                    .map(|part| Message::Part(part.clone())),
                 Item::Descriptor(wanted) => {
                     descriptors.push(*wanted);
                     None
@@ -193,6 +203,7 @@ impl Authority {
                     body.filter(|_| may_answer(cx, &mut peer.next_body))
                         .map(|body| Message::Body {
                             digest: *digest,
+                            signatures: body.signatures().to_vec(),
                             encoded: self
                                 .coded
                                 .get(base.and_then(|base| cx.document(base)), body),
@@ -212,16 +223,43 @@ impl Authority {
         &mut self,
         from: PublicKey,
         digest: Digest,
-        encoded: &Bytes,
+        signatures: Vec<Endorsement>,
+        encoded: Encoded,
     ) -> Result<(), Offence> {
         // Decoding is costly, and a peer could send bodies without end.
-        if !self
-            .fetcher
-            .accept_answer(&self.cx, Item::Body(digest), from)
-        {
+        if !(self.fetcher).accept_answer(&self.cx, Item::Body(digest), from) {
             return Ok(());
         }
-        let is_useful = self.take_body(digest, encoded);
+        self.check_count(&signatures)?;
+        match encoded {
+            Encoded::Whole(encoded) => self.take_answer((digest, from), signatures, &encoded)?,
+            Encoded::InParts(parts) => {
+                self.parts.handle_offer((digest, from), signatures, parts);
+                self.take_whole_bodies();
+            }
+        }
+        Ok(())
+    }
+
+    fn take_whole_bodies(&mut self) {
+        while let Some((key @ (_, from), signatures, encoded)) = self.parts.take_whole() {
+            if let Err(offence) = self.take_answer(key, signatures, &encoded) {
+                self.effects.refuse(Some(from), offence);
+            }
+        }
+    }
+
+    fn take_answer(
+        &mut self,
+        (digest, from): (Digest, PublicKey),
+        signatures: Vec<Endorsement>,
+        encoded: &[u8],
+    ) -> Result<(), Offence> {
+        // Several peers may have been asked at once.
+        if self.cx.document(digest).is_some() {
+            return Ok(());
+        }
+        let is_useful = self.take_body(digest, signatures, encoded);
         // Our base may have moved on since we asked, and finding that out costs nothing.
         if !matches!(
             is_useful,
@@ -233,14 +271,30 @@ impl Authority {
     }
 
     /// Returns whether we had any use for it.
-    fn take_body(&mut self, asked: Digest, encoded: &[u8]) -> Result<bool, Offence> {
+    fn take_body(
+        &mut self,
+        asked: Digest,
+        signatures: Vec<Endorsement>,
+        encoded: &[u8],
+    ) -> Result<bool, Offence> {
         let limit_bytes = self.round.most_body_bytes(&self.cx, asked);
-        let body = bodies::decode(&self.cx, encoded, limit_bytes)?;
+        let body = match self.round.body(&asked) {
+            Some(body) => body.clone(),
+            None => bodies::decode(&self.cx, encoded, limit_bytes)?,
+        };
+        let body = body.with_signatures(signatures);
         let got = body.digest();
         require(got == asked, Offence::OtherBody { asked, got })?;
         let is_awaited = self.round.awaits_body(asked);
         if is_awaited {
-            self.round.handle_body(body.clone());
+            self.round.handle_body(body.with_signatures(Vec::new()));
+            // Peers may have chosen its signatures while we waited for it.
+            let published = |(identity, peer): (&PublicKey, &mut Peer)| {
+                Some((*identity, peer.published.take()?))
+            };
+            for (peer, message) in Vec::from_iter(self.peers.iter_mut().filter_map(published)) {
+                self.receive(peer, Ok(message));
+            }
         }
         // A body without signatures is a proposal that we fetched, and is not to be published.
         let is_news = !body.signatures().is_empty() && body.period() > self.cx.newest_period();
@@ -256,18 +310,24 @@ impl Authority {
         id: DocumentId,
         signatures: Vec<Endorsement>,
     ) -> Result<(), Offence> {
-        require(
-            signatures.len() <= self.cx.committee.members().len(),
-            Offence::TooManySignatures(signatures.len()),
-        )?;
+        self.check_count(&signatures)?;
         // Taking the sender's signatures as they are makes every authority serve the same bytes.
         match self.round.body(&id.digest) {
             Some(body) if id.period > self.cx.newest_period() => {
                 self.adopt(body.with_signatures(signatures))?
             }
-            _ => self.peers.entry(from).or_default().newest = Some(id),
+            _ => {
+                let peer = self.peers.entry(from).or_default();
+                (peer.newest, peer.published) =
+                    (Some(id), Some(Message::Published { id, signatures }));
+            }
         }
         Ok(())
+    }
+
+    fn check_count(&self, signatures: &[Endorsement]) -> Result<(), Offence> {
+        let is_few = signatures.len() <= self.cx.committee.members().len();
+        require(is_few, Offence::TooManySignatures(signatures.len()))
     }
 }
 

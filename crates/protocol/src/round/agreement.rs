@@ -130,7 +130,7 @@ impl Round {
         Ok(())
     }
 
-    pub(super) fn prepare(&mut self, cx: &Context, effects: &mut Effects, fetcher: &mut Fetcher) {
+    pub(super) fn prepare(&mut self, cx: &Context, effects: &mut Effects) {
         let Some(proposal) = self
             .proposal
             .as_ref()
@@ -142,15 +142,8 @@ impl Round {
             proposal.signed.claim.subject,
             cx.identity_of(proposal.signed.seat()),
         );
-        if let Some(prepared) = proposal
-            .justification
-            .as_ref()
-            .and_then(|new_view| new_view.prepared.as_ref())
-            .filter(|_| proposal.votes.is_empty())
-        {
-            // Six have prepared this document before, so honest authorities have checked it and hold it.
-            self.has_body(cx, effects, fetcher, prepared);
-        } else {
+        // A proposal without votes repeats what six have prepared, so honest authorities have checked it.
+        if !proposal.votes.is_empty() {
             // We prepare a fresh document only if an honest merge of the votes gives it. So a leader
             // can put nothing in the list that the votes don't.
             match self.merge(cx, effects, &proposal.votes.clone()) {
@@ -208,30 +201,20 @@ impl Round {
         proposal.flat_map(|proposal| self.prepares_of(proposal.signed.claim.subject))
     }
 
-    /// Whether we hold the body that a certificate names. If not, asks its signers.
+    /// Whether we hold the body that six have prepared. If not, asks every peer at once, since we can't
+    /// tell which of them hold it and the deadline may be near.
     pub(super) fn has_body(
         &self,
         cx: &Context,
         effects: &mut Effects,
         fetcher: &mut Fetcher,
-        certificate: &Quorum,
+        digest: Digest,
     ) -> bool {
-        let digest = certificate.claim.subject;
-        if !self.bodies.contains_key(&digest) {
-            for endorsement in &certificate.endorsements {
-                fetcher.want(
-                    cx,
-                    effects,
-                    Item::Body(digest),
-                    cx.identity_of(endorsement.seat),
-                );
-            }
-            // A commit doesn't prove that its signer holds the body.
-            for peer in cx.peers() {
-                fetcher.want(cx, effects, Item::Body(digest), peer);
-            }
+        let is_held = self.bodies.contains_key(&digest);
+        for peer in cx.peers().into_iter().filter(|_| !is_held) {
+            fetcher.want_at_once(cx, effects, Item::Body(digest), peer);
         }
-        self.bodies.contains_key(&digest)
+        is_held
     }
 
     pub(super) fn commit(&mut self, cx: &Context, effects: &mut Effects) {

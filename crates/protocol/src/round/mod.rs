@@ -244,9 +244,13 @@ impl Round {
                 } else {
                     self.merge_ahead(cx, effects);
                     self.propose(cx, effects);
-                    self.prepare(cx, effects, fetcher);
+                    self.prepare(cx, effects);
                 }
                 self.commit(cx, effects);
+            }
+            // Six have prepared it, so it is likely to be decided.
+            if let Some(locked) = self.locked() {
+                self.has_body(cx, effects, fetcher, locked);
             }
             if let Some(quorum) = self.claims.quorum(cx, Step::Commit, |_| true) {
                 self.decide(cx, effects, quorum);
@@ -311,14 +315,13 @@ impl Round {
             .decided
             .as_ref()
             .map(|decided| decided.claim.subject);
-        let proposed = self
+        let first_vote = self
             .proposal
             .as_ref()
-            .and_then(|proposal| match proposal.votes.first() {
-                Some(vote) => Some(self.votes.signed(&vote.claim.subject)?.parent?.digest),
-                None => Some(proposal.signed.claim.subject),
-            });
-        decided == Some(digest) || proposed == Some(digest)
+            .and_then(|proposal| proposal.votes.first());
+        let proposed = first_vote
+            .and_then(|vote| Some(self.votes.signed(&vote.claim.subject)?.parent?.digest));
+        [decided, self.locked(), proposed].contains(&Some(digest))
     }
 
     /// How much new text we expand for a fetched body. A short delta can describe the longest list, and
@@ -326,9 +329,8 @@ impl Round {
     /// word makes us read more than that document's length.
     pub fn most_body_bytes(&self, cx: &Context, digest: Digest) -> usize {
         let decided = (self.progress.decided.as_ref()).map(|decided| decided.claim.subject);
-        let locked = self.progress.new_view.as_ref().and_then(NewView::locked);
         let is_needless = cx.is_round_running()
-            && ![decided, locked].contains(&Some(digest))
+            && ![decided, self.locked()].contains(&Some(digest))
             && self.usable.len() >= cx.committee.quorum();
         match cx.newest().filter(|_| is_needless) {
             Some(newest) => newest.body_bytes().max(LEAST_BODY_LIMIT_BYTES),
@@ -372,6 +374,11 @@ impl Round {
 
     pub fn body(&self, digest: &Digest) -> Option<&UnverifiedDocument> {
         self.bodies.get(digest).map(|(body, _)| body)
+    }
+
+    /// The document that this view must repeat.
+    fn locked(&self) -> Option<Digest> {
+        self.progress.new_view.as_ref().and_then(NewView::locked)
     }
 
     /// Signs a claim in this round, unless no key is good for it.

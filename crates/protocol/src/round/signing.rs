@@ -60,12 +60,9 @@ impl Round {
         effects: &mut Effects,
         fetcher: &mut Fetcher,
     ) -> Option<UnverifiedDocument> {
-        let decided = self
-            .progress
-            .decided
-            .as_ref()
-            .filter(|decided| self.has_body(cx, effects, fetcher, decided))?;
+        let decided = self.progress.decided.as_ref()?;
         let digest = decided.claim.subject;
+        let has_body = self.has_body(cx, effects, fetcher, digest);
         let signatures = self
             .claims
             .quorum(cx, Step::Sign, |claim| claim.subject == digest)?
@@ -81,6 +78,6 @@ impl Round {
         } else {
             effects.wait_until(since + cx.timing.grace * GRACES_FOR_THE_LEADER)
         };
-        is_time.then(|| self.bodies[&digest].0.with_signatures(signatures))
+        (has_body && is_time).then(|| self.bodies[&digest].0.with_signatures(signatures))
     }
 }

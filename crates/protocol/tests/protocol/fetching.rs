@@ -2,7 +2,10 @@
 
 use lanternway_codec::DecodeError;
 use lanternway_format::{Document, Height, Period, VerifyError};
-use lanternway_protocol::{Event, Input, Message, Offence, StoragePlace, message::Item};
+use lanternway_protocol::{
+    Event, Input, Message, Offence, StoragePlace,
+    message::{Encoded, Item},
+};
 
 use crate::{rig::*, votes::has_opened};
 
@@ -68,7 +71,9 @@ fn a_document_is_sent_as_a_delta_from_an_earlier_one_that_both_have() {
         rig.forget();
         let (items, base) = (vec![Item::Body(target)], Some(base));
         rig.hear(1, Message::Fetch { items, base }).unwrap();
-        let encoded = find!(rig.sent(1), Message::Body { encoded, .. } => encoded).unwrap();
+        let encoded =
+            find!(rig.sent(1), Message::Body { encoded: Encoded::Whole(encoded), .. } => encoded)
+                .unwrap();
         assert_eq!(lanternway_codec::peek(&encoded).unwrap().base, from);
     }
 }
@@ -79,8 +84,8 @@ fn a_newer_document_that_a_peer_names_is_fetched_as_a_delta() {
     let base = find!(rig.sent(1), Message::Fetch { base, .. } => base).unwrap();
     assert_eq!(base, Some(rig.newest().digest()));
     let encoded = lanternway_codec::encode(Some(rig.newest().body()), &document).into();
-    let digest = document.digest();
-    rig.hear(1, Message::Body { digest, encoded }).unwrap();
+    rig.hear(1, answer(&document, Encoded::Whole(encoded)))
+        .unwrap();
     assert_eq!(rig.newest().id(), document.id());
     rig.forget();
     rig.wait(PING);
@@ -94,13 +99,7 @@ pub fn a_fetched_document_is_the_one_asked_for() {
     let (asked, got) = (document.digest(), other.digest());
     let encoded = lanternway_codec::encode(None, &other).into();
     assert_eq!(
-        rig.hear(
-            1,
-            Message::Body {
-                digest: asked,
-                encoded
-            }
-        ),
+        rig.hear(1, answer(&document, Encoded::Whole(encoded))),
         Err(Offence::OtherBody { asked, got })
     );
     assert_eq!(rig.newest().period(), Period(START));
@@ -109,9 +108,8 @@ pub fn a_fetched_document_is_the_one_asked_for() {
 #[test]
 pub fn a_fetched_document_must_decode_and_have_six_signatures() {
     let (mut rig, document) = asking();
-    let (digest, encoded) = (document.digest(), bytes::Bytes::new());
     assert_eq!(
-        rig.hear(1, Message::Body { digest, encoded }),
+        rig.hear(1, answer(&document, Encoded::Whole(bytes::Bytes::new()))),
         Err(DecodeError::Truncated.into())
     );
     rig.wait(4 * VIEW);

@@ -19,6 +19,7 @@ mod handovers;
 mod messages;
 mod offences;
 mod pacing;
+mod parts;
 mod ready;
 mod receipts;
 mod restarts;

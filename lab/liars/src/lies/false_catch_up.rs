@@ -4,7 +4,7 @@
 use lanternway_format::{DocumentId, Period};
 use lanternway_protocol::{
     Message,
-    message::{Date, Dated},
+    message::{Date, Dated, Encoded},
 };
 use rand::Rng as _;
 
@@ -37,7 +37,11 @@ impl Behaviour for FalseCatchUp {
                     .collect();
             }
             Message::Pong { newest, .. } => *newest = invented,
-            Message::Body { encoded, .. } => encoded.truncate(encoded.len() / 2),
+            Message::Body {
+                encoded: Encoded::Whole(encoded),
+                ..
+            }
+            | Message::Part(encoded) => encoded.truncate(encoded.len() / 2),
             Message::Certificate(certificate) => drop(certificate.acceptances.pop()),
             _ => {}
         }

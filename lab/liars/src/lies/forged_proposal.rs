@@ -5,7 +5,7 @@
 use lanternway_format::{Body, UnverifiedDocument};
 use lanternway_protocol::{
     Claim, Message, Topic, View,
-    message::{Item, Proposal},
+    message::{Encoded, Item, Proposal},
 };
 use rand::Rng as _;
 
@@ -86,10 +86,14 @@ impl ForgedProposal {
                 document.digest(),
                 lanternway_codec::encode(None, &document).into(),
             );
-            cabal
-                .round(round.period)
-                .forgeries
-                .insert(Item::Body(digest), Message::Body { digest, encoded });
+            cabal.round(round.period).forgeries.insert(
+                Item::Body(digest),
+                Message::Body {
+                    digest,
+                    signatures: Vec::new(),
+                    encoded: Encoded::Whole(encoded),
+                },
+            );
             self.document = Some(document);
         }
         self.document.clone()

@@ -6,7 +6,7 @@ use lanternway_format::{Digest, Document, Period, Seat, Signer, UnverifiedDocume
 use lanternway_merge::{Opinion, Vote};
 use lanternway_protocol::{
     Claim, Evidence, Message, Quorum, Signed, Topic, View, leader,
-    message::{Item, NewView, Proposal, Ready, Request, SignedVote, ViewChange},
+    message::{Encoded, Item, NewView, Proposal, Ready, Request, SignedVote, ViewChange},
 };
 
 use super::{Rig, find};
@@ -265,8 +265,15 @@ impl Rig {
 
 /// A document as the answer to a fetch.
 pub fn body_message(document: &UnverifiedDocument) -> Message {
+    let encoded = lanternway_codec::encode(None, document).into();
+    answer(document, Encoded::Whole(encoded))
+}
+
+/// An answer that gives these bytes or parts for a document.
+pub fn answer(document: &UnverifiedDocument, encoded: Encoded) -> Message {
     Message::Body {
         digest: document.digest(),
-        encoded: lanternway_codec::encode(None, document).into(),
+        signatures: document.signatures().to_vec(),
+        encoded,
     }
 }
