@@ -9,7 +9,7 @@ use lanternway_format::Schedule;
 pub struct Timing {
     /// How long to wait for votes, signatures or catch-up answers past a quorum: 0.5 s.
     pub grace: Duration,
-    /// How long a leader has: 2.5 s. Five views fit between the cut and the deadline.
+    /// How long the first leader has: 2.5 s.
     pub view: Duration,
     /// How often an unanswered message is repeated: 1 s.
     pub resend: Duration,

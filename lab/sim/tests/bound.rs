@@ -1,46 +1,137 @@
-//! The bound on a round, at its worst: 8,000 relays, 10 Mbit/s, round trips of up to 280 ms, two liars
-//! and one authority down. A run fails if any of the six serves a document after its deadline.
+//! The bound on a round in `docs/promises.md`, at its worst: 8,000 relays, 10 Mbit/s, round trips of up to
+//! 280 ms, two liars and one authority down. A run also fails if any of the six serves a document after
+//! its deadline. Seat 2 leads the first round, and seat 3 the second.
 
 use lanternway_sim::search::Script;
 
-/// Every listed relay uploads, at one of the authorities, before the second round.
-const ALL_UPLOAD: &str = "[[moves]]\nmove = 'upload'\nkeys = 'listed'\nopen = 1000\nis_split = true\nspan.from_ms = 20000";
+/// The rows of the bound, in milliseconds.
+const SIX_VOTES: u64 = 2600;
+const GRACE: u64 = 640;
+const BAD_VIEWS: u64 = 7400;
+const GOOD_VIEW: u64 = 1100;
+const SERVING: u64 = 3300;
+const _: () = assert!(SIX_VOTES + BAD_VIEWS + GOOD_VIEW + SERVING < 15_000);
 
-/// How many views fail in the worst round. Seat 2 leads the first round, and seat 3 the second.
-fn failed_views(rounds: u8, liars: [u8; 2], down: u8, more: &str) -> u64 {
-    let network = format!(
-        "relays = 8000\nrounds = {rounds}\nlatency_ms = 140\nliars = {liars:?}\ndown = [{down}]"
+/// Every listed relay uploads before the second round, and 64 ranges post as many new ones as are taken.
+const ALL_UPLOAD: &str = "
+    [[moves]]\nmove = 'upload'\nkeys = 'listed'\nopen = 1000\npace_ms = 10\nis_split = true\nspan.from_ms = 20000
+    [[moves]]\nmove = 'upload'\nopen = 500\nis_split = true\nranges = 64\nspan.from_ms = 15000\n";
+
+fn lie(name: &str) -> String {
+    format!("[[moves]]\nmove = 'lie'\nlie = '{name}'\n")
+}
+
+/// The liars keep these kinds of message from all but these seats.
+fn withhold(kinds: &[&str], spares: &[u8]) -> String {
+    let rule = |kind| format!("[[moves]]\nmove = 'send'\nkind = '{kind}'\nspares = {spares:?}\n");
+    kinds.iter().map(rule).collect()
+}
+
+/// The liars fill the lanes of these kinds of message, to all but these seats.
+fn junk(kinds: &[&str], spares: &[u8], from_ms: i64) -> String {
+    let edits = "edits = [{ path = '', change = 'set', by = [200000, 1, 0] }]";
+    let rule = |kind| {
+        let when = format!("span.from_ms = {from_ms}\non.every = 500\nspares = {spares:?}");
+        format!("[[moves]]\nmove = 'send'\nkind = '{kind}'\n{when}\ncopies = 5\n{edits}\n")
+    };
+    kinds.iter().map(rule).collect()
+}
+
+const EVERY_LANE: &[&str] = &["Ping", "Told", "Holdings"];
+
+/// The liars vote early, and not to seats 7 and 8, and tell leaders that they hold every vote. They
+/// take no other part, and fill those two's links.
+fn two_left_out() -> String {
+    let steps = [
+        "Propose",
+        "ClaimP",
+        "ClaimC",
+        "ClaimD",
+        "ViewChange",
+        "Published",
+        "Part",
+    ];
+    let moves = withhold(&["Vote", "ClaimVote"], &[0, 1, 2, 3, 6]) + &withhold(&steps, &[]);
+    format!(
+        "liars_ahead_ms = 1900\n{ALL_UPLOAD}{moves}{}",
+        junk(EVERY_LANE, &[0, 1, 2, 3, 6], 52_000)
+    )
+}
+
+struct Worst {
+    failed_views: u64,
+    sixth_signature: u64,
+    serving: u64,
+    bytes_in_parts: u64,
+}
+
+fn play(rounds: u8, liars: [u8; 2], down: u8, more: &str) -> Worst {
+    let script = format!(
+        "relays = 8000\nrounds = {rounds}\nlatency_ms = 140\nliars = {liars:?}\ndown = [{down}]\n{more}"
     );
-    let script = format!("{network}\n[[moves]]\nmove = 'lie'\nlie = 'bulky-vote'\n{more}");
     let script: Script = toml::from_str(&script).unwrap();
     let outcome = script.plan().play(false, None);
     assert!(!outcome.is_cut_short, "{script}");
     if let Err(failure) = &outcome.result {
         panic!("{failure}\n{script}");
     }
-    outcome.readings["views that failed"]
+    let read = |name: &str| {
+        let all = (outcome.readings.iter()).filter(|(other, _)| other.starts_with(name));
+        all.inspect(|(name, value)| println!("{value} {name}"))
+            .map(|(_, value)| value)
+            .sum()
+    };
+    let sixth_signature = read("ms from the cut to the sixth honest signature");
+    Worst {
+        failed_views: read("views that failed"),
+        sixth_signature,
+        serving: read("ms from the cut to the last publication") - sixth_signature,
+        bytes_in_parts: read("bytes of Part to honest peers"),
+    }
 }
 
 #[test]
-fn three_bad_leaders_cost_three_views() {
-    assert_eq!(failed_views(1, [2, 3], 4, ""), 3);
-}
-
-#[test]
-fn the_longest_votes_cost_no_honest_view() {
-    assert_eq!(failed_views(1, [0, 1], 8, ""), 0);
-}
-
-#[test]
-fn three_bad_leaders_fit_before_the_deadline_though_every_relay_uploads() {
-    assert_eq!(failed_views(2, [3, 4], 5, ALL_UPLOAD), 3);
+fn the_longest_votes_cost_no_view() {
+    assert_eq!(play(1, [0, 1], 8, &lie("bulky-vote")).failed_views, 0);
 }
 
 #[test]
 fn junk_that_fills_all_three_of_each_liars_lanes_costs_no_view() {
-    let junk = ["Ping", "Told", "Holdings"].map(|kind| {
-        let edits = "edits = [{ path = '', change = 'set', by = [200000, 1, 0] }]";
-        format!("[[moves]]\nmove = 'send'\nspan.from_ms = -2000\non.every = 500\nkind = '{kind}'\ncopies = 5\n{edits}\n")
-    });
-    assert_eq!(failed_views(1, [2, 3], 4, &junk.concat()), 3);
+    let worst = play(
+        1,
+        [2, 3],
+        4,
+        &(lie("bulky-vote") + &junk(EVERY_LANE, &[], -2000)),
+    );
+    assert_eq!(worst.failed_views, 3);
+}
+
+#[test]
+fn full_shares_of_the_dearest_certificates_spread_through_junk_by_the_cut() {
+    let to_liars =
+        "[[moves]]\nmove = 'upload'\nkeys = 'listed'\nopen = 3900\npace_ms = 10\nis_split = true
+        spares = [0, 1, 2, 3, 6, 7, 8]\nspan.from_ms = 12000\n";
+    let junk = junk(&["Ping", "Holdings"], &[], 12_000) + &junk(&["Told"], &[], 57_000);
+    let silence = withhold(&["Vote", "Claim", "Ready"], &[]);
+    let worst = play(
+        2,
+        [4, 5],
+        6,
+        &(lie("lopsided-stamps") + to_liars + &silence + &junk),
+    );
+    assert!(worst.sixth_signature <= SIX_VOTES + GRACE + GOOD_VIEW);
+}
+
+#[test]
+fn two_that_are_refused_the_liars_votes_sign_with_the_rest_and_fetch_the_document_through_junk() {
+    let worst = play(2, [4, 5], 6, &two_left_out());
+    assert!(worst.sixth_signature <= SIX_VOTES + GRACE + GOOD_VIEW);
+    assert!(worst.bytes_in_parts > 2 * 400_000 && worst.serving <= SERVING);
+}
+
+#[test]
+fn three_bad_leaders_take_all_their_time_though_every_relay_uploads() {
+    let worst = play(2, [3, 4], 5, &two_left_out());
+    assert_eq!(worst.failed_views, 3);
+    assert!((9_900..=SIX_VOTES + BAD_VIEWS + GOOD_VIEW).contains(&worst.sixth_signature));
 }

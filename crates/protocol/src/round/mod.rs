@@ -64,7 +64,6 @@ pub(crate) struct Round {
     /// What we last told a leader that we hold, and what each seat has told us.
     own_ready: Option<Ready>,
     ready: BTreeMap<Seat, Ready>,
-    voted_since: Option<Duration>,
     votes_shared_since: Option<Duration>,
     votes_held_since: Option<Duration>,
     view_since: Option<Duration>,
@@ -110,7 +109,6 @@ impl Round {
             usable: BTreeMap::new(),
             own_ready: None,
             ready: BTreeMap::new(),
-            voted_since: None,
             votes_shared_since: None,
             votes_held_since: None,
             view_since: None,

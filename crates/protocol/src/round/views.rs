@@ -7,14 +7,14 @@ use lanternway_format::{Digest, PublicKey, Revoked};
 
 use super::Round;
 use crate::{
-    Checked, Event, Message, Quorum, Topic, View,
+    Checked, Event, Message, Quorum, Timing, Topic, View,
     context::Context,
     effects::Effects,
     message::{NewView, Request, ViewChange},
     offence::{Offence, require},
 };
 
-/// Views that keep the first one's length. With six honest authorities connected, at most three
+/// Views that are no longer than the first. With six honest authorities connected, at most three
 /// leaders in a row are bad, and the fourth must still finish by the deadline (promise 2).
 const SHORT_VIEWS: u64 = 4;
 
@@ -61,12 +61,12 @@ impl Round {
                 leader: self.leader(cx, view),
             });
         }
-        let mut end = (self.view_since).map(|since| since + timeout(cx.timing.view, view));
+        let mut end = (self.view_since).map(|since| since + timeout(&cx.timing, view));
         // Two of our six votes may be the liars', and they may have slowed the honest ones on their way to
         // others. So a first leader that we have heard from has time for those to arrive.
-        let voted = *self.voted_since.get_or_insert(cx.now.monotonic);
         if view == View::FIRST && self.claims.has_heard_voter(self.leader(cx, view)) {
-            end = end.map(|end| end.max(voted + 2 * cx.timing.view));
+            let earliest = cx.network().schedule().cut(self.period()) + 2 * cx.timing.view;
+            end = end.map(|end| end.max(cx.after(earliest.since(cx.now.wall))));
         }
         if end.is_some_and(|end| effects.wait_until(end)) {
             self.request_view(cx, effects, view.next());
@@ -248,8 +248,13 @@ impl NewView {
     }
 }
 
-/// Later views get longer, in case the machines or the network are just slow.
-fn timeout(first: Duration, View(view): View) -> Duration {
+/// Only the first leader waits a grace for votes, so the next three have that much less. Later views
+/// get longer, in case the machines or the network are just slow.
+fn timeout(timing: &Timing, View(view): View) -> Duration {
+    let first = timing.view;
+    if (1..SHORT_VIEWS).contains(&view) {
+        return first - timing.grace;
+    }
     let doubled = first * (1 << (view.saturating_add(1).saturating_sub(SHORT_VIEWS)).min(8));
     let grown = first * (1 + view / (SHORT_VIEWS + 1)).min(4) as u32;
     doubled.min(LONG_VIEW).max(grown)

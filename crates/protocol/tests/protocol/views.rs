@@ -51,8 +51,8 @@ fn the_first_views_time_starts_with_the_sixth_vote() {
 #[test]
 fn views_double_from_the_fifth_and_end_at_four_times_the_first() {
     for (view, wait) in [
-        (1, 2500),
-        (3, 2500),
+        (1, 2000),
+        (3, 2000),
         (4, 5000),
         (9, 5000),
         (10, 7500),
@@ -233,7 +233,7 @@ fn another_certificate_for_the_view_that_it_is_in_does_not_restart_that_views_ti
     let proposal = rig.proposal(1, rig.merge(&votes).digest(), &votes);
     (rig.hear_proposal(&justified(proposal, rig.new_view(1, None)))).unwrap();
     assert!(rig.said(Topic::Prepare(View(1))).is_some());
-    rig.assert_after(VIEW - RESEND, |rig| rig.has_asked_for_view(2));
+    rig.assert_after(VIEW - GRACE - RESEND, |rig| rig.has_asked_for_view(2));
 }
 
 #[test]
