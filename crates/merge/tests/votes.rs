@@ -68,6 +68,23 @@ fn a_column_may_be_no_longer_than_compression_can_make_it() {
 }
 
 #[test]
+fn random_opinions_on_25_000_relays_take_under_four_bytes_each() {
+    let parent = vec![testing::entry(0); 25_000];
+    let opinion = |number: usize| {
+        let [known, set, low, high, size, second, ..] = Digest::of_value(&number).0;
+        let weight = u32::from(u16::from_le_bytes([low, high])) << (size % 14);
+        Opinion {
+            known: Flags::from_bits_truncate(known),
+            set: Flags::from_bits_truncate(set),
+            weight: Some(weight),
+            second_answers: [None, Some(false), Some(true)][usize::from(second % 3)],
+        }
+    };
+    let vote = World::new([]).vote((0..parent.len()).map(opinion).collect());
+    assert!(vote.encode(&parent).len() < 4 * parent.len());
+}
+
+#[test]
 fn settings_fit_just_when_a_vote_with_them_can_be_read() {
     for count in [64, 65] {
         let params = (0..count)

@@ -9,7 +9,7 @@ const SIX_VOTES: u64 = 2600;
 const GRACE: u64 = 640;
 const BAD_VIEWS: u64 = 7400;
 const GOOD_VIEW: u64 = 1100;
-const SERVING: u64 = 3300;
+const SERVING: u64 = 3400;
 const _: () = assert!(SIX_VOTES + BAD_VIEWS + GOOD_VIEW + SERVING < 15_000);
 
 /// Every listed relay uploads before the second round, and 64 ranges post as many new ones as are taken.
