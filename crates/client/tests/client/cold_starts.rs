@@ -5,11 +5,10 @@ use std::time::Duration;
 use lanternway_download::machine::{MAX_SEEN_BY, Request};
 use lanternway_download::{Offence, Outcome, Policy};
 use lanternway_format::Period;
-use lanternway_net::pull::FIRST_BYTES;
 
 use crate::mock::{ROUND_TRIP, address};
 use crate::sim::Conduct::{self, *};
-use crate::sim::{Net, Run, SNAPSHOT_BYTES, on_both_releases};
+use crate::sim::{AUTHORITY, Net, SNAPSHOT_BYTES, on_both_releases};
 
 const SECOND: Duration = Duration::from_secs(1);
 const BYTES: u64 = SNAPSHOT_BYTES as u64;
@@ -19,11 +18,6 @@ fn net(hinted: Conduct, fallbacks: &[Conduct]) -> Net {
     let mut net = Net::without_guards(&[&[hinted; 12], fallbacks].concat());
     net.fallbacks = (12..12 + fallbacks.len()).collect();
     net
-}
-
-/// Four caches fill a block with their first datagrams, so if one fails the others' are wasted.
-fn is_fetched_once(run: &Run) -> bool {
-    (BYTES..=BYTES + 3 * u64::from(FIRST_BYTES)).contains(&run.report.wire_bytes)
 }
 
 #[test]
@@ -90,8 +84,11 @@ fn a_failed_or_false_range_alone_is_fetched_again_and_no_honest_cache_is_blamed(
                 Trickling(_) | Dripping => (100_000, 2600),
                 _ => (100_000, 2000),
             };
+            // The question and eight pulls, or twelve ranges. The fault may cost two more: one to fetch
+            // its blocks, and one for the rest of the range that they were in.
+            let most_requests = 1 + if net.pulls { 8 } else { 12 } + 2;
             assert!(
-                run.report.wire_bytes <= BYTES + most_waste && run.report.requests <= 16,
+                run.report.wire_bytes <= BYTES + most_waste && run.report.requests <= most_requests,
                 "{conduct:?}: {:?}",
                 (run.report.wire_bytes, run.report.requests)
             );
@@ -107,10 +104,9 @@ fn a_failed_or_false_range_alone_is_fetched_again_and_no_honest_cache_is_blamed(
             );
             let is_named =
                 (faults.iter()).any(|fault| matches!(fault.offence, Offence::FalseRange));
-            assert!(
-                is_named == (conduct == Corrupt) || matches!(conduct, Dripping | Endless),
-                "{conduct:?}"
-            );
+            // Those three complete a block of other bytes. On a stream, an endless body is refused unread.
+            let is_false = matches!(conduct, Corrupt | Dripping) || conduct == Endless && net.pulls;
+            assert_eq!(is_named, is_false, "{conduct:?}");
         }
     });
 }
@@ -146,8 +142,10 @@ fn when_a_long_promise_is_broken_the_other_queues_are_looked_at_again() {
         net.conducts[0] = Overdue(8 * SECOND);
         net.change = Some((5 * SECOND, 3, Honest));
         let run = net.cold(0);
-        assert_eq!(run.report.outcome, Outcome::Current);
-        assert!(is_fetched_once(&run));
+        assert_eq!(
+            (run.report.outcome, run.report.wire_bytes),
+            (Outcome::Current, BYTES)
+        );
         assert!(run.took < 15 * SECOND, "{:?}", run.took);
     });
 }
@@ -202,6 +200,38 @@ fn whatever_the_hinted_caches_and_three_fallbacks_do_an_honest_fallback_gives_it
 }
 
 #[test]
+fn after_many_dead_fallbacks_an_authority_gives_the_outline_and_hinted_caches_the_rest() {
+    on_both_releases(|| {
+        let mut net = net(Queued(2 * SECOND), &[Silent; 12]);
+        (net.listed, net.authorities) = ((0..12).collect(), Some(Honest));
+        let run = net.cold(0);
+        assert_eq!(run.report.outcome, Outcome::Current);
+        let mut to_authorities = run.requests.iter().filter(|(_, to, _)| *to == AUTHORITY);
+        assert!(to_authorities.all(|(.., request)| !matches!(request, Request::Range(_))));
+    });
+}
+
+#[test]
+fn a_path_that_passes_answers_and_drops_pulled_bytes_ends_in_a_stream() {
+    let run = net(Narrow, &[Narrow]).cold(0);
+    assert!(
+        run.report.outcome == Outcome::Current && run.took < 5 * SECOND,
+        "{:?}",
+        run.took
+    );
+}
+
+#[test]
+fn caches_that_refuse_every_range_are_given_up_within_minutes() {
+    let run = Net::without_guards(&[Full; 4]).cold(0);
+    assert!(
+        run.report.outcome == Outcome::Exhausted && run.took < 300 * SECOND,
+        "{:?}",
+        run.took
+    );
+}
+
+#[test]
 fn a_frozen_fallback_does_not_hold_a_cold_client_back() {
     on_both_releases(|| {
         let run = net(Honest, &[Frozen(90)]).cold(0);
@@ -241,7 +271,7 @@ fn in_an_outage_the_newest_stale_snapshot_is_fetched_once() {
             (run.report.held, run.report.corroborated),
             (Some(Period(98)), true)
         );
-        assert!(is_fetched_once(&run));
+        assert_eq!(run.report.wire_bytes, BYTES);
         assert!(
             !net(Frozen(98), &[Frozen(98), Silent])
                 .cold(0)

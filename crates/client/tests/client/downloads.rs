@@ -198,16 +198,16 @@ fn tries_are_bounded_when_every_cache_is_bad() {
                     let to = run.requests.iter().map(|(_, to, _)| *to == AUTHORITY);
                     to.filter(|it| *it == is_authority).count()
                 };
-                // A snapshot is 12 ranges. One that is cut short after a whole block is followed up.
-                let blocks = match (held, conduct) {
-                    (Some(_), _) => 0,
-                    (None, Truncated) => 2 * 35,
-                    (None, _) => 12,
+                // Four guards, the fallback and twelve retries. A cold client whose every request
+                // brings a block before it is cut short goes on, with a request for each of the 35.
+                let most = if (held, conduct) == (None, Truncated) {
+                    1 + 35
+                } else {
+                    17
                 };
-                assert!(
-                    asked(false) <= 17 + blocks && asked(true) <= 9,
-                    "{conduct:?}"
-                );
+                assert!(asked(false) <= most, "{conduct:?}: {}", asked(false));
+                // The nine authorities are down, and none is asked twice.
+                assert!(asked(true) <= 9, "{conduct:?}: {}", asked(true));
                 assert!(run.took < 60 * SECOND, "{conduct:?} took {:?}", run.took);
             }
         }
@@ -215,16 +215,53 @@ fn tries_are_bounded_when_every_cache_is_bad() {
 }
 
 #[test]
-fn general_overload_is_met_with_growing_pauses_before_any_authority_is_asked() {
+fn general_overload_is_met_with_growing_pauses_and_costs_the_authorities_three_late_requests() {
     let mut net = Net::of(&[Busy; 3]);
-    net.fallbacks = (0..3).collect();
+    (net.fallbacks, net.authorities) = ((0..3).collect(), Some(Busy));
     let mut requests = net.warm(0).requests;
     let first_authority = requests.iter().position(|(_, to, _)| *to == AUTHORITY);
-    requests.truncate(first_authority.unwrap());
+    // Two of them may lie, so the third is the first whose refusal is believed.
+    assert_eq!(requests.split_off(first_authority.unwrap()).len(), 3);
     let [.., (before, ..), (last, ..)] = requests[..] else {
         panic!()
     };
-    assert!(last - before >= ROUND_TRIP + SECOND && requests.len() >= 15);
+    assert!(last - before >= ROUND_TRIP + SECOND && requests.len() >= 15 && last > 10 * SECOND);
+}
+
+#[test]
+fn long_queues_at_the_caches_send_no_client_to_the_authorities() {
+    on_both_releases(|| {
+        let mut net = Net::of(&[Queued(20 * SECOND); 12]);
+        (net.fallbacks, net.authorities) = ((9..12).collect(), Some(Honest));
+        for held in [None, Some(LARGE_BASE)] {
+            let run = net.download(held, 0);
+            assert!(run.report.outcome == Outcome::Current && !run.seen_by.contains(&AUTHORITY));
+        }
+    });
+}
+
+#[test]
+fn busy_guards_are_asked_again_before_the_client_has_gone_round_all_the_fallbacks() {
+    let mut net = Net::of(&[Busy; 44]);
+    (net.fallbacks, net.change) = ((4..44).collect(), Some((SECOND, 0, Honest)));
+    let run = net.warm(0);
+    assert_eq!(
+        (run.report.outcome, run.seen_by.len()),
+        (Outcome::Current, 7)
+    );
+}
+
+#[test]
+fn a_client_two_seconds_away_is_seen_by_no_witness() {
+    let mut net = Net::of(&[Honest; 5]);
+    net.round_trip = 2 * SECOND;
+    assert_eq!(net.warm(0).seen_by, (0..4).collect());
+}
+
+#[test]
+fn the_last_guard_is_asked_within_a_second_when_the_others_are_silent() {
+    let run = Net::of(&[Silent, Silent, Silent, Honest, Silent]).warm(0);
+    assert_eq!(run.took, 2 * Policy::DIRECT.patience + ROUND_TRIP);
 }
 
 #[test]

@@ -60,7 +60,7 @@ fn second_requests_slow_down_only_while_bytes_keep_coming() {
         let on_a_slow_link = requests_in_three_seconds(Honest, 12_500);
         let in_silence = requests_in_three_seconds(Stalling, u32::MAX);
         assert!(
-            on_a_slow_link <= 1 && in_silence >= 2,
+            on_a_slow_link <= 1 && in_silence >= 3,
             "{on_a_slow_link}, {in_silence}"
         );
     });

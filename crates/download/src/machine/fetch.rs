@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use lanternway_net::pull::FIRST_BYTES;
 use lanternway_net::wire::{MAX_PROMISE, SMALL_BYTES};
 
 use super::blocks::BlockSet;
@@ -17,12 +18,14 @@ const LIVE_BYTES_PER_S: u32 = 512;
 /// The finish of a request that isn't expected to finish.
 pub(super) const NEVER: Duration = Duration::from_secs(1 << 32);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) enum Carrier {
     Pull,
+    #[default]
     Stream,
 }
 
+#[derive(Default)]
 pub(super) struct Fetch {
     pub link: LinkId,
     pub source: SourceId,
@@ -33,8 +36,8 @@ pub(super) struct Fetch {
     pub length: u64,
     pub received_bytes: u64,
     /// What a new link brings at once whatever the queue. It isn't the start of the body.
-    pub early_bytes: u64,
-    pub is_new_link: bool,
+    early_bytes: u64,
+    is_new_link: bool,
     /// Where in the update a stream's next byte belongs.
     pub offset: u64,
     /// The body of an update that has no blocks.
@@ -45,8 +48,10 @@ pub(super) struct Fetch {
     /// Whether it has completed a block.
     pub has_delivered: bool,
     pub was_late: bool,
+    /// The server's last word on its queue, which is the best guess until it answers.
     guessed_wait: Duration,
-    pub promises: u32,
+    /// How many more of its server's promises will be heeded.
+    promises: u32,
     /// When its first byte is expected, or came.
     pub start: Duration,
     /// When it is late, unless it makes progress.
@@ -81,6 +86,7 @@ impl Fetch {
         (link, source, carrier): (LinkId, SourceId, Carrier),
         blocks: BlockSet,
         length: u64,
+        guessed_wait: Duration,
         session: &Session,
     ) -> Self {
         let mut fetch = Self {
@@ -89,20 +95,10 @@ impl Fetch {
             carrier,
             blocks,
             length,
-            received_bytes: 0,
-            early_bytes: 0,
-            is_new_link: false,
-            offset: 0,
-            whole: Vec::new(),
             asked: session.now,
-            is_answered: false,
-            has_delivered: false,
-            was_late: false,
-            guessed_wait: Duration::ZERO,
+            guessed_wait: guessed_wait.min(MAX_PROMISE),
             promises: 1,
-            start: NEVER,
-            quiet_due: NEVER,
-            lost: NEVER,
+            ..Self::default()
         };
         fetch.expect_answer(session);
         fetch
@@ -114,14 +110,13 @@ impl Fetch {
         self.start += session.round_trip() + self.guessed_wait;
     }
 
-    /// Before the server answers, its last word on its queue is the best guess.
-    pub fn expect_wait(&mut self, wait: Duration) {
-        self.guessed_wait = wait.min(MAX_PROMISE);
-        self.start += self.guessed_wait;
+    /// It is the first pull on its link. A few datagrams come at once, and only its second datagram
+    /// joins the server's line, so it is told its wait twice.
+    pub fn expect_first_flight(&mut self) {
+        (self.is_new_link, self.early_bytes, self.promises) = (true, FIRST_BYTES.into(), 2);
     }
 
-    /// A server's later words aren't heeded, or it could put a request off for ever. But a new pull
-    /// joins the line only with its second datagram, and is told its wait again then.
+    /// A server's later words aren't heeded, or it could put a request off for ever.
     pub fn handle_promise(&mut self, wait: Duration, session: &Session) {
         self.is_answered = true;
         if self.received_bytes == 0 && self.promises > 0 {
@@ -130,6 +125,7 @@ impl Fetch {
                 session.now + session.round_trip() * self.promises,
                 wait.min(MAX_PROMISE),
             );
+            // Small replies that come later still go first, so an honest promise may slip.
             self.expect_at(
                 joins + wait * 5 / 4 + wait.min(2 * session.patience()),
                 session,
@@ -142,7 +138,6 @@ impl Fetch {
         if self.early_bytes > 0 {
             self.early_bytes = self.early_bytes.saturating_sub(wire_bytes);
             self.length = self.length.saturating_sub(wire_bytes);
-            self.quiet_due = self.quiet_due.max(session.now + session.patience());
             return;
         }
         if self.received_bytes == 0 {
@@ -170,28 +165,34 @@ impl Fetch {
 
     pub fn outlook(&self, is_link_full: bool, session: &Session) -> Outlook {
         let (now, due) = (session.now, self.due(session));
-        let (finish, stage) = if now < due {
-            let stage = match (self.is_answered, self.received_bytes) {
-                (false, _) => Stage::Asked,
-                (true, 0) => Stage::Queued,
-                (true, _) => Stage::Flowing,
-            };
-            (self.promised_finish(session).max(now), stage)
-        } else if now >= self.silent_from(session) && !is_link_full {
-            (NEVER, Stage::Stalled)
-        } else {
-            let left_bytes = self.length.saturating_sub(self.received_bytes);
-            let left = time_at_rate(left_bytes, self.bytes_per_s(session.patience(), session));
-            // The later a request is, the longer we expect it still to take. Otherwise a cache could send
-            // most of a body at once and then stall, and we would think for minutes that it was nearly done.
-            let least = if is_link_full {
-                Duration::ZERO
-            } else {
-                (now - due) / 2
-            };
-            (now + left.max(least), Stage::Slow)
+        let promised = self.start + self.carrier.time_for(self.length, session);
+        let stage = match (self.is_answered, self.received_bytes) {
+            _ if now >= self.silent_from(session) && !is_link_full => Stage::Stalled,
+            _ if now >= due => Stage::Slow,
+            (false, _) => Stage::Asked,
+            (true, 0) => Stage::Queued,
+            (true, _) => Stage::Flowing,
+        };
+        let finish = match stage {
+            // The further a queue is past its promise, the longer we expect it still to take.
+            Stage::Stalled if self.is_answered && self.received_bytes == 0 => {
+                promised + 3 * now.saturating_sub(self.start)
+            }
+            Stage::Stalled => NEVER,
+            Stage::Slow => {
+                let rate = self.bytes_per_s(session.patience(), session);
+                // The same holds here. Otherwise a cache could send most of a body at once and
+                // trickle the rest, and we would think for long that it was nearly done.
+                let least = (now - due) / 2 * u32::from(!is_link_full);
+                now + time_at_rate(self.left_bytes(), rate).max(least)
+            }
+            _ => promised.max(now),
         };
         Outlook { finish, stage }
+    }
+
+    pub fn left_bytes(&self) -> u64 {
+        self.length.saturating_sub(self.received_bytes)
     }
 
     /// Whether its server has told of a wait that isn't over.
@@ -206,10 +207,6 @@ impl Fetch {
     pub fn bytes_per_s(&self, least: Duration, session: &Session) -> f64 {
         let time = session.now.saturating_sub(self.start);
         self.received_bytes as f64 / time.max(least).as_secs_f64()
-    }
-
-    fn promised_finish(&self, session: &Session) -> Duration {
-        self.start + self.carrier.time_for(self.length, session)
     }
 
     fn expect_at(&mut self, time: Duration, session: &Session) {
@@ -233,6 +230,10 @@ impl Carrier {
 }
 
 impl Outlook {
+    pub fn new(finish: Duration, stage: Stage) -> Self {
+        Self { finish, stage }
+    }
+
     /// Whether `other`, which is for the same bytes, should be dropped for this one.
     ///
     /// Leaving a queue wastes nothing. But bytes that flow are never given up for a mere promise.

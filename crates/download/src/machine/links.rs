@@ -24,6 +24,8 @@ pub(super) struct Links {
     pub only_connected: Vec<SourceId>,
     /// Whether any datagram has been answered, if only with a refusal.
     pub datagram_answered: bool,
+    /// Whether anything has happened on any link, if only a failure.
+    pub has_heard: bool,
 }
 
 struct Link {
@@ -94,8 +96,8 @@ impl Links {
         !self.datagram_answered && self.only_connected.len() >= 2
     }
 
-    pub fn has_spare(&self, source: SourceId) -> bool {
-        self.spares(source).next().is_some()
+    pub fn spare_count(&self, source: SourceId) -> usize {
+        self.spares(source).count()
     }
 
     pub fn has_open_spare(&self, source: SourceId) -> bool {
@@ -117,6 +119,7 @@ impl Links {
     /// Whom the link leads to, unless it was closed.
     pub fn handle_event(&mut self, id: LinkId, event: &Event, now: Duration) -> Option<SourceId> {
         let link = self.open.iter_mut().find(|link| link.id == id)?;
+        self.has_heard = true;
         if !matches!(event, Event::Failed(_)) && !std::mem::replace(&mut link.heard, true) {
             let took = now - link.opened;
             self.measured_round_trip = Some(

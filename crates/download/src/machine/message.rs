@@ -10,7 +10,7 @@ use lanternway_net::seal::{Hint, Outline};
 use crate::{Offence, Server};
 
 /// Names one connection, datagram exchange or probe.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LinkId(pub u32);
 
 /// Something for the driver to do.

@@ -9,18 +9,21 @@
 //! | `questions` | When and how sources are asked what they have |
 //! | `offers` | Which of the updates that they describe is fetched |
 //! | `schedule` | Which holder is asked for which blocks |
-//! | `offer`, `blocks` | What the replies come to |
-//! | `fetch`, `inflow`, `budget` | What to expect of a request and of the link, and what may be spent |
+//! | `replies`, `blocks` | What the replies come to |
+//! | `forecast`, `fetch`, `inflow` | What to expect of an update, of a request and of the client's link |
+//! | `budget` | How many extra requests may be made |
 
 mod blocks;
 mod budget;
 mod fetch;
+mod forecast;
 mod inflow;
 mod links;
 mod message;
 mod offer;
 mod offers;
 mod questions;
+mod replies;
 mod roster;
 mod schedule;
 mod session;

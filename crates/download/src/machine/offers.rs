@@ -58,7 +58,7 @@ impl Offers {
         }
         match link.filter(|_| !is_pulled) {
             Some(link) => self.adopt(index, (link, source), &head, session),
-            None if head.wait >= datagram::NEVER => offer.handle_refusal(source, session),
+            None if head.wait >= datagram::NEVER => offer.handle_refusal(None, source, session),
             None => {}
         }
         index
@@ -84,7 +84,6 @@ impl Offers {
         if event.wire_bytes() > 0 {
             offer.flow.get_or_insert((session.now, 0)).1 += event.wire_bytes();
         }
-        let is_answer = matches!(event, Event::Answer(_));
         if let Some(head) = offer.handle_event((id, source), event, session) {
             let told = Description {
                 source,
@@ -98,8 +97,6 @@ impl Offers {
                 .holder(source)
                 .into_iter()
                 .for_each(|it| it.ignores_ranges = true);
-        } else if is_answer {
-            offer.drop_outdone(session);
         }
     }
 
@@ -111,7 +108,7 @@ impl Offers {
             self.drop_outdone(session);
             let chosen = self.choose(as_last_resort, session);
             if let Some(index) = chosen {
-                self.0[index].start(session);
+                self.0[index].started = Some(session.now);
             }
             let mut running = self.0.iter_mut().filter(|it| it.started.is_some());
             let all_live = running.all(|offer| {
@@ -197,6 +194,7 @@ impl Offers {
             (link, source, Carrier::Stream),
             offer.missing(),
             length,
+            head.wait,
             session,
         );
         offer.fetches.push(fetch);
@@ -218,11 +216,9 @@ impl Offers {
             return;
         };
         let is_outdone = |offer: &Offer| {
-            let is_staler = session.is_stale(offer.period) && !session.is_stale(leader.period);
             offer.started.is_some()
                 && !std::ptr::eq(offer, leader)
-                && (is_staler && !best.is_late()
-                    || best.outdoes(offer.outlook(session)) && !offer.has_newcomer(session))
+                && best.outdoes(offer.outlook(session))
         };
         if let Some(index) = self.0.iter().position(is_outdone) {
             self.0[index].stop(session);
@@ -243,7 +239,10 @@ impl Offers {
                 (offer.has_lost, shortfall, offer.outlook(session))
             })?;
         let is_extra = offer.has_lost && self.leader(session).is_some();
-        (!is_extra || session.pay(true)).then_some(index)
+        // As with any second try, enough is left for one more request.
+        let is_paid = !is_extra || session.affords(2);
+        session.budget.spend(u32::from(is_extra && is_paid));
+        is_paid.then_some(index)
     }
 
     fn is_worth_starting(&self, offer: &Offer, as_last_resort: bool, session: &Session) -> bool {
@@ -258,13 +257,9 @@ impl Offers {
             return !is_stale;
         }
         let finish = offer.outlook(session).finish;
-        let link_time = session.inflow.time_for(offer.left_bytes());
-        let margin = match (leader.is_link_full(session), offer.has_lost) {
-            (false, _) => MARGIN,
-            (true, false) => SLOW.min(2 * link_time),
-            (true, true) => SLOW + 2 * link_time,
-        };
-        finish + margin < best.finish
+        // On a full link the two would only slow each other down.
+        let shared = 2 * session.inflow.time_for(offer.left_bytes());
+        finish + MARGIN + shared.min(SLOW) * u32::from(leader.is_link_full(session)) < best.finish
     }
 }
 

@@ -16,7 +16,7 @@ use super::message::{Action, Answer, Event, Head, LinkId, Request, Subject};
 use super::offer::Offer;
 use super::offers::Description;
 use super::roster::{SourceId, SourceState};
-use super::session::{MARGIN, SLOW, Session, VERY_SLOW, WITNESS_COST, check_length};
+use super::session::{MARGIN, SLOW, Session, VERY_SLOW, check_length};
 use crate::{Offence, Way, Witnesses};
 
 /// A period's changes in a time of much churn. A delta is expected to have this much for each period
@@ -37,6 +37,8 @@ struct Question {
     source: SourceId,
     way: Way,
     wants_outline: bool,
+    /// Whether two sources had been silent when it was asked.
+    follows_silence: bool,
     asked: Duration,
     /// When another source is asked too.
     due: Duration,
@@ -76,9 +78,15 @@ impl Questions {
                 state,
                 ..
             } = self.open[index];
+            // While nothing at all has been heard, the client's own path may be a long one. The last
+            // guards get long enough that no witness sees a client merely because it is far away.
+            let is_far = self.open[index].follows_silence && !session.links.has_heard;
+            let far = session.patience() * 4 * u32::from(is_far);
             if session.is_past(asked + session.job.policy.silence_limit) {
                 self.abandon(index, session);
-            } else if state == State::OnTime && session.is_past(due + session.inflow.queue_time()) {
+            } else if state == State::OnTime
+                && session.is_past(due + session.inflow.queue_time() + far)
+            {
                 self.open[index].state = State::Late;
                 session.roster[source].state = SourceState::Late;
                 // In an outage the witnesses are swamped, and a stream would cost them far more.
@@ -153,16 +161,11 @@ impl Questions {
             };
             // The guards' queues are compared all at once.
             let is_turn = self.count(State::OnTime) == 0 || is_guard && !outlook.is_late();
-            let cost = if is_believed && !is_guard {
-                WITNESS_COST
-            } else {
-                1
-            };
             if !is_beaten
                 || is_link_full && !leader.is_measured(session)
                 || !is_turn
                 || is_believed && !is_guard && session.roster.has_heard_enough(leader.vouchers())
-                || !session.affords(cost)
+                || !session.affords(1)
             {
                 return;
             }
@@ -173,12 +176,12 @@ impl Questions {
             else {
                 return;
             };
-            session.budget.spend(cost);
+            session.budget.spend(1);
             self.ask(source, leader.blocks.is_none() || is_failing, session);
             // If its queue is the shortest, the request for the body needn't wait for a handshake.
             let by_datagram = self.open.last().is_some_and(|it| it.way == Way::Datagram);
             if is_guard && by_datagram && carrier == Carrier::Stream && !is_failing {
-                session.prepare(source);
+                session.prepare(source, 1);
             }
         }
     }
@@ -208,17 +211,14 @@ impl Questions {
             // A refusal would otherwise cost two round trips more, and not one.
             let prepares = is_first && session.job.policy.spare_connections;
             if prepares && session.job.base.is_none() {
-                session.prepare(source);
+                session.prepare(source, 1);
             }
             if let Some(next) = prepares.then(|| session.roster.next_guard()).flatten() {
-                session.prepare(next);
-                if by_datagram {
-                    session.probe(next);
-                }
+                session.prepare(next, 1);
             }
         } else if self.count(State::Late) > 0 && !session.links.datagram_answered {
             // Datagrams may be blocked, and it takes two servers to show that.
-            session.prepare(source);
+            session.prepare(source, 1);
         }
     }
 
@@ -318,9 +318,7 @@ impl Questions {
         wants_outline: bool,
         session: &mut Session,
     ) {
-        // While nothing at all has been heard, the client's own path may be a long one.
-        let is_far = session.roster.silent() > 1 && session.links.measured_round_trip.is_none();
-        let due = session.now + session.patience() * if is_far { 5 } else { 1 };
+        let due = session.now + session.patience();
         session.is_past(due);
         let (way, asked) = (session.way_of(id), session.now);
         self.open.push(Question {
@@ -328,6 +326,7 @@ impl Questions {
             source,
             way,
             wants_outline,
+            follows_silence: session.roster.silent() > 1,
             asked,
             due,
             state,

@@ -36,7 +36,7 @@ const RETRIES_IN_AN_OUTAGE: u32 = 2;
 /// Caches keep deltas from this far back. A client that is further behind starts as a cold one does.
 const MAX_WARM_PERIODS: u64 = 168;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct SourceId(usize);
 
 pub(super) struct Source {
@@ -310,11 +310,10 @@ impl<'a> Roster<'a> {
                 .iter()
                 .any(|source| source.role == Role::Fallback && source.is_busy());
         let spares_authorities = has_fallbacks_enough && (in_outage || is_overloaded || is_served)
-            || in_outage
-                && counted()
-                    .filter(|source| source.role == Role::Authority)
-                    .count()
-                    >= AUTHORITY_WITNESSES;
+            || counted()
+                .filter(|it| it.is_authority() && (in_outage || it.is_busy()))
+                .count()
+                >= AUTHORITY_WITNESSES;
         let tables = [&self.caches.fallbacks, &self.caches.authorities];
         let tables = &tables[..if spares_authorities { 1 } else { 2 }];
         let mut passed = Vec::new();

@@ -20,8 +20,6 @@ use crate::{Fault, Guards, Job, Offence, Report, SizeLimit, Way};
 pub(super) const MARGIN: Duration = Duration::from_millis(200);
 /// The margin for asking a witness, and for any second request while the client's link is full.
 pub(super) const SLOW: Duration = Duration::from_secs(6);
-/// How many requests it costs to ask a witness about an update that keeps its times.
-pub(super) const WITNESS_COST: u32 = 3;
 /// An update that needs longer than this is doubted, however many sources agree on it.
 pub(super) const VERY_SLOW: Duration = Duration::from_secs(30);
 
@@ -95,14 +93,6 @@ impl<'a> Session<'a> {
     /// Whether the budget has this many requests. If not, the download is woken when it has.
     pub fn affords(&mut self, requests: u32) -> bool {
         requests == 0 || self.is_past(self.budget.affords_from(requests))
-    }
-
-    /// Takes a request from the budget, if it has one. A second try at a source that has failed must
-    /// leave enough to ask a witness, or such tries could keep the client from ever asking a new source.
-    pub fn pay(&mut self, is_second_try: bool) -> bool {
-        let is_paid = self.affords(1 + WITNESS_COST * u32::from(is_second_try));
-        self.budget.spend(is_paid.into());
-        is_paid
     }
 
     /// About this long, but different from client to client.
@@ -190,10 +180,10 @@ impl<'a> Session<'a> {
             .ask(source, &self.roster[source].server, request, self.now)
     }
 
-    pub fn prepare(&mut self, source: SourceId) {
-        if self.job.policy.spare_connections && !self.links.has_spare(source) {
-            self.links
-                .prepare(source, &self.roster[source].server, self.now);
+    /// Opens connections to `source` until it has `count` spare.
+    pub fn prepare(&mut self, source: SourceId, count: usize) {
+        while self.job.policy.spare_connections && self.links.spare_count(source) < count {
+            (self.links).prepare(source, &self.roster[source].server, self.now);
         }
     }
 

@@ -358,6 +358,13 @@ impl Link {
         self.expected_from + patience * (1 << self.repeats.min(6))
     }
 
+    /// Starts the wait for the first flight anew, unless that has come.
+    pub fn expect_first_flight(&mut self, now: Duration) {
+        if !self.is_proved() {
+            self.expected_from = now;
+        }
+    }
+
     pub fn first_flight(&mut self, now: Duration) -> &mut FirstFlight {
         let sent = self.last_sent.unwrap_or(now);
         (self.first_flight).get_or_insert_with(|| FirstFlight::new(sent, now))

@@ -176,6 +176,10 @@ impl<K: Copy + Ord> Puller<K> {
                 );
                 if !link.is_proved() {
                     link.first_flight(now).add(now, self.arrived_bytes);
+                    // On a slow line the other first flights are behind this one, and not lost.
+                    self.links
+                        .values_mut()
+                        .for_each(|link| link.expect_first_flight(now));
                 }
             }
             // A line that enforces a rate lets the earliest server's first flight through, and drops the

@@ -1,0 +1,86 @@
+//! What a simulated cache, or the path to it, may do.
+
+use std::time::Duration;
+
+use super::FIRST_WINDOW_BYTES;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Conduct {
+    Honest,
+    Busy,
+    /// Answers no packet.
+    Silent,
+    /// Has nothing after this period.
+    Frozen(u64),
+    Corrupt,
+    Truncated,
+    /// Sends a head and no body.
+    Stalling,
+    /// Sends true bytes, this many a second on each connection.
+    Trickling(usize),
+    /// Announces 2 MiB, and sends 26 KiB a second.
+    Dripping,
+    /// The same, and claims that it leads to this period.
+    DrippingAs(u64),
+    /// Sends 14 kB of nothing, which is short enough to be read at once, at 600 bytes a second.
+    Dribbling,
+    /// Honest, but the path answers each plain range with the whole snapshot of this period.
+    ForgedRanges(u64),
+    /// Honest, but the path answers each plain range with a head of this length, and no body.
+    ForgedLength(u64),
+    /// Sends nothing but zeros, and just under half as many as a usual delta has bytes.
+    Understating,
+    /// Gives the true outline of a delta, and calls it a snapshot's.
+    Miscalling,
+    /// Sends a body with no length and no end.
+    Endless,
+    /// Promises this wait for a long body, and keeps to it.
+    Queued(Duration),
+    /// Promises this wait for a long body, and never starts on it.
+    Overdue(Duration),
+    /// The same, but says by datagram that it has no queue.
+    Luring(Duration),
+    /// Gives outlines, and refuses long bodies.
+    Full,
+    /// Honest, but drops datagrams, as behind nginx.
+    StreamsOnly,
+    /// Honest, but the path answers every datagram with a forged refusal.
+    ForgedBusy,
+    /// Honest, but the path drops datagrams, and cuts every stream after one block and a bit.
+    Cut,
+    /// The same, but the stream stays open.
+    Choked,
+    /// Honest, but the path drops the long datagrams that a pull brings.
+    Narrow,
+    /// A stock web server: no outline, no ranges, no word of the period.
+    Mirror,
+}
+
+impl Conduct {
+    /// The wait that it states for a body, when it is asked for it or only about its queue.
+    pub(super) fn wait(self, body_bytes: usize, is_probed: bool) -> Duration {
+        match self {
+            Self::Queued(wait) | Self::Overdue(wait) if body_bytes > FIRST_WINDOW_BYTES => wait,
+            Self::Luring(wait) if !is_probed => wait,
+            _ => Duration::ZERO,
+        }
+    }
+
+    pub(super) fn withholds(self) -> bool {
+        matches!(self, Self::Stalling | Self::Overdue(_) | Self::Luring(_))
+    }
+
+    pub(super) fn withholds_pulls(self) -> bool {
+        self.withholds() || self == Self::Narrow
+    }
+
+    /// How much it sends in each round trip, if it holds back.
+    pub(super) fn trickle_bytes(self) -> Option<usize> {
+        match self {
+            Self::Trickling(rate) => Some(rate / 5),
+            Self::Dripping | Self::DrippingAs(_) => Some(26 * 1024 / 5),
+            Self::Dribbling => Some(600 / 5),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,261 @@
+//! The simulated network: its clock, the client's links, and how bytes cross them.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, HashMap, HashSet, VecDeque};
+use std::io::ErrorKind;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lanternway_download::Server;
+use lanternway_download::machine::{Action, Answer, Event, LinkId, Request};
+use lanternway_net::http::HttpError;
+
+use super::{AUTHORITY, Conduct, KEY, Net};
+use crate::mock::{ROUND_TRIP, address};
+
+pub(super) enum Step {
+    Tell(Event),
+    /// The cache sends the next flight of a body: what is left, the window, and whether it ends well.
+    Send(Bytes, usize, Conduct),
+    /// The cache sends the next datagrams that have been pulled of this body.
+    Pump(Bytes, Conduct),
+    /// The cache answers a link's first pull: with these bytes from this offset, and this wait.
+    Greet(u64, Bytes, Duration, Conduct),
+}
+
+pub(super) struct Wire<'a> {
+    pub net: &'a Net,
+    pub now: Duration,
+    queue: BinaryHeap<Reverse<(Duration, usize)>>,
+    steps: Vec<Option<(LinkId, Step)>>,
+    /// Each open link's cache, and when its connection opens.
+    pub links: HashMap<LinkId, (usize, Duration)>,
+    /// What each link has yet to send of its pulls.
+    pub pulled: HashMap<LinkId, VecDeque<Range<u64>>>,
+    /// The links that have a place in their cache's queue.
+    pub pumping: HashSet<LinkId>,
+    downlink_free: Duration,
+    pub seen_by: HashSet<usize>,
+    pub requests: Vec<(Duration, usize, Request)>,
+    pub datagrams: usize,
+}
+
+impl<'a> Wire<'a> {
+    pub fn new(net: &'a Net) -> Self {
+        Self {
+            net,
+            now: Duration::ZERO,
+            queue: BinaryHeap::new(),
+            steps: Vec::new(),
+            links: HashMap::new(),
+            pulled: HashMap::new(),
+            pumping: HashSet::new(),
+            downlink_free: Duration::ZERO,
+            seen_by: HashSet::new(),
+            requests: Vec::new(),
+            datagrams: 0,
+        }
+    }
+
+    pub fn next_event(&mut self, timeout: Duration) -> Option<(LinkId, Event)> {
+        while let Some(&Reverse((time, index))) =
+            self.queue.peek().filter(|next| next.0.0 <= timeout)
+        {
+            self.queue.pop();
+            self.now = self.now.max(time);
+            match self.steps[index]
+                .take()
+                .filter(|(id, _)| self.links.contains_key(id))
+            {
+                Some((id, Step::Tell(event))) => return Some((id, event)),
+                Some((id, Step::Send(body, window, conduct))) => {
+                    self.send_flight(id, body, window, conduct)
+                }
+                Some((id, Step::Pump(body, conduct))) => self.pump(id, body, conduct),
+                Some((id, Step::Greet(offset, bytes, wait, conduct))) => {
+                    let mut arrival = self.now;
+                    let pieces = bytes.chunks(1200).filter(|_| !conduct.withholds_pulls());
+                    for (offset, piece) in (offset..).step_by(1200).zip(pieces) {
+                        let bytes = bytes.slice_ref(piece);
+                        arrival = self.cross_downlink(bytes.len());
+                        self.tell(arrival, id, Event::Chunk { offset, bytes });
+                    }
+                    self.tell(arrival, id, Event::Queue(wait));
+                }
+                None => {}
+            }
+        }
+        self.now = self.now.max(timeout);
+        None
+    }
+
+    pub fn perform(&mut self, action: Action) {
+        let reply_at = self.now + self.net.round_trip;
+        match action {
+            Action::Close(id) => drop(self.links.remove(&id)),
+            Action::Connect { id, server } => match self.open(id, &server) {
+                Some(Conduct::Silent) => {}
+                Some(_) => self.tell(reply_at, id, Event::Connected),
+                None => self.tell(
+                    reply_at,
+                    id,
+                    Event::Failed(HttpError::Connect(ErrorKind::ConnectionRefused.into()).into()),
+                ),
+            },
+            Action::Probe { id, server } => match self.open(id, &server) {
+                None | Some(Conduct::Silent | Conduct::StreamsOnly | Conduct::Mirror) => {}
+                Some(Conduct::Queued(wait) | Conduct::Overdue(wait)) => {
+                    self.tell(reply_at, id, Event::Queue(wait))
+                }
+                Some(_) => self.tell(reply_at, id, Event::Queue(Duration::ZERO)),
+            },
+            Action::Datagram {
+                id, server, held, ..
+            } => {
+                self.datagrams += 1;
+                match self.open(id, &server) {
+                    None
+                    | Some(
+                        Conduct::StreamsOnly | Conduct::Mirror | Conduct::Cut | Conduct::Choked,
+                    ) => {}
+                    Some(Conduct::ForgedBusy) => {
+                        self.tell(reply_at, id, Event::Answer(Answer::Busy(Vec::new())))
+                    }
+                    Some(_) => self.answer(id, Request::Sealed(held, KEY), true, reply_at),
+                }
+            }
+            Action::Pull {
+                id,
+                server,
+                subject,
+                range,
+            } => {
+                let is_first = !self.links.contains_key(&id);
+                if is_first {
+                    self.open(id, &server);
+                }
+                self.pull(id, subject, range, is_first);
+            }
+            Action::Withdraw { id, range } => {
+                let pulled = self.pulled.entry(id).or_default();
+                let around = |it: &Range<u64>| {
+                    [
+                        it.start..it.end.min(range.start),
+                        it.start.max(range.end)..it.end,
+                    ]
+                };
+                *pulled = pulled
+                    .iter()
+                    .flat_map(around)
+                    .filter(|it| !it.is_empty())
+                    .collect();
+            }
+            Action::Ask { id, request } => {
+                let opens = self.links[&id].1;
+                self.answer(
+                    id,
+                    request,
+                    false,
+                    opens.max(self.now) + self.net.round_trip,
+                );
+            }
+        }
+    }
+
+    fn open(&mut self, id: LinkId, server: &Server) -> Option<Conduct> {
+        let number = usize::from(server.endpoint.port.wrapping_sub(address(0).port()));
+        let is_cache = number < self.net.conducts.len();
+        let number = if is_cache { number } else { AUTHORITY };
+        self.links
+            .insert(id, (number, self.now + self.net.round_trip));
+        self.seen_by.extend(self.conduct(number).map(|_| number));
+        self.conduct(number)
+    }
+
+    pub fn conduct(&self, number: usize) -> Option<Conduct> {
+        let changed = self
+            .net
+            .change
+            .filter(|(time, cache, _)| *time <= self.now && *cache == number);
+        changed
+            .map(|(.., conduct)| conduct)
+            .or(self.net.conducts.get(number).copied())
+            .or(self.net.authorities)
+    }
+
+    /// Pulled bytes come as fast as the client's link takes them.
+    fn pump(&mut self, id: LinkId, body: Bytes, conduct: Conduct) {
+        let pulled = self.pulled.entry(id).or_default();
+        let Some(range) = pulled.pop_front() else {
+            self.pumping.remove(&id);
+            return;
+        };
+        let trickle_bytes = conduct.trickle_bytes();
+        let end = range
+            .end
+            .min(range.start + trickle_bytes.unwrap_or(1200).min(1 << 20) as u64);
+        if end < range.end {
+            pulled.push_front(end..range.end);
+        }
+        let goes_on = conduct != Conduct::Truncated;
+        let (offset, bytes) = (range.start, body.slice(range.start as usize..end as usize));
+        let arrival = self.cross_downlink(bytes.len());
+        self.tell(arrival, id, Event::Chunk { offset, bytes });
+        if goes_on {
+            let pause = trickle_bytes.map_or(Duration::ZERO, |_| ROUND_TRIP);
+            self.schedule(arrival + pause, id, Step::Pump(body, conduct));
+        }
+    }
+
+    /// When these bytes have come through the queue that all of the client's links share.
+    fn cross_downlink(&mut self, bytes: usize) -> Duration {
+        let time = Duration::from_micros(bytes as u64 * 1_000_000 / u64::from(self.net.downlink));
+        self.downlink_free = self.downlink_free.max(self.now) + time;
+        self.downlink_free
+    }
+
+    /// Slow start.
+    fn send_flight(&mut self, id: LinkId, mut body: Bytes, window: usize, conduct: Conduct) {
+        let flight_bytes = match conduct {
+            Conduct::Truncated => body.len() / 2,
+            _ => conduct.trickle_bytes().unwrap_or(window),
+        };
+        let mut flight = body.split_to(flight_bytes.min(body.len()));
+        let mut arrival = self.now;
+        while !flight.is_empty() {
+            let body = flight.split_to(flight.len().min(1448));
+            let wire_bytes = body.len();
+            arrival = self.cross_downlink(wire_bytes);
+            self.tell(arrival, id, Event::Bytes { body, wire_bytes });
+        }
+        if conduct == Conduct::Choked && !body.is_empty() {
+            return;
+        }
+        if body.is_empty() && conduct != Conduct::Endless
+            || matches!(conduct, Conduct::Truncated | Conduct::Cut)
+        {
+            self.tell(arrival, id, Event::End);
+        } else {
+            let window = if self.net.downlink < 1_000_000 {
+                window
+            } else {
+                window * 2
+            };
+            self.schedule(
+                arrival + self.net.round_trip,
+                id,
+                Step::Send(body, window.min(1 << 20), conduct),
+            );
+        }
+    }
+
+    pub fn tell(&mut self, time: Duration, id: LinkId, event: Event) {
+        self.schedule(time, id, Step::Tell(event));
+    }
+
+    pub fn schedule(&mut self, time: Duration, id: LinkId, step: Step) {
+        self.queue.push(Reverse((time, self.steps.len())));
+        self.steps.push(Some((id, step)));
+    }
+}

@@ -1,0 +1,295 @@
+//! What the replies to requests for an update's bytes come to.
+
+use std::ops::Range;
+
+use lanternway_format::Period;
+use lanternway_net::datagram;
+use lanternway_net::pull::LEASE;
+use lanternway_net::wire::MAX_PROMISE;
+
+use super::blocks::Mismatch;
+use super::fetch::{Carrier, Fetch};
+use super::links::{FIRST_WINDOW_BYTES, GRACE};
+use super::message::{Answer, Event, Head, LinkId};
+use super::offer::{LEEWAY_BYTES, Offer};
+use super::roster::{SourceId, SourceState};
+use super::session::{Delivery, Session, check_length};
+use crate::Offence;
+
+impl Offer {
+    /// A probe or a pull was answered, or a connection opened.
+    pub fn handle_sign_of_life(&mut self, source: SourceId, event: &Event, session: &Session) {
+        let now = session.now;
+        let is_awaited = (self.fetches.iter()).any(|it| it.source == source && !it.is_answered);
+        let Some(holder) = self.holder(source) else {
+            return;
+        };
+        // After its first word, a cache tells what is left of this client's own wait.
+        if let Event::Queue(wait) = event
+            && (is_awaited || holder.wait.is_none())
+        {
+            holder.wait = Some(*wait);
+        }
+        // The survey is of the hinted caches, and the source of the outline was heard before.
+        if std::mem::take(&mut holder.is_silent) {
+            self.survey_ends = self.survey_ends.min(now + GRACE);
+        }
+    }
+
+    /// Returns the head of a whole snapshot that came in place of a range. Its link stays open.
+    pub fn handle_event(
+        &mut self,
+        (id, source): (LinkId, SourceId),
+        event: Event,
+        session: &mut Session,
+    ) -> Option<Head> {
+        let stream = |fetch: &Fetch| fetch.link == id && fetch.carrier == Carrier::Stream;
+        let handled = match (self.fetches.iter().position(stream), event) {
+            (None, event) => self.handle_pull_event(id, source, event, session),
+            (Some(index), Event::Answer(Answer::Body(head)))
+                if self.blocks.is_some()
+                    && self.is_voucher(source)
+                    && check_length(&head).is_ok() =>
+            {
+                self.fetches.remove(index);
+                self.dismiss(source, session);
+                return Some(head);
+            }
+            (Some(index), event) => self.handle_stream_event(index, event, session),
+        };
+        if let Err(offence) = handled {
+            self.handle_failure(id, source, offence, session);
+        }
+        None
+    }
+
+    /// Leaves a full cache alone for a time that grows with the time waited, or gives it up.
+    pub fn handle_refusal(
+        &mut self,
+        link: Option<LinkId>,
+        source: SourceId,
+        session: &mut Session,
+    ) {
+        self.close_fetches(session, |fetch| Some(fetch.link) == link);
+        session.record(source, Offence::Busy);
+        if session.now > 2 * MAX_PROMISE {
+            return self.blame(source, Offence::Busy, session);
+        }
+        // Every client whose guards are full comes to the same few witnesses, and at the guards'
+        // pace refusals alone would fill their links.
+        let is_guard = |source: SourceId| session.roster[source].is_guard;
+        let is_spared = !is_guard(source) && self.vouchers().any(is_guard);
+        let pause = (session.patience() + session.now / 3) * if is_spared { 8 } else { 1 };
+        if let Some(holder) = self.holder(source) {
+            holder.refused_until = Some(session.now + session.jitter(pause));
+        }
+    }
+
+    fn handle_pull_event(
+        &mut self,
+        id: LinkId,
+        source: SourceId,
+        event: Event,
+        session: &mut Session,
+    ) -> Result<(), Offence> {
+        match event {
+            Event::Queue(wait) if wait < datagram::NEVER => {
+                let holder = self.add_holder(source);
+                holder.refused_until = None;
+                if holder.lates == 0 || !holder.vouches {
+                    holder.carrier = Carrier::Pull;
+                }
+                let fetches = self.fetches.iter_mut().filter(|fetch| fetch.link == id);
+                fetches.for_each(|fetch| fetch.handle_promise(wait, session));
+            }
+            Event::Queue(_) | Event::Answer(Answer::Busy(_)) => {
+                self.add_holder(source).carrier = Carrier::Pull;
+                self.handle_refusal(Some(id), source, session);
+            }
+            // A stream says why, and which period the source has now.
+            Event::Answer(_) if self.is_voucher(source) => {
+                return Err(Offence::WrongRange);
+            }
+            Event::Answer(_) => self.handle_lack(source, None, session),
+            Event::StreamsOnly => {
+                // Such a server takes the pull for a probe.
+                session.report.requests -= u32::from(self.fetches.iter().any(|it| it.link == id));
+                self.add_holder(source).was_asked = false;
+                session.prepare(source, 1);
+                return Err(Offence::WrongRange);
+            }
+            Event::Chunk { offset, bytes } => {
+                let index = self.fetches.iter().position(|it| it.link == id);
+                if let Some(index) = index {
+                    self.fetches[index].handle_bytes(bytes.len() as u64, session);
+                }
+                self.add_bytes(source, index, offset, &bytes, session);
+            }
+            Event::Failed(offence) => return Err(offence),
+            _ => return Err(Offence::WrongRange),
+        }
+        Ok(())
+    }
+
+    fn handle_stream_event(
+        &mut self,
+        index: usize,
+        event: Event,
+        session: &mut Session,
+    ) -> Result<(), Offence> {
+        let fetch = &mut self.fetches[index];
+        let source = fetch.source;
+        match event {
+            Event::Connected => fetch.expect_answer(session),
+            Event::Answer(answer) => self.handle_answer(index, answer, session)?,
+            Event::Bytes { .. } if !fetch.is_answered => return Err(Offence::WrongRange),
+            Event::Bytes { body, wire_bytes } => {
+                fetch.handle_bytes(wire_bytes as u64, session);
+                let offset = fetch.offset;
+                fetch.offset += body.len() as u64;
+                if self.blocks.is_some() {
+                    self.add_bytes(source, Some(index), offset, &body, session);
+                } else if fetch.offset > fetch.length {
+                    return Err(self
+                        .length
+                        .map_or(Offence::Outsized, |_| Offence::WrongRange));
+                } else {
+                    fetch.whole.extend_from_slice(&body);
+                }
+            }
+            // A fetch of blocks is closed with its last block, so this one was cut short.
+            Event::End if self.blocks.is_some() => return Err(Offence::WrongRange),
+            Event::End if self.length.is_some() && fetch.offset < fetch.length => {
+                return Err(Offence::WrongRange);
+            }
+            Event::End => {
+                self.whole = Some(Delivery {
+                    source,
+                    way: session.way_of(fetch.link),
+                    arrivals: vec![(session.now, fetch.offset)],
+                    parts: vec![std::mem::take(&mut fetch.whole).into()],
+                    suspects: Vec::new(),
+                });
+                self.dismiss(source, session);
+            }
+            Event::Failed(offence) => return Err(offence),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn handle_answer(
+        &mut self,
+        index: usize,
+        answer: Answer,
+        session: &mut Session,
+    ) -> Result<(), Offence> {
+        let Fetch { link, source, .. } = self.fetches[index];
+        let (head, sent) = match answer {
+            Answer::Busy(_) => {
+                self.handle_refusal(Some(link), source, session);
+                return Ok(());
+            }
+            Answer::Unchanged(newest) => {
+                self.handle_lack(source, newest, session);
+                return Ok(());
+            }
+            Answer::Body(head) => (head, None),
+            Answer::Range(head, sent) => (head, Some(sent)),
+            _ => return Err(Offence::WrongRange),
+        };
+        check_length(&head)?;
+        let is_other =
+            head.period < self.period || self.blocks.is_some() && head.period > self.period;
+        if head.period.is_some() && is_other {
+            self.handle_lack(source, head.period, session);
+            return Ok(());
+        }
+        self.begin_body(index, &head, sent, session)
+    }
+
+    /// Takes the head of a stream's body, if it is what was asked for.
+    pub fn begin_body(
+        &mut self,
+        index: usize,
+        head: &Head,
+        sent: Option<Range<u64>>,
+        session: &Session,
+    ) -> Result<(), Offence> {
+        let fetch = &mut self.fetches[index];
+        let most_bytes = session.limit.wire_bytes() as u64;
+        fetch.length = match (&self.blocks, sent, self.length) {
+            (Some(_), Some(sent), _) if sent == (fetch.offset..fetch.offset + fetch.length) => {
+                fetch.length
+            }
+            (None, None, None) => head.length.unwrap_or(most_bytes).min(most_bytes),
+            // A newer delta may have come out since this one was described.
+            (None, None, Some(told)) => (head.length)
+                .filter(|length| *length <= most_bytes.min(2 * (told + LEEWAY_BYTES)))
+                .ok_or(Offence::WrongRange)?,
+            _ => return Err(Offence::WrongRange),
+        };
+        fetch.handle_promise(head.wait, session);
+        let source = fetch.source;
+        let holder = self.add_holder(source);
+        (holder.wait, holder.refused_until) = (Some(head.wait), None);
+        Ok(())
+    }
+
+    /// A snapshot's blocks are asked for in plain text, so this may be forged, and is no evidence of
+    /// absence. If a period has begun since the outline was given, its source is asked for a new one.
+    fn handle_lack(&mut self, source: SourceId, newest: Option<Period>, session: &mut Session) {
+        let is_behind = newest.is_some() && newest < self.period;
+        if !is_behind && self.is_voucher(source) {
+            session.roster[source].state = SourceState::Busy;
+        } else if is_behind || newest.is_none() {
+            session.record(source, Offence::Stale { newest });
+        }
+        self.dismiss(source, session);
+    }
+
+    fn add_bytes(
+        &mut self,
+        sender: SourceId,
+        fetch: Option<usize>,
+        offset: u64,
+        bytes: &[u8],
+        session: &mut Session,
+    ) {
+        let Some((_, blocks)) = &mut self.blocks else {
+            return;
+        };
+        let ended = match blocks.add(sender, offset, bytes, session.now) {
+            Ok(0) => return,
+            Ok(ended) => ended,
+            Err(Mismatch) => {
+                self.suspects.push(sender);
+                return self.dismiss(sender, session);
+            }
+        };
+        let missing = blocks.missing;
+        self.progressed = session.now;
+        if let Some(fetch) = fetch.map(|index| &mut self.fetches[index]) {
+            fetch.blocks &= !ended;
+            let holder = self.holders.iter_mut().find(|it| it.source == sender);
+            if let Some(holder) = holder.filter(|_| !fetch.was_late) {
+                // The last block may be too short to tell a rate.
+                if fetch.received_bytes > FIRST_WINDOW_BYTES / 2 {
+                    holder.proved_bytes_per_s = fetch.bytes_per_s(GRACE, session);
+                }
+                if fetch.carrier == Carrier::Pull {
+                    holder.turn_ends = session.now + LEASE * 2 / 3;
+                }
+            }
+            if !std::mem::replace(&mut fetch.has_delivered, true) {
+                session.budget.earn();
+            }
+        }
+        // Whoever sends the last block is the one that delivered.
+        self.tails.sort_by_key(|(source, ..)| *source == sender);
+        for index in (0..self.fetches.len()).rev() {
+            self.withdraw(index, !missing, session);
+        }
+        (self.fetches.iter_mut()).for_each(|fetch| fetch.blocks &= missing);
+    }
+}
