@@ -176,6 +176,18 @@ impl Round {
         }
     }
 
+    /// Merges what we prepared on others' word, if its votes come after all. That saves fetching the
+    /// document, and lets us show auditors the votes.
+    pub(super) fn merge_late(&mut self, cx: &Context, effects: &mut Effects) {
+        if let Some(Proposal { signed, votes, .. }) = &self.proposal
+            && self.has_prepared()
+            && !self.bodies.contains_key(&signed.claim.subject)
+            && let Some(Err(_)) = self.merge(cx, effects, &votes.clone())
+        {
+            self.proposal = None;
+        }
+    }
+
     fn prepares_of(&self, digest: Digest) -> impl Iterator<Item = Signed> {
         let prepares = self.claims.of(Step::Prepare).copied();
         prepares

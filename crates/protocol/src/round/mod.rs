@@ -245,6 +245,7 @@ impl Round {
                     self.prepare(cx, effects);
                 }
                 self.commit(cx, effects);
+                self.merge_late(cx, effects);
             }
             // Six have prepared it, so it is likely to be decided.
             if let Some(locked) = self.locked() {

@@ -358,6 +358,15 @@ impl Holdings {
         best.map(|(_, descriptor)| descriptor).collect()
     }
 
+    /// The digests of what our next vote would name.
+    pub fn best_stamped(&self, cx: &Context) -> Vec<Digest> {
+        let best = self.for_vote(cx, Period(u64::MAX));
+        let named = BTreeSet::from_iter(best.iter().map(SignedDescriptor::digest));
+        let mut all = self.stamped_and_unlisted();
+        all.retain(|digest| named.contains(digest));
+        all
+    }
+
     /// Each relay's best unlisted upload, stamped or not, with its certificate's date.
     pub fn unlisted(&self, cx: &Context) -> Vec<(Date, SignedDescriptor)> {
         self.best_unlisted(cx, |_| true)

@@ -30,6 +30,8 @@ pub(crate) struct Spreader {
     /// How much of it we have told, and when we will tell the rest.
     told: usize,
     due: Option<Duration>,
+    /// Its length when we last cut it down.
+    compacted: usize,
     heard: BTreeMap<PublicKey, Heard>,
 }
 
@@ -57,7 +59,7 @@ impl Spreader {
     /// drop what a peer has told us of, so their rolls are gone through again too.
     pub fn start_again(&mut self, cx: &Context, effects: &mut Effects, held: &Holdings) {
         (self.roll.parent, self.roll.uploads) = (cx.newest_period(), held.stamped_and_unlisted());
-        self.told = 0;
+        (self.told, self.compacted) = (0, 0);
         self.tell_news(cx, effects);
         for heard in self.heard.values_mut() {
             heard.lacking = Lacking::default();
@@ -108,9 +110,11 @@ impl Spreader {
         told: &Told,
     ) -> Option<SignedVote> {
         let seat = cx.committee.seat_of(&from)?;
-        // What doesn't fit is never fetched, so there is room for all that can wait to be listed.
-        let most = MAX_WAITING_REVISIONS * share::entries(cx);
-        let heard = self.heard.entry(from).or_default();
+        let (most, heard) = (most_places(cx), self.heard.entry(from).or_default());
+        // A peer that learns of a newer document votes again at once.
+        if told.parent > heard.roll.parent {
+            heard.next_expansion = Duration::ZERO;
+        }
         if heard.roll.note(told, most) {
             heard.lacking = Lacking::default();
         }
@@ -152,6 +156,12 @@ impl Spreader {
         held: &mut Holdings,
         fetcher: &mut Fetcher,
     ) {
+        // Liars can have us stamp one relay again and again, until our peers have no place for what our
+        // vote names. So we start again with only that.
+        if self.roll.uploads.len() > most_places(cx).max(2 * self.compacted) {
+            self.roll.uploads = held.best_stamped(cx);
+            (self.told, self.compacted) = (0, self.roll.uploads.len());
+        }
         (self.heard).retain(|peer, _| cx.committee.seat_of(peer).is_some());
         let date = Date::oldest_on(cx.newest_body(), cx.committee.epoch());
         for (peer, heard) in &mut self.heard {
@@ -191,6 +201,11 @@ impl Heard {
         crate::evidence::check_envelope(&vote, claim.epoch, claim.period).ok()?;
         Some(vote)
     }
+}
+
+/// The longest roll that we keep of a peer. It has room for all that can wait to be listed.
+fn most_places(cx: &Context) -> usize {
+    MAX_WAITING_REVISIONS * share::entries(cx)
 }
 
 /// Records that a peer holds an upload. Returns whether we can prove it too.

@@ -1,6 +1,6 @@
 //! A long vote travels as places in the roll of what its author has stamped.
 
-use lanternway_format::Digest;
+use lanternway_format::{Digest, Height, Period};
 use lanternway_protocol::{
     Message,
     message::{Brief, Item, SignedVote},
@@ -119,4 +119,27 @@ fn a_roll_has_16_places_for_each_entry() {
             .unwrap();
         assert_eq!(has_opened(&rig, 1), is_read);
     }
+}
+
+#[test]
+fn a_roll_that_liars_fill_with_the_same_uploads_starts_again_before_its_peers_run_out_of_places() {
+    let mut rig = Rig::new();
+    let revised = Vec::from_iter((0..2688).map(|at| rig.revision(at % 168, 1 + at / 168)));
+    let mut places = 0;
+    for (height, period) in (0..7).flat_map(|height| (0..7).map(move |period| (height, period))) {
+        for some in revised.chunks(64) {
+            let mut batch = rig.batch(some);
+            batch.header.height = Height(START - 3 + height);
+            batch.header.period = Period(START - 2 + period);
+            assert!(rig.hold(&rig.certify(batch)).unwrap().is_some());
+        }
+        rig.wait(GRACE / 5);
+        let end =
+            |message| find!([message], Message::Told(it) => it.first as usize + it.stamped.len());
+        places = (rig.sent(1).into_iter().filter_map(end)).fold(places, usize::max);
+    }
+    assert!((120_000..=128_000).contains(&places), "{places}");
+    rig.wait_for_cut();
+    assert!(brief_bytes(&rig).is_some());
+    assert_eq!(rig.opened_vote().uploads.len(), 168);
 }

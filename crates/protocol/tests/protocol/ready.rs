@@ -136,3 +136,16 @@ fn a_first_leader_that_has_voted_has_two_views_from_the_cut_and_a_silent_one_has
         rig.assert_after(views * VIEW, |rig| rig.has_asked_for_view(1));
     }
 }
+
+#[test]
+fn a_vote_that_comes_after_it_has_prepared_saves_it_fetching_the_document() {
+    let mut rig = Rig::voting();
+    let mut votes = rig.hear_votes(1..=5);
+    votes.push(rig.vote(8, |_| {}));
+    let merged = rig.merge(&votes).digest();
+    rig.hear_proposal(&rig.proposal(0, merged, &votes)).unwrap();
+    rig.hear_claims(1..=4, PREPARE, merged);
+    rig.hear_vote(&votes[5]);
+    rig.hear(1, rig.decided(merged)).unwrap();
+    assert!(!rig.fetched(1).contains(&Item::Body(merged)));
+}
