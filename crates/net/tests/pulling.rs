@@ -274,6 +274,19 @@ fn what_is_lost_either_way_is_fetched_again() {
     }
 }
 
+/// The first pull is repeated before its reply comes, which must not make the round trip look short.
+#[test]
+fn a_far_line_that_loses_at_random_keeps_a_modest_speed() {
+    let line = Line {
+        bytes_per_s: 32_000.0,
+        room_bytes: 40_000.0,
+        round_trip: Duration::from_millis(1200),
+        lost_one_in: 14,
+        ..FAST
+    };
+    Run::new(line).assert_within(1.7, 1.2);
+}
+
 #[test]
 fn one_servers_losses_slow_no_other() {
     let run = Run::new(Line {

@@ -69,7 +69,9 @@ async fn ask_in_parts(
     socket: &dyn Datagrams,
     outbox: Outbox<'_>,
 ) -> Result<(seal::Answer, Bytes, FirstFlight), Offence> {
-    let (mut sent, mut is_queued) = (outbox.mailbox.now(), false);
+    let sent = outbox.mailbox.now();
+    // Once the question waits in a queue, this is how long its refusal took.
+    let mut queued_after = None;
     send_parts(socket, exchange, 0..sent_parts).await?;
     let (mut buffer, mut was_refused, mut arrived_bytes) = ([0; DATAGRAM_BYTES], false, 0);
     let (mut flight, mut repeat_at, mut repeats) = (None::<FirstFlight>, None, 0);
@@ -87,7 +89,9 @@ async fn ask_in_parts(
         };
         let mut measure = || {
             let now = outbox.mailbox.now();
-            let flight = flight.get_or_insert_with(|| FirstFlight::new(sent, now));
+            let flight = flight.get_or_insert_with(|| {
+                FirstFlight::new(queued_after.map_or(sent, |it| now - it), now)
+            });
             arrived_bytes += length;
             flight.add(now, arrived_bytes);
             *flight
@@ -109,15 +113,15 @@ async fn ask_in_parts(
             // says that all are full, and a place in a queue then beats asking around. A server that
             // refuses with no queue is being flooded, and wants only the proof.
             Progress::Deferred(wait)
-                if !is_queued
+                if queued_after.is_none()
                     && !was_refused
                     && (wait.is_zero() || outbox.mailbox.was_refused.load(Relaxed)) =>
             {
-                (sent, is_queued) = (outbox.mailbox.now() + wait, true);
+                queued_after = Some(outbox.mailbox.now() - sent);
                 outbox.tell(Event::Queue(wait));
                 send_parts(socket, exchange, 0..sent_parts).await?;
             }
-            Progress::Deferred(_) if is_queued => {}
+            Progress::Deferred(_) if queued_after.is_some() => {}
             Progress::Busy | Progress::Deferred(_)
                 if !std::mem::replace(&mut was_refused, true) =>
             {

@@ -12,7 +12,7 @@ use super::{FIRST_BYTES, Id, LEASE, MAX_RUNS, Pull, Run, Status, Token, Verdict,
 use crate::datagram::DATAGRAM_BYTES;
 use crate::seal::{Blocks, PieceKey, Question};
 
-/// The first wait for a server that has never answered, as for TCP. It doubles.
+/// How long a server that has never answered is waited for, as in TCP. The wait doubles each time.
 const FIRST_PATIENCE: Duration = Duration::from_secs(1);
 /// Shorter round trips count as this, since timers and bursts are no finer.
 const LEAST_ROUND_TRIP: Duration = Duration::from_millis(20);
@@ -34,32 +34,39 @@ pub enum News {
         /// The bytes.
         bytes: Bytes,
     },
-    /// The server's word. After any but a wait, nothing is wanted of it any more.
+    /// What the server will do. After a refusal, nothing is wanted of it any more.
     Verdict(Verdict),
 }
 
 #[derive(Debug)]
 pub(super) struct Link {
-    /// The last one sent, with the newest token.
+    /// The last pull that was sent, but with the newest token.
     pull: Pull,
     key: Option<PieceKey>,
     /// Whether the server's answer to a question must come before any pull.
     awaits_answer: bool,
     /// What hasn't been given a number, in order. So a download that is cut short has a prefix.
     wanted: VecDeque<Range<u32>>,
+    /// The pieces that have been asked for, by number, and have neither come nor been lost.
     asked: BTreeMap<u32, Range<u32>>,
     asked_bytes: u32,
+    pub lost_bytes: usize,
     next_number: u32,
     /// The server has sent every piece below this.
     sent_below: u32,
-    /// When the pieces below a number count as lost, if they haven't come by then.
+    /// At each of these times, the pieces below the number count as lost if they haven't come.
     overdue: VecDeque<(Duration, u32)>,
     pace: Pace,
     pub first_flight: Option<FirstFlight>,
+    /// Whether the server needs a new pull.
     is_changed: bool,
+    first_sent: Option<Duration>,
     last_sent: Option<Duration>,
-    /// From when a piece is expected, and how often we have asked since one came.
+    /// If the first pull was repeated: when the first proved one went, and its first new number.
+    first_proved: Option<(Duration, u32)>,
+    /// From this time on, the server's silence counts against it.
     expected_from: Duration,
+    /// How many silences there have been since the last piece.
     repeats: u32,
     /// How many new tokens have come since the last piece.
     new_tokens: u32,
@@ -82,13 +89,16 @@ impl Link {
             wanted: VecDeque::new(),
             asked: BTreeMap::new(),
             asked_bytes: 0,
+            lost_bytes: 0,
             next_number: 0,
             sent_below: 0,
             overdue: VecDeque::new(),
             pace: Pace::default(),
             first_flight: None,
             is_changed: false,
+            first_sent: None,
             last_sent: None,
+            first_proved: None,
             expected_from: Duration::ZERO,
             repeats: 0,
             new_tokens: 0,
@@ -156,6 +166,10 @@ impl Link {
         self.asked.remove(&number);
         self.asked_bytes -= piece.len() as u32;
         (self.expected_from, self.repeats, self.new_tokens) = (now, 0, 0);
+        if let Some((sent, _)) = self.first_proved.filter(|(_, first)| number >= *first) {
+            let flight = self.first_flight(now);
+            flight.round_trip = flight.round_trip.min(now - sent);
+        }
         if self.is_proved() {
             (self.pace).handle_arrival(now, piece.len() as u32, line, self.round_trip());
         } else {
@@ -197,19 +211,20 @@ impl Link {
 
     fn handle_sent_below(&mut self, now: Duration, number: u32) {
         if number > self.sent_below && self.asked.range(self.sent_below..number).next().is_some() {
-            // A piece may only have been overtaken.
+            // A missing piece may only have been overtaken, so it gets a moment more.
             (self.overdue).push_back((now + self.round_trip() / 8, number));
         }
         self.sent_below = self.sent_below.max(number);
     }
 
-    /// Wants again what was lost, ahead of all else.
+    /// Gives up the pieces that are overdue, and wants their bytes again.
     pub fn handle_timeout(&mut self, now: Duration, line: Line) {
         while let Some((_, number)) = self.overdue.pop_front_if(|(due, _)| *due <= now) {
             let later = self.asked.split_off(&number);
             let lost = std::mem::replace(&mut self.asked, later);
             let lost_bytes = lost.values().map(|piece| piece.len() as u32).sum();
             self.asked_bytes -= lost_bytes;
+            self.lost_bytes += lost_bytes as usize;
             // The first flight has no rate to lower. Its losses count in the line's speed.
             if lost_bytes > 0 && self.pull.bytes_per_s > 0 {
                 (self.pace).handle_loss(now, lost_bytes, line, self.round_trip());
@@ -225,6 +240,9 @@ impl Link {
         if self.is_proved() {
             if was_idle {
                 self.expected_from = self.expected_from.max(now);
+            }
+            if self.pull.bytes_per_s == 0 && self.first_sent != self.last_sent {
+                self.first_proved.get_or_insert((now, self.next_number));
             }
             self.ask_at_pace(now, line, most_bytes);
         }
@@ -247,6 +265,7 @@ impl Link {
         if was_idle || is_silent {
             self.expected_from = self.expected_from.max(now);
         }
+        self.first_sent.get_or_insert(now);
         self.last_sent = Some(now);
         self.pull.serial += 1;
         self.pull.runs = self.runs();
@@ -265,8 +284,12 @@ impl Link {
         Some(datagram)
     }
 
+    /// Asks for as much as the rate allows ahead, and tells the server if the rate has changed.
     fn ask_at_pace(&mut self, now: Duration, line: Line, most_bytes: f64) {
-        let (rate, round_trip_s) = (self.pace.bytes_per_s(line), self.round_trip().as_secs_f64());
+        let (rate, round_trip_s) = (
+            self.pace.bytes_per_s(line, self.round_trip()),
+            self.round_trip().as_secs_f64(),
+        );
         let piece_bytes = self.pull.piece_bytes();
         let ahead_bytes = (rate * round_trip_s * ROUND_TRIPS_AHEAD).min(most_bytes) as u32;
         let ahead_bytes = ahead_bytes.saturating_add(2 * piece_bytes);
@@ -285,7 +308,8 @@ impl Link {
         }
     }
 
-    /// Numbers whole pieces, up to `free_bytes` in all and `run_bytes` of any one range.
+    /// Cuts pieces from what is wanted, until they would exceed `free_bytes` or until `run_bytes` are
+    /// outstanding. Only the second limit may shorten a piece.
     fn ask(&mut self, mut free_bytes: u32, run_bytes: u32) {
         while let Some(range) = self.wanted.front_mut() {
             let left_bytes = (range.len() as u32).min(run_bytes.saturating_sub(self.asked_bytes));
@@ -330,7 +354,8 @@ impl Link {
         overdue.into_iter().chain(self.repeat_at()).min()
     }
 
-    /// When to send the pull again: after a silence, and in time to keep the lease though two are lost.
+    /// When to send the pull again. That is after a silence, or in time to keep the lease even if two
+    /// pulls in a row are lost. A client that has a place and is still waiting needs no lease.
     fn repeat_at(&self) -> Option<Duration> {
         let last_sent = self.last_sent?;
         match self.is_proved() {
@@ -346,6 +371,7 @@ impl Link {
         }
     }
 
+    /// When the server has been silent for so long that a pull or its reply must have been lost.
     fn silence_ends(&self) -> Duration {
         let two_pieces = Duration::from_secs(2 * u64::from(self.pull.piece_bytes()));
         let patience = match self.first_flight {
@@ -365,8 +391,10 @@ impl Link {
         }
     }
 
+    /// A reply may be to any of several repeats, so the round trip counts from the first. If that
+    /// one was lost, the first proved pull corrects the figure.
     pub fn first_flight(&mut self, now: Duration) -> &mut FirstFlight {
-        let sent = self.last_sent.unwrap_or(now);
+        let sent = self.first_sent.unwrap_or(now);
         (self.first_flight).get_or_insert_with(|| FirstFlight::new(sent, now))
     }
 
@@ -383,6 +411,12 @@ impl Link {
         self.pull.token != Token::default()
     }
 
+    /// The line as this link sees it, which is with itself among the senders.
+    pub fn share(&self, now: Duration, line: Line) -> Line {
+        let senders = (line.senders + f64::from(!self.is_sending(now))).max(1.0);
+        Line { senders, ..line }
+    }
+
     /// Whether it takes a share of the line.
     pub fn is_sending(&self, now: Duration) -> bool {
         let has_work = !self.asked.is_empty() || !self.wanted.is_empty();
@@ -394,6 +428,7 @@ impl Link {
         self.asked.range(self.sent_below..).next().is_none()
     }
 
+    /// Whether the server has promised to start only later.
     fn is_waiting(&self, now: Duration) -> bool {
         self.expected_from > now + self.round_trip()
     }

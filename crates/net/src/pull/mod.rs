@@ -30,31 +30,31 @@ pub use puller::{FirstFlight, Puller};
 pub use sender::Sender;
 pub use token::{Token, Tokens};
 
-/// What the first pull to a server earns: three pieces, and a quarter of the usual block.
+/// How much the first pull to a server earns. It fills three pieces, and is a quarter of a usual block.
 pub const FIRST_BYTES: u32 = 3584;
 /// Once it has begun to send, a server forgets a client that it hasn't heard from for this long.
 pub const LEASE: Duration = Duration::from_millis(1500);
 
-/// The kind, the [`Id`] and the number.
+/// A piece begins with its kind, the [`Id`] and its number.
 const PIECE_HEAD_BYTES: usize = 9;
-/// How much of a snapshot a full piece has. A delta's has a tag in the place of some.
+/// How much of a snapshot a full piece holds. A delta's piece holds less, as it also has a tag.
 const PIECE_BYTES: u32 = (DATAGRAM_BYTES - PIECE_HEAD_BYTES) as u32;
 /// The longest [`Status`].
 const STATUS_BYTES: usize = 22;
-/// So many always fit in a datagram.
+/// This many runs always fit in a datagram.
 const MAX_RUNS: usize = 64;
 
-/// With the client's port, this is what someone off the path would have to guess.
+/// Names a pull. To forge a reply, someone off the path would have to guess this and the client's port.
 pub type Id = [u8; 4];
 
 /// All that a client wants of one server at present.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pull {
-    /// Repeated in every reply.
+    /// The server repeats this in every reply.
     pub id: Id,
     /// Counts the pulls with this id, so that one that was overtaken is ignored.
     pub serial: u32,
-    /// From the server's last word, or zeros.
+    /// The last token that the server gave, or zeros before it has given one.
     pub token: Token,
     /// The period of the document that the body rebuilds.
     pub period: u64,
@@ -64,7 +64,7 @@ pub struct Pull {
     pub bytes_per_s: u32,
     /// How much more will be asked for after these runs. The server counts it in its promises.
     pub later_bytes: u32,
-    /// How long this server took to answer at first, up to 255 ms.
+    /// The round trip to this server, up to 255 ms. Near clients let far ones pass in its queue.
     pub round_trip_ms: u8,
     /// Asks for a status at once.
     pub status_now: bool,
@@ -88,9 +88,9 @@ pub struct Run {
 /// A server's word on a pull. Anyone on the path could forge it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
-    /// The pull's.
+    /// The id of the pull that it answers.
     pub id: Id,
-    /// Good for the address that this is sent to.
+    /// A token for the address that this status is sent to.
     pub token: Token,
     /// Every piece with a lower number has been sent.
     pub sent_below: u32,
@@ -134,8 +134,8 @@ impl Pull {
         self.runs.iter().all(|run| run.bytes().end <= body_bytes)
     }
 
-    /// What is sent for it without a good token, if it came in a datagram of this length: the
-    /// start of its first run. With a status, that is at most three times the datagram.
+    /// The run that is sent without a good token, if the pull came in a datagram of this length.
+    /// Together with a status, it must be at most three times as long as that datagram.
     pub fn unproved_run(&self, datagram_bytes: usize) -> Option<Run> {
         let earned_bytes = (3 * datagram_bytes).saturating_sub(STATUS_BYTES + 3 * PIECE_HEAD_BYTES);
         let first = self.runs.first()?;
@@ -178,7 +178,7 @@ impl Run {
         datagrams
     }
 
-    /// The number after that of its last piece, if it is of a snapshot.
+    /// The number that follows its last piece's, if it is a run of a snapshot.
     pub fn next_number(&self) -> u32 {
         self.number + self.pieces(PIECE_BYTES)
     }

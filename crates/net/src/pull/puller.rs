@@ -6,16 +6,21 @@ use std::time::Duration;
 
 use super::Id;
 use super::link::{Link, News};
-use super::pace::Line;
+use super::pace::{FIRST_WINDOW_BYTES, Line};
 use crate::seal::{Blocks, Question};
 
-/// A faster line can't be told from a client that read several datagrams at once. It is 100 Mbit/s.
+/// This is 100 Mbit/s. A faster line can't be told from a client that read several datagrams at once.
 const FASTEST_MEASURED: f64 = 12_500_000.0;
-/// No more is asked for ahead than this multiple of what has arrived. A usual snapshot then
-/// follows at once on the first flights of four servers.
+/// A client asks ahead for at most this multiple of what has arrived. The first flights of four
+/// servers are then enough to ask for the whole of a usual snapshot.
 const MAX_LEAP: f64 = 32.0;
-/// What TCP sends before it first waits.
-const FIRST_WINDOW_BYTES: f64 = 14_480.0;
+/// A poor radio link loses packets at any speed, so light loss doesn't lower the speed below this,
+/// which is 256 kbit/s. On a line that is hardly faster, that is at most [`MODEST_SHARE`] of it.
+const MODEST_SPEED: f64 = 32_000.0;
+/// What three TCP connections take of a line beside a fourth.
+const MODEST_SHARE: f64 = 0.75;
+/// Loss is light while more than this many bytes have arrived for each that was lost.
+const LIGHT_LOSS: usize = 7;
 /// The time over which the line's intake is averaged. The slowest lines bring a few pieces in it.
 const RECENT: Duration = Duration::from_millis(400);
 
@@ -31,10 +36,11 @@ pub struct Puller<K> {
     closed: BTreeMap<K, Option<FirstFlight>>,
     /// The line's speed, going by the first flights.
     measured: Option<f64>,
+    modest_speed: f64,
     arrived_bytes: usize,
-    /// When bytes last came, and what had by then, fading over [`RECENT`].
+    /// When bytes last came, and how many had come by then. The count fades over [`RECENT`].
     recent: (Duration, f64),
-    /// When the links that have been proved may go on, without the other first flights.
+    /// When the proved links stop waiting for the other links' first flights. It is zero afterwards.
     settles: Option<Duration>,
 }
 
@@ -64,12 +70,12 @@ impl FirstFlight {
         }
     }
 
-    /// Notes a datagram, the first included, with all that the line has brought up to and including it.
+    /// Notes one of its datagrams. `arrived_bytes` is all that the line has brought, this one included.
     /// Other servers' datagrams count, since they take their time on the line in between.
     pub fn add(&mut self, now: Duration, arrived_bytes: usize) {
         match self.first_bytes {
             0 => (self.began, self.first_bytes) = (now, arrived_bytes),
-            // A flight that an answer began has counted more than the bytes of the body.
+            // If an answer began the flight, its count includes headers and may exceed the puller's.
             first => {
                 (self.spread, self.later_bytes) =
                     (now - self.began, arrived_bytes.saturating_sub(first))
@@ -82,13 +88,10 @@ impl FirstFlight {
         self.round_trip
     }
 
-    /// In bytes a second, unless it was too short to say. After a loss it says nothing for the line.
+    /// The line's speed in bytes a second, unless the flight was too short to show it.
     fn speed(&self) -> Option<f64> {
         let speed = self.later_bytes as f64 / self.spread.as_secs_f64();
-        match self.has_gap {
-            true => Some(0.0),
-            false => (self.later_bytes > 0).then(|| speed.min(FASTEST_MEASURED)),
-        }
+        (self.later_bytes > 0).then(|| speed.min(FASTEST_MEASURED))
     }
 }
 
@@ -98,6 +101,7 @@ impl<K> Default for Puller<K> {
             links: BTreeMap::new(),
             closed: BTreeMap::new(),
             measured: None,
+            modest_speed: MODEST_SPEED,
             arrived_bytes: 0,
             recent: (Duration::ZERO, 0.0),
             settles: None,
@@ -147,7 +151,7 @@ impl<K: Copy + Ord> Puller<K> {
         }
     }
 
-    /// Takes that back, as far as it isn't on its way.
+    /// Stops asking a link for these bytes. Any that are on their way are ignored when they come.
     pub fn withdraw(&mut self, link: K, range: Range<u32>) {
         if let Some(link) = self.links.get_mut(&link) {
             link.withdraw(range);
@@ -163,8 +167,8 @@ impl<K: Copy + Ord> Puller<K> {
 
     /// Takes a datagram from a link's server. `None` if it is malformed, repeated or not ours.
     pub fn handle_datagram(&mut self, now: Duration, link: K, datagram: &[u8]) -> Option<News> {
-        let (shared, link) = (self.shared(now), self.links.get_mut(&link)?);
-        let line = shared.line(now, link);
+        let (line, link) = (self.line(now), self.links.get_mut(&link)?);
+        let line = link.share(now, line);
         let was_proved = link.is_proved();
         let news = link.handle_datagram(now, datagram, line)?;
         match &news {
@@ -201,9 +205,9 @@ impl<K: Copy + Ord> Puller<K> {
             return Vec::new();
         }
         let most_bytes = (self.arrived_bytes as f64 * MAX_LEAP).max(FIRST_WINDOW_BYTES);
-        let shared = self.shared(now);
+        let line = self.line(now);
         let transmit = |(&name, link): (&K, &mut Link)| {
-            let line = shared.line(now, link);
+            let line = link.share(now, line);
             link.handle_timeout(now, line);
             Some((
                 name,
@@ -228,58 +232,36 @@ impl<K: Copy + Ord> Puller<K> {
     fn measure(&mut self) {
         let flights = self.links.values().filter_map(|link| link.first_flight);
         let flights = flights.chain(self.closed.values().flatten().copied());
-        let mut speeds: Vec<f64> = flights.filter_map(|flight| flight.speed()).collect();
+        let fastest = flights.clone().filter_map(|it| it.speed()).reduce(f64::max);
+        self.modest_speed = fastest.map_or(MODEST_SPEED, |it| MODEST_SPEED.min(it * MODEST_SHARE));
+        // A flight with a gap counts against the others, since a policer may have cut it short.
+        let speed = |it: FirstFlight| if it.has_gap { Some(0.0) } else { it.speed() };
+        let mut speeds: Vec<f64> = flights.filter_map(speed).collect();
         speeds.sort_by(f64::total_cmp);
-        // Neither one slow server nor a few lucky readings decide.
-        self.measured = speeds.get(speeds.len().saturating_sub(1) / 3).copied();
+        // Taking the lower third means that neither one slow server nor a few lucky readings decide.
+        let chosen = speeds.get(speeds.len().saturating_sub(1) / 3);
+        self.measured = chosen.copied().filter(|speed| *speed > 0.0);
     }
 
-    /// What all links know of the line.
-    fn shared(&self, now: Duration) -> Shared {
+    fn line(&self, now: Duration) -> Line {
+        let links = || self.links.values();
         let fading = now.saturating_sub(self.recent.0).div_duration_f64(RECENT);
         let arriving = self.recent.1 * (-fading).exp() / RECENT.as_secs_f64();
-        // One server's heavy loss may be its own link's, and mustn't slow the others down.
-        let overruns = self.links.values().filter(|link| link.has_overrun());
-        let measured = self.measured.filter(|speed| *speed > 0.0);
-        let is_policed = overruns.count() >= 2;
-        Shared {
-            measured: measured.map(|speed| {
-                if is_policed {
-                    speed.min(arriving)
-                } else {
-                    speed
-                }
-            }),
-            arriving,
-            senders: self
-                .links
-                .values()
-                .filter(|link| link.is_sending(now))
-                .count(),
-        }
-    }
-}
-
-#[derive(Clone, Copy)]
-struct Shared {
-    measured: Option<f64>,
-    arriving: f64,
-    senders: usize,
-}
-
-impl Shared {
-    fn line(self, now: Duration, link: &Link) -> Line {
-        let (speed, gain) = match self.measured {
-            // Doubling a true measurement would only overflow the line's queue.
-            Some(speed) => (speed, 1.25),
-            // This is how TCP starts.
-            None => (FIRST_WINDOW_BYTES / link.round_trip().as_secs_f64(), 2.0),
-        };
+        // One server's heavy loss may be its own fault. It takes two to show that the line is policed.
+        let is_policed = links().filter(|link| link.has_overrun()).count() >= 2;
+        let lost_bytes: usize = links().map(|link| link.lost_bytes).sum();
+        // The first few losses say little, so a few flights' bytes are counted as having come.
+        let is_loss_light =
+            lost_bytes * LIGHT_LOSS < self.arrived_bytes + 2 * FIRST_WINDOW_BYTES as usize;
         Line {
-            speed,
-            gain,
-            arriving: self.arriving,
-            senders: (self.senders + usize::from(!link.is_sending(now))).max(1) as f64,
+            measured: (self.measured).map(|it| if is_policed { it.min(arriving) } else { it }),
+            arriving,
+            safe_speed: if is_loss_light {
+                self.modest_speed
+            } else {
+                0.0
+            },
+            senders: links().filter(|link| link.is_sending(now)).count() as f64,
         }
     }
 }

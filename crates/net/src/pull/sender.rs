@@ -10,7 +10,7 @@ use crate::wire::MAX_PROMISE;
 /// Pieces go in bursts of this much of the client's rate, which saves the server most of its
 /// system calls and is too short to fill a router's queue.
 const BURST: Duration = Duration::from_millis(10);
-/// And no burst is longer than what TCP sends before it first waits.
+/// No burst is longer than what TCP sends before it first waits.
 const MAX_BURST_PIECES: u32 = 12;
 
 /// What one proved client has asked for. Times are since any fixed moment.
@@ -47,7 +47,7 @@ impl Sender {
         sender
     }
 
-    /// Takes a later pull for the same body, in the place of all before it.
+    /// Takes a later pull for the same body. It replaces all earlier ones.
     pub fn handle(&mut self, now: Duration, pull: &Pull) {
         if pull.serial < self.serial || pull.piece_bytes() != self.piece_bytes {
             return;
@@ -115,11 +115,12 @@ impl Sender {
         self.owes_status && self.runs.is_empty()
     }
 
-    /// For a status.
+    /// Every piece with a lower number has been sent.
     pub fn sent_below(&self) -> u32 {
         self.sent_below
     }
 
+    /// The part of `run` that hasn't been sent, if any.
     fn unsent(&self, run: &Run) -> Option<Run> {
         let sent_pieces = self.sent_below.saturating_sub(run.number);
         let sent_bytes = sent_pieces.saturating_mul(self.piece_bytes);
