@@ -13,7 +13,7 @@ from pathlib import Path
 
 from scratch import HERE, ROOT, MisfitError, Patch, Scratch, read_patches
 
-STEPS = ("edits", "model", "placements", "soak", "search", "mutants")
+STEPS = ("edits", "model", "placements", "scripts", "soak", "search", "mutants")
 
 # A family, and the seeds that cover each of its placements or lies once.
 PLACEMENTS = {
@@ -65,6 +65,11 @@ def placements() -> bool:
     return all(runs)
 
 
+def scripts() -> bool:
+    """The scripts that take too long for the tests."""
+    return cargo_run("lanternway-sim", "replay", *map(str, sorted((HERE / "scripts/long").glob("*.toml"))))
+
+
 def soak(folder: Path, first: int, seeds: int) -> bool:
     simulator = Scratch(folder).build(read_patches("fast-signatures.toml"))
     return subprocess.run([simulator, f"--first={first}", f"--seeds={seeds}"], check=False).returncode == 0
@@ -72,8 +77,10 @@ def soak(folder: Path, first: int, seeds: int) -> bool:
 
 def search(folder: Path, only: list[str], first: int, time: str) -> bool:
     """Searches the sources as they are, or with all of the named mutants at once."""
-    simulator = Scratch(folder).build(read_patches("fast-signatures.toml") + named_mutants(only))
-    command = [str(simulator), "search", f"--first={first}", f"--time={time}"]
+    patches = named_mutants(only)
+    simulator = Scratch(folder).build(read_patches("fast-signatures.toml") + patches)
+    signs = [f"--until={patch.until}" for patch in patches if patch.until]
+    command = [str(simulator), "search", f"--first={first}", f"--time={time}", *signs]
     return subprocess.run(command, cwd=ROOT, check=False).returncode == 0
 
 
@@ -101,7 +108,8 @@ def first_failure(simulator: Path, patch: Patch) -> str | None:
 def mutants(folder: Path, only: list[str]) -> bool:
     scratch, all_caught = Scratch(folder), True
     for patch in named_mutants(only) or read_patches("mutants.toml"):
-        failure = first_failure(scratch.build([*read_patches("fast-signatures.toml"), patch]), patch)
+        simulator = scratch.build([*read_patches("fast-signatures.toml"), patch], runs_long=False)
+        failure = first_failure(simulator, patch)
         print(f"| {patch.rule} | `{patch.name}` | {failure or 'SURVIVED |'} |", flush=True)
         all_caught &= failure is not None
     return all_caught
@@ -128,6 +136,7 @@ def main() -> int:
         "edits": edits,
         "model": model,
         "placements": placements,
+        "scripts": scripts,
         "soak": lambda: soak(folder, arguments.first, arguments.seeds),
         "search": lambda: search(folder, arguments.only, arguments.first, arguments.time),
         "mutants": lambda: mutants(folder, arguments.only),

@@ -38,6 +38,8 @@ class Patch:
     rule: str = ""
     families: tuple[str, ...] = ()
     script: str = ""
+    # The signs of the failure that its fault first caused, as the search's --until takes them.
+    until: str = ""
 
 
 def read_patches(name: str) -> list[Patch]:
@@ -49,6 +51,7 @@ def read_patches(name: str) -> list[Patch]:
             table.get("rule", ""),
             tuple(table.get("families", ())),
             table.get("script", ""),
+            table.get("until", ""),
         )
         for key, table in tables.items()
     ]
@@ -67,7 +70,7 @@ class Scratch:
                 if path.is_file() and str(path.relative_to(folder)) not in self.sources:
                     path.unlink()
 
-    def build(self, patches: list[Patch]) -> Path:
+    def build(self, patches: list[Patch], runs_long: bool = True) -> Path:
         """Builds with exactly these patches, and returns the simulator's path."""
         sources = dict(self.sources)
         for edit in (edit for patch in patches for edit in patch.edits):
@@ -80,7 +83,8 @@ class Scratch:
                 path.write_bytes(content)
         settings = {
             "CARGO_TARGET_DIR": str(self.folder / "target"),
-            "CARGO_PROFILE_RELEASE_LTO": "off",
+            # Linking takes three times as long this way, and a run takes a third less.
+            "CARGO_PROFILE_RELEASE_LTO": "thin" if runs_long else "off",
             "CARGO_PROFILE_RELEASE_INCREMENTAL": "true",
             "CARGO_PROFILE_RELEASE_OVERFLOW_CHECKS": "true",
             "RUSTFLAGS": "--allow warnings",

@@ -20,7 +20,7 @@ pub type Readings = BTreeMap<String, u64>;
 pub const GOALS: [&str; 6] = [
     SIXTH_SIGNATURE,
     ROUND_BYTES,
-    UPLOAD_BYTES,
+    STORAGE,
     MEMORY,
     REFUSALS,
     RECEIPT,
@@ -29,15 +29,16 @@ const SIXTH_SIGNATURE: &str = "ms from the cut to the sixth honest signature";
 const ROUND_BYTES: &str = "bytes that rounds took among honest authorities";
 const UPLOAD_BYTES: &str = "other bytes among honest authorities";
 pub(crate) const MEMORY: &str = "memory at one authority, in bytes";
+pub(crate) const STORAGE: &str = "thousandths of its limit that one authority stored";
 const REFUSALS: &str = "uploads refused after a second or more";
 pub(crate) const RECEIPT: &str = "ms that an origin took over an honest upload";
 
 #[derive(Default)]
 pub(crate) struct Gauges {
     readings: BTreeMap<&'static str, u64>,
-    /// What honest authorities sent: by the message's second byte, which is its kind, whether it went
-    /// to a liar, and whether a round was running.
-    sent_bytes: BTreeMap<(u8, bool, bool), u64>,
+    /// What each honest authority sent: by the message's second byte, which is its kind, to whom
+    /// it went, and whether a round was running.
+    sent_bytes: BTreeMap<(u8, &'static str, bool), [u64; HOSTS]>,
     /// One of each kind that was refused.
     offences: Vec<Offence>,
     /// One of each kind of answer that refused an upload, and how many there were.
@@ -74,10 +75,15 @@ impl Gauges {
             let round = facts.plan.schedule().round_at(ORIGIN + facts.now);
             let (is_to_liar, is_in_round) =
                 (!facts.is_honest(to), facts.hosts[from].serves() < round);
-            *self
-                .sent_bytes
-                .entry((*kind, is_to_liar, is_in_round))
-                .or_default() += bytes.len() as u64;
+            let whom = match facts.hosts[to].troubles.len() {
+                _ if is_to_liar => "liars",
+                // Each has one for the time before it first started.
+                ..=1 => "honest peers",
+                _ => "restarted peers",
+            };
+            self.sent_bytes
+                .entry((*kind, whom, is_in_round))
+                .or_default()[from] += bytes.len() as u64;
             if !is_to_liar {
                 let is_for_round = is_in_round && lane != Lane::Uploads;
                 self.add(
@@ -92,10 +98,10 @@ impl Gauges {
         }
     }
 
-    /// Takes an honest authority's step in a round, if it has been well since before the cut.
+    /// Takes an honest authority's step in a round, if it is one of six that owe the document.
     pub fn reached(&mut self, facts: &Facts, host: usize, period: Period, name: &'static str) {
         let cut = facts.plan.cut(period);
-        if facts.hosts[host].is_well(&(cut.saturating_sub(facts.plan.settle())..facts.now)) {
+        if facts.owing_since(cut).contains(host) {
             self.raise(name, millis(facts.now.saturating_sub(cut)));
         }
     }
@@ -153,11 +159,16 @@ impl Gauges {
         let mut readings: Readings = (self.readings.iter())
             .map(|(name, value)| ((*name).into(), *value))
             .collect();
-        for ((kind, is_to_liar, is_in_round), bytes) in &self.sent_bytes {
+        for ((kind, whom, is_in_round), bytes) in &self.sent_bytes {
             let kind: MessageKind = binary::decode(&[*kind]).expect("an honest authority sent it");
-            let whom = if *is_to_liar { "liars" } else { "honest peers" };
+
             let when = if *is_in_round { "in" } else { "between" };
-            readings.insert(format!("bytes of {kind:?} to {whom} {when} rounds"), *bytes);
+            // One authority is as good a victim as nine, and far quicker to play.
+            let most = bytes.iter().copied().max().unwrap_or(0);
+            readings.insert(
+                format!("bytes of {kind:?} from one authority to {whom} {when} rounds"),
+                most,
+            );
         }
         for offence in &self.offences {
             readings.insert(format!("refusals for {}", variant(offence)), 1);

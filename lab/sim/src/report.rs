@@ -20,6 +20,18 @@ pub struct Outcome {
     pub is_cut_short: bool,
 }
 
+impl Outcome {
+    /// Its failure, if each sign is the name of the check that failed or part of that of a reading.
+    pub fn failure_with(&self, signs: &[String]) -> Option<&Failure> {
+        let failure = self.result.as_ref().err()?;
+        let is_shown = |sign: &String| {
+            format!("{:?}", failure.check) == *sign
+                || self.readings.keys().any(|name| name.contains(sign))
+        };
+        signs.iter().all(is_shown).then_some(failure)
+    }
+}
+
 /// A run in which every check held.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {

@@ -25,7 +25,7 @@ pub struct Searches {
     #[arg(long, default_value_t = u64::MAX, hide_default_value = true)]
     seeds: u64,
     /// How long each may take, in the processor time that it should need with fast signatures.
-    #[arg(long, default_value = "2m", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
     effort: Duration,
     /// Stop all searches after this long.
     #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
@@ -33,6 +33,9 @@ pub struct Searches {
     /// Charge work its real processor time where that is above its price. Seeds then don't replay.
     #[arg(long)]
     timed: bool,
+    /// Go on past any failure that lacks one of these: the check that fails, or words of a reading's name.
+    #[arg(long, value_delimiter = ',')]
+    until: Vec<String>,
     /// The folder for each failing script, and the scripts that came nearest.
     #[arg(long, default_value = "target/search")]
     out: PathBuf,
@@ -86,12 +89,15 @@ impl Searches {
     ) -> anyhow::Result<(u64, bool)> {
         let (mut search, began, mut found) = (Search::new(seed), Instant::now(), None);
         search.calibration = self.timed.then(Calibration::default);
+        search.until.clone_from(&self.until);
         while found.is_none() && search.effort < self.effort && started.elapsed() < self.time {
             found = search.step();
         }
         let (runs, effort, time) = (search.runs, search.effort, began.elapsed());
-        let summary =
-            format!("search --first {seed}: {runs} scripts, an effort of {effort:.0?}, {time:.0?}");
+        let cast = Search::cast(seed);
+        let summary = format!(
+            "search --first {seed} ({cast}): {runs} scripts, an effort of {effort:.0?}, {time:.0?}"
+        );
         for (number, goal) in GOALS.into_iter().enumerate() {
             let Some((value, script)) = search.records.get(goal) else {
                 continue;
@@ -125,10 +131,9 @@ impl Searches {
             let outcome = plan.play(false, search.calibration.as_mut());
             left = left.saturating_sub(outcome.effort);
             let same = outcome
-                .result
-                .err()
+                .failure_with(&self.until)
                 .filter(|new| new.check == failure.check);
-            same.map(|same| failure = same).is_some()
+            same.map(|same| failure = same.clone()).is_some()
         });
         println!("FAILED {summary}: {failure}");
         self.write(&name, &failure.to_string(), &script)?;

@@ -1,7 +1,9 @@
 //! The costs, the general moves and the search.
 
+use std::time::Duration;
+
 use lanternway_sim::{
-    Counter, Outcome,
+    Check, Counter, Failure, Outcome,
     search::{Move, Script, Search},
 };
 
@@ -162,6 +164,30 @@ fn a_search_replays_exactly_and_finds_a_later_signature() {
     assert!(*latest > calm, "{calm} ms, then {latest} ms");
     assert_eq!(toml::from_str(&script.to_string()).as_ref(), Ok(script));
     assert_eq!(search().1, records);
+}
+
+#[test]
+fn a_failure_counts_only_if_it_has_every_sign_that_is_sought() {
+    let mut outcome = play(&script(""));
+    let signs = |signs: &[&str]| {
+        signs
+            .iter()
+            .map(|sign| sign.to_string())
+            .collect::<Vec<_>>()
+    };
+    assert_eq!(outcome.failure_with(&[]), None);
+    outcome.result = Err(Failure {
+        check: Check::OnTime,
+        at: Duration::ZERO,
+        detail: String::new(),
+    });
+    assert!(
+        outcome
+            .failure_with(&signs(&["OnTime", "bytes of Vote"]))
+            .is_some()
+    );
+    assert_eq!(outcome.failure_with(&signs(&["OnTime", "PastQuota"])), None);
+    assert_eq!(outcome.failure_with(&signs(&["Space"])), None);
 }
 
 #[test]

@@ -51,6 +51,8 @@ pub enum Change {
     Set,
     /// Adds to a number or a length.
     Add,
+    /// Multiplies a number or a length.
+    Times,
     /// Sets a number to that one bit.
     Bit,
     /// Flips that bit of a number or of bytes, or turns a list round by that many places.
@@ -159,6 +161,7 @@ impl Edit {
         let number = |old: u64| match self.change {
             Change::Set => by as u64,
             Change::Add => old.saturating_add_signed(by),
+            Change::Times => old.saturating_mul(by as u64),
             Change::Bit => 1 << (by & 63),
             Change::Flip => old ^ 1 << (by & 63),
             _ => u64::from_le_bytes(std::array::from_fn(|index| noise[index])),
@@ -175,7 +178,7 @@ impl Edit {
             (_, Tree::Byte(byte)) => *byte = number((*byte).into()) as u8,
             (_, Tree::Number(value)) => *value = number(*value),
             (_, Tree::Fixed(bytes)) => spoil(bytes),
-            (Change::Set | Change::Add, Tree::Bytes(bytes)) => {
+            (Change::Set | Change::Add | Change::Times, Tree::Bytes(bytes)) => {
                 let mut resized = bytes.to_vec();
                 resized.resize((number(bytes.len() as u64) as usize).min(room), 1);
                 *bytes = resized.into();
@@ -186,7 +189,7 @@ impl Edit {
                 *bytes = spoilt.into();
             }
             (_, Tree::List(items)) if items.is_empty() => {}
-            (Change::Set | Change::Add, Tree::List(items)) => {
+            (Change::Set | Change::Add | Change::Times, Tree::List(items)) => {
                 // In memory an item is many times its size.
                 let most = room / items[0].size().max(32);
                 let length = (number(items.len() as u64) as usize).min(most);

@@ -298,6 +298,15 @@ impl Player {
 }
 
 impl Rule {
+    /// The kind of message that its edits are made to.
+    pub fn edited_kind(&self) -> &str {
+        if self.recalls.is_empty() {
+            &self.kind
+        } else {
+            &self.recalls
+        }
+    }
+
     fn rewrite(&self, cabal: &mut Cabal, letter: &mut Letter, occasion: &Occasion<'_>) {
         if self.edits.is_empty() {
             return;

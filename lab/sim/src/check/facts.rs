@@ -67,11 +67,11 @@ impl Facts<'_> {
         honest.count() + self.plan.liars.count() >= QUORUM
     }
 
-    /// Those that owe a receipt for an upload that was posted then.
-    pub fn owing_receipts(&self, posted: Duration) -> Hosts {
+    /// Those that owe a document whose cut was then, or a receipt for an upload that was posted then.
+    pub fn owing_since(&self, time: Duration) -> Hosts {
         self.connected(
             Hosts::ALL,
-            &(posted.saturating_sub(self.plan.settle())..self.now),
+            &(time.saturating_sub(self.plan.settle())..self.now),
         )
     }
 

@@ -15,7 +15,7 @@ use lanternway_protocol::{Event, Message, UploadError};
 
 use crate::{
     Counter, Counts, Disk, Hosts, Restart,
-    gauges::{Gauges, MEMORY},
+    gauges::{Gauges, MEMORY, STORAGE},
     verdict::{Verdict, ensure},
 };
 pub(crate) use facts::Facts;
@@ -231,12 +231,15 @@ impl Checks {
         let stored = honest.map(|host| facts.hosts[host].storage.most_bytes as u64);
         let (stored, uploads) = (stored.max().unwrap_or(0), self.passed_on.len() as u64);
         self.counts.raise(Counter::MostBytesStored, stored);
+        let limit = MAX_STORED_BYTES + uploads * MAX_STORED_BYTES_AN_UPLOAD;
         gauges.raise("bytes stored at one authority", stored);
+        gauges.raise(STORAGE, stored * 1000 / limit);
         ensure!(
-            stored <= MAX_STORED_BYTES + uploads * MAX_STORED_BYTES_AN_UPLOAD,
+            stored <= limit,
             Space,
             "an authority stores {stored} bytes for {uploads} of a script's uploads"
         );
-        self.judge_receipts(facts)
+        self.judge_receipts(facts)?;
+        self.receipts.late.take().map_or(Ok(()), Err)
     }
 }

@@ -17,7 +17,7 @@ use lanternway_protocol::{Certified, UploadError, message::Certificate};
 
 use super::{documents::IDLE_DOCUMENTS, facts::Facts};
 use crate::{
-    Class, Counter, Counts, Hosts,
+    Check, Class, Counter, Counts, Hosts,
     plan::{HOSTS, QUORUM, SEATS},
     verdict::{Verdict, ensure},
 };
@@ -32,6 +32,8 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(20);
 pub(crate) struct Receipts {
     tickets: u64,
     open: BTreeMap<u64, Request>,
+    /// The first answer that came too late. The run goes on, in case worse follows.
+    pub late: Option<(Check, String)>,
     /// By selection, the batch and the honest stamps. With the liars' these make receipts that no
     /// origin need ever have handed out.
     stamps: BTreeMap<Digest, (Certified, BTreeMap<usize, Period>)>,
@@ -199,11 +201,11 @@ impl Receipts {
     ) -> Verdict<Option<Refusal>> {
         let Some(request) = self.open.remove(&ticket) else {
             return Err((
-                crate::Check::Answers,
+                Check::Answers,
                 format!("host {host} answers upload {ticket} twice"),
             ));
         };
-        request.is_in_time(facts, ticket)?;
+        self.late = self.late.take().or(request.is_in_time(facts, ticket).err());
         let receipt = match result {
             Ok(receipt) => receipt,
             Err(error) => return Ok(facts.is_honest(host).then_some(Refusal { request, error })),

@@ -1,9 +1,8 @@
-//! Draws moves at random, and changes scripts a little at a time.
+//! Draws networks and moves at random.
 //!
 //! Nothing here knows a trick, or any message by name: those come from what the liars have heard.
-//! A script is changed as a tree of values, so a new field of a move needs only a way to draw it.
 
-use lanternway_format::{Digest, Standing};
+use lanternway_format::Standing;
 use lanternway_liars::{
     Lie,
     script::{Amount, Change, Edit, Pick, Rule, Shape, Span, Trigger, Vocabulary},
@@ -13,59 +12,96 @@ use rand::{
     seq::{IndexedRandom as _, IteratorRandom as _},
 };
 use rand_chacha::ChaCha8Rng;
-use serde_json::Value;
 
-use super::{Answers, Keys, Links, Move, Renewal, Script, Uploader};
+use super::{
+    Answers, Data, Keys, Links, Move, Renewal, Script, Uploader,
+    children::{MANY_COPIES, most_at},
+};
 use crate::plan::SEATS;
 
-const MAX_MOVES: usize = 6;
+pub(super) const RENEWALS: [Renewal; 4] = [
+    Renewal::Nothing,
+    Renewal::Date,
+    Renewal::Revision,
+    Renewal::Key,
+];
 
-/// The kinds of move, each with how often it is drawn.
+/// The kinds of move, each with how often it is drawn. The liars' own come first.
 const MOVES: [(Draw, u32); 6] = [
-    (|dice| Move::Send(dice.rule()), 10),
-    (|dice| Move::Upload(dice.uploader()), 5),
-    (|dice| Move::HangUp(dice.links()), 2),
+    (
+        |dice| {
+            let kind = dice.kind();
+            Move::Send(dice.rule(kind))
+        },
+        16,
+    ),
+    (|dice| Move::HangUp(dice.links()), 3),
     (|dice| Move::Stall(dice.links()), 1),
-    (Dice::lie, 2),
-    (Dice::restart, 1),
+    (|dice| Move::Upload(dice.uploader()), 6),
+    (Dice::lie, 3),
+    (Dice::restart, 2),
 ];
 type Draw = fn(&mut Dice) -> Move;
+
+/// The fields that a new move mostly leaves as they are by default.
+const OPTIONS: [&str; 10] = [
+    "span",
+    "on",
+    "recalls",
+    "delay_ms",
+    "pace_ms",
+    "is_unsigned",
+    "every_ms",
+    "more_dates",
+    "answers",
+    "is_forged",
+];
+
+/// Whose moves a search draws. Floods and written lies raise every reading, and would hide a small trick.
+#[derive(Clone, Copy, Debug, PartialEq, strum::Display)]
+#[strum(serialize_all = "lowercase")]
+pub enum Cast {
+    /// The liars' messages and links, with one plain batch of uploads for each to play with.
+    Liars,
+    /// Strangers' uploads.
+    Uploaders,
+    /// Both, with the written lies and restarts.
+    Everybody,
+}
 
 /// The choices of one search.
 pub(super) struct Dice {
     pub rng: ChaCha8Rng,
     pub vocabulary: Vocabulary,
-    /// Each search leaves out some kinds of move, so that the easiest don't hide the others.
-    moves: Vec<(Draw, u32)>,
-    /// Likewise it favours a few kinds of message, which follow from this.
-    taste: u64,
+    /// The kinds of message that the script being changed has brought about, and a calm run lacks.
+    pub stirred: Vec<String>,
+    /// Those that have yet to be tried on the calm script.
+    pub plain_edits: Vec<Rule>,
+    pub plain_uploaders: Vec<(Keys, Standing, Renewal)>,
+    pub cast: Cast,
     period_s: u64,
-    /// The most uploads that an uploader starts with.
-    most_open: u32,
-    /// The liars of the script that is being changed.
-    liars: Vec<usize>,
+    /// The size of the script that is being changed.
+    pub size: usize,
+    /// Its liars, and the seats that are down.
+    pub liars: Vec<usize>,
+    pub down: Vec<usize>,
 }
 
 impl Dice {
-    pub fn new(mut rng: ChaCha8Rng) -> Self {
-        let mut moves = Vec::new();
-        while moves.iter().map(|(_, weight)| weight).sum::<u32>() < 5 {
-            moves = MOVES
-                .into_iter()
-                .filter(|_| rng.random_ratio(2, 3))
-                .collect();
-        }
+    pub fn new(rng: ChaCha8Rng, cast: Cast) -> Self {
         let mut dice = Self {
-            taste: rng.random(),
             rng,
             vocabulary: Vocabulary::new(),
-            moves,
+            stirred: Vec::new(),
+            plain_edits: Vec::new(),
+            plain_uploaders: Vec::new(),
+            down: Vec::new(),
+            cast,
             period_s: 0,
-            most_open: 0,
+            size: 0,
             liars: Vec::new(),
         };
-        dice.period_s = dice.pick(&[60, 60, 60, 120, 120, 300, 3600]);
-        dice.most_open = dice.pick(&[64, 256, 1024]);
+        dice.period_s = dice.pick(&[60, 60, 60, 60, 120, 120, 120, 120, 300, 3600]);
         dice
     }
 
@@ -73,19 +109,23 @@ impl Dice {
     pub fn setting(&mut self) -> Script {
         let mut seats = (0..SEATS).choose_multiple(&mut self.rng, 3);
         seats.rotate_left(self.rng.random_range(0..3));
-        let (liars, down) = self.pick(&[(1, 0), (1, 2), (2, 0), (2, 1), (2, 1)]);
+        // A search starts from the worst case, in which every honest authority is needed.
+        let (liars, down) = match self.vocabulary.is_empty() {
+            true => self.pick(&[(1, 2), (2, 1), (2, 1)]),
+            false => self.pick(&[(1, 0), (2, 0), (2, 1)]),
+        };
         Script {
             seed: self.rng.random_range(0..1000),
             period_s: self.period_s,
-            rounds: if self.period_s > 120 {
+            rounds: if self.period_s > 120 || self.vocabulary.is_empty() {
                 1
             } else {
                 self.pick(&[1, 1, 1, 2, 2, 3, 4])
             },
             // A long list is slow to play, so a search starts on a short one.
             relays: match self.vocabulary.is_empty() {
-                true => 100,
-                false => self.pick(&[100, 500, 2000, 8000]),
+                true => 200,
+                false => self.pick(&[200, 1000, 4000, 8000]),
             },
             latency_ms: self.pick(&[10, 40, 140]),
             liars: seats[..liars].to_vec(),
@@ -99,9 +139,13 @@ impl Dice {
     pub fn first_script(&mut self) -> Script {
         let mut script = self.setting();
         self.liars.clone_from(&script.liars);
+        if self.cast == Cast::Uploaders {
+            return script;
+        }
         script.moves.push(Move::Upload(Uploader {
             spares: self.honest(),
-            open: 32,
+            open: 64,
+            ports: 3,
             keys: Keys::Listed,
             is_split: true,
             ..Uploader::default()
@@ -114,240 +158,133 @@ impl Dice {
         (0..SEATS as u8).filter(is_honest).collect()
     }
 
-    /// A script that differs in a few ways. It may take moves from `other`.
-    pub fn mutate(&mut self, script: &Script, other: &Script) -> Script {
-        let mut script = script.clone();
-        self.liars.clone_from(&script.liars);
-        for _ in 0..self.pick(&[1, 1, 1, 1, 2, 2, 3]) {
-            let (moves, choice) = (&mut script.moves, self.rng.random_range(0..20));
-            let (place, gap) = (
-                self.rng.random_range(0..moves.len().max(1)),
-                self.rng.random_range(0..=moves.len()),
-            );
-            match choice {
-                _ if moves.is_empty() => moves.push(self.any_move()),
-                0..=5 => moves.insert(gap, self.any_move()),
-                6 => moves.extend(other.moves.choose(&mut self.rng).cloned()),
-                7 => moves.extend_from_slice(&other.moves),
-                8 => {
-                    let setting = self.setting();
-                    let moves = script.moves.clone();
-                    script = self.cross(&script, &Script { moves, ..setting });
-                }
-                9..=14 => moves[place] = self.redraw_field(&moves[place]),
-                _ => moves[place] = self.scale_number(&moves[place]),
-            }
-            while script.moves.len() > MAX_MOVES {
-                script.moves.remove(self.rng.random_range(0..MAX_MOVES));
-            }
-        }
-        script
+    /// Every seat but one honest one that is up.
+    pub fn all_but_one(&mut self) -> Vec<u8> {
+        let up = self
+            .honest()
+            .into_iter()
+            .filter(|seat| !self.down.contains(&(*seat).into()));
+        let one = up.choose(&mut self.rng);
+        (0..SEATS as u8).filter(|seat| Some(*seat) != one).collect()
     }
 
-    fn redraw_field(&mut self, old: &Move) -> Move {
-        let new = match old {
-            Move::Send(rule) => {
-                let kind = if rule.recalls.is_empty() {
-                    &rule.kind
-                } else {
-                    &rule.recalls
-                };
-                let (mut rule, mut edit) = (rule.clone(), self.edit(kind));
-                // One field often says which items of another matter.
-                if let Some(earlier) = rule
-                    .edits
-                    .choose(&mut self.rng)
-                    .filter(|_| self.rng.random())
-                {
-                    edit.place = earlier.by;
-                }
-                match (
-                    self.rng.random_range(0..4),
-                    rule.edits.iter_mut().choose(&mut self.rng),
-                ) {
-                    (0, _) => rule.edits.push(edit),
-                    (1, Some(old)) => *old = self.cross(old, &edit),
-                    _ => {
-                        let new = self.rule();
-                        rule = self.cross(&rule, &new);
-                    }
-                }
-                return Move::Send(rule);
-            }
-            Move::Upload(_) => Move::Upload(self.uploader()),
-            Move::HangUp(_) => Move::HangUp(self.links()),
-            Move::Stall(_) => Move::Stall(self.links()),
-            Move::Lie { .. } => self.lie(),
-            Move::Restart { .. } => self.restart(),
+    /// A new move, with most of its options left plain. Each odd one is a chance that it does nothing.
+    pub fn any_move(&mut self) -> Move {
+        let moves = match self.cast {
+            Cast::Liars => &MOVES[..3],
+            Cast::Uploaders => &MOVES[3..4],
+            Cast::Everybody => &MOVES,
         };
-        self.cross(old, &new)
-    }
-
-    /// The old value, with one field that differs taken from the new.
-    fn cross<T: super::Data>(&mut self, old: &T, new: &T) -> T {
-        let (mut value, new) = (old.to_value(), new.to_value());
-        let fields = value.as_object_mut().into_iter().flatten();
-        let differing = fields.filter(|(name, field)| new[name.as_str()] != **field);
-        if let Some((name, field)) = differing.choose(&mut self.rng) {
-            field.clone_from(&new[name.as_str()]);
+        let chosen = moves.choose_weighted(&mut self.rng, |(_, weight)| *weight);
+        let drawn = chosen.expect("some kinds are left").0(self);
+        let mut value = drawn.to_value();
+        if let Some(fields) = value.as_object_mut() {
+            fields
+                .retain(|name, _| !OPTIONS.contains(&name.as_str()) || self.rng.random_ratio(1, 3));
         }
-        T::from_value(value).unwrap_or_else(|| old.clone())
+        Move::from_value(value).unwrap_or(drawn)
     }
 
-    fn scale_number(&mut self, old: &Move) -> Move {
-        use super::Data as _;
-        let mut value = old.to_value();
-        let numbers = super::parts(&value).into_iter().filter(|path| {
-            let number = value.pointer(path).and_then(Value::as_i64);
-            number.is_some_and(|number| number != 0) && !path.contains("spares")
-        });
-        if let Some(number) = numbers
-            .choose(&mut self.rng)
-            .and_then(|path| value.pointer_mut(&path))
-        {
-            let (times, over) = self.pick(&[(2, 1), (2, 1), (4, 1), (3, 2), (1, 2), (1, 4)]);
-            *number = (number.as_i64().unwrap_or(0).saturating_mul(times) / over).into();
-        }
-        Move::from_value(value).unwrap_or_else(|| old.clone())
-    }
-
-    fn any_move(&mut self) -> Move {
-        let chosen = self
-            .moves
-            .choose_weighted(&mut self.rng, |(_, weight)| *weight);
-        chosen.expect("some kinds are left").0(self)
-    }
-
-    fn rule(&mut self) -> Rule {
-        let interval_ms = self.size(50, 5000);
-        let on = self.pick(&[
-            Trigger::Instead,
-            Trigger::Instead,
-            Trigger::Instead,
-            Trigger::Instead,
-            Trigger::Besides,
-            Trigger::Answer,
-            Trigger::Spread,
-            Trigger::Every(interval_ms),
-        ]);
-        let (kind, recalls) = (self.kind(), self.kind());
-        let recalls = self.rarely(6, recalls);
-        let many = self.size(2, 256);
-        let copies = match on {
-            Trigger::Instead => self.pick(&[0, 0, 1, 1, 1, many]),
-            _ => self.pick(&[1, many]),
-        };
-        let edits = if copies == 0 {
-            0
-        } else {
-            self.pick(&[0, 1, 1, 1, 2, 3])
-        };
-        let edited = if recalls.is_empty() { &kind } else { &recalls };
-        Rule {
+    pub fn rule(&mut self, kind: String) -> Rule {
+        let (interval_ms, recalls) = (self.size(50, 5000), self.kind());
+        let mut rule = Rule {
             span: self.span(),
-            on,
-            edits: (0..edits).map(|_| self.edit(edited)).collect(),
+            on: self.pick(&[
+                Trigger::Instead,
+                Trigger::Besides,
+                Trigger::Answer,
+                Trigger::Spread,
+                Trigger::Every(interval_ms),
+            ]),
             kind,
-            recalls,
-            spares: self.spares(),
-            copies,
-            delay_ms: self.maybe(4, 10, 30_000),
-            pace_ms: self.maybe(4, 1, 1000),
-            is_unsigned: self.rng.random_ratio(1, 10),
+            recalls: self.rarely(4, recalls),
+            copies: self.pick(&[1, 1, MANY_COPIES]),
+            delay_ms: self.maybe(2, 10, 30_000),
+            pace_ms: self.maybe(2, 1, 1000),
+            is_unsigned: self.rng.random_ratio(1, 6),
+            ..Rule::default()
+        };
+        match self.rng.random_range(0..8) {
+            0 => (rule.copies, rule.on, rule.spares) = (0, Trigger::Instead, self.spares()),
+            1 | 2 => rule.spares = self.spares(),
+            _ => rule.edits.push(self.edit(rule.edited_kind(), false)),
         }
+        rule
     }
 
-    /// The name of a kind of message, or now and then a start that several share.
-    fn kind(&mut self) -> String {
-        let names: Vec<_> = self.vocabulary.keys().collect();
-        let weight = |name: &&String| match Digest::of_value(&(self.taste, name)).0[0] {
-            0..40 => 12,
-            _ => 1,
-        };
-        let name = names.choose_weighted(&mut self.rng, weight);
-        let mut name = name.map_or(String::new(), |name| name.to_string());
-        if self.rng.random_ratio(1, 8) {
+    /// The name of a kind of message, or now and then a start that several share. A script that has led
+    /// the protocol off its usual path is best pushed further along that.
+    pub fn kind(&mut self) -> String {
+        let any = self.vocabulary.keys().choose(&mut self.rng);
+        let stirred = self
+            .stirred
+            .choose(&mut self.rng)
+            .filter(|_| self.rng.random_ratio(2, 3));
+        let mut name = stirred.or(any).cloned().unwrap_or_default();
+        if self.rng.random_ratio(1, 40) {
             name.truncate(self.rng.random_range(0..3));
         }
         name
     }
 
-    fn edit(&mut self, kind: &str) -> Edit {
+    pub fn edit(&mut self, kind: &str, lengthens: bool) -> Edit {
+        use Change::{Set, Times};
         let kinds = (self.vocabulary.iter()).filter(|(name, _)| name.starts_with(kind));
         let paths: Vec<_> = kinds.flat_map(|(_, paths)| paths).collect();
-        // One edit of a signature's credentials is much like another, and there are many of them.
-        let weight = |(path, _): &&(String, Shape)| match path.contains("endorsement") {
-            true => 1,
-            false => 12,
+        let weight = |(path, shape): &&(String, Shape)| match shape {
+            Shape::Number | Shape::Digest | Shape::Other if lengthens => 0,
+            _ if is_credential(path) => 1,
+            Shape::Other => 3,
+            _ => 24,
         };
         let chosen = paths.choose_weighted(&mut self.rng, weight);
-        // In a list of signatures, the liar can do most with its own.
-        let list = chosen
-            .as_ref()
-            .ok()
-            .and_then(|(path, _)| Some(path.split_once('*')?.0));
-        let is_seat =
-            |path: &str| list.is_some_and(|list| path.starts_with(list)) && path.ends_with("seat");
-        let has_seats = paths.iter().any(|(path, _)| is_seat(path));
-        let (path, shape) =
-            chosen.map_or((String::new(), Shape::Bytes), |chosen| (*chosen).clone());
-        let change = self.pick(match shape {
-            Shape::Number => &[
-                Change::Set,
-                Change::Add,
-                Change::Add,
-                Change::Bit,
-                Change::Flip,
-                Change::Scramble,
-            ][..],
-            Shape::Digest => &[Change::Scramble, Change::Borrow],
-            Shape::Bytes | Shape::List => &[
-                Change::Set,
-                Change::Set,
-                Change::Add,
-                Change::Flip,
-                Change::Borrow,
-            ],
-            Shape::Other => &[Change::Set, Change::Borrow],
-        });
-        let base = match (shape, change) {
-            (Shape::Bytes | Shape::List, Change::Set) if self.rng.random() => {
-                1 << self.rng.random_range(4..19)
-            }
-            _ => self.pick(&[0, 0, 1, 1, 2, 3, 4, 8, -1, -3]),
+        let (path, shape) = chosen.map_or((String::new(), Shape::Bytes), |it| (*it).clone());
+        let has_seats = has_seats(paths.into_iter(), &path);
+        let change = if lengthens {
+            Times
+        } else {
+            self.pick(changes(shape))
         };
-        let place = self.pick(&[0, 0, 1, 4, 8]);
+        let by = match (shape, change) {
+            (_, Times) => Amount(self.pick(&[2, 4, 8, 64]), 0, 0),
+            (Shape::Bytes | Shape::List, Set) if self.rng.random() => {
+                Amount(1 << self.rng.random_range(4..19), 1, 0)
+            }
+            _ => self.amount(),
+        };
         Edit {
             path,
-            pick: match self.rng.random_ratio(3, 4) && has_seats {
+            pick: match self.rng.random_ratio(7, 8) && has_seats {
                 true => Pick::Own,
                 false => self.pick(&[Pick::All, Pick::At, Pick::Except, Pick::From]),
             },
-            place: self.amount(place),
+            place: self.amount(),
             change,
-            by: self.amount(base),
+            by,
         }
     }
 
-    fn amount(&mut self, base: i64) -> Amount {
-        let [for_copy, for_seat] = [(); 2].map(|()| self.pick(&[0, 0, 1, 1, 8]));
-        Amount(base, for_copy, for_seat)
+    /// Most lies are worse when each copy and each peer gets another.
+    fn amount(&mut self) -> Amount {
+        let (for_copy, for_seat) = self.pick(&[(0, 0), (1, 0), (1, 1), (8, 1), (9, 1), (1, 8)]);
+        Amount(
+            self.pick(&[0, 0, 0, 1, 1, 3, 8, -1, -3]),
+            for_copy,
+            for_seat,
+        )
     }
 
-    fn uploader(&mut self) -> Uploader {
-        let spares = [self.honest(), self.spares(), self.spares()];
+    pub fn uploader(&mut self) -> Uploader {
+        let spares = [self.honest(), self.all_but_one(), self.spares()];
+        let spares = spares[self.rng.random_range(0..spares.len())].clone();
+        let most_open = most_at(self.size) / self.pick(&[1, 2, 2]) / (SEATS - spares.len()) as u32;
         Uploader {
             span: self.span(),
-            spares: spares[self.rng.random_range(0..spares.len())].clone(),
-            open: self.size(self.most_open / 64, self.most_open),
+            spares,
+            open: self.size(most_open / 2, most_open),
             pace_ms: self.maybe(3, 1, 200),
             again_ms: self.maybe(2, 200, 20_000),
-            renews: self.pick(&[
-                Renewal::Nothing,
-                Renewal::Date,
-                Renewal::Revision,
-                Renewal::Key,
-            ]),
+            renews: self.pick(&RENEWALS),
             keys: self.pick(&[
                 Keys::New,
                 Keys::New,
@@ -376,7 +313,7 @@ impl Dice {
         }
     }
 
-    fn links(&mut self) -> Links {
+    pub fn links(&mut self) -> Links {
         Links {
             span: self.span(),
             spares: self.spares(),
@@ -385,7 +322,7 @@ impl Dice {
     }
 
     /// One of the written lies, other than those that were written for a fault which a search should find.
-    fn lie(&mut self) -> Move {
+    pub fn lie(&mut self) -> Move {
         let general = Lie::ALL
             .iter()
             .filter(|lie| !matches!(lie, Lie::PaddedCertificates | Lie::HangUp));
@@ -393,7 +330,7 @@ impl Dice {
         Move::Lie { lie }
     }
 
-    fn restart(&mut self) -> Move {
+    pub fn restart(&mut self) -> Move {
         Move::Restart {
             span: Span {
                 from_ms: Some(self.moment()),
@@ -420,9 +357,9 @@ impl Dice {
     }
 
     /// Nobody, or any number of seats.
-    fn spares(&mut self) -> Vec<u8> {
+    pub fn spares(&mut self) -> Vec<u8> {
         let (seats, count) = (0..SEATS as u8, self.rng.random_range(1..SEATS));
-        match self.rng.random_range(0..3) {
+        match self.rng.random_range(0..2) {
             0 => seats.choose_multiple(&mut self.rng, count),
             _ => Vec::new(),
         }
@@ -450,7 +387,34 @@ impl Dice {
         }
     }
 
-    fn pick<T: Copy>(&mut self, options: &[T]) -> T {
+    pub fn pick<T: Copy>(&mut self, options: &[T]) -> T {
         *options.choose(&mut self.rng).expect("there are options")
+    }
+}
+
+/// One edit of a signature's credentials is much like another, and there are many of them.
+pub(super) fn is_credential(path: &str) -> bool {
+    path.contains("endorsement") || path.contains("certificate.")
+}
+
+/// Whether a path leads into a list of signatures, in which the liar can do most with its own.
+pub(super) fn has_seats<'a>(
+    mut paths: impl Iterator<Item = &'a (String, Shape)>,
+    path: &str,
+) -> bool {
+    let list = path.split_once('*').map(|(list, _)| list);
+    list.is_some_and(|list| {
+        paths.any(|(other, _)| other.starts_with(list) && other.ends_with("seat"))
+    })
+}
+
+/// The changes that suit a field, those that go furthest first.
+pub(super) fn changes(shape: Shape) -> &'static [Change] {
+    use Change::{Add, Bit, Borrow, Flip, Scramble, Set, Times};
+    match shape {
+        Shape::Number => &[Set, Bit, Scramble, Add, Flip],
+        Shape::Digest => &[Scramble, Borrow],
+        Shape::Bytes | Shape::List => &[Set, Times, Borrow, Add, Flip],
+        Shape::Other => &[Borrow],
     }
 }

@@ -21,7 +21,7 @@ use crate::{
 /// The first listed relays are honest. The adversary has the others' keys.
 pub(super) const HONEST: u32 = 32;
 
-const MAX_LISTED: u32 = 8000;
+pub(super) const MAX_LISTED: u32 = 8000;
 
 /// A relay at this port answers no probe once it is listed.
 pub(crate) const GONE_PORT: u16 = 9002;

@@ -11,7 +11,7 @@ use lanternway_format::{
 };
 use lanternway_liars::script::Span;
 use lanternway_protocol::UploadError;
-use rand::Rng as _;
+use rand::seq::IteratorRandom as _;
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -20,6 +20,7 @@ use super::{
     script::unspared,
 };
 use crate::{
+    Hosts,
     gauges::{RECEIPT, millis},
     plan::{ORIGIN, SEATS},
     verdict::{Verdict, ensure},
@@ -164,6 +165,16 @@ impl<'a> World<'a> {
                 );
             }
         }
+        // Honest relays try the uploaders' victims first, so that a flood at one authority shows.
+        let targets = self
+            .uploaders()
+            .flat_map(|(_, uploader)| unspared(&uploader.spares).iter());
+        let mut victims: Hosts = targets
+            .filter(|seat| !plan.liars.contains(*seat) && !plan.down.contains(*seat))
+            .collect();
+        if victims.count() == 0 {
+            victims = unspared(&[]);
+        }
         let mut relays = 0..;
         for period in (PREBUILT.0 + 1..=plan.periods).map(Period) {
             let (begin, cut) = (plan.cut(period.previous()), plan.cut(period));
@@ -172,7 +183,7 @@ impl<'a> World<'a> {
             let near = (0..UPLOADS_AT_THE_CUT)
                 .map(|n| cut + Duration::from_secs(n.into()) - Duration::from_millis(1100));
             for (at, relay) in spread.chain(near).zip(&mut relays) {
-                let attempt = self.rng.random_range(0..SEATS);
+                let attempt = victims.iter().choose(&mut self.rng).unwrap_or(0);
                 self.uploads.waiting.insert(relay, (at, attempt));
                 self.schedule(at, Happening::Post(Post::Honest { relay, attempt }));
             }
@@ -200,7 +211,7 @@ impl<'a> World<'a> {
                     return Ok(());
                 };
                 ensure!(
-                    now < *since + RECEIPT_WITHIN || self.facts.owing_receipts(*since).count() == 0,
+                    now < *since + RECEIPT_WITHIN || self.facts.owing_since(*since).count() == 0,
                     UploadSucceeds,
                     "a listed relay has had no receipt for its new key since {since:.3?}"
                 );
@@ -259,7 +270,7 @@ impl<'a> World<'a> {
             }
             (_, Err(error)) => {
                 ensure!(
-                    !self.facts.owing_receipts(posted).contains(host),
+                    !self.facts.owing_since(posted).contains(host),
                     UploadSucceeds,
                     "host {host} refuses a listed relay's new key of {posted:.3?}: {error}"
                 );
