@@ -180,11 +180,10 @@ impl Fetch {
             }
             Stage::Stalled => NEVER,
             Stage::Slow => {
-                let rate = self.bytes_per_s(session.patience(), session);
-                // The same holds here. Otherwise a cache could send most of a body at once and
-                // trickle the rest, and we would think for long that it was nearly done.
-                let least = (now - due) / 2 * u32::from(!is_link_full);
-                now + time_at_rate(self.left_bytes(), rate).max(least)
+                now + time_at_rate(
+                    self.left_bytes(),
+                    self.bytes_per_s(session.patience(), session),
+                )
             }
             _ => promised.max(now),
         };

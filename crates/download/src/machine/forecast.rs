@@ -70,9 +70,11 @@ impl Offer {
         (self.flow).is_none_or(|(since, _)| session.now >= since + 2 * session.patience())
     }
 
-    /// Whether the rest would take the link seconds.
+    /// Whether the rest would take the link seconds. At first the flow may be thin only because the
+    /// caches are at different distances, so a single burst then shows that it wouldn't.
     pub fn is_link_slow(&self, session: &Session) -> bool {
         session.inflow.time_for(self.left_bytes()) > SLOW / 3
+            && (!session.inflow.has_burst || self.is_measured(session))
     }
 
     /// A holder gets no more requests while one is overdue, unless that has brought a block and a new

@@ -24,6 +24,8 @@ pub(super) struct Inflow {
     seconds: f64,
     /// From then on the link has room, if nothing more comes.
     pub busy_until: Duration,
+    /// Whether two full packets have come back to back. The link is then fast, or else policed.
+    pub has_burst: bool,
 }
 
 impl Inflow {
@@ -33,6 +35,7 @@ impl Inflow {
         // The time that the first bytes took on the link can't be seen, so they don't count.
         if let Some(heard) = self.heard.replace(now) {
             let gap = (now - heard).min(patience);
+            self.has_burst |= length > 1000 && gap < GRACE / 10;
             let kept = (-gap.div_duration_f64(MEMORY)).exp();
             self.bytes = self.bytes * kept + length as f64;
             self.seconds = self.seconds * kept + gap.as_secs_f64();

@@ -71,7 +71,10 @@ impl Offers {
         event: Event,
         session: &mut Session,
     ) {
-        if matches!(event, Event::Queue(_) | Event::Connected) {
+        if matches!(
+            event,
+            Event::Queue(_) | Event::Connected | Event::Chunk { .. }
+        ) {
             (self.0.iter_mut()).for_each(|it| it.handle_sign_of_life(source, &event, session));
         }
         let Some(offer) = self.0.iter_mut().find(|offer| offer.owns(id)) else {

@@ -94,11 +94,7 @@ impl Offer {
     ) -> Result<(), Offence> {
         match event {
             Event::Queue(wait) if wait < datagram::NEVER => {
-                let holder = self.add_holder(source);
-                holder.refused_until = None;
-                if holder.lates == 0 || !holder.vouches {
-                    holder.carrier = Carrier::Pull;
-                }
+                self.handle_pull_answer(source);
                 let fetches = self.fetches.iter_mut().filter(|fetch| fetch.link == id);
                 fetches.for_each(|fetch| fetch.handle_promise(wait, session));
             }
@@ -119,6 +115,7 @@ impl Offer {
                 return Err(Offence::WrongRange);
             }
             Event::Chunk { offset, bytes } => {
+                self.handle_pull_answer(source);
                 let index = self.fetches.iter().position(|it| it.link == id);
                 if let Some(index) = index {
                     self.fetches[index].handle_bytes(bytes.len() as u64, session);
@@ -129,6 +126,15 @@ impl Offer {
             _ => return Err(Offence::WrongRange),
         }
         Ok(())
+    }
+
+    fn handle_pull_answer(&mut self, source: SourceId) {
+        let holder = self.add_holder(source);
+        holder.refused_until = None;
+        // A voucher whose pull was late has been moved to a stream.
+        if holder.lates == 0 || !holder.vouches {
+            holder.carrier = Carrier::Pull;
+        }
     }
 
     fn handle_stream_event(

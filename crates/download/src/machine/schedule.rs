@@ -199,14 +199,8 @@ impl Offer {
             it.carrier == Carrier::Pull && (it.was_late || it.is_answered && !it.is_queued(session))
         };
         let sending = self.fetches.iter().filter(is_sending);
-        let size = |it: &&Fetch| {
-            (
-                it.received_bytes / FIRST_WINDOW_BYTES,
-                it.blocks.count_ones(),
-            )
-        };
         let main = sending
-            .max_by_key(size)
+            .max_by_key(|it| it.blocks.count_ones())
             .filter(|_| self.is_link_slow(session));
         let Some(main) = main.and_then(|it| self.place_of(it.source)) else {
             return;
