@@ -52,6 +52,7 @@ The last row is from three runs of one period of 40 s, with one authority down. 
 Admission stops at about 96,000 of these relays, where the document's worst case reaches 24 MiB. Every step is still linear in the list. The digest must be,
 as it covers the whole text. Forming opinions is the largest step before the signatures, and could mostly be done before the cut. It was left, since the
 targets were met. The period's processor time goes on probes and on the signatures of uploads, not on the round.
+[Steps that follow what changed were tried later](following-what-changed.md).
 
 ## Catching up was slower than the round
 
