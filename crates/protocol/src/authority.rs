@@ -342,6 +342,7 @@ impl Authority {
                 &self.cx,
                 &mut self.effects,
                 &self.held,
+                &self.spreader,
                 &mut self.fetcher,
                 &mut self.signed,
             )

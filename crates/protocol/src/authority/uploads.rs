@@ -58,12 +58,7 @@ impl Authority {
             self.held.hold(cx, effects, &certified, recovered, ground);
         }
         if self.catch_up.is_none() {
-            let carried = certificate.batch.descriptors.iter().map(|slot| slot.len());
-            (self.spreader).charge(
-                cx,
-                from,
-                certificate.overhead_bytes() + carried.sum::<usize>(),
-            );
+            (self.spreader).charge(cx, from, certified.bytes_of(&certified.descriptors));
         }
         self.held
             .hold(cx, effects, &certified, asked, Ground::Fetched);

@@ -36,7 +36,7 @@ use crate::{
     message::{Dated, NewView, Proposal, Ready, SignedVote, ViewChange},
     offence::{Offence, require},
     records::{self, BODY, ROUND, Record, StartError, VOTE},
-    uploads::{Holdings, Proof},
+    uploads::{Holdings, Proof, Spreader},
 };
 use claims::Claims;
 use tally::Votes;
@@ -219,6 +219,7 @@ impl Round {
         cx: &Context,
         effects: &mut Effects,
         held: &Holdings,
+        spreader: &Spreader,
         fetcher: &mut Fetcher,
         signed: &mut Option<DocumentId>,
     ) -> Option<UnverifiedDocument> {
@@ -229,7 +230,8 @@ impl Round {
             let (wanted, bodies) = (self.wanted_votes(), &self.bodies);
             let body = |digest| bodies.get(&digest).map(|(body, _)| body);
             effects.timed(self.progress.period, Work::Check, |effects| {
-                self.votes.tick(cx, effects, held, fetcher, &wanted, body)
+                self.votes
+                    .tick(cx, effects, (held, spreader), fetcher, &wanted, body)
             });
             self.note_usable(cx);
             self.follow_views(cx, effects);

@@ -17,7 +17,7 @@ use crate::{
     evidence,
     fetch::{Fetcher, MAX_FETCH_ITEMS},
     message::{Date, Dated, Item, SignedVote},
-    uploads::{Bundle, Holdings, Proof},
+    uploads::{Bundle, Holdings, Lacking, Proof, Spreader},
 };
 
 pub(super) struct Wanted {
@@ -54,7 +54,7 @@ struct Open {
     height: Height,
     /// The oldest certificate that counts on that parent.
     date: Date,
-    missing: Vec<Digest>,
+    missing: Lacking<Dated, { 2 * MAX_FETCH_ITEMS }>,
 }
 
 impl Open {
@@ -64,20 +64,12 @@ impl Open {
         cx: &Context,
         held: &Holdings,
         proofs: &mut BTreeMap<Dated, Arc<Proof>>,
-    ) -> Vec<Dated> {
-        let mut lacking = Vec::new();
-        while lacking.len() < 2 * MAX_FETCH_ITEMS
-            && let Some(descriptor) = self.missing.pop()
-        {
-            let date = self.date;
-            let wanted = Dated { descriptor, date };
-            match held.prove(wanted, &cx.trust, self.height) {
-                Some(proof) => drop(proofs.insert(wanted, proof.clone())),
-                None => lacking.push(wanted),
-            }
-        }
-        (self.missing).extend(lacking.iter().rev().map(|wanted| wanted.descriptor));
-        lacking
+    ) -> &[Dated] {
+        self.missing.next(|wanted| {
+            let proof = held.prove(*wanted, &cx.trust, self.height);
+            proofs.extend(proof.map(|proof| (*wanted, proof.clone())));
+            proof.is_none()
+        })
     }
 }
 
@@ -124,7 +116,7 @@ impl Votes {
         &mut self,
         cx: &Context,
         effects: &mut Effects,
-        holdings: &Holdings,
+        (holdings, spreader): (&Holdings, &Spreader),
         fetcher: &mut Fetcher,
         wanted: &[Wanted],
         body: impl Fn(Digest) -> Option<&'a UnverifiedDocument>,
@@ -169,10 +161,16 @@ impl Votes {
                             versions: vote.settings.merge.versions.clone(),
                         });
                         let body = parent.as_ref().map(|parent| &**parent.unverified_body());
+                        let date = Date::oldest_on(body, signed.claim.epoch);
+                        let voter = cx.identity_of(signed.seat());
+                        let named =
+                            spreader.in_order_of_certificate(holdings, voter, &vote.uploads);
+                        let mut missing = Lacking::default();
+                        missing.extend(named.map(|descriptor| Dated { descriptor, date }));
                         State::Open(Open {
                             height: body.map_or(Height::ZERO, |body| body.height),
-                            date: Date::oldest_on(body, signed.claim.epoch),
-                            missing: vote.uploads.clone(),
+                            date,
+                            missing,
                             vote,
                         })
                     }
@@ -193,7 +191,7 @@ impl Votes {
                 };
                 for upload in missing {
                     for source in &sources {
-                        fetcher.want(cx, effects, Item::Descriptor(upload), *source);
+                        fetcher.want(cx, effects, Item::Descriptor(*upload), *source);
                     }
                 }
             }
@@ -214,7 +212,7 @@ impl Votes {
 
     fn complete(&self, signed: &Signed) -> Option<(&SignedVote, &Open)> {
         self.open(signed)
-            .filter(|(_, open)| open.missing.is_empty())
+            .filter(|(_, open)| open.missing.len() == 0)
     }
 
     fn open(&self, signed: &Signed) -> Option<(&SignedVote, &Open)> {

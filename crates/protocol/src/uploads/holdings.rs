@@ -278,8 +278,7 @@ impl Holdings {
 
         let mut used = BTreeSet::new();
         self.unlisted.clear();
-        for (digest, upload) in &mut self.uploads {
-            upload.holders = 0;
+        for (digest, upload) in &self.uploads {
             used.extend(upload.proofs.iter().map(Arc::as_ptr));
             if !is_shown(newest, upload) {
                 self.unlisted.insert(*digest);

@@ -2,17 +2,15 @@
 
 use std::collections::VecDeque;
 
-/// The most that are asked for at once. Each tick goes through them all.
-const MAX_ASKED: usize = 256;
-
 /// A certificate's acceptances and header are twenty times as long as a descriptor, and come again with
-/// each request that touches it. So neighbours are asked for together.
-pub(crate) struct Lacking<T> {
+/// each request that touches it. So neighbours are asked for together, and `MAX_ASKED` at once. Each tick goes
+/// through all of those.
+pub(crate) struct Lacking<T, const MAX_ASKED: usize = 256> {
     asked: Vec<T>,
     later: VecDeque<T>,
 }
 
-impl<T> Default for Lacking<T> {
+impl<T, const MAX_ASKED: usize> Default for Lacking<T, MAX_ASKED> {
     fn default() -> Self {
         Self {
             asked: Vec::new(),
@@ -21,7 +19,7 @@ impl<T> Default for Lacking<T> {
     }
 }
 
-impl<T> Lacking<T> {
+impl<T, const MAX_ASKED: usize> Lacking<T, MAX_ASKED> {
     pub fn extend(&mut self, more: impl IntoIterator<Item = T>) {
         self.later.extend(more);
     }

@@ -3,7 +3,10 @@
 //! A liar can have one authority stamp what no other has seen, and that authority's vote will name
 //! it. So each tells the others its [`Roll`] as it grows, and they fetch what they lack before the cut.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use lanternway_format::{Digest, PublicKey, Seat};
 
@@ -139,6 +142,23 @@ impl Spreader {
         let heard = self.heard.entry(from).or_default();
         heard.brief = Some(brief);
         heard.expand(cx)
+    }
+
+    /// A vote's uploads, with those that we lack as their voter told of them. The vote has them in order of
+    /// digest, and asked for so, nearly each would come in a certificate of its own.
+    pub fn in_order_of_certificate(
+        &self,
+        held: &Holdings,
+        voter: PublicKey,
+        uploads: &[Digest],
+    ) -> impl Iterator<Item = Digest> + use<> {
+        let (mut all, lacking): (Vec<Digest>, _) =
+            uploads.iter().partition(|it| held.get(it).is_some());
+        let mut lacking = BTreeSet::from_iter(lacking);
+        if let Some(heard) = self.heard.get(&voter).filter(|_| !lacking.is_empty()) {
+            all.extend(heard.roll.told().filter(|it| lacking.remove(it)));
+        }
+        all.into_iter().chain(lacking)
     }
 
     /// Charges a peer for a certificate that it gave us. An honest one has only the liars' shares to

@@ -146,9 +146,8 @@ impl Stamper {
         Ok(account.waiting.back().map(|waiting| &waiting.certified))
     }
 
-    /// Charges each origin again for what the document has left unlisted, since our peers charge us
-    /// again when we tell of it anew. Otherwise liars that kept our vote out of some documents could
-    /// have it name a share for each of them.
+    /// Charges each origin again for what the document has left unlisted. Our peers' copies may expire or
+    /// be lost, so all that our vote names must be able to spread within one period.
     pub fn handle_document(&mut self, cx: &Context, held: &Holdings) {
         let is_listed = |relay| cx.newest_body().is_some_and(|it| it.find(relay).is_some());
         for account in self.origins.values_mut() {
@@ -264,7 +263,7 @@ impl Account {
     /// of those is left to spread, so while all nine work, an origin is as fast as the real links are.
     ///
     /// A peer that fetched an upload from us has charged us for it, and gives nothing back. So neither
-    /// do we, or we would stamp more than that peer tells on.
+    /// do we, or we would stamp more than that peer fetches.
     fn refund(&mut self, cx: &Context, held: &Holdings) {
         let peers = cx.committee.members().len() as u32 - 1;
         let is_everywhere = |digest: &mut Digest| {

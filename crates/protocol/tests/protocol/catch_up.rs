@@ -282,6 +282,7 @@ fn it_names_first_what_the_peer_had_stamped_even_if_it_has_only_fetched_that() {
     rig.hear(2, rig.told(0, vec![upload_of(&its[0])])).unwrap();
     rig.wait(GRACE);
     rig.serve(&[2], its);
+    rig.pass(1);
     assert_eq!(answer_to(&mut rig, 2).unwrap()[0], dated(&its[0]));
     assert_eq!(answer_to(&mut rig, 3).unwrap().len(), 640);
 }

@@ -183,6 +183,17 @@ impl Rig {
         }
     }
 
+    /// How many of these it gives to a peer that asks for them.
+    pub fn held_of(&mut self, descriptors: &[SignedDescriptor]) -> usize {
+        let carried = |message| find!([message], Message::Certificate(it) => it.batch.descriptors);
+        let held = |some: &[SignedDescriptor]| {
+            let items = Vec::from_iter(some.iter().map(|it| self.item(it.digest())));
+            let answers = self.fetch(items).unwrap().into_iter();
+            count!(answers.filter_map(carried).flatten(), slot if !slot.is_empty())
+        };
+        descriptors.chunks(512).map(held).sum()
+    }
+
     /// Seat 1 asks it to hold a certificate. Returns the period of its stamp, if it gives one.
     pub fn hold(&mut self, certificate: &Certificate) -> Result<Option<Period>, Offence> {
         self.forget();
