@@ -66,11 +66,24 @@ struct Worst {
 }
 
 fn play(rounds: u8, liars: [u8; 2], down: u8, more: &str) -> Worst {
+    play_with_slow_clocks(rounds, liars, down, more, &[])
+}
+
+/// The clocks of these seats are nearly a skew behind.
+fn play_with_slow_clocks(
+    rounds: u8,
+    liars: [u8; 2],
+    down: u8,
+    more: &str,
+    slow: &[usize],
+) -> Worst {
     let script = format!(
         "relays = 8000\nrounds = {rounds}\nlatency_ms = 140\nliars = {liars:?}\ndown = [{down}]\n{more}"
     );
     let script: Script = toml::from_str(&script).unwrap();
-    let outcome = script.plan().play(false, None);
+    let mut plan = script.plan();
+    slow.iter().for_each(|seat| plan.skews[*seat] = -1800);
+    let outcome = plan.play(false, None);
     assert!(!outcome.is_cut_short, "{script}");
     if let Err(failure) = &outcome.result {
         panic!("{failure}\n{script}");
@@ -134,4 +147,11 @@ fn three_bad_leaders_take_all_their_time_though_every_relay_uploads() {
     let worst = play(2, [3, 4], 5, &two_left_out());
     assert_eq!(worst.failed_views, 3);
     assert!((9_900..=SIX_VOTES + BAD_VIEWS + GOOD_VIEW).contains(&worst.sixth_signature));
+}
+
+#[test]
+fn a_first_leader_whose_clock_is_slow_keeps_its_view() {
+    let worst = play_with_slow_clocks(1, [3, 4], 5, &lie("bulky-vote"), &[2, 6]);
+    assert_eq!(worst.failed_views, 0);
+    assert!(worst.sixth_signature > 1800);
 }

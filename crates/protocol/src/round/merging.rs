@@ -84,7 +84,7 @@ impl Round {
             cx.committee.quorum(),
         );
         let ready = self.ready.values().filter(|ready| ready.view == view);
-        let holders: Vec<_> = ready.map(|ready| ready.votes.as_slice()).collect();
+        let mut holders: Vec<_> = ready.map(|ready| ready.votes.as_slice()).collect();
         // Our followers have most likely made the same merge as we have.
         let earlier = self.bodies.iter().filter_map(|(digest, (_, set))| {
             let merged = Vec::from_iter(set.as_ref()?.claims());
@@ -94,6 +94,20 @@ impl Round {
         });
         if let Some(earlier) = earlier.max_by_key(|(_, merged)| merged.len()) {
             return Some(earlier);
+        }
+        // Liars can deny holding an honest vote, and make the largest set one that lacks it. So that
+        // they can't do that for long, our own comes first, and then those that the parent left out.
+        let was_left_out = |seat| (cx.newest_body()).is_some_and(|it| !it.voters.contains(&seat));
+        let (before, from_ours) =
+            own.split_at(own.partition_point(|it| Some(it.seat()) < cx.seat()));
+        for vote in from_ours.iter().chain(before) {
+            let mut its_holders = holders.clone();
+            its_holders.retain(|held| held.contains(&vote.claim));
+            if (Some(vote.seat()) == cx.seat() || was_left_out(vote.seat()))
+                && most_shared(own.clone(), &its_holders, quorum, quorum).is_some()
+            {
+                holders = its_holders;
+            }
         }
         let votes = most_shared(own, &holders, quorum, quorum)?;
         // The first leader gives its peers a grace to say that they hold more.

@@ -2,6 +2,7 @@
 
 use std::slice;
 
+use lanternway_format::Seat;
 use lanternway_protocol::{
     Message, Topic, View,
     message::{Item, Ready, SignedVote},
@@ -11,7 +12,13 @@ use crate::rig::*;
 
 /// An authority that leads this view and holds all nine votes. Its peers have yet to say what they hold.
 fn leading(view: u64) -> (Rig, Vec<SignedVote>) {
-    let mut rig = Rig::stopped(26 - view, |_| {}).started();
+    leading_after(view, &[])
+}
+
+/// The same, after a document that left out the votes of these seats.
+fn leading_after(view: u64, left_out: &[u8]) -> (Rig, Vec<SignedVote>) {
+    let voters = (0..9).filter(|seat| !left_out.contains(seat)).map(Seat);
+    let mut rig = Rig::stopped(26 - view, |body| body.voters = voters.collect()).started();
     rig.script(1..=8, |peer| peer.is_ready = false);
     rig.wait_for_cut();
     assert_eq!(rig.leader(view), 0);
@@ -148,4 +155,17 @@ fn a_vote_that_comes_after_it_has_prepared_saves_it_fetching_the_document() {
     rig.hear_vote(&votes[5]);
     rig.hear(1, rig.decided(merged)).unwrap();
     assert!(!rig.fetched(1).contains(&Item::Body(merged)));
+}
+
+#[test]
+fn liars_cannot_push_out_the_leaders_own_vote_or_one_that_the_last_document_left_out() {
+    for (victim, left_out, is_merged) in [(0, &[][..], true), (5, &[5], true), (5, &[], false)] {
+        let (mut rig, votes) = leading_after(0, left_out);
+        // Seats 7 and 8 give their votes to four, and deny holding the victim's.
+        rig.hear_ready(1..=3, 0, &votes);
+        rig.hear_ready(4..=6, 0, &votes[..7]);
+        rig.hear_ready(7..=8, 0, &[&votes[..victim], &votes[victim + 1..]].concat());
+        rig.wait(GRACE);
+        assert_eq!(proposed(&rig).unwrap().contains(&(victim as u8)), is_merged);
+    }
 }
