@@ -70,6 +70,12 @@ fn a_long_wait_that_is_promised_before_there_is_a_list_does_not_hide_the_true_on
 }
 
 #[test]
+fn a_guard_that_puts_a_question_in_an_endless_queue_is_left_within_seconds() {
+    let run = Net::of(&[Deferring, Honest]).warm(0);
+    assert!(run.took < 4 * SECOND, "{:?}", run.took);
+}
+
+#[test]
 fn a_short_reply_that_is_dribbled_does_not_hold_up_the_next_poll() {
     let mut net = Net::of(&[Dribbling, Frozen(99)]);
     net.witnesses = Witnesses::NONE;

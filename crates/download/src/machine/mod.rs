@@ -6,7 +6,7 @@
 //! | Part | Decides |
 //! |---|---|
 //! | `roster` | Who may see the client, and who is asked next |
-//! | `questions` | When and how sources are asked what they have |
+//! | `questions`, `opinions` | When and how sources are asked what they have |
 //! | `offers` | Which of the updates that they describe is fetched |
 //! | `schedule` | Which holder is asked for which blocks |
 //! | `replies`, `blocks` | What the replies come to |
@@ -22,6 +22,7 @@ mod links;
 mod message;
 mod offer;
 mod offers;
+mod opinions;
 mod questions;
 mod replies;
 mod roster;
@@ -139,24 +140,17 @@ impl<'a> Download<'a> {
 
     /// Takes the time that a reply states. Call it before the reply's event.
     pub fn handle_server_time(&mut self, id: LinkId, time: SystemTime, heard: Instant) {
-        let Session {
-            links,
-            roster,
-            report,
-            ..
-        } = &mut self.session;
+        let session = &mut self.session;
         // A snapshot comes in plain text even from a server with a key, whose sealed word stands.
-        if !self.questions.owns(id) {
-            return;
-        }
-        // A chain of hints is one source, and each source has one say.
-        if let Some(source) = links
-            .source(id)
-            .filter(|source| roster.guide(*source).is_none())
+        // Whoever gave a hint chose the hinted cache, so that has no say either.
+        if let Some(source) = session.links.source(id)
+            && self.questions.owns(id)
+            && session.roster.guide(source).is_none()
         {
-            let server = roster[source].server.endpoint.clone();
-            report.times.retain(|other| other.server != server);
-            report.times.push(ServerTime {
+            let server = session.roster[source].server.endpoint.clone();
+            let times = &mut session.report.times;
+            times.retain(|other| other.server != server);
+            times.push(ServerTime {
                 server,
                 time,
                 heard,
@@ -185,7 +179,7 @@ impl<'a> Download<'a> {
         }
         self.offers.advance(false, session);
         if let Some((leader, outlook)) = self.offers.leader(session) {
-            self.questions.ask_opinions(leader, outlook, session);
+            opinions::ask(&mut self.questions, leader, outlook, session);
         } else if !self.questions.advance(session) {
             if session.job.newest.is_none() {
                 session.limit.believe_any_witness();
@@ -219,12 +213,8 @@ impl<'a> Download<'a> {
         self.questions.finish(&mut self.session);
         self.offers.finish(&mut self.session);
         self.teach_guards();
-        let Session {
-            job,
-            roster,
-            mut report,
-            ..
-        } = self.session;
+        let (job, roster) = (self.session.job, self.session.roster);
+        let mut report = self.session.report;
         report.outcome = self.outcome.unwrap_or(Outcome::TimedOut);
         let is_witnessed = roster
             .independent()
@@ -276,12 +266,8 @@ impl<'a> Download<'a> {
             // someone on the path may have sent it, and it doesn't show that the server is stale.
             session.blame(source, Offence::WrongRange);
         } else if session.roster[source].state != SourceState::Absent(Some(period)) {
-            session.blame(
-                source,
-                Offence::Stale {
-                    newest: Some(period),
-                },
-            );
+            let newest = Some(period);
+            session.blame(source, Offence::Stale { newest });
         }
     }
 
@@ -320,13 +306,9 @@ impl<'a> Download<'a> {
     }
 
     fn teach_guards(&mut self) {
-        let Session {
-            job,
-            roster,
-            links,
-            report,
-            ..
-        } = &mut self.session;
+        let session = &mut self.session;
+        let (job, report, links) = (&session.job, &session.report, &session.links);
+        let roster = &mut session.roster;
         let connected = links.only_connected.iter();
         let connected = connected.filter(|source| roster.guide(**source).is_none());
         (roster.guards).handle_datagrams(links.datagram_answered, connected.count());

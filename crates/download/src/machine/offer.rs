@@ -1,5 +1,6 @@
 //! One update that sources have described: who holds it, and what they are being asked for.
 //!
+//! A *voucher* is a holder that described the update itself. The others are hinted caches.
 //! Only a source that described this very update, or that one of those hinted at, is asked for it.
 //! So no cache is shown a length or a block's place that an unrelated cache chose.
 
@@ -280,30 +281,21 @@ impl Offer {
     /// A stream can't skip any, so it goes on as it was.
     pub fn withdraw(&mut self, index: usize, set: BlockSet, session: &mut Session) {
         let source = self.fetches[index].source;
-        let others = self
-            .fetches
-            .iter()
-            .enumerate()
-            .filter(|(at, it)| *at != index && it.source == source);
-        let in_use = others.fold(0, |set, (_, other)| set | other.blocks);
-        let (missing, fetch) = (self.missing(), &mut self.fetches[index]);
+        let (missing, fetch) = (self.missing(), &self.fetches[index]);
         let (id, is_done) = (fetch.link, fetch.blocks & missing & !set == 0);
-        let set = if is_done {
-            fetch.blocks
-        } else {
-            fetch.blocks & set
-        };
+        let set = fetch.blocks & if is_done { BlockSet::MAX } else { set };
+        let others = self.fetches_of(source).filter(|it| it.link != id);
+        let in_use = others.fold(0, |set, other| set | other.blocks);
+        let fetch = &mut self.fetches[index];
         if let Some((_, blocks)) = &mut self.blocks
             && (is_done || fetch.carrier == Carrier::Pull)
         {
             blocks.forget_drafts(source, set & !in_use);
             fetch.blocks &= !set;
             fetch.length = fetch.received_bytes + blocks.bytes_of(fetch.blocks & missing);
-            for range in blocks
-                .ranges(set)
-                .filter(|_| fetch.carrier == Carrier::Pull)
-            {
-                session.links.push(Action::Withdraw { id, range });
+            if fetch.carrier == Carrier::Pull {
+                (blocks.ranges(set))
+                    .for_each(|range| session.links.push(Action::Withdraw { id, range }));
             }
         }
         if is_done && self.fetches.remove(index).carrier == Carrier::Stream {

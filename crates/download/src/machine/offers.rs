@@ -30,13 +30,8 @@ pub(super) struct Offers(pub Vec<Offer>);
 
 impl Offers {
     pub fn handle_description(&mut self, mut told: Description, session: &mut Session) -> usize {
-        let Description {
-            source,
-            way,
-            head,
-            link,
-            ..
-        } = told;
+        let (source, way, head, link) = (told.source, told.way, told.head, told.link);
+        // The signatures and the hints differ from source to source, and the rest must be the same.
         let own = (told.outline.as_mut())
             .map(|(_, it)| (std::mem::take(&mut it.tail), std::mem::take(&mut it.hints)));
         let index = self.find_or_add(&head, told.outline, session);
@@ -87,6 +82,7 @@ impl Offers {
         if event.wire_bytes() > 0 {
             offer.flow.get_or_insert((session.now, 0)).1 += event.wire_bytes();
         }
+        // A stock web server sends the whole snapshot in place of a range. That is an offer of its own.
         if let Some(head) = offer.handle_event((id, source), event, session) {
             let told = Description {
                 source,
@@ -96,10 +92,9 @@ impl Offers {
                 link: Some(id),
             };
             let index = self.handle_description(told, session);
-            self.0[index]
-                .holder(source)
-                .into_iter()
-                .for_each(|it| it.ignores_ranges = true);
+            if let Some(holder) = self.0[index].holder(source) {
+                holder.ignores_ranges = true;
+            }
         }
     }
 
@@ -136,13 +131,11 @@ impl Offers {
     pub fn finish(&mut self, session: &mut Session) {
         for offer in &mut self.0 {
             offer.stop(session);
-            if offer
-                .length
-                .is_none_or(|it| it > session.limit.wire_bytes() as u64)
-            {
-                offer
-                    .vouchers()
-                    .for_each(|it| session.record(it, Offence::Outsized));
+            let most_bytes = session.limit.wire_bytes() as u64;
+            if offer.length.is_none_or(|it| it > most_bytes) {
+                for source in offer.vouchers() {
+                    session.record(source, Offence::Outsized);
+                }
             }
         }
     }
@@ -157,11 +150,8 @@ impl Offers {
             let lengths = offer.length.zip(head.length);
             // The subject counts, or the first source would choose what the others are asked for.
             let own = (offer.blocks.as_ref()).map(|(subject, blocks)| (subject, &blocks.outline));
-            (offer.period, own)
-                == (
-                    head.period,
-                    outline.as_ref().map(|(subject, it)| (subject, it)),
-                )
+            let other = outline.as_ref().map(|(subject, it)| (subject, it));
+            (offer.period, own) == (head.period, other)
                 && lengths.is_some_and(|(a, b)| a.abs_diff(b) < LEEWAY_BYTES)
         };
         self.0.iter().position(is_same).unwrap_or_else(|| {
@@ -193,13 +183,8 @@ impl Offers {
             return session.links.close(link);
         }
         let length = head.length.unwrap_or(0);
-        let fetch = Fetch::new(
-            (link, source, Carrier::Stream),
-            offer.missing(),
-            length,
-            head.wait,
-            session,
-        );
+        let request = (link, source, Carrier::Stream);
+        let fetch = Fetch::new(request, offer.missing(), length, head.wait, session);
         offer.fetches.push(fetch);
         offer.started.get_or_insert(session.now);
         let sent = offer.blocks.as_ref().map(|_| 0..length);
@@ -229,12 +214,8 @@ impl Offers {
     }
 
     fn choose(&self, as_last_resort: bool, session: &mut Session) -> Option<usize> {
-        let idle = self
-            .0
-            .iter()
-            .enumerate()
-            .filter(|(_, it)| it.started.is_none());
-        let (index, offer) = idle
+        let (index, offer) = (self.0.iter().enumerate())
+            .filter(|(_, offer)| offer.started.is_none())
             .filter(|(_, offer)| self.is_worth_starting(offer, as_last_resort, session))
             .min_by_key(|(_, offer)| {
                 let period = offer.period.unwrap_or(session.job.wanted);

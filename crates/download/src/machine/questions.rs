@@ -1,7 +1,6 @@
 //! Asking sources what update they have, one after another.
 //!
-//! The next is asked when the last has refused, failed or used up its time, and while an update is
-//! on its way, when a source that hasn't been asked could beat it.
+//! The next is asked when the last has refused, failed or used up its time.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -9,14 +8,11 @@ use std::time::Duration;
 use lanternway_format::Period;
 use lanternway_net::http::HttpError;
 use lanternway_net::seal::{SealError, lags};
-use lanternway_net::wire::SMALL_BYTES;
 
-use super::fetch::{Carrier, NEVER, Outlook, Stage};
 use super::message::{Action, Answer, Event, Head, LinkId, Request, Subject};
-use super::offer::Offer;
 use super::offers::Description;
 use super::roster::{SourceId, SourceState};
-use super::session::{MARGIN, SLOW, Session, VERY_SLOW, check_length};
+use super::session::{SLOW, Session, check_length};
 use crate::{Offence, Way, Witnesses};
 
 /// A period's changes in a time of much churn. A delta is expected to have this much for each period
@@ -32,6 +28,7 @@ pub(super) struct Questions {
     unpaid: u32,
 }
 
+#[derive(Clone, Copy)]
 struct Question {
     id: LinkId,
     source: SourceId,
@@ -70,31 +67,22 @@ impl Questions {
     /// Notes which questions are late, and closes those that are lost.
     pub fn handle_time(&mut self, session: &mut Session) {
         for index in (0..self.open.len()).rev() {
-            let Question {
-                source,
-                way,
-                asked,
-                due,
-                state,
-                ..
-            } = self.open[index];
+            let question = self.open[index];
             // While nothing at all has been heard, the client's own path may be a long one. The last
             // guards get long enough that no witness sees a client merely because it is far away.
-            let is_far = self.open[index].follows_silence && !session.links.has_heard;
-            let far = session.patience() * 4 * u32::from(is_far);
-            if session.is_past(asked + session.job.policy.silence_limit) {
+            let is_far = question.follows_silence && !session.links.has_heard;
+            let slack = session.inflow.queue_time() + session.patience() * 4 * u32::from(is_far);
+            if session.is_past(question.asked + session.job.policy.silence_limit) {
                 self.abandon(index, session);
-            } else if state == State::OnTime
-                && session.is_past(due + session.inflow.queue_time() + far)
-            {
+            } else if question.state == State::OnTime && session.is_past(question.due + slack) {
                 self.open[index].state = State::Late;
-                session.roster[source].state = SourceState::Late;
+                session.roster[question.source].state = SourceState::Late;
                 // In an outage the witnesses are swamped, and a stream would cost them far more.
                 let is_swamped = session.links.datagram_answered
                     && session.job.witnesses != Witnesses::ALL
                     && session.roster.denials() > 0;
-                if way == Way::Datagram && !is_swamped {
-                    self.repeat_on_stream(source, State::Late, session);
+                if question.way == Way::Datagram && !is_swamped {
+                    self.repeat_on_stream(question.source, State::Late, session);
                 }
             }
         }
@@ -130,65 +118,9 @@ impl Questions {
         true
     }
 
-    /// Asks the sources that could beat `leader`, for which `outlook` holds.
-    pub fn ask_opinions(&mut self, leader: &Offer, outlook: Outlook, session: &mut Session) {
-        let (left, is_link_full) = (outlook.finish - session.now, leader.is_link_full(session));
-        let is_doubtful = !(is_link_full && leader.flow.is_some())
-            && outlook.stage != Stage::Flowing
-            && leader.rests_on_failures();
-        let left = if is_doubtful { NEVER } else { left };
-        let is_failing = is_doubtful || outlook.is_late() && !is_link_full;
-        let carrier = leader
-            .fetches
-            .first()
-            .map_or(Carrier::Stream, |fetch| fetch.carrier);
-        let elsewhere = 2 * session.round_trip() + carrier.time_for(leader.left_bytes(), session);
-        // If another source lacks the list, this one may lack it too, and claim a queue only to keep us
-        // waiting.
-        let is_moving = match is_link_full {
-            true => left < VERY_SLOW * 3 / 2,
-            false => !is_failing || session.now < leader.progressed + SLOW / 3,
-        };
-        let is_believed = is_moving && session.roster.denials() == 0;
-        loop {
-            let is_guard = session.roster.has_unasked_guard();
-            // Witnesses are few, so they aren't asked to save a moment.
-            let has_others =
-                is_guard && leader.left_bytes() > SMALL_BYTES as u64 || leader.lacks_hints();
-            let is_beaten = match !is_link_full && (has_others || is_failing) {
-                true => left > elsewhere + MARGIN / 2,
-                false => left > SLOW,
-            };
-            // The guards' queues are compared all at once.
-            let is_turn = self.count(State::OnTime) == 0 || is_guard && !outlook.is_late();
-            if !is_beaten
-                || is_link_full && !leader.is_measured(session)
-                || !is_turn
-                || is_believed && !is_guard && session.roster.has_heard_enough(leader.vouchers())
-                || !session.affords(1)
-            {
-                return;
-            }
-            let Some(source) =
-                session
-                    .roster
-                    .next_opinion(session.report.held, is_believed, session.now)
-            else {
-                return;
-            };
-            session.budget.spend(1);
-            self.ask(source, leader.blocks.is_none() || is_failing, session);
-            // If its queue is the shortest, the request for the body needn't wait for a handshake.
-            let by_datagram = self.open.last().is_some_and(|it| it.way == Way::Datagram);
-            if is_guard && by_datagram && carrier == Carrier::Stream && !is_failing {
-                session.prepare(source, 1);
-            }
-        }
-    }
-
-    /// Asks `source` for the update. Unless it `wants_bytes`, the datagrams pay for little more
-    /// than a description.
-    pub fn ask(&mut self, source: SourceId, wants_bytes: bool, session: &mut Session) {
+    /// Asks `source` for the update, and returns whether that went by datagram alone. Unless it
+    /// `wants_bytes`, the datagrams pay for little more than a description.
+    pub fn ask(&mut self, source: SourceId, wants_bytes: bool, session: &mut Session) -> bool {
         // Anyone on the path can forge a refusal by datagram, so one retry at each source is on a stream.
         let tries_stream = (self.open.iter())
             .any(|it| it.source == source && it.state == State::Refused)
@@ -206,20 +138,22 @@ impl Questions {
         if by_datagram {
             self.send_datagram(source, wants_bytes, session);
         }
-        if !by_datagram || is_doubtful {
-            self.open_stream(source, State::OnTime, !by_datagram, session);
-            // A refusal would otherwise cost two round trips more, and not one.
-            let prepares = is_first && session.job.policy.spare_connections;
-            if prepares && session.job.base.is_none() {
+        if by_datagram && !is_doubtful {
+            // Datagrams may be blocked, and it takes two servers to show that.
+            if self.count(State::Late) > 0 && !session.links.datagram_answered {
                 session.prepare(source, 1);
             }
-            if let Some(next) = prepares.then(|| session.roster.next_guard()).flatten() {
+            return true;
+        }
+        self.open_stream(source, State::OnTime, !by_datagram, session);
+        // A warm client's next request would go to its next guard, and a cold one's to this source.
+        if is_first && session.job.policy.spare_connections {
+            let cold = Some(source).filter(|_| session.job.base.is_none());
+            if let Some(next) = session.roster.next_guard().or(cold) {
                 session.prepare(next, 1);
             }
-        } else if self.count(State::Late) > 0 && !session.links.datagram_answered {
-            // Datagrams may be blocked, and it takes two servers to show that.
-            session.prepare(source, 1);
         }
+        false
     }
 
     pub fn handle_event(
@@ -232,18 +166,17 @@ impl Questions {
         let question = &mut self.open[index];
         let source = question.source;
         let handled = match event {
-            Event::Connected | Event::Continued => {
+            Event::Connected | Event::Continued | Event::Queue(_) => {
+                // Anyone can write a wait, so it is believed only as far as an honest queue goes.
+                let wait = if let Event::Queue(wait) = event {
+                    wait.min(SLOW / 3)
+                } else {
+                    Duration::ZERO
+                };
                 if question.state != State::Spare {
-                    (question.state, question.due) =
-                        (State::OnTime, session.now + session.patience());
+                    question.state = State::OnTime;
+                    question.due = session.now + wait * 5 / 4 + session.patience();
                 }
-                Ok(None)
-            }
-            Event::Queue(wait) => {
-                (question.state, question.due) = (
-                    State::OnTime,
-                    session.now + wait * 5 / 4 + session.patience(),
-                );
                 Ok(None)
             }
             Event::Answer(answer) => self.handle_answer(index, answer, session),
@@ -299,14 +232,12 @@ impl Questions {
         let request = session.update_request(source);
         let wants_outline =
             may_outline && request == Request::Plain(0) && !session.job.caches.is_one_server();
-        let id = session.ask(
-            source,
-            if wants_outline {
-                Request::Outline
-            } else {
-                request
-            },
-        );
+        let request = if wants_outline {
+            Request::Outline
+        } else {
+            request
+        };
+        let id = session.ask(source, request);
         self.add(id, source, state, wants_outline, session);
     }
 
@@ -339,32 +270,23 @@ impl Questions {
         offence: Offence,
         session: &mut Session,
     ) -> Result<(), Offence> {
-        let Question {
-            id,
-            source,
-            way,
-            wants_outline,
-            ..
-        } = self.open[index];
+        let question = self.open[index];
         let was_reached = !matches!(offence, Offence::Http(HttpError::Connect(_)));
         // A stock web server has no outline.
-        if way != Way::Datagram && !(wants_outline && was_reached) {
+        if question.way != Way::Datagram && !(question.wants_outline && was_reached) {
             return Err(offence);
         }
         self.open.remove(index);
-        session.links.close(id);
+        session.links.close(question.id);
         // A cache that is swamped with datagrams says this too, so the next source is asked as well.
         let is_swamped = matches!(offence, Offence::Seal(SealError::Unreadable));
         self.unpaid += u32::from(is_swamped);
-        self.repeat_on_stream(
-            source,
-            if is_swamped {
-                State::Spare
-            } else {
-                State::OnTime
-            },
-            session,
-        );
+        let state = if is_swamped {
+            State::Spare
+        } else {
+            State::OnTime
+        };
+        self.repeat_on_stream(question.source, state, session);
         Ok(())
     }
 
@@ -399,18 +321,13 @@ impl Questions {
                 (head, Some((Subject::Snapshot { period }, outline)), None)
             }
             Answer::Blocks(mut outline, wait) => {
-                let (held, period) = (
-                    session.job.base.ok_or(Offence::WrongRange)?.0,
-                    outline.period,
-                );
+                let held = session.job.base.ok_or(Offence::WrongRange)?.0;
+                let period = outline.period;
                 // A delta's blocks tell the period held, so no hinted cache may be asked for them.
                 outline.hints.clear();
                 let head = head_of(period, outline.length, wait);
-                (
-                    head,
-                    Some((Subject::Delta { held, period }, outline)),
-                    Some(id),
-                )
+                let subject = Subject::Delta { held, period };
+                (head, Some((subject, outline)), Some(id))
             }
             Answer::Range(..) => return Err(Offence::WrongRange),
         };
@@ -432,13 +349,9 @@ impl Questions {
             self.open.remove(index);
         }
         self.leave(source, session);
-        match session.is_stale(head.period) {
-            true => session.blame(
-                source,
-                Offence::Stale {
-                    newest: head.period,
-                },
-            ),
+        let newest = head.period;
+        match session.is_stale(newest) {
+            true => session.blame(source, Offence::Stale { newest }),
             false => session.roster[source].state = SourceState::Offered,
         }
         Ok(Some(Finding::Update(Description {
@@ -480,7 +393,7 @@ impl Questions {
     }
 
     /// How many sources still have time to answer.
-    fn asked_in_time(&self) -> usize {
+    pub fn asked_in_time(&self) -> usize {
         let on_time = self.open.iter().filter(|it| it.state == State::OnTime);
         BTreeSet::from_iter(on_time.map(|it| it.source)).len()
     }

@@ -3,6 +3,8 @@
 //! A block that nobody has been asked for goes to the holder that should finish it soonest. It is
 //! asked for again when another holder would beat that request by a margin, and the budget pays.
 
+use std::time::Duration;
+
 use super::blocks::{BlockSet, each, first_run};
 use super::fetch::{Carrier, Fetch, Stage};
 use super::links::{FIRST_WINDOW_BYTES, GRACE};
@@ -175,8 +177,12 @@ impl Offer {
             let moves = holder.has_turn(session)
                 && fetch.carrier == Carrier::Pull
                 && fetch.received_bytes == 0;
-            let overdue =
-                session.now.saturating_sub(fetch.start + session.patience()) * u32::from(moves);
+            let overdue = match (moves, set.is_power_of_two()) {
+                (false, _) => Duration::ZERO,
+                // A single block risks little waste, and is often all that the download waits for.
+                (true, true) => 3 * session.now.saturating_sub(fetch.start),
+                (true, false) => session.now.saturating_sub(fetch.start + session.patience()),
+            };
             // Promises are rough, and a move may cross with the first bytes, which are then wasted.
             let margin =
                 MARGIN + (outlook.finish - session.now) / 3 * u32::from(!outlook.is_late());

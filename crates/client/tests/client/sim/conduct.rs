@@ -40,6 +40,8 @@ pub enum Conduct {
     Overdue(Duration),
     /// The same, but says by datagram that it has no queue.
     Luring(Duration),
+    /// Says by datagram that the answer will come in a minute, and says no more.
+    Deferring,
     /// Gives outlines, and refuses long bodies.
     Full,
     /// Honest, but drops datagrams, as behind nginx.

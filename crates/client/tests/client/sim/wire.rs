@@ -119,6 +119,9 @@ impl<'a> Wire<'a> {
                     | Some(
                         Conduct::StreamsOnly | Conduct::Mirror | Conduct::Cut | Conduct::Choked,
                     ) => {}
+                    Some(Conduct::Deferring) => {
+                        self.tell(reply_at, id, Event::Queue(Duration::from_secs(60)))
+                    }
                     Some(Conduct::ForgedBusy) => {
                         self.tell(reply_at, id, Event::Answer(Answer::Busy(Vec::new())))
                     }
