@@ -1,6 +1,8 @@
 //! What authorities send each other. The link says who sent a message; signatures inside let it
 //! be shown to others.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use lanternway_format::{
     BatchHeader, Digest, Document, DocumentId, Endorsement, Handover, KeyCertificate, Network,
@@ -116,6 +118,8 @@ pub enum Message {
     VoteInBrief(Brief),
     /// A fetched part of an encoded body.
     Part(Bytes),
+    /// To an origin that has been given some of its share back: how much it has still used, as a time.
+    ShareUsed(Duration),
 }
 
 impl Message {
@@ -148,9 +152,11 @@ impl Message {
     /// The lane that it takes.
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Admit(_) | Self::Accept { .. } | Self::Hold(_) | Self::Stamp { .. } => {
-                Lane::Uploads
-            }
+            Self::Admit(_)
+            | Self::Accept { .. }
+            | Self::Hold(_)
+            | Self::Stamp { .. }
+            | Self::ShareUsed(_) => Lane::Uploads,
             Self::Body { .. } | Self::Part(_) | Self::Holdings { .. } | Self::Certificate(_) => {
                 Lane::Bulk
             }

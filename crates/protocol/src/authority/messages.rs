@@ -104,6 +104,7 @@ impl Authority {
                 .origin
                 .receipts
                 .handle_stamp(cx, from, selection, stamp, next)?,
+            Message::ShareUsed(used) => self.stamper.handle_share_used(cx, from, used),
             Message::Certificate(certificate) => self.handle_certificate(from, &certificate)?,
             Message::Told(told) => {
                 if let Some(vote) = self.spreader.handle_told(cx, &mut self.held, from, &told) {

@@ -94,6 +94,11 @@ impl Backlog {
         self.0.saturating_sub(cx.now.monotonic)
     }
 
+    /// Makes it at most this long.
+    pub fn shorten(&mut self, cx: &Context, left: Duration) {
+        self.0 = cx.after(self.left(cx).min(left));
+    }
+
     pub fn add(&mut self, at: Duration, sending_time: Duration) {
         self.0 = self.0.max(at) + sending_time;
     }

@@ -20,7 +20,7 @@ use crate::{
     certified::{Date, Dated},
     context::Context,
     effects::Effects,
-    fetch::Fetcher,
+    fetch::{Fetcher, MAX_FETCH_ITEMS},
     message::{Brief, Item, Roll, SignedVote, Told},
 };
 
@@ -43,7 +43,8 @@ pub(crate) struct Spreader {
 struct Heard {
     roll: Roll,
     /// Those of its uploads that we may lack, each with the time from which it is worth fetching.
-    lacking: Lacking<(Digest, Duration)>,
+    /// Liars can slow each request by being asked first, and 256 at once would then barely keep up.
+    lacking: Lacking<(Digest, Duration), MAX_FETCH_ITEMS>,
     /// The certificates that it has given us.
     backlog: Backlog,
     /// Its vote, while that names places which we have yet to be told of.

@@ -37,6 +37,9 @@ const MAX_WAITING_BYTES: usize = 2 << 20;
 #[derive(Default)]
 pub(crate) struct Stamper {
     origins: BTreeMap<PublicKey, Account>,
+    /// What we have used of our own share at each authority. Liars choose who gives a share back, so we
+    /// count all that we send until that authority says otherwise.
+    used_at: BTreeMap<PublicKey, Backlog>,
 }
 
 #[derive(Default)]
@@ -44,6 +47,8 @@ struct Account {
     waiting: VecDeque<Waiting>,
     waiting_bytes: usize,
     backlog: Backlog,
+    /// What the origin takes the backlog to be.
+    reckoned: Backlog,
     /// The part of the backlog that is from before a restart.
     restored: Backlog,
     /// What makes up the rest, oldest first.
@@ -109,9 +114,20 @@ impl Stamper {
 
     /// How many more bytes of its own uploads this authority may pass on now.
     pub fn own_room_bytes(&self, cx: &Context) -> usize {
-        let own = self.origins.get(&cx.identity);
-        let backlog = own.map_or_else(Backlog::default, |account| account.backlog);
-        Rate::of_an_origin(cx).bytes_in(backlog.own_room(cx))
+        let members = cx.committee.members().iter();
+        let rooms = members.map(|member| self.used_at(cx, &member.identity).own_room(cx));
+        Rate::of_an_origin(cx).bytes_in(rooms.min().unwrap_or_default())
+    }
+
+    fn used_at(&self, cx: &Context, authority: &PublicKey) -> Backlog {
+        let here = || Some(self.origins.get(&cx.identity)?.backlog);
+        (self.used_at.get(authority).copied().or_else(here)).unwrap_or_default()
+    }
+
+    pub fn handle_share_used(&mut self, cx: &Context, from: PublicKey, used: Duration) {
+        if let Some(backlog) = self.used_at.get_mut(&from) {
+            backlog.shorten(cx, used);
+        }
     }
 
     /// Checks a certificate, and queues it for its stamp. Returns it, unless it is of no use.
@@ -129,7 +145,16 @@ impl Stamper {
         if !certified.is_whole() {
             return Err(CertificateError::Shape.into());
         }
+        let whole = Rate::of_an_origin(cx).time_for(certified.bytes_of(&certified.descriptors));
+        if from == cx.identity {
+            for member in cx.committee.members() {
+                let mut used = self.used_at(cx, &member.identity);
+                used.add(cx.now.monotonic, whole);
+                self.used_at.insert(member.identity, used);
+            }
+        }
         let account = self.origins.entry(from).or_default();
+        account.reckoned.add(cx.now.monotonic, whole);
         if account.waiting_bytes >= MAX_WAITING_BYTES
             || (account.waiting.iter()).any(|other| other.certified.id == certified.id)
         {
@@ -150,6 +175,7 @@ impl Stamper {
     /// be lost, so all that our vote names must be able to spread within one period.
     pub fn handle_document(&mut self, cx: &Context, held: &Holdings) {
         let is_listed = |relay| cx.newest_body().is_some_and(|it| it.find(relay).is_some());
+        self.used_at.clear();
         for account in self.origins.values_mut() {
             (
                 account.backlog,
@@ -165,7 +191,7 @@ impl Stamper {
                 account.charge(cx, held, sending_time, descriptors);
             }
             let period = account.newcomers.0.max(cx.newest_period().next());
-            account.newcomers = (period, newcomers);
+            (account.newcomers, account.reckoned) = ((period, newcomers), account.backlog);
         }
     }
 
@@ -190,44 +216,43 @@ impl Stamper {
                     && (waiting.check(cx, held))
                         .map_err(|error| effects.refuse(Some(*origin), error))
                         .is_ok();
-                if is_wanted {
-                    let certified = &waiting.certified;
-                    let Some((next, (signer, seat))) = signer else {
-                        break;
-                    };
-                    let new: Vec<_> = unstamped(held, certified).collect();
-                    let sending_time =
-                        Rate::of_an_origin(cx).time_for(certified.bytes_of(new.iter().copied()));
-                    let before = Some(account.newcomers).filter(|(period, _)| *period == next);
-                    let newcomers = before.map_or(0, |(_, count)| count)
-                        + new.iter().filter(|each| is_newcomer(cx, each)).count();
-                    let is_listed = |each: &&&SignedDescriptor| {
-                        (cx.newest_body()).is_some_and(|body| body.supersedes(each.profile()))
-                    };
-                    let restated = account.restated + new.iter().filter(is_listed).count();
-                    // A document comes between two cuts, so an honest origin may send two lots.
-                    let has_room = sending_time <= account.backlog.room(cx)
-                        && newcomers <= most_newcomers(cx, rules).saturating_mul(2)
-                        && restated <= quota(cx);
-                    if !has_room {
-                        effects.wake_at(cx.after(cx.timing.grace / 4));
-                        break;
-                    }
-                    (account.newcomers, account.restated) = ((next, newcomers), restated);
-                    let new = held.hold(cx, effects, certified, new, Ground::Stamped(next));
-                    let statement = Stamp::statement(cx.network(), certified.id, next);
-                    let stamp = Stamp {
-                        from: next,
-                        endorsement: signer.endorse(seat, &statement),
-                    };
-                    let selection = certified.id;
-                    effects.send(*origin, Message::Stamp { selection, stamp });
-                    spreader.tell_stamped(held, &new);
-                    has_charged |= !new.is_empty();
-                    account.charge(cx, held, sending_time, new);
+                if !is_wanted {
+                    account.take_next();
+                    continue;
                 }
-                let done = account.waiting.pop_front().expect("seen above");
-                account.waiting_bytes -= done.bytes();
+                let Some((next, (signer, seat))) = signer else {
+                    break;
+                };
+                let bytes = (waiting.certified).bytes_of(unstamped(held, &waiting.certified));
+                let sending_time = Rate::of_an_origin(cx).time_for(bytes);
+                if sending_time > account.backlog.room(cx) {
+                    effects.wake_at(cx.after(cx.timing.grace / 4));
+                    break;
+                }
+                let certified = account.take_next();
+                let new: Vec<_> = unstamped(held, &certified).collect();
+                // If it waited for these limits, the origin's other uploads would wait behind it.
+                if !account.count(cx, rules, next, &new) {
+                    continue;
+                }
+                let new = held.hold(cx, effects, &certified, new, Ground::Stamped(next));
+                let statement = Stamp::statement(cx.network(), certified.id, next);
+                let stamp = Stamp {
+                    from: next,
+                    endorsement: signer.endorse(seat, &statement),
+                };
+                let selection = certified.id;
+                effects.send(*origin, Message::Stamp { selection, stamp });
+                spreader.tell_stamped(held, &new);
+                has_charged |= !new.is_empty();
+                account.charge(cx, held, sending_time, new);
+            }
+            let waiting = Rate::of_an_origin(cx).time_for(account.waiting_bytes);
+            let used = account.backlog.left(cx) + waiting;
+            // A smaller difference holds no batch back, so a trickle of uploads draws no such message.
+            if account.reckoned.left(cx) >= used + cx.timing.grace / 2 {
+                account.reckoned.shorten(cx, used);
+                effects.send(*origin, Message::ShareUsed(used));
             }
         }
         if has_charged {
@@ -239,6 +264,36 @@ impl Stamper {
 }
 
 impl Account {
+    fn take_next(&mut self) -> Certified {
+        let next = self.waiting.pop_front().expect("the caller has seen it");
+        self.waiting_bytes -= next.bytes();
+        next.certified
+    }
+
+    /// Counts the newcomers and the listed ones among these uploads, unless either would be too many.
+    fn count(
+        &mut self,
+        cx: &Context,
+        rules: &Rules,
+        next: Period,
+        new: &[&SignedDescriptor],
+    ) -> bool {
+        let before = Some(self.newcomers).filter(|(period, _)| *period == next);
+        let newcomers = before.map_or(0, |(_, count)| count)
+            + new.iter().filter(|each| is_newcomer(cx, each)).count();
+        let is_listed = |each: &&&SignedDescriptor| {
+            (cx.newest_body()).is_some_and(|body| body.supersedes(each.profile()))
+        };
+        let restated = self.restated + new.iter().filter(is_listed).count();
+        // A document comes between two cuts, so an honest origin may send two lots of newcomers.
+        let fits =
+            newcomers <= most_newcomers(cx, rules).saturating_mul(2) && restated <= quota(cx);
+        if fits {
+            (self.newcomers, self.restated) = ((next, newcomers), restated);
+        }
+        fits
+    }
+
     fn charge(
         &mut self,
         cx: &Context,

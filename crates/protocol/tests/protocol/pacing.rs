@@ -180,3 +180,23 @@ fn a_steady_trickle_goes_in_a_batch_every_300_ms_once_eight_have_gone_sooner() {
     rig.wait(millis(300));
     assert!(tickets.iter().all(|it| rig.replies[it].is_ok()));
 }
+
+/// Liars can tell the origin of its uploads and not its peers, so that only it gives the share back.
+#[test]
+fn an_origin_goes_by_the_peer_that_has_given_back_the_least() {
+    let mut rig = Rig::with(|body| list(body, 0..8000));
+    rig.script([8], |peer| peer.tells = false);
+    rig.wait_until(rig.next_cut() - 2 * PING);
+    rig.forget();
+    let all = revisions(&rig, 0..2000);
+    rig.post(&all);
+    rig.hear(8, rig.told(0, all.iter().map(|it| it.digest()).collect()))
+        .unwrap();
+    rig.wait(GRACE);
+    assert!(passed_on(&rig) < 11 * 24_000, "{}", passed_on(&rig));
+    let before = passed_on(&rig);
+    rig.hear(8, Message::ShareUsed(Duration::MAX)).unwrap();
+    assert_eq!(passed_on(&rig), before);
+    rig.hear(8, Message::ShareUsed(Duration::ZERO)).unwrap();
+    assert!(passed_on(&rig) > before + 4 * 24_000);
+}

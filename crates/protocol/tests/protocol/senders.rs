@@ -3,7 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddrV4};
 
 use lanternway_format::{PublicKey, Seat, SignedDescriptor, Standing};
-use lanternway_protocol::{Message, UploadError};
+use lanternway_protocol::UploadError;
 
 use crate::rig::*;
 
@@ -224,9 +224,11 @@ fn a_thousand_newcomers_of_one_origin_are_stamped_for_one_cut() {
     rig.wait_until(rig.next_cut() - RESEND);
     let last = rig.certify(rig.batch(&newcomers(&rig, 1001..1002)));
     assert_eq!(rig.hold(&last), Ok(None));
+    let of_a_listed_relay = rig.certificate(rig.revision(0, 2));
+    assert!(rig.hold(&of_a_listed_relay).unwrap().is_some());
     rig.wait(RESEND);
-    assert_eq!(rig.opened_vote().uploads.len(), 1000);
-    assert_eq!(count!(rig.sent(1), Message::Stamp { .. }), 1);
+    assert_eq!(rig.opened_vote().uploads.len(), 1001);
+    assert_eq!(rig.hold(&last), Ok(Some(rig.round().next())));
 }
 
 #[test]

@@ -170,3 +170,15 @@ fn a_restart_gives_an_origin_no_new_share() {
     let named = rig.opened_vote().uploads.len() * one;
     assert!(named.abs_diff(6 * RATE) < 2 * one, "{named}");
 }
+
+#[test]
+fn an_origin_is_told_when_6_kb_more_of_its_share_is_free_than_it_can_know() {
+    for (count, is_told) in [(5, false), (12, true)] {
+        let mut rig = Rig::new();
+        let all = certificates(&rig, 0..count);
+        hold_all(&mut rig, 1, &all);
+        rig.wait(GRACE / 5);
+        let used = find!(rig.sent(1), Message::ShareUsed(used) => used);
+        assert_eq!(used, is_told.then_some(Duration::ZERO));
+    }
+}

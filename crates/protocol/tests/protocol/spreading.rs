@@ -96,7 +96,7 @@ fn a_peer_has_four_times_an_origins_share_fetched_from_it() {
     // Beyond the share comes at most what was asked for at once.
     let share = 4 * RATE * 11;
     assert!(
-        (bytes_of(&all[..served - 256])..bytes_of(&all[..served])).contains(&share),
+        (bytes_of(&all[..served - 512])..bytes_of(&all[..served])).contains(&share),
         "{served}"
     );
 }
@@ -128,7 +128,7 @@ fn a_peer_that_tells_of_what_does_not_exist_holds_up_no_other() {
     tell(&mut rig, 1, &all[1..]);
     tell(&mut rig, 2, &all[..1]);
     rig.wait(GRACE);
-    assert_eq!((rig.fetched(1).len(), serve(&mut rig, 2, &all)), (256, 1));
+    assert_eq!((rig.fetched(1).len(), serve(&mut rig, 2, &all)), (512, 1));
 }
 
 #[test]

@@ -67,7 +67,7 @@ pub struct Peer {
     pub helps_catch_up: bool,
     pub accepts: bool,
     pub stamps: bool,
-    /// It tells of every upload that it is told of.
+    /// It tells of every upload that it is told of, and gives an origin's share back at once.
     pub tells: bool,
     /// It tells the leader that it holds every vote that has been heard.
     pub is_ready: bool,
@@ -355,10 +355,13 @@ impl Rig {
                     Message::Told(told) => _ = self.roll.note(told, usize::MAX),
                     _ => {}
                 }
-                if let Some(seat) = (1..9).find(|seat| self.identity(*seat) == to)
-                    && let Some(answer) = self.answer(seat, message)
-                {
-                    self.answers.push_back(self.message(seat, &answer));
+                if let Some(seat) = (1..9).find(|seat| self.identity(*seat) == to) {
+                    let is_given_back =
+                        matches!(message, Message::Hold(_)) && self.peers[usize::from(seat)].tells;
+                    let used = is_given_back.then_some(Message::ShareUsed(Duration::ZERO));
+                    for answer in self.answer(seat, message).into_iter().chain(used) {
+                        self.answers.push_back(self.message(seat, &answer));
+                    }
                 }
             }
             Action::Reply { ticket, result } => {
