@@ -21,10 +21,11 @@ and the most that liars can set off fell from 8 Mbit/s to 2.
 
 | Detail | Why |
 |---|---|
-| Four prepares, and not three | Three prove that the merge is right. But the one honest holder could then be the authority that is down, and the decided document would be lost |
+| The word is a *vouch*, which names the signer's newest document | At first a prepare served. But three authorities that are behind, two liars and a stolen key that is finally revoked could then have had the others prepare on a stale parent. This was found by reading |
+| Four vouches, and not three | Three prove that the merge is right. But the one honest holder could then be the authority that is down, and the decided document would be lost |
 | The leader takes the most votes that six hold, and not the votes that the most hold | Liars could otherwise deny holding three honest votes, and choose the six of every document |
 | But its own vote comes first, and then those that the parent left out | Liars that give their votes to four, and deny holding one honest vote, make the largest set one without it. They could have kept it out of every document |
-| Each leader is told afresh, and passes on its prepares | A seventh authority may have gone down since, or may reach only some peers |
+| Each leader is told afresh, and passes on the vouches | A seventh authority may have gone down since, or may reach only some peers |
 | A first leader that has voted has until two views after the cut | A follower's six votes may include the liars', so its timer can start long before the leader can propose. A silent leader still costs one view |
 
 That last wait first counted from the authority's own vote. With a hand-over overdue, three bad leaders would then have missed the deadline, so it counts from the cut.

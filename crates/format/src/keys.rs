@@ -86,6 +86,8 @@ pub enum Purpose {
     HandoverRank,
     /// An authority knows that no other hand-over can take this one's place.
     Confirmation,
+    /// An authority has made a proposal's merge itself.
+    Vouch,
 }
 
 impl Purpose {
@@ -110,6 +112,7 @@ impl Purpose {
             Self::MergeOrder => "merge-order",
             Self::HandoverRank => "handover-rank",
             Self::Confirmation => "confirmation",
+            Self::Vouch => "vouch",
         }
     }
 }

@@ -41,7 +41,7 @@ pub enum Topic {
     },
     /// Which document it proposes as this view's leader.
     Proposal(View),
-    /// Which proposal it has checked in this view.
+    /// Which proposal it supports in this view.
     Prepare(View),
     /// Which document it has seen a quorum prepare in this view.
     Commit(View),
@@ -53,6 +53,8 @@ pub enum Topic {
     Confirmation,
     /// For which hand-over it leaves the committee.
     Release,
+    /// Which proposal it has merged itself in this view, and which document it had then.
+    Vouch(View),
 }
 
 impl Topic {
@@ -66,6 +68,7 @@ impl Topic {
         match self {
             Self::Proposal(view)
             | Self::Prepare(view)
+            | Self::Vouch(view)
             | Self::Commit(view)
             | Self::ViewChange(view) => view,
             Self::Vote { .. } | Self::Document | Self::Confirmation | Self::Release => View::FIRST,
@@ -80,6 +83,7 @@ impl Topic {
             Self::Prepare(view) => (Purpose::Prepare, view.0),
             Self::Commit(view) => (Purpose::Commit, view.0),
             Self::ViewChange(view) => (Purpose::ViewChange, view.0),
+            Self::Vouch(view) => (Purpose::Vouch, view.0),
             Self::Document => (Purpose::Document, 0),
             Self::Confirmation => (Purpose::Confirmation, 0),
             Self::Release => (Purpose::Release, 0),
@@ -96,6 +100,7 @@ impl Topic {
             (Purpose::Prepare, view) => Self::Prepare(View(view)),
             (Purpose::Commit, view) => Self::Commit(View(view)),
             (Purpose::ViewChange, view) => Self::ViewChange(View(view)),
+            (Purpose::Vouch, view) => Self::Vouch(View(view)),
             // A document's signature doesn't cover the number. If any were allowed, one signature
             // could pass for many claims.
             (Purpose::Document, 0) => Self::Document,
@@ -199,8 +204,10 @@ impl Claim {
     pub fn contradicts(&self, other: &Self) -> bool {
         // Only the steps of a round are judged. A confirmation's or a release's period doesn't name
         // a round, so two of them are not two answers in one.
-        !matches!(self.topic, Topic::Confirmation | Topic::Release)
-            && self.subject != other.subject
+        !matches!(
+            self.topic,
+            Topic::Confirmation | Topic::Release | Topic::Vouch(_)
+        ) && self.subject != other.subject
             && (self.topic, self.epoch, self.period) == (other.topic, other.epoch, other.period)
     }
 }

@@ -80,7 +80,7 @@ pub enum Message {
     /// A fetched certificate.
     Certificate(Certificate),
 
-    /// The sender's own prepare, commit or document signature, or notice of its vote.
+    /// The sender's own prepare, commit or document signature, notice of its vote, or a vouch.
     Claim(Signed),
     /// From a view's leader.
     Propose(Proposal),

@@ -253,7 +253,7 @@ impl Class {
             message => match message.round_claim().map(|claim| claim.purpose()) {
                 Some(Purpose::Vote) => Self::Vote,
                 Some(Purpose::Proposal) => Self::Propose,
-                Some(Purpose::Prepare) => Self::Prepare,
+                Some(Purpose::Prepare | Purpose::Vouch) => Self::Prepare,
                 Some(Purpose::Commit) => Self::Commit,
                 Some(Purpose::ViewChange) => Self::ViewChange,
                 Some(Purpose::Document) => Self::Sign,

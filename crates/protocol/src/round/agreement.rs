@@ -142,6 +142,7 @@ impl Round {
             proposal.signed.claim.subject,
             cx.identity_of(proposal.signed.seat()),
         );
+        let mut has_merged = false;
         // A proposal without votes repeats what six have prepared, so honest authorities have checked it.
         if !proposal.votes.is_empty() {
             // We prepare a fresh document only if an honest merge of the votes gives it. So a leader
@@ -152,7 +153,7 @@ impl Round {
                 // Then we count as down. Asking for the next view at once would be worse: three
                 // such requests would pull along the six who could finish.
                 None | Some(Err(crate::EvidenceError::MergeVersion(_))) => return,
-                Some(Ok(merged)) if merged == digest => {}
+                Some(Ok(merged)) if merged == digest => has_merged = true,
                 Some(merged) => {
                     let cause = merged.map_or_else(Offence::from, |merged| {
                         Offence::ProposalIsNotTheMerge {
@@ -173,44 +174,10 @@ impl Round {
             }
             self.progress.prepare = Some(prepare);
             self.say(cx, effects, Message::Claim(prepare));
+            if has_merged {
+                self.vouch(cx, effects, digest);
+            }
         }
-    }
-
-    /// Merges what we prepared on others' word, if its votes come after all. That saves fetching the
-    /// document, and lets us show auditors the votes.
-    pub(super) fn merge_late(&mut self, cx: &Context, effects: &mut Effects) {
-        if let Some(Proposal { signed, votes, .. }) = &self.proposal
-            && self.has_prepared()
-            && !self.bodies.contains_key(&signed.claim.subject)
-            && let Some(Err(_)) = self.merge(cx, effects, &votes.clone())
-        {
-            self.proposal = None;
-        }
-    }
-
-    fn prepares_of(&self, digest: Digest) -> impl Iterator<Item = Signed> {
-        let prepares = self.claims.of(Step::Prepare).copied();
-        prepares
-            .filter(move |it| (it.claim.view(), it.claim.subject) == (self.progress.view, digest))
-    }
-
-    /// Whether four have prepared a document, which we then needn't check ourselves.
-    ///
-    /// An honest leader's choice is held by four honest authorities, so this never waits for a liar. And
-    /// two of the first four to prepare are honest and have made the merge. One of those two is among any
-    /// six that are connected, and can give the document to the rest.
-    fn is_vouched_for(&self, cx: &Context, digest: Digest) -> bool {
-        self.prepares_of(digest).count() >= cx.committee.quorum() - cx.committee.liars()
-    }
-
-    /// The prepares of our own proposal. We may have counted on a holder that not every peer can hear.
-    pub(super) fn prepares_to_pass_on(&self) -> impl Iterator<Item = Signed> {
-        let proposal = self
-            .progress
-            .proposal
-            .iter()
-            .filter(|_| self.progress.decided.is_none());
-        proposal.flat_map(|proposal| self.prepares_of(proposal.signed.claim.subject))
     }
 
     /// Whether we hold the body that six have prepared. If not, asks every peer at once, since we can't
@@ -289,7 +256,7 @@ impl Round {
         }
     }
 
-    fn has_prepared(&self) -> bool {
+    pub(super) fn has_prepared(&self) -> bool {
         self.progress
             .prepare
             .is_some_and(|prepare| prepare.claim.view() >= self.progress.view)

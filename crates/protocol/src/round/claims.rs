@@ -43,6 +43,7 @@ impl Round {
             (quorum.endorsements.iter()).any(|each| is_revoked(each, Revoked::ForGood))
         };
         (self.claims.latest).retain(|_, signed| !is_revoked(&signed.endorsement, Revoked::ByNow));
+        (self.vouches).retain(|_, signed| !is_revoked(&signed.endorsement, Revoked::ByNow));
         self.requests.retain(|_, change| {
             !is_revoked(&change.request.signed.endorsement, Revoked::ByNow)
                 && !change.prepared.as_ref().is_some_and(is_void)
@@ -82,7 +83,9 @@ impl Claims {
             Topic::Commit(_) => Step::Commit,
             Topic::ViewChange(_) => Step::ViewChange,
             Topic::Document => Step::Sign,
-            Topic::Confirmation | Topic::Release => return Err(Offence::NotAStep(topic.purpose())),
+            Topic::Confirmation | Topic::Release | Topic::Vouch(_) => {
+                return Err(Offence::NotAStep(topic.purpose()));
+            }
         };
         let mut revoked = Revoked::ByNow;
         if let Topic::Vote { parent } = topic {

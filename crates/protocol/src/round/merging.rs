@@ -3,7 +3,7 @@
 //! A liar can give its vote, and any amount that the vote names, to only some authorities. No view is
 //! long enough for the others to fetch that. So each tells the leader which votes it is [`Ready`] to
 //! merge, and the leader proposes only a set that six hold. Four of those are honest and prepare at
-//! once, and the others [take their word](super::agreement).
+//! once, and the others [take their word](super::vouches).
 //!
 //! A merge is the costliest step of a round, so it is done as soon as the votes are in, and not again
 //! for a later view.

@@ -19,6 +19,7 @@ mod signing;
 mod tally;
 mod views;
 mod votes;
+mod vouches;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -64,6 +65,7 @@ pub(crate) struct Round {
     /// What we last told a leader that we hold, and what each seat has told us.
     own_ready: Option<Ready>,
     ready: BTreeMap<Seat, Ready>,
+    vouches: BTreeMap<Seat, Checked<Signed>>,
     votes_shared_since: Option<Duration>,
     votes_held_since: Option<Duration>,
     view_since: Option<Duration>,
@@ -109,6 +111,7 @@ impl Round {
             usable: BTreeMap::new(),
             own_ready: None,
             ready: BTreeMap::new(),
+            vouches: BTreeMap::new(),
             votes_shared_since: None,
             votes_held_since: None,
             view_since: None,
@@ -179,6 +182,9 @@ impl Round {
         message: Message,
     ) -> Result<(), Offence> {
         match message {
+            Message::Claim(vouch) if matches!(vouch.claim.topic, Topic::Vouch(_)) => {
+                self.handle_vouch(cx, vouch)?
+            }
             Message::Claim(signed) => {
                 let is_new = self.claims.record(cx, effects, from, &signed)?;
                 if is_new && matches!(signed.claim.topic, Topic::Prepare(_)) {
@@ -303,7 +309,7 @@ impl Round {
                     .map(Message::ViewChange),
             ],
         };
-        let passed_on = self.prepares_to_pass_on().map(Message::Claim);
+        let passed_on = self.vouches_to_repeat(cx).map(Message::Claim);
         (messages.into_iter().flatten().chain(passed_on))
             .for_each(|message| effects.send_to(receivers, message));
     }

@@ -2,7 +2,7 @@
 
 use std::slice;
 
-use lanternway_format::Seat;
+use lanternway_format::{Digest, Period, Seat};
 use lanternway_protocol::{
     Message, Topic, View,
     message::{Item, Ready, SignedVote},
@@ -24,6 +24,13 @@ fn leading_after(view: u64, left_out: &[u8]) -> (Rig, Vec<SignedVote>) {
     assert_eq!(rig.leader(view), 0);
     let votes = [vec![rig.own_vote().unwrap()], rig.hear_votes(1..=8)].concat();
     (rig, votes)
+}
+
+const VOUCH: Topic = Topic::Vouch(View::FIRST);
+
+/// What a vouch for this document signs, when its signer's newest is of this period.
+fn vouched(document: Digest, newest: u64) -> Digest {
+    Digest::of_value(&(document, Period(newest)))
 }
 
 fn proposed(rig: &Rig) -> Option<Vec<u8>> {
@@ -95,31 +102,39 @@ fn a_later_leader_counts_only_those_who_tell_it_for_its_own_view_and_waits_no_gr
 }
 
 #[test]
-fn a_follower_that_lacks_a_vote_prepares_once_four_others_have_and_fetches_the_document() {
+fn a_follower_that_lacks_a_vote_prepares_on_four_vouches_and_fetches_the_document() {
     let mut rig = Rig::voting();
     let mut votes = rig.hear_votes(1..=5);
     votes.push(rig.vote(8, |_| {}));
     let document = rig.merge(&votes);
     let merged = document.digest();
     rig.hear_proposal(&rig.proposal(0, merged, &votes)).unwrap();
-    rig.hear_claims(1..=3, PREPARE, merged);
-    rig.hear_claims(4..=4, PREPARE, digest(1));
-    rig.hear_claims(5..=5, Topic::Prepare(View(1)), merged);
+    rig.hear_claims(1..=5, PREPARE, merged);
+    rig.hear_claims(1..=3, VOUCH, vouched(merged, START));
+    rig.hear_claims(4..=4, VOUCH, vouched(digest(1), START));
+    rig.hear_claims(5..=5, Topic::Vouch(View(1)), vouched(merged, START));
+    // This one is behind, and so may have merged votes by revoked keys.
+    rig.hear_claims(6..=6, VOUCH, vouched(merged, START - 1));
+    let mut forged = rig.sign(8, rig.claim(VOUCH, vouched(merged, START)));
+    forged.endorsement.signature.0[0] ^= 1;
+    assert!(rig.hear(8, Message::Claim(forged)).is_err());
     assert_eq!(rig.said(PREPARE), None);
-    rig.hear_claims(6..=6, PREPARE, merged);
-    assert_eq!(rig.said(PREPARE), Some(merged));
+    rig.hear_claims(7..=7, VOUCH, vouched(merged, START));
+    assert_eq!((rig.said(PREPARE), rig.said(VOUCH)), (Some(merged), None));
     rig.hear(1, rig.decided(merged)).unwrap();
     assert_eq!(rig.said(Topic::Document), Some(merged));
     assert!(rig.fetched(1).contains(&Item::Body(merged)));
 }
 
 #[test]
-fn a_leader_passes_on_the_prepares_of_its_proposal() {
+fn a_leader_vouches_for_its_proposal_and_passes_on_the_vouches_of_others() {
     let (mut rig, votes) = leading(0);
     rig.hear_ready(1..=5, 0, &votes);
-    let prepare = Message::Claim(rig.sign(2, rig.claim(PREPARE, rig.merge(&votes).digest())));
-    rig.hear(2, prepare.clone()).unwrap();
-    rig.assert_after(RESEND, |rig| rig.sent(1).contains(&prepare));
+    let subject = vouched(rig.merge(&votes).digest(), 26);
+    assert_eq!(rig.said(VOUCH), Some(subject));
+    let vouch = Message::Claim(rig.sign(2, rig.claim(VOUCH, subject)));
+    rig.hear(2, vouch.clone()).unwrap();
+    rig.assert_after(RESEND, |rig| rig.sent(1).contains(&vouch));
 }
 
 #[test]
@@ -151,7 +166,8 @@ fn a_vote_that_comes_after_it_has_prepared_saves_it_fetching_the_document() {
     votes.push(rig.vote(8, |_| {}));
     let merged = rig.merge(&votes).digest();
     rig.hear_proposal(&rig.proposal(0, merged, &votes)).unwrap();
-    rig.hear_claims(1..=4, PREPARE, merged);
+    rig.hear_claims(1..=4, VOUCH, vouched(merged, START));
+    assert_eq!(rig.said(PREPARE), Some(merged));
     rig.hear_vote(&votes[5]);
     rig.hear(1, rig.decided(merged)).unwrap();
     assert!(!rig.fetched(1).contains(&Item::Body(merged)));

@@ -36,7 +36,11 @@ fn a_crash_right_after_any_message_leaves_it_with_that_message_to_repeat() {
         };
         let message = Message::decode(bytes).unwrap();
         // What it holds is no promise, and a crash loses that.
-        let is_promise = message.round_claim().is_some() && !matches!(message, Message::Ready(_));
+        let is_vouch = |claim: &lanternway_protocol::Claim| {
+            claim.purpose() == lanternway_format::Purpose::Vouch
+        };
+        let is_promise = message.round_claim().is_some_and(|it| !is_vouch(it))
+            && !matches!(message, Message::Ready(_));
         if *to != rig.identity(1) || !is_promise {
             continue;
         }
