@@ -62,6 +62,7 @@ struct Worst {
     failed_views: u64,
     sixth_signature: u64,
     serving: u64,
+    /// The most that one holder sent.
     bytes_in_parts: u64,
 }
 
@@ -99,7 +100,7 @@ fn play_with_slow_clocks(
         failed_views: read("views that failed"),
         sixth_signature,
         serving: read("ms from the cut to the last publication") - sixth_signature,
-        bytes_in_parts: read("bytes of Part to honest peers"),
+        bytes_in_parts: read("bytes of Part from one authority to honest peers"),
     }
 }
 
@@ -139,7 +140,7 @@ fn full_shares_of_the_dearest_certificates_spread_through_junk_by_the_cut() {
 fn two_that_are_refused_the_liars_votes_sign_with_the_rest_and_fetch_the_document_through_junk() {
     let worst = play(2, [4, 5], 6, &two_left_out());
     assert!(worst.sixth_signature <= SIX_VOTES + GRACE + GOOD_VIEW);
-    assert!(worst.bytes_in_parts > 2 * 400_000 && worst.serving <= SERVING);
+    assert!(worst.bytes_in_parts > 2 * 400_000 / 4 && worst.serving <= SERVING);
 }
 
 #[test]
