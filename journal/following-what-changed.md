@@ -75,8 +75,25 @@ encodes the merged document for its journal. Between rounds the heap is 115 to 1
 
 With the product's allocator, the largest of nine authorities peaked at 221 MiB resident over two periods at a852429.
 
+## On a quiet machine
+
+This is `scenarios/ten-times-steady.toml` on 32 cores, with one run of one period for each commit. A network of 8,000 relays ran beside the large one.
+The later commit also has the work on probes, on the pace of batches and on votes, which saved most of the processor time and halved the check.
+
+| Seconds | 8,000 relays, cad35e0 | 59c30b3 | 80,000, cad35e0 | 59c30b3 |
+|---|---|---|---|---|
+| Cut to six signatures | 0.40 | 0.37 | 1.09 | 0.76 |
+| Cut until the last authority served | 0.82 | 0.71 | 2.05 | 1.26 |
+| Vote, check, merge | 0.027, 0.015, 0.013 | 0.025, 0.009, 0.010 | 0.21, 0.15, 0.21 | 0.20, 0.07, 0.09 |
+| Digest, encode | 0.008, 0.015 | 0.007, 0.009 | 0.08, 0.22 | 0.07, 0.09 |
+| Adopt, store | 0.030, 0.062 | 0.016, 0.044 | 0.22, 0.47 | 0.17, 0.42 |
+| Processor time for the period; of it probes | 3.5; 1.3 | 2.5; 1.1 | 19.5; 11.5 | 14.0; 8.7 |
+| An authority's peak memory, in MiB | 52 | 45 | 215 | 194 |
+
+One run is noisy: earlier runs had merged in 0.09 s and signed in 0.73 to 0.88 s. The vote gained less here than in one thread, and why was not found out.
+
 ## What stops it next
 
-The round and the storing of its document now take about 1.2 s of the 12 s that a period took in that run. Probes take 7 s, and uploads most of the rest.
+The round and the storing of its document now take about 1.2 s of the 12 s that a period took in the run at a852429. Probes take 7 s, and uploads most of the rest.
 Storing is the round's largest step. It encodes a snapshot that an authority is rarely asked for, and encodes again the delta that the journal already has.
 Keeping deltas on the disk would avoid the first, but changes the archive's format.
