@@ -82,7 +82,10 @@ fn main() -> ExitCode {
 }
 
 fn run(command: Command, output: &Output) -> anyhow::Result<()> {
-    if matches!(command, Command::Node(node::Command::Authority { .. })) {
+    if matches!(
+        command,
+        Command::Node(node::Command::Authority { .. } | node::Command::Cache { .. })
+    ) {
         lanternway_allocator::return_freed_memory_at_once();
     }
     let runtime = command.runtime().enable_all().build()?;

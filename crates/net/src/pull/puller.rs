@@ -17,8 +17,8 @@ const MAX_LEAP: f64 = 32.0;
 /// A poor radio link loses packets at any speed, so light loss doesn't lower the speed below this,
 /// which is 256 kbit/s. On a line that is hardly faster, that is at most [`MODEST_SHARE`] of it.
 const MODEST_SPEED: f64 = 32_000.0;
-/// What three TCP connections take of a line beside a fourth.
-const MODEST_SHARE: f64 = 0.75;
+/// This is a little less than three TCP connections take of a line beside a fourth.
+const MODEST_SHARE: f64 = 0.67;
 /// Loss is light while more than this many bytes have arrived for each that was lost.
 const LIGHT_LOSS: usize = 7;
 /// The time over which the line's intake is averaged. The slowest lines bring a few pieces in it.
@@ -204,7 +204,13 @@ impl<K: Copy + Ord> Puller<K> {
         if self.is_settling() {
             return Vec::new();
         }
-        let most_bytes = (self.arrived_bytes as f64 * MAX_LEAP).max(FIRST_WINDOW_BYTES);
+        // A policer with a short burst passes some first flights at full speed, and drops the others whole.
+        let heard = self
+            .links
+            .values()
+            .filter(|link| link.first_flight.is_some());
+        let leap = MAX_LEAP * (heard.count() as f64 / self.links.len() as f64).powi(2);
+        let most_bytes = (self.arrived_bytes as f64 * leap).max(FIRST_WINDOW_BYTES);
         let line = self.line(now);
         let transmit = |(&name, link): (&K, &mut Link)| {
             let line = link.share(now, line);

@@ -42,7 +42,11 @@ pub fn run(launch: &Path, role: Role) -> anyhow::Result<()> {
             with_threads(4)
         }
         Role::Relays(_) => with_threads(8),
-        Role::Cache(_) | Role::Watchers => Builder::new_current_thread().enable_all().build(),
+        Role::Cache(_) => {
+            lanternway_allocator::return_freed_memory_at_once();
+            Builder::new_current_thread().enable_all().build()
+        }
+        Role::Watchers => Builder::new_current_thread().enable_all().build(),
         Role::Clients(_) => Generator::runtime(),
     };
     runtime?.block_on(async {
