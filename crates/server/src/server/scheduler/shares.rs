@@ -18,7 +18,7 @@ const SHARES: [(Width, f64); 3] = [
 const UNPROVED_SHARE: f64 = 0.5;
 /// A range may take this many seconds of its share at once. With less, popular caches turn more of
 /// a wave away. With more, forged datagrams that are timed to a wave hold up its cold clients longer.
-const BURST_S: f64 = 2.5;
+const BURST_S: f64 = 1.5;
 /// A range that had an idle link to itself is forgiven this long after it stops.
 const MAX_DEBT_S: f64 = 10.0;
 

@@ -309,7 +309,7 @@ fn a_range_that_starts_with_a_wave_gets_its_share_and_one_burst() {
     link.run(12_000, |link, _| _ = link.ask(greedy, Class::Small, 12_288));
     let sent_s = link.sent_s(|ticket| ticket.party == greedy);
     assert!(
-        (sent_s - (12.0 + 2.5) * 3.0 / 64.0).abs() < 0.02,
+        (sent_s - (12.0 + 1.5) * 3.0 / 64.0).abs() < 0.02,
         "{sent_s}"
     );
 }
