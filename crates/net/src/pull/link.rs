@@ -403,10 +403,6 @@ impl Link {
         measured.unwrap_or_default().max(LEAST_ROUND_TRIP)
     }
 
-    pub fn has_overrun(&self) -> bool {
-        self.pace.has_overrun
-    }
-
     pub fn is_proved(&self) -> bool {
         self.pull.token != Token::default()
     }

@@ -43,8 +43,6 @@ pub(super) struct Pace {
     /// Below this the speed grows as it did at the start. Above it, it grows as TCP's does after a loss.
     threshold: Option<f64>,
     sample: Option<Sample>,
-    /// Whether most of a flight was ever lost. If so, the first flights measured a policer's burst.
-    pub has_overrun: bool,
 }
 
 /// What has become of the pieces since some moment.
@@ -118,11 +116,9 @@ impl Pace {
         let passed_bytes = sample.arrived_bytes + LEAST_SAMPLE_BYTES;
         let share = passed_bytes / (passed_bytes + (sample.lost_bytes - PIECE).max(0.0));
         // On a slow line each server sends too few pieces to judge by, but together they send enough.
-        let cut =
-            (sample.speed * share).clamp(line.arriving.min(sample.speed), 2.0 * line.arriving);
+        let cut = (sample.speed * share).min(2.0 * line.arriving);
         self.speed = Some((cut * BACK_OFF).max(line.safe_speed).max(LEAST_SPEED));
         self.threshold = Some(sample.speed * BACK_OFF);
-        self.has_overrun |= share < 0.25;
     }
 
     fn begin(&mut self, now: Duration, line: Line, round_trip: Duration) {

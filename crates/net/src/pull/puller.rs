@@ -253,14 +253,12 @@ impl<K: Copy + Ord> Puller<K> {
         let links = || self.links.values();
         let fading = now.saturating_sub(self.recent.0).div_duration_f64(RECENT);
         let arriving = self.recent.1 * (-fading).exp() / RECENT.as_secs_f64();
-        // One server's heavy loss may be its own fault. It takes two to show that the line is policed.
-        let is_policed = links().filter(|link| link.has_overrun()).count() >= 2;
         let lost_bytes: usize = links().map(|link| link.lost_bytes).sum();
         // The first few losses say little, so a few flights' bytes are counted as having come.
         let is_loss_light =
             lost_bytes * LIGHT_LOSS < self.arrived_bytes + 2 * FIRST_WINDOW_BYTES as usize;
         Line {
-            measured: (self.measured).map(|it| if is_policed { it.min(arriving) } else { it }),
+            measured: self.measured,
             arriving,
             safe_speed: if is_loss_light {
                 self.modest_speed
