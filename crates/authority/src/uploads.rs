@@ -93,7 +93,11 @@ impl Uploads {
     }
 
     async fn submit(&self, sender: Option<IpAddr>, bytes: Bytes) -> Outcome {
-        self.screen(bytes.clone())?;
+        if Instant::now() < *self.wary_until() {
+            let descriptor = SignedDescriptor::parse(bytes.clone());
+            let checked = descriptor.and_then(|it| it.verify(&self.state.network));
+            checked.inspect_err(|_| self.beware())?;
+        }
         let answered = async {
             let room = self.room.clone().acquire_owned().await.ok();
             let ticket = self.next_ticket.fetch_add(1, Relaxed);
@@ -113,14 +117,6 @@ impl Uploads {
             Ok(Ok(outcome)) => outcome,
             _ => Err(UploadError::NoQuorum),
         }
-    }
-
-    fn screen(&self, bytes: Bytes) -> Result<(), UploadError> {
-        let descriptor = SignedDescriptor::parse(bytes)?;
-        if Instant::now() < *self.wary_until() {
-            (descriptor.verify(&self.state.network)).inspect_err(|_| self.beware())?;
-        }
-        Ok(())
     }
 
     fn beware(&self) {

@@ -1,7 +1,7 @@
 //! Goes round the list at an even pace, and asks each entry the questions that apply to it.
 
 use std::{
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, MutexGuard},
     time::Duration,
 };
 
@@ -10,7 +10,7 @@ use lanternway_format::{
 };
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, watch},
-    time::{MissedTickBehavior, interval, sleep, timeout},
+    time::{Instant, MissedTickBehavior, interval, sleep, timeout},
 };
 
 use super::{
@@ -30,12 +30,9 @@ const MAX_SLOWED_SWEEP: Duration = Duration::from_secs(60);
 
 const STEP: Duration = Duration::from_millis(100);
 
-/// Signatures that are checked together cost less than half as much. Larger batches save little
-/// more, and would hold up the probes of uploads.
-const BATCH_ANSWERS: usize = 512;
-
-/// An answer waits for its batch for at most this part of a sweep.
-const BATCHES_PER_SWEEP: u32 = 60;
+/// Signatures that are checked together cost less than half as much. Larger batches would save little
+/// more, and hold up the probes of uploads.
+const BATCHES_PER_SWEEP: u32 = 150;
 
 pub struct Sweep {
     prober: Arc<Prober>,
@@ -86,52 +83,45 @@ impl Sweep {
         let mut steps = interval(STEP);
         steps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         lists.mark_changed();
-        let walk = async {
-            loop {
-                steps.tick().await;
-                if lists.has_changed().unwrap_or(false) {
-                    list = lists.borrow_and_update().clone().unwrap_or_default();
-                    unlisted.settle(&list);
-                    questions = Question::all_under(&Rules::after(network, Some(&list)));
-                }
-                let (entries, waiting) = (&list.entries, unlisted.count());
-                let sweep = sweep_time(network, entries.len() + waiting);
-                let cursor = of_listed.cursor;
-                let next = entries.partition_point(|entry| entry.profile.identity <= cursor);
-                let count = of_listed.step(entries.len(), sweep);
-                if next + count >= entries.len() {
-                    self.prober.findings.forget_old(sweep);
-                }
-                for entry in entries[next..].iter().chain(entries).take(count) {
-                    of_listed.cursor = entry.profile.identity;
-                    for question in questions {
-                        let at = question.address(&entry.profile);
-                        if let Some((target, at)) = Target::of(&entry.profile).zip(at) {
-                            self.start(target, (target.identity, at, *question)).await;
-                        }
-                    }
-                }
-                let count = of_unlisted.step(waiting, sweep);
-                for target in unlisted.after(of_unlisted.cursor, count) {
-                    of_unlisted.cursor = target.identity;
-                    let asked = (target.identity, target.address, Question::First);
-                    // Most have only just been admitted.
-                    let latest = self.prober.findings.latest(asked);
-                    if latest.is_none_or(|(_, age)| age > sweep * 3 / 4) {
-                        self.start(target, asked).await;
-                    }
-                }
+        let mut checked = Instant::now();
+        loop {
+            steps.tick().await;
+            if lists.has_changed().unwrap_or(false) {
+                list = lists.borrow_and_update().clone().unwrap_or_default();
+                unlisted.settle(&list);
+                questions = Question::all_under(&Rules::after(network, Some(&list)));
             }
-        };
-        let check = async {
-            loop {
-                sleep(sweep_time(network, 0) / BATCHES_PER_SWEEP).await;
+            let (entries, waiting) = (&list.entries, unlisted.count());
+            let sweep = sweep_time(network, entries.len() + waiting);
+            if checked.elapsed() >= sweep / BATCHES_PER_SWEEP {
+                checked = Instant::now();
                 self.check_answers();
             }
-        };
-        tokio::select! {
-            () = walk => {},
-            () = check => {},
+            let cursor = of_listed.cursor;
+            let next = entries.partition_point(|entry| entry.profile.identity <= cursor);
+            let count = of_listed.step(entries.len(), sweep);
+            if next + count >= entries.len() {
+                self.prober.findings.forget_old(sweep);
+            }
+            for entry in entries[next..].iter().chain(entries).take(count) {
+                of_listed.cursor = entry.profile.identity;
+                for question in questions {
+                    let at = question.address(&entry.profile);
+                    if let Some((target, at)) = Target::of(&entry.profile).zip(at) {
+                        self.start(target, (target.identity, at, *question)).await;
+                    }
+                }
+            }
+            let count = of_unlisted.step(waiting, sweep);
+            for target in unlisted.after(of_unlisted.cursor, count) {
+                of_unlisted.cursor = target.identity;
+                let asked = (target.identity, target.address, Question::First);
+                // Most have only just been admitted.
+                let latest = self.prober.findings.latest(asked);
+                if latest.is_none_or(|(_, age)| age > sweep * 3 / 4) {
+                    self.start(target, asked).await;
+                }
+            }
         }
     }
 
@@ -168,14 +158,7 @@ impl Sweep {
             Outcome::Passed => findings.record(asked, true),
             // A false answer spoils a whole batch, so a key has to pass by itself first.
             Outcome::Answered(answer) if !passed_before => findings.record(asked, is_true(&answer)),
-            Outcome::Answered(answer) => {
-                let mut unchecked = self.unchecked.lock().expect("no holder panics");
-                unchecked.push((asked, answer));
-                if unchecked.len() >= BATCH_ANSWERS {
-                    drop(unchecked);
-                    self.check_answers();
-                }
-            }
+            Outcome::Answered(answer) => self.unchecked().push((asked, answer)),
         }
     }
 
@@ -197,11 +180,15 @@ impl Sweep {
     /// The rule for batches would also pass a key of small order, for which anyone can sign. Such a
     /// key never gets here, since it can't pass by itself.
     fn check_answers(&self) {
-        let unchecked = std::mem::take(&mut *self.unchecked.lock().expect("no holder panics"));
+        let unchecked = std::mem::take(&mut *self.unchecked());
         let (asked, answers): (Vec<_>, Vec<_>) = unchecked.into_iter().unzip();
         for (asked, is_true) in asked.into_iter().zip(verify_each_by_zip_215(&answers)) {
             self.prober.findings.record(asked, is_true);
         }
+    }
+
+    fn unchecked(&self) -> MutexGuard<'_, Vec<(Asked, Answer)>> {
+        self.unchecked.lock().expect("no holder panics")
     }
 }
 
