@@ -20,7 +20,7 @@ use crate::{FieldError, Period, binary, work::Work};
 
 /// What a key signs: the line `lanternway PURPOSE v1`, the network's identity, the period as
 /// eight big-endian bytes, and a digest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Statement {
     /// Keeps a signature made for one use from serving another.
     pub purpose: Purpose,

@@ -7,12 +7,13 @@ use std::{
 
 use crate::{
     AnyDocument, Committee, Digest, Endorsement, Epoch, Format, Handover, HandoverError, Height,
-    KeyCertificate, Network, Period, PublicKey, Purpose, Revoked, Seat, Statement, Verified, Word,
-    keys::verify_all_by_zip_215, revocation::Revocations,
+    KeyCertificate, Network, Period, PublicKey, Purpose, Revoked, Seat, Signature, Statement,
+    Verified, Word, keys::verify_all_by_zip_215, revocation::Revocations,
 };
 
-/// Certificates remembered as good. Far more than are ever in use at once.
-const MAX_REMEMBERED_CERTIFICATES: usize = 256;
+/// Signatures remembered as good. A key's certificate comes with all that it signs, and a whole
+/// batch of relays gets one receipt.
+const MAX_REMEMBERED_SIGNATURES: usize = 256;
 
 /// A network, with the hand-overs and revocations learned since its founding.
 ///
@@ -25,7 +26,7 @@ pub struct Trust {
     committees: Vec<Arc<Committee>>,
     revocations: Revocations,
     newest: Period,
-    good_certificates: Arc<Mutex<HashSet<(PublicKey, KeyCertificate)>>>,
+    good_signatures: Arc<Mutex<HashSet<(PublicKey, Statement, Signature)>>>,
 }
 
 impl Trust {
@@ -38,7 +39,7 @@ impl Trust {
             handovers: Vec::new(),
             revocations: Revocations::default(),
             newest: Period(0),
-            good_certificates: Arc::default(),
+            good_signatures: Arc::default(),
         }
     }
 
@@ -274,11 +275,11 @@ impl Trust {
         signed: impl IntoIterator<Item = (Statement, &'a Endorsement)>,
     ) -> Result<(), EndorsementError> {
         let remembered = || {
-            self.good_certificates
+            self.good_signatures
                 .lock()
                 .unwrap_or_else(PoisonError::into_inner)
         };
-        let (mut items, mut owners, mut fresh) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut items, mut owners) = (Vec::new(), Vec::new());
         for (
             statement,
             Endorsement {
@@ -297,15 +298,15 @@ impl Trust {
                     period: statement.period,
                 });
             }
-            if !remembered().contains(&(member.identity, *certificate)) {
-                items.push((
+            let both = [
+                (
                     member.identity,
                     certificate.statement(),
                     certificate.signature,
-                ));
-                fresh.push((member.identity, *certificate));
-            }
-            items.push((certificate.key, statement, *signature));
+                ),
+                (certificate.key, statement, *signature),
+            ];
+            items.extend(both.into_iter().filter(|it| !remembered().contains(it)));
             owners.resize(items.len(), member);
         }
         // A stored document keeps the rule that it was signed under, or a liar's odd signature on
@@ -319,10 +320,10 @@ impl Trust {
             return Err(EndorsementError::Bad(owners[bad].name.clone()));
         }
         let mut remembered = remembered();
-        if remembered.len() > MAX_REMEMBERED_CERTIFICATES {
+        if remembered.len() > MAX_REMEMBERED_SIGNATURES {
             remembered.clear();
         }
-        remembered.extend(fresh);
+        remembered.extend(items);
         Ok(())
     }
 
