@@ -299,3 +299,17 @@ fn a_slow_link_of_the_clients_own_is_not_choked_with_hedges() {
         }
     });
 }
+
+#[test]
+fn a_slow_link_finishes_its_snapshot_though_a_newer_one_comes_out() {
+    on_both_releases(|| {
+        for seed in 0..4 {
+            // Whichever fallback is asked first, the others then have another list.
+            let mut net = net(Honest, &[Honest, Frozen(101)]);
+            net.downlink = 16_000;
+            let wire_bytes = net.cold(seed).report.wire_bytes;
+            // The rival gets one try: its survey, and a few blocks.
+            assert!(wire_bytes < BYTES + 75_000, "seed {seed}: {wire_bytes}");
+        }
+    });
+}

@@ -111,9 +111,15 @@ impl Offer {
             true => 0,
             false => self.fetches_of(holder.source).map(Fetch::left_bytes).sum(),
         };
-        // The authorities' links are thin, and the round needs them.
-        let is_spared = session.roster[holder.source].is_authority() && !self.lacks_hints();
-        let is_last_resort = holder.is_silent || is_spared && !holder.is_proved();
+        // A cache that ignored the survey is probably down. The authorities' links are thin, and the
+        // round needs them.
+        let is_authority = session.roster[holder.source].is_authority();
+        let is_silent = !self.survey_ends.is_zero()
+            && !holder.vouches
+            && holder.wait.is_none()
+            && !is_connected;
+        let is_last_resort =
+            is_silent || is_authority && !self.lacks_hints() && !holder.is_proved();
         start
             + Carrier::Pull.time_for(backlog_bytes, session)
             + holder.carrier.time_for(bytes, session)

@@ -96,8 +96,8 @@ impl Links {
         !self.datagram_answered && self.only_connected.len() >= 2
     }
 
-    pub fn spare_count(&self, source: SourceId) -> usize {
-        self.spares(source).count()
+    pub fn has_spare(&self, source: SourceId) -> bool {
+        self.spares(source).next().is_some()
     }
 
     pub fn has_open_spare(&self, source: SourceId) -> bool {

@@ -174,7 +174,7 @@ impl<'a> Download<'a> {
         self.questions.handle_time(session);
         if is_last_call(session) {
             while let Some(source) = session.roster.next_unasked(session.now) {
-                self.questions.ask(source, true, session);
+                self.questions.ask(source, session);
             }
         }
         self.offers.advance(false, session);

@@ -62,8 +62,6 @@ pub(super) struct Holder {
     pub link: Option<LinkId>,
     /// Its last word on its queue.
     pub wait: Option<Duration>,
-    /// Whether it was surveyed, and hasn't answered.
-    pub is_silent: bool,
     /// Until then a pull that has had its turn stays at the front of the cache's line.
     pub turn_ends: Duration,
     pub was_asked: bool,

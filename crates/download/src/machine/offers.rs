@@ -39,7 +39,7 @@ impl Offers {
         offer.has_lost = false;
         let subject = offer.blocks.as_ref().map(|(subject, _)| *subject);
         let holder = offer.add_holder(source);
-        (holder.vouches, holder.is_silent) = (true, false);
+        holder.vouches = true;
         if !matches!(subject, Some(Subject::Snapshot { .. })) {
             holder.wait = Some(head.wait);
         }
@@ -213,8 +213,8 @@ impl Offers {
         }
     }
 
-    fn choose(&self, as_last_resort: bool, session: &mut Session) -> Option<usize> {
-        let (index, offer) = (self.0.iter().enumerate())
+    fn choose(&self, as_last_resort: bool, session: &Session) -> Option<usize> {
+        let (index, _) = (self.0.iter().enumerate())
             .filter(|(_, offer)| offer.started.is_none())
             .filter(|(_, offer)| self.is_worth_starting(offer, as_last_resort, session))
             .min_by_key(|(_, offer)| {
@@ -222,11 +222,7 @@ impl Offers {
                 let shortfall = session.job.wanted.0.saturating_sub(period.0);
                 (offer.has_lost, shortfall, offer.outlook(session))
             })?;
-        let is_extra = offer.has_lost && self.leader(session).is_some();
-        // As with any second try, enough is left for one more request.
-        let is_paid = !is_extra || session.affords(2);
-        session.budget.spend(u32::from(is_extra && is_paid));
-        is_paid.then_some(index)
+        Some(index)
     }
 
     fn is_worth_starting(&self, offer: &Offer, as_last_resort: bool, session: &Session) -> bool {
@@ -241,9 +237,15 @@ impl Offers {
             return !is_stale;
         }
         let finish = offer.outlook(session).finish;
-        // On a full link the two would only slow each other down.
+        // On a full link the two would only slow each other down. But the leader may be trickling, so
+        // each rival gets one try.
         let shared = 2 * session.inflow.time_for(offer.left_bytes());
-        finish + MARGIN + shared.min(SLOW) * u32::from(leader.is_link_full(session)) < best.finish
+        let shared = if offer.has_lost {
+            shared
+        } else {
+            shared.min(SLOW)
+        };
+        finish + MARGIN + shared * u32::from(leader.is_link_full(session)) < best.finish
     }
 }
 

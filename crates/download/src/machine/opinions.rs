@@ -40,9 +40,9 @@ pub(super) fn ask(
     let elsewhere = 2 * session.round_trip() + carrier.time_for(leader.left_bytes(), session);
     loop {
         let is_guard = session.roster.has_unasked_guard();
-        // Witnesses are few, so they are asked to save a moment only when there is no other help.
+        // Witnesses are few, so they aren't asked to save a moment unless the update is failing.
         let is_long = leader.left_bytes() > SMALL_BYTES as u64;
-        let is_eager = !is_link_full && (is_guard && is_long || leader.lacks_hints() || is_failing);
+        let is_eager = !is_link_full && (is_guard && is_long || is_failing);
         let is_beaten = left
             > if is_eager {
                 elsewhere + MARGIN / 2
@@ -61,10 +61,10 @@ pub(super) fn ask(
             return;
         };
         session.budget.spend(1);
-        let by_datagram = questions.ask(source, leader.blocks.is_none() || is_failing, session);
+        let by_datagram = questions.ask(source, session);
         // If its queue is the shortest, the request for the body then needn't wait for a handshake.
         if is_guard && by_datagram && carrier == Carrier::Stream && !is_failing {
-            session.prepare(source, 1);
+            session.prepare(source);
         }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use lanternway_format::Period;
 use lanternway_net::http::HttpError;
-use lanternway_net::seal::{SealError, lags};
+use lanternway_net::seal::lags;
 
 use super::message::{Action, Answer, Event, Head, LinkId, Request, Subject};
 use super::offers::Description;
@@ -46,8 +46,6 @@ struct Question {
 enum State {
     OnTime,
     Late,
-    /// It is listened for, but nothing waits for it, and it is nobody's fault.
-    Spare,
     /// Refused by datagram. That may be forged, so the true reply is still listened for.
     Refused,
 }
@@ -101,7 +99,7 @@ impl Questions {
             if let Some(source) = session.roster.next(session.now) {
                 session.budget.spend(cost);
                 self.unpaid -= cost;
-                self.ask(source, true, session);
+                self.ask(source, session);
                 continue;
             }
             // Once some source has said that it lacks the list, a long-silent one is dropped to make room for
@@ -118,9 +116,8 @@ impl Questions {
         true
     }
 
-    /// Asks `source` for the update, and returns whether that went by datagram alone. Unless it
-    /// `wants_bytes`, the datagrams pay for little more than a description.
-    pub fn ask(&mut self, source: SourceId, wants_bytes: bool, session: &mut Session) -> bool {
+    /// Asks `source` for the update, and returns whether that went by datagram alone.
+    pub fn ask(&mut self, source: SourceId, session: &mut Session) -> bool {
         // Anyone on the path can forge a refusal by datagram, so one retry at each source is on a stream.
         let tries_stream = (self.open.iter())
             .any(|it| it.source == source && it.state == State::Refused)
@@ -136,12 +133,12 @@ impl Questions {
         let is_doubtful =
             session.roster.guards.are_datagrams_dropped() && !session.links.datagram_answered;
         if by_datagram {
-            self.send_datagram(source, wants_bytes, session);
+            self.send_datagram(source, session);
         }
         if by_datagram && !is_doubtful {
             // Datagrams may be blocked, and it takes two servers to show that.
             if self.count(State::Late) > 0 && !session.links.datagram_answered {
-                session.prepare(source, 1);
+                session.prepare(source);
             }
             return true;
         }
@@ -150,7 +147,7 @@ impl Questions {
         if is_first && session.job.policy.spare_connections {
             let cold = Some(source).filter(|_| session.job.base.is_none());
             if let Some(next) = session.roster.next_guard().or(cold) {
-                session.prepare(next, 1);
+                session.prepare(next);
             }
         }
         false
@@ -173,10 +170,8 @@ impl Questions {
                 } else {
                     Duration::ZERO
                 };
-                if question.state != State::Spare {
-                    question.state = State::OnTime;
-                    question.due = session.now + wait * 5 / 4 + session.patience();
-                }
+                question.state = State::OnTime;
+                question.due = session.now + wait * 5 / 4 + session.patience();
                 Ok(None)
             }
             Event::Answer(answer) => self.handle_answer(index, answer, session),
@@ -199,11 +194,11 @@ impl Questions {
         }
     }
 
-    fn send_datagram(&mut self, source: SourceId, wants_bytes: bool, session: &mut Session) {
+    fn send_datagram(&mut self, source: SourceId, session: &mut Session) {
         let held = session.period_to_name(source);
         // The path can count the datagrams, so their number follows only the lag's bucket.
         let lag = *lags(session.job.wanted.0.saturating_sub(held).min(1000)).end() as usize;
-        let expected_bytes = PERIOD_BYTES * if wants_bytes && held > 0 { lag + 2 } else { 1 };
+        let expected_bytes = PERIOD_BYTES * if held > 0 { lag + 2 } else { 1 };
         let server = session.roster[source].server.clone();
         let action = |id| Action::Datagram {
             id,
@@ -278,15 +273,7 @@ impl Questions {
         }
         self.open.remove(index);
         session.links.close(question.id);
-        // A cache that is swamped with datagrams says this too, so the next source is asked as well.
-        let is_swamped = matches!(offence, Offence::Seal(SealError::Unreadable));
-        self.unpaid += u32::from(is_swamped);
-        let state = if is_swamped {
-            State::Spare
-        } else {
-            State::OnTime
-        };
-        self.repeat_on_stream(question.source, state, session);
+        self.repeat_on_stream(question.source, State::OnTime, session);
         Ok(())
     }
 

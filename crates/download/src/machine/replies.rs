@@ -20,18 +20,15 @@ impl Offer {
     /// A probe or a pull was answered, or a connection opened.
     pub fn handle_sign_of_life(&mut self, source: SourceId, event: &Event, session: &Session) {
         let now = session.now;
-        let is_awaited = (self.fetches.iter()).any(|it| it.source == source && !it.is_answered);
         let Some(holder) = self.holder(source) else {
             return;
         };
-        // After its first word, a cache tells what is left of this client's own wait.
-        if let Event::Queue(wait) = event
-            && (is_awaited || holder.wait.is_none())
-        {
-            holder.wait = Some(*wait);
+        if let Event::Queue(wait) = event {
+            // After its first word, a cache tells only what is left of this client's own wait.
+            holder.wait.get_or_insert(*wait);
         }
         // The survey is of the hinted caches, and the source of the outline was heard before.
-        if std::mem::take(&mut holder.is_silent) {
+        if !holder.vouches {
             self.survey_ends = self.survey_ends.min(now + GRACE);
         }
     }
@@ -111,7 +108,7 @@ impl Offer {
                 // Such a server takes the pull for a probe.
                 session.report.requests -= u32::from(self.fetches.iter().any(|it| it.link == id));
                 self.add_holder(source).was_asked = false;
-                session.prepare(source, 1);
+                session.prepare(source);
                 return Err(Offence::WrongRange);
             }
             Event::Chunk { offset, bytes } => {

@@ -111,10 +111,8 @@ impl Offer {
         self.survey_ends = session.now + session.patience();
         let (may_pull, mut blocks) = (session.may_pull(), each(self.unasked()));
         for index in vouchers..self.holders.len() {
-            self.holders[index].is_silent = true;
             if !session.links.datagram_answered {
-                // On streams, each cache may be asked for two ranges.
-                session.prepare(self.holders[index].source, if may_pull { 1 } else { 2 });
+                session.prepare(self.holders[index].source);
             }
             if let Some(block) = blocks.next().filter(|_| may_pull) {
                 self.ask(index, Carrier::Pull, block, session);
@@ -143,7 +141,7 @@ impl Offer {
             self.ask(index, carrier, range, session);
             // The next range from this cache then needn't wait for a handshake.
             if self.unasked() != 0 && carrier == Carrier::Stream {
-                session.prepare(source, 1);
+                session.prepare(source);
             }
         }
         for time in self.holders.iter().filter_map(|it| it.refused_until) {
@@ -273,13 +271,18 @@ impl Offer {
     /// Whether one more stream may be opened.
     fn has_stream(&self, session: &Session) -> bool {
         let mut streams = (self.fetches.iter()).filter(|it| it.carrier == Carrier::Stream);
-        // We allow as many first windows as the link has been seen to carry in a moment. A request
-        // in a cache's queue tells nothing of the link, and the others would only begin their waits later.
+        // We allow as many first windows as the link has been seen to carry in a moment. A long path
+        // holds a few more, and needs them, since each stream then spends longer waiting.
         let windows = session
             .inflow
             .bytes_in(4 * GRACE)
             .div_ceil(FIRST_WINDOW_BYTES);
-        streams.clone().count() < AT_ONCE.max(windows as usize)
+        let length = session
+            .round_trip()
+            .div_duration_f64(session.job.policy.patience);
+        // A request in a cache's queue tells nothing of our link, and the others would only begin their
+        // waits later.
+        streams.clone().count() < AT_ONCE.max(windows as usize) + length as usize
             || streams.any(|fetch| fetch.is_queued(session))
     }
 

@@ -180,9 +180,9 @@ impl<'a> Session<'a> {
             .ask(source, &self.roster[source].server, request, self.now)
     }
 
-    /// Opens connections to `source` until it has `count` spare.
-    pub fn prepare(&mut self, source: SourceId, count: usize) {
-        while self.job.policy.spare_connections && self.links.spare_count(source) < count {
+    /// Opens a connection to `source` for a later request, unless one is spare.
+    pub fn prepare(&mut self, source: SourceId) {
+        if self.job.policy.spare_connections && !self.links.has_spare(source) {
             (self.links).prepare(source, &self.roster[source].server, self.now);
         }
     }
