@@ -41,7 +41,10 @@ fn questions(site: &Site) -> Vec<Vec<u8>> {
         Seen::Datagram { bytes, .. } => {
             let (question, padding) = bytes[2..].split_at(QUESTION_BYTES);
             assert_eq!((bytes.len(), &bytes[..2]), (DATAGRAM_BYTES, &[1, 0][..]));
-            assert!(padding.iter().all(|byte| *byte == 0));
+            // Every client says in the same way that it would take a token, and has none.
+            let (token, zeros) = padding.split_at(8);
+            assert_eq!(token, [0xff; 8]);
+            assert!(zeros.iter().all(|byte| *byte == 0));
             question.to_vec()
         }
         Seen::Stream { request, reply } => {
