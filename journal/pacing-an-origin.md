@@ -46,6 +46,13 @@ origin and nobody else. It then ran at full speed until its share at every peer 
 
 A peer says so only when the difference is 6 kB, so a trickle of uploads draws no further message.
 
+## Relays that answer slowly
+
+Reading the new rules as an attacker showed a way round both the window and the share. A batch is certified again whenever more of its relays have answered their probes,
+and each certificate carried all that came before. Relays that answered one by one could thus have a batch sent some thirty times over, after it had left the window.
+Now a certificate carries only what is new, each waits twice as long as the last, and uploads keep their room while they may be probed.
+A batch of 64 such relays draws six certificates. This was shown by tests of single rules, and the refusal is by argument.
+
 ## What was left without a limit
 
 These were played in the simulator with 8,000 relays, round trips of 280 ms, the liars' longest votes and three bad leaders. The deadline is at 15 s.

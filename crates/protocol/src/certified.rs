@@ -177,9 +177,20 @@ impl Certified {
         }
     }
 
-    /// Whether it carries every descriptor that a quorum accepted.
-    pub(crate) fn is_whole(&self) -> bool {
-        self.descriptors.len() == self.mask.count_ones() as usize
+    /// The descriptors that a quorum accepted and that it doesn't carry.
+    pub(crate) fn left_out(&self) -> impl Iterator<Item = Dated> {
+        let (
+            Batch {
+                header,
+                descriptors,
+            },
+            date,
+        ) = (&self.certificate.batch, self.date);
+        let empty = bits(self.mask).filter(|bit| descriptors[*bit].is_empty());
+        empty.map(move |bit| Dated {
+            descriptor: header.descriptors[bit],
+            date,
+        })
     }
 }
 

@@ -73,7 +73,7 @@ pub enum Message {
         batch: Digest,
         acceptance: Acceptance,
     },
-    /// From an origin: hold and stamp these.
+    /// From an origin: hold and stamp these. It may leave out those that were stamped before.
     Hold(Certificate),
     /// To an origin.
     Stamp { selection: Digest, stamp: Stamp },

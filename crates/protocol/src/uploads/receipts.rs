@@ -22,7 +22,8 @@ use crate::{
     offence::{Offence, require},
 };
 
-/// How long certified descriptors wait for the rest of their batch before going on alone.
+/// How long certified descriptors wait for the rest of their batch before going on alone. It doubles
+/// with each certificate, or relays that answer their probes one by one would each draw one.
 const STRAGGLER_WAIT: Duration = Duration::from_millis(100);
 
 /// The first wait before asking again. It doubles, since asking doesn't help a peer that is slow.
@@ -42,10 +43,9 @@ pub(crate) struct Receipts {
 
 struct Open {
     batch: Batch,
-    /// The length of its descriptors.
-    bytes: usize,
     /// Whether peers must probe its relays first.
     probed: bool,
+    opened: Duration,
     /// The descriptors that have no answer yet.
     unanswered: u64,
     acceptances: BTreeMap<Seat, Acceptance>,
@@ -55,7 +55,6 @@ struct Open {
     stampings: BTreeMap<Digest, Stamping>,
     resend: Duration,
     resend_wait: Duration,
-    give_up: Duration,
 }
 
 struct Stamping {
@@ -68,7 +67,7 @@ impl Receipts {
     pub fn open(&mut self, cx: &Context, effects: &mut Effects, batch: Batch, probed: bool) {
         let open = Open {
             probed,
-            bytes: batch.descriptors.iter().map(Bytes::len).sum(),
+            opened: cx.now.monotonic,
             unanswered: whole(&batch),
             batch: batch.clone(),
             acceptances: BTreeMap::new(),
@@ -77,21 +76,17 @@ impl Receipts {
             stampings: BTreeMap::new(),
             resend: cx.after(RESEND),
             resend_wait: RESEND,
-            give_up: cx.after(cx.timing.upload),
         };
         self.batches.insert(batch.header.digest(), open);
         effects.broadcast(&cx.committee, Message::Admit(batch));
     }
 
-    /// How many batches of one kind the peers are still working on, and their bytes. One that waits only for
-    /// uploads which they have turned down doesn't count, or a sender could fill the window with those.
+    /// How many batches of one kind the peers are still working on, and the bytes that are left of them.
     pub fn under_way(&self, cx: &Context, probed: bool) -> (usize, usize) {
-        let is_under_way = |open: &&Open| {
-            open.probed == probed && (!open.is_answered(cx) || open.accepted & open.unanswered != 0)
-        };
-        let all = self.batches.values().filter(is_under_way);
-        all.fold((0, 0), |(count, bytes), open| {
-            (count + 1, bytes + open.bytes)
+        let of_kind = self.batches.values().filter(|open| open.probed == probed);
+        let left = of_kind.map(|open| open.bytes(open.under_way(cx)));
+        left.fold((0, 0), |(count, all), bytes| {
+            (count + usize::from(bytes > 0), all + bytes)
         })
     }
 
@@ -213,9 +208,10 @@ impl Receipts {
         (self.finished).retain(|(at, _)| *at + BATCH_TIME > cx.now.monotonic);
         self.batches.retain(|digest, open| {
             let whole = open.accepted == open.whole();
+            let wait = STRAGGLER_WAIT * (1 << open.stampings.len().min(6));
             if open
                 .uncertified_since
-                .take_if(|since| whole || effects.wait_until(*since + STRAGGLER_WAIT))
+                .take_if(|since| whole || effects.wait_until(*since + wait))
                 .is_some()
             {
                 let selection = BatchHeader::selection(*digest, open.accepted);
@@ -226,17 +222,19 @@ impl Receipts {
                     acceptances,
                     stamps: BTreeMap::new(),
                 };
-                effects.broadcast(&cx.committee, stamping.hold(&open.batch));
+                let sent = open.stampings.values().fold(0, |sent, it| sent | it.mask);
+                effects.broadcast(&cx.committee, stamping.hold(&open.batch, sent));
                 open.stampings.insert(selection, stamping);
                 self.selections.insert(selection, *digest);
             }
             open.acknowledge(cx, effects, tickets, next);
             if open.unanswered == 0 {
-                self.finished.push_back((cx.now.monotonic, open.bytes));
+                self.finished
+                    .push_back((cx.now.monotonic, open.bytes(open.whole())));
             }
             // The upload may still be listed. We only decline to promise it, and the relay tries
             // elsewhere.
-            if effects.wait_until(open.give_up) {
+            if effects.wait_until(open.opened + cx.timing.upload) {
                 for bit in bits(mem::take(&mut open.unanswered)) {
                     tickets.fail(
                         effects,
@@ -268,8 +266,20 @@ impl Open {
         whole(&self.batch)
     }
 
-    fn is_answered(&self, cx: &Context) -> bool {
-        self.acceptances.len() >= cx.committee.quorum()
+    fn bytes(&self, mask: u64) -> usize {
+        bits(mask)
+            .map(|bit| self.batch.descriptors[bit].len())
+            .sum()
+    }
+
+    /// The descriptors that may yet be stamped. Those that peers have turned down don't count, or a sender
+    /// could fill the window with them. An acceptance can gain more until its probes have ended.
+    fn under_way(&self, cx: &Context) -> u64 {
+        let is_probing = self.probed && cx.now.monotonic < self.opened + cx.timing.probe;
+        match is_probing || self.acceptances.len() < cx.committee.quorum() {
+            true => self.unanswered,
+            false => self.unanswered & self.accepted,
+        }
     }
 
     fn acknowledge(
@@ -314,21 +324,21 @@ impl Open {
             });
             effects.send_to(&lacking, Message::Admit(self.batch.clone()));
         }
-        if let Some(stamping) = self.stampings.values().max_by_key(|stamping| stamping.mask) {
+        let latest = self.stampings.values().max_by_key(|stamping| stamping.mask);
+        if let Some(stamping) = latest.filter(|it| it.mask & self.unanswered != 0) {
             effects.send_to(
                 &seats(&|seat| !stamping.stamps.contains_key(seat)),
-                stamping.hold(&self.batch),
+                stamping.hold(&self.batch, 0),
             );
         }
     }
 }
 
 impl Stamping {
-    fn hold(&self, batch: &Batch) -> Message {
+    fn hold(&self, batch: &Batch, left_out: u64) -> Message {
         let mut batch = batch.clone();
         for (bit, slot) in batch.descriptors.iter_mut().enumerate() {
-            let is_certified = self.mask >> bit & 1 == 1;
-            *slot = if is_certified {
+            *slot = if (self.mask & !left_out) >> bit & 1 == 1 {
                 without_signature(slot)
             } else {
                 Bytes::new()

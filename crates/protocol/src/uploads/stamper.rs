@@ -142,19 +142,17 @@ impl Stamper {
             return Ok(None);
         }
         let certified = Certified::unchecked(certificate, cx.committee.quorum())?;
-        if !certified.is_whole() {
-            return Err(CertificateError::Shape.into());
-        }
-        let whole = Rate::of_an_origin(cx).time_for(certified.bytes_of(&certified.descriptors));
+        let sending_time =
+            Rate::of_an_origin(cx).time_for(certified.bytes_of(&certified.descriptors));
         if from == cx.identity {
             for member in cx.committee.members() {
                 let mut used = self.used_at(cx, &member.identity);
-                used.add(cx.now.monotonic, whole);
+                used.add(cx.now.monotonic, sending_time);
                 self.used_at.insert(member.identity, used);
             }
         }
         let account = self.origins.entry(from).or_default();
-        account.reckoned.add(cx.now.monotonic, whole);
+        account.reckoned.add(cx.now.monotonic, sending_time);
         if account.waiting_bytes >= MAX_WAITING_BYTES
             || (account.waiting.iter()).any(|other| other.certified.id == certified.id)
         {
@@ -211,8 +209,10 @@ impl Stamper {
         for (origin, account) in &mut self.origins {
             account.refund(cx, held);
             while let Some(waiting) = account.waiting.front_mut() {
+                // A stamp is for all that was accepted, so what a certificate leaves out must have come before.
                 let is_wanted = may_stamp(cx, waiting.certified.date, next.unwrap_or_default())
                     && !effects.wait_until(waiting.give_up)
+                    && (waiting.certified.left_out()).all(|upload| held.has_stamped(upload))
                     && (waiting.check(cx, held))
                         .map_err(|error| effects.refuse(Some(*origin), error))
                         .is_ok();

@@ -295,16 +295,20 @@ pub fn a_certificate_is_six_good_acceptances_of_descriptors_that_its_header_name
         Some(CertificateError::Shape)
     );
     assert_eq!(fault(|_, _| {}), None);
+}
 
+#[test]
+fn a_certificate_that_leaves_an_upload_out_is_stamped_only_if_that_was_before() {
     let mut rig = Rig::new();
     let mut part = rig.certify(rig.batch(&rig.relays(1..=2)));
     part.batch.descriptors[0].clear();
     assert!(Certified::check(&part, &rig.trust).is_ok());
-    assert_eq!(
-        rig.hold(&part),
-        Err(CertificateError::Shape.into()),
-        "a stamp is for all"
-    );
+    for (height, is_stamped) in [(START - 1, false), (START, true)] {
+        assert_eq!(rig.hold(&part), Ok(None));
+        rig.hold(&rig.certificate_at(Height(height), rig.relay(1)))
+            .unwrap();
+        assert_eq!(rig.hold(&part).unwrap().is_some(), is_stamped);
+    }
 }
 
 #[test]

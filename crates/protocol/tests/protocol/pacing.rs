@@ -126,6 +126,17 @@ fn a_batch_that_peers_have_turned_down_takes_no_room() {
 }
 
 #[test]
+fn uploads_that_peers_may_still_be_probing_keep_their_room() {
+    let mut rig = unanswered(0);
+    rig.post(&rig.relays(0..1000));
+    let (before, batch) = (passed_on(&rig), rig.batches().remove(0));
+    for seat in 1..=5 {
+        rig.hear(seat, rig.accept(seat, &batch, 1)).unwrap();
+    }
+    rig.assert_after(millis(5000), |rig| passed_on(rig) > before);
+}
+
+#[test]
 fn a_short_upload_goes_before_the_long_ones_of_other_ranges_and_addresses_take_turns() {
     let mut rig = unanswered(702);
     for range in 0..70 {

@@ -63,6 +63,20 @@ fn six_acceptances_certify_an_upload_and_six_stamps_acknowledge_it() {
 }
 
 #[test]
+fn relays_that_answer_probes_one_by_one_draw_six_certificates_and_each_is_in_one() {
+    let (mut rig, batch) = offering(64);
+    rig.script(1..=8, |peer| peer.stamps = true);
+    for answered in 1..=64 {
+        hear_acceptances(&mut rig, 1..=5, &batch, u64::MAX >> (64 - answered));
+        rig.wait(millis(75));
+    }
+    let all = certificates(&rig);
+    let slots = all.iter().flat_map(|it| &it.batch.descriptors);
+    assert_eq!((all.len(), count!(slots, it if !it.is_empty())), (6, 64));
+    assert_eq!(rig.replies.values().flatten().count(), 64);
+}
+
+#[test]
 fn stamps_for_a_later_period_count_only_once_the_origin_has_voted() {
     let mut rig = Rig::new();
     rig.wait_until(rig.next_cut() - RESEND);

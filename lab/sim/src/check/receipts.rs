@@ -133,9 +133,16 @@ impl Receipts {
 
     /// Takes a certificate that anyone asks others to hold.
     pub fn offered(&mut self, facts: &Facts, host: usize, certificate: &Certificate) {
-        let Ok(certified) = Certified::check(certificate, &facts.trust) else {
+        let Ok(mut certified) = Certified::check(certificate, &facts.trust) else {
             return;
         };
+        // A stamp is also for what a batch's earlier certificates carried.
+        if certified.descriptors.len() < certified.mask.count_ones() as usize {
+            let earlier = (self.stamps.values().map(|(other, _)| other))
+                .filter(|it| it.batch == certified.batch && it.mask & !certified.mask == 0)
+                .max_by_key(|it| it.mask);
+            (certified.descriptors).extend(earlier.iter().flat_map(|it| it.descriptors.clone()));
+        }
         let profiles = certified.descriptors.iter().map(SignedDescriptor::profile);
         let retirements = profiles.filter(|profile| profile.standing == Standing::Retired);
         (self.retired).extend(retirements.map(|profile| profile.identity));
