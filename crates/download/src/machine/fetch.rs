@@ -121,15 +121,11 @@ impl Fetch {
         self.is_answered = true;
         if self.received_bytes == 0 && self.promises > 0 {
             self.promises -= 1;
-            let (joins, wait) = (
-                session.now + session.round_trip() * self.promises,
-                wait.min(MAX_PROMISE),
-            );
+            let joins = session.now + session.round_trip() * self.promises;
+            let wait = wait.min(MAX_PROMISE);
             // Small replies that come later still go first, so an honest promise may slip.
-            self.expect_at(
-                joins + wait * 5 / 4 + wait.min(2 * session.patience()),
-                session,
-            );
+            let slip = wait / 4 + wait.min(2 * session.patience());
+            self.expect_at(joins + wait + slip, session);
             self.start = joins + wait;
         }
     }
@@ -158,6 +154,7 @@ impl Fetch {
         }
     }
 
+    /// When its silence is more than the client's own link could explain.
     fn silent_from(&self, session: &Session) -> Duration {
         let is_long = self.is_answered && self.length > SMALL_BYTES as u64;
         self.quiet_due + session.inflow.queue_time() + session.inflow.doubt() * u32::from(is_long)
@@ -180,10 +177,8 @@ impl Fetch {
             }
             Stage::Stalled => NEVER,
             Stage::Slow => {
-                now + time_at_rate(
-                    self.left_bytes(),
-                    self.bytes_per_s(session.patience(), session),
-                )
+                let rate = self.bytes_per_s(session.patience(), session);
+                now + time_at_rate(self.left_bytes(), rate)
             }
             _ => promised.max(now),
         };
@@ -196,10 +191,8 @@ impl Fetch {
 
     /// Whether its server has told of a wait that isn't over.
     pub fn is_queued(&self, session: &Session) -> bool {
-        self.start
-            > session.now
-                + session.round_trip() * u32::from(!self.is_answered || self.is_new_link)
-                + GRACE
+        let on_its_way = u32::from(!self.is_answered || self.is_new_link);
+        self.start > session.now + session.round_trip() * on_its_way + GRACE
     }
 
     /// Its rate so far, counting at least `least` for the time.

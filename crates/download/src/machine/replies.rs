@@ -17,7 +17,7 @@ use super::session::{Delivery, Session, check_length};
 use crate::Offence;
 
 impl Offer {
-    /// A probe or a pull was answered, or a connection opened.
+    /// Notes that a probe or a pull was answered, or that a connection opened.
     pub fn handle_sign_of_life(&mut self, source: SourceId, event: &Event, session: &Session) {
         let now = session.now;
         let Some(holder) = self.holder(source) else {
@@ -27,7 +27,7 @@ impl Offer {
             // After its first word, a cache tells only what is left of this client's own wait.
             holder.wait.get_or_insert(*wait);
         }
-        // The survey is of the hinted caches, and the source of the outline was heard before.
+        // The survey ends a moment after the first hinted cache answers, so the silent aren't waited for.
         if !holder.vouches {
             self.survey_ends = self.survey_ends.min(now + GRACE);
         }
@@ -99,13 +99,13 @@ impl Offer {
                 self.add_holder(source).carrier = Carrier::Pull;
                 self.handle_refusal(Some(id), source, session);
             }
-            // A stream says why, and which period the source has now.
+            // The source no longer has what it described. On a stream it will say which period it has now.
             Event::Answer(_) if self.is_voucher(source) => {
                 return Err(Offence::WrongRange);
             }
             Event::Answer(_) => self.handle_lack(source, None, session),
             Event::StreamsOnly => {
-                // Such a server takes the pull for a probe.
+                // Such a server took the pull for a probe, so it doesn't count as a request.
                 session.report.requests -= u32::from(self.fetches.iter().any(|it| it.link == id));
                 self.add_holder(source).was_asked = false;
                 session.prepare(source);
@@ -271,9 +271,14 @@ impl Offer {
             }
         };
         let missing = blocks.missing;
-        self.progressed = session.now;
-        if let Some(fetch) = fetch.map(|index| &mut self.fetches[index]) {
-            fetch.blocks &= !ended;
+        let mut fetch = fetch.map(|index| &mut self.fetches[index]);
+        fetch.iter_mut().for_each(|fetch| fetch.blocks &= !ended);
+        // A false block that can't be pinned on its sender is asked for again, and earns nothing.
+        let is_checked = ended & !missing != 0;
+        if is_checked {
+            self.progressed = session.now;
+        }
+        if let Some(fetch) = fetch.filter(|_| is_checked) {
             let holder = self.holders.iter_mut().find(|it| it.source == sender);
             if let Some(holder) = holder.filter(|_| !fetch.was_late) {
                 // The last block may be too short to tell a rate.

@@ -16,7 +16,7 @@ use rand::rngs::SmallRng;
 
 use crate::{Caches, Guards, Job, Server, Witnesses};
 
-/// No hint is followed once this many servers have seen the client.
+/// How many servers may see a cold client while nothing fails.
 pub const MAX_SEEN_BY: usize = 12;
 /// How many of an outline's hints are followed. The rest of `MAX_SEEN_BY` is for witnesses.
 pub(super) const HINTS_FOLLOWED: usize = 8;
@@ -227,7 +227,7 @@ impl<'a> Roster<'a> {
             .count()
     }
 
-    /// How many sources have let their time pass, or have failed.
+    /// How many sources of the client's own choice have let their time pass, or have failed.
     pub fn silent(&self) -> usize {
         let is_silent = |it: &&Source| matches!(it.state, SourceState::Late | SourceState::Failed);
         self.independent().filter(is_silent).count()
@@ -270,50 +270,34 @@ impl<'a> Roster<'a> {
         .or_else(|| self.next_retry())
     }
 
+    /// The next of `witnesses` that hasn't been asked. While the client `is_served`, however slowly,
+    /// that is no authority unless the fallbacks have failed.
     fn next_witness(&mut self, witnesses: Witnesses, is_served: bool) -> Option<SourceId> {
         // An outage mustn't send every client to every fallback. Only once someone has said that
         // there is no list can this be one, and then refusals and open questions count too.
-        let in_outage = self.independent().any(Source::is_absent);
+        let in_outage = self.denials() > 0;
+        let asked = (self.sources.iter()).filter(|it| it.state != SourceState::Unasked);
+        let mut fallbacks = asked.clone().filter(|it| it.role == Role::Fallback);
         // A few fallbacks among many dead ones may all be liars, and mustn't have the last word.
-        let asked = self
-            .sources
-            .iter()
-            .filter(|source| source.role == Role::Fallback && source.state != SourceState::Unasked);
-        let failed = asked
-            .clone()
-            .filter(|source| {
-                source.state == SourceState::Failed
-                    || source.state == SourceState::Late && !in_outage
-            })
-            .count();
-        let has_fallbacks_enough =
-            self.caches.fallbacks.len() >= failed + FALLBACKS_ENOUGH && 2 * failed <= asked.count();
-        let counts = |source: &&Source| match source.state {
-            SourceState::Unasked => false,
-            SourceState::Failed => witnesses != Witnesses::ALL && has_fallbacks_enough,
-            _ => true,
+        let is_dead = |it: &&Source| {
+            it.state == SourceState::Failed || it.state == SourceState::Late && !in_outage
         };
-        let counted = || {
-            self.sources
-                .iter()
-                .filter(|source| {
-                    source.is_witness() && (!source.is_guard || witnesses == Witnesses::ALL)
-                })
-                .filter(counts)
-        };
-        if in_outage && counted().count() >= witnesses.count {
+        let dead = fallbacks.clone().filter(is_dead).count();
+        let has_fallbacks_enough = self.caches.fallbacks.len() >= dead + FALLBACKS_ENOUGH
+            && 2 * dead <= fallbacks.clone().count();
+        // A witness that failed is replaced, except in a running client's poll of a few.
+        let is_poll = witnesses != Witnesses::ALL;
+        let heard = asked.filter(|it| {
+            let is_replaced = it.state == SourceState::Failed && !(is_poll && has_fallbacks_enough);
+            it.is_witness() && !(is_poll && it.is_guard) && !is_replaced
+        });
+        if in_outage && heard.clone().count() >= witnesses.count {
             return None;
         }
-        let is_overloaded = self.retries < MAX_RETRIES
-            && self
-                .sources
-                .iter()
-                .any(|source| source.role == Role::Fallback && source.is_busy());
+        let is_overloaded = self.retries < MAX_RETRIES && fallbacks.any(Source::is_busy);
+        let authorities = heard.filter(|it| it.is_authority() && (in_outage || it.is_busy()));
         let spares_authorities = has_fallbacks_enough && (in_outage || is_overloaded || is_served)
-            || counted()
-                .filter(|it| it.is_authority() && (in_outage || it.is_busy()))
-                .count()
-                >= AUTHORITY_WITNESSES;
+            || authorities.count() >= AUTHORITY_WITNESSES;
         let tables = [&self.caches.fallbacks, &self.caches.authorities];
         let tables = &tables[..if spares_authorities { 1 } else { 2 }];
         let mut passed = Vec::new();

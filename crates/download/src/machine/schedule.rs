@@ -35,7 +35,11 @@ impl Offer {
             self.gather_pulls(session);
             self.try_a_voucher(session);
         }
-        while self.ask_again(session) {}
+        for _ in 0..self.fetches.len() {
+            if !self.ask_again(session) {
+                break;
+            }
+        }
     }
 
     /// Notes which requests are late, and gives up those that are lost.
