@@ -123,6 +123,7 @@ fn seeds() -> Vec<Vec<u8>> {
         [&[0][..], &Exchange::new(QUESTION.clone()).request(0)].concat(),
         [&[0][..], &datagram::probe([3; 8])].concat(),
         [[1; 33].to_vec(), vec![0, 4], vec![9; 40]].concat(),
+        vec![2, 2, 0x87, 0, 9, 1, 2, 3, 4, 5, 6, 7, 8],
         vec![2, 1, 0x81, 0x02, 7, 1, 2, 3, 1, 0x81, 0x12, 7, 4, 5, 6],
         [vec![3, 5], answer(body)].concat(),
         [vec![3, 5], answer(blocks)].concat(),
