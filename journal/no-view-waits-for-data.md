@@ -80,3 +80,10 @@ The simulator's opinions are calm, so its votes arrive in 0.4 s where the table 
 
 - Twice a script passed only because the liars' votes had come too late to be proposed, once behind their own junk. The tests now assert that parts were fetched, and that the first leader took its whole time.
 - I took a roll to be no longer than the list allows. Liars can have one upload stamped under 49 dates, which would push an honest vote past its peers' last place. A long roll now starts again (2b1ac67).
+
+## What a fresh reading and a soak then found
+
+- One liar could tell of an honest peer's uploads first, a few at a time. Each then had a turn of its own, came in a 3 kB certificate of its own, and used up the honest peer's allowance.
+  Fetching 675 kB cost 1.47 MB, and 288 uploads were never fetched. A peer is now asked for all of its uploads at its first turn.
+- A brief that couldn't be read stayed, and each later message of a few bytes had it rebuilt for 30 ms.
+- In `restarts --first 520028` a document came while an authority caught up, and its peers dropped what they had named. It asked again only after two views.

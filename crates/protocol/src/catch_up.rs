@@ -39,8 +39,8 @@ pub(crate) struct CatchUp {
 struct Answer {
     newest: Period,
     lacking: Lacking<Dated>,
-    /// When to ask anew if nothing more comes, since the peer may have dropped what it named.
-    stale: Duration,
+    /// When it last gave us something.
+    heard: Duration,
     /// What we have taken on the word of this peer and too few others.
     share: Backlog,
     is_share_spent: bool,
@@ -104,7 +104,7 @@ impl CatchUp {
         answer.newest = newest.map_or(Period(0), |id| id.period);
         answer.lacking = Lacking::default();
         answer.lacking.extend(uploads);
-        answer.stale = cx.after(cx.timing.view * 2);
+        answer.heard = cx.now.monotonic;
         Ok(())
     }
 
@@ -119,7 +119,7 @@ impl CatchUp {
         let Some(answer) = self.answers.get_mut(&from) else {
             return Vec::new();
         };
-        answer.stale = cx.after(cx.timing.view * 2);
+        answer.heard = cx.now.monotonic;
         let (mut recovered, doubtful): (Vec<_>, Vec<_>) = (descriptors.iter().copied())
             .filter(|each| self.namers.0.contains_key(&each.digest()))
             .partition(|each| self.namers.vouch_for(cx, &each.digest()));
@@ -175,7 +175,12 @@ impl CatchUp {
                 }
             }
             partial += 1;
-            if asking && answer.stale <= cx.now.monotonic {
+            // The peer may have dropped what it named. That is likely if a document has come since.
+            let patience = match answer.newest < cx.newest_period() && answer.newest > Period(0) {
+                true => cx.timing.resend,
+                false => cx.timing.view * 2,
+            };
+            if asking && answer.heard + patience <= cx.now.monotonic {
                 self.ask(effects, peer);
             }
         }

@@ -55,6 +55,16 @@ struct Source {
     owes_answer: bool,
 }
 
+impl Source {
+    fn ask(&mut self, cx: &Context, effects: &mut Effects) {
+        // The wait doubles, since a large answer may still be on its way.
+        self.due = cx.after(cx.timing.resend * (1 << self.times_asked.min(3)));
+        (self.times_asked, self.owes_answer) = (self.times_asked + 1, true);
+        self.asked = cx.now.monotonic;
+        effects.wake_at(self.due);
+    }
+}
+
 impl Fetcher {
     /// Says that we lack an item, and that this peer should have it. It is asked when its turn
     /// comes.
@@ -130,18 +140,28 @@ impl Fetcher {
             return;
         }
         request.push(item);
-        // The wait doubles, since a large answer may still be on its way.
-        source.due = cx.after(cx.timing.resend * (1 << source.times_asked.min(3)));
-        (source.times_asked, source.owes_answer) = (source.times_asked + 1, true);
-        source.asked = cx.now.monotonic;
-        effects.wake_at(source.due);
+        source.ask(cx, effects);
     }
 
     /// Sends this tick's requests, and forgets what is no longer wanted.
     pub fn flush(&mut self, cx: &Context, effects: &mut Effects) {
         self.wants.retain(|_, want| mem::take(&mut want.live));
         let base = cx.newest().map(|document| document.digest());
-        for (peer, items) in mem::take(&mut self.requests) {
+        for (peer, mut items) in mem::take(&mut self.requests) {
+            // Uploads that are asked for apart come in a certificate each. A liar that names them first
+            // could give each a turn of its own, so a peer is asked for all of its at its first turn.
+            let is_upload = |item: &Item| matches!(item, Item::Descriptor(_));
+            if items.iter().any(is_upload) {
+                for (item, want) in self.wants.iter_mut().filter(|(item, _)| is_upload(item)) {
+                    if let Some(source) = want.sources.get_mut(&peer)
+                        && source.times_asked == 0
+                        && items.len() < MAX_ITEMS_AT_ONCE
+                    {
+                        source.ask(cx, effects);
+                        items.push(*item);
+                    }
+                }
+            }
             for items in items.chunks(MAX_FETCH_ITEMS) {
                 effects.send(
                     peer,

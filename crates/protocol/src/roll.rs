@@ -34,6 +34,12 @@ pub struct Brief {
     pub places: Bytes,
 }
 
+impl Brief {
+    fn named(&self) -> impl DoubleEndedIterator<Item = usize> {
+        (0..8 * self.places.len()).filter(|place| self.places[place / 8] >> (place % 8) & 1 == 1)
+    }
+}
+
 impl Roll {
     /// Writes a stretch into a peer's roll, unless it is of an earlier roll or reaches past `most`
     /// places. Returns whether the peer has started its roll again.
@@ -71,16 +77,20 @@ impl Roll {
         })
     }
 
-    /// The whole vote, once we have been told of every place that it names. It is the one that was
-    /// signed only if our copy of the roll is right, which its subject shows.
-    pub fn expand(&self, Brief { vote, places }: &Brief) -> Option<SignedVote> {
-        let parent = vote.parent.map_or(Period(0), |parent| parent.period);
-        if parent != self.parent || places.len() > self.uploads.len().div_ceil(8) {
-            return None;
-        }
-        let named = (0..8 * places.len()).filter(|place| places[place / 8] >> (place % 8) & 1 == 1);
-        let told = |place| self.uploads.get(place).copied().filter(|it| *it != UNTOLD);
-        let mut uploads: Vec<Digest> = named.map(told).collect::<Option<_>>()?;
+    /// Whether we have been told of every place that a brief names.
+    pub(crate) fn covers(&self, brief: &Brief) -> bool {
+        let parent = brief.vote.parent.map_or(Period(0), |parent| parent.period);
+        let is_told = |place| self.uploads.get(place).is_some_and(|it| *it != UNTOLD);
+        parent == self.parent
+            && brief.places.len() <= self.uploads.len().div_ceil(8)
+            && brief.named().rev().all(is_told)
+    }
+
+    /// The whole vote, if the roll covers it. It is the one that was signed only if our copy of the roll
+    /// is right, which its subject shows.
+    pub fn expand(&self, brief: &Brief) -> Option<SignedVote> {
+        let vote = self.covers(brief).then_some(&brief.vote)?;
+        let mut uploads = Vec::from_iter(brief.named().map(|place| self.uploads[place]));
         uploads.sort_unstable();
         let parts = binary::open(&vote.content).ok()?;
         Some(with_parts(vote, &VoteParts { uploads, ..parts }))

@@ -215,8 +215,9 @@ impl Heard {
     fn expand(&mut self, cx: &Context) -> Option<SignedVote> {
         // A few bytes can stand for megabytes to sort and hash.
         let is_due = self.next_expansion <= cx.now.monotonic;
-        let vote = self.roll.expand(self.brief.as_ref().filter(|_| is_due)?)?;
-        (self.brief, self.next_expansion) = (None, cx.after(cx.timing.view));
+        let brief = (self.brief).take_if(|brief| is_due && self.roll.covers(brief))?;
+        self.next_expansion = cx.after(cx.timing.view);
+        let vote = self.roll.expand(&brief)?;
         // An honest peer that restarts has another roll, and we may have missed a part of that.
         let claim = vote.signed.claim;
         crate::evidence::check_envelope(&vote, claim.epoch, claim.period).ok()?;

@@ -143,3 +143,20 @@ fn a_roll_that_liars_fill_with_the_same_uploads_starts_again_before_its_peers_ru
     assert!(brief_bytes(&rig).is_some());
     assert_eq!(rig.opened_vote().uploads.len(), 168);
 }
+
+#[test]
+fn a_brief_that_cannot_be_read_counts_as_the_one_for_its_view() {
+    let mut rig = Rig::voting();
+    let (vote, brief, [first, second]) = peers_brief(&rig);
+    let (content, places) = (vec![0xff].into(), vec![0xff; 25].into());
+    let vote = SignedVote { content, ..vote };
+    for message in [
+        first,
+        second,
+        Message::VoteInBrief(Brief { vote, places }),
+        brief,
+    ] {
+        rig.hear(1, message).unwrap();
+    }
+    assert!(!has_opened(&rig, 1));
+}

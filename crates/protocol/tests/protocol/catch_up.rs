@@ -246,6 +246,25 @@ fn a_peer_that_keeps_giving_is_not_asked_anew() {
 }
 
 #[test]
+fn a_peer_that_gives_nothing_is_asked_anew_sooner_once_a_document_has_come() {
+    for has_come in [false, true] {
+        let mut rig = answered_by(4);
+        let newest = Some(rig.newest().id());
+        rig.hear(5, holdings(&rig, newest, vec![invented(1)]))
+            .unwrap();
+        if has_come {
+            rig.publish(|_| {});
+        }
+        rig.forget();
+        rig.wait(RESEND);
+        assert_eq!(
+            count!(rig.sent(5), Message::CatchUp { .. }),
+            usize::from(has_come)
+        );
+    }
+}
+
+#[test]
 fn it_names_each_certificates_uploads_together_in_an_order_of_its_own() {
     let mut rig = Rig::new();
     let all = rig.certify_all(&rig.relays(0..640));

@@ -248,3 +248,31 @@ fn an_upload_is_fetched_once_whoever_tells_of_it_and_however_often() {
     }
     assert_eq!(rig.records(StoragePlace::Disk, "fetched-"), 1);
 }
+
+#[test]
+fn a_liar_that_tells_first_cannot_make_it_ask_an_honest_peer_for_each_upload_apart() {
+    let mut rig = Rig::new();
+    let relays = rig.relays(0..4000);
+    let (all, digests) = (
+        rig.certify_all(&relays),
+        Vec::from_iter(relays.iter().map(|it| it.digest())),
+    );
+    assert!(
+        bytes_of(&all) < 2 * RATE * 16,
+        "they fit the two liars' shares"
+    );
+    rig.wait_until(rig.next_cut() - RESEND * 15 - millis(256));
+    for slot in 0..64 {
+        let one_of_each = Vec::from_iter((0..8).map(|lot| digests[64 * lot + slot]));
+        rig.hear(8, rig.told(8 * slot as u32, one_of_each)).unwrap();
+        rig.wait(millis(4));
+    }
+    rig.hear(5, rig.told(0, digests)).unwrap();
+    rig.wait(2 * GRACE);
+    while rig.time() + RESEND < rig.next_cut() {
+        rig.serve(&[5], &all);
+        rig.forget();
+        rig.wait(RESEND);
+    }
+    assert_eq!(rig.held_of(&relays), 4000);
+}
