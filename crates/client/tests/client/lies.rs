@@ -76,6 +76,16 @@ fn a_guard_that_puts_a_question_in_an_endless_queue_is_left_within_seconds() {
 }
 
 #[test]
+fn a_cache_that_takes_back_an_endless_wait_does_not_keep_the_client() {
+    let warm = Net::of(&[Wavering, Honest, Honest, Honest, Honest]).download(Some(LARGE_BASE), 0);
+    assert!(warm.took < 4 * SECOND, "{:?}", warm.took);
+    let mut net = Net::without_guards(&[Queued(SECOND); 9]);
+    net.conducts[0] = Wavering;
+    let cold = net.cold(0);
+    assert!(cold.took < 6 * SECOND, "{:?}", cold.took);
+}
+
+#[test]
 fn a_short_reply_that_is_dribbled_does_not_hold_up_the_next_poll() {
     let mut net = Net::of(&[Dribbling, Frozen(99)]);
     net.witnesses = Witnesses::NONE;

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use lanternway_download::machine::MAX_SEEN_BY;
 use lanternway_download::{Guards, Outcome, Witnesses};
 
 use crate::mock::ROUND_TRIP;
 use crate::sim::Conduct::*;
-use crate::sim::{Net, SNAPSHOT_BYTES, on_both_releases};
+use crate::sim::{LARGE_BASE, Net, SNAPSHOT_BYTES, on_both_releases};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -72,4 +73,27 @@ fn in_an_outage_a_silent_witness_is_not_asked_again_on_a_stream() {
     net.witnesses = Witnesses { skip: 0, count: 1 };
     let requests = net.warm(0).requests;
     assert_eq!(requests.iter().filter(|(_, to, _)| *to == 4).count(), 1);
+}
+
+#[test]
+fn while_nothing_fails_no_distance_or_speed_shows_a_client_to_more_than_the_bounds() {
+    for round_trip_ms in [30, 250, 400, 600, 700, 1000, 1300] {
+        for conduct in [Honest, StreamsOnly] {
+            for downlink in [16_000, 125_000, u32::MAX] {
+                for held in [None, Some(99), Some(LARGE_BASE)] {
+                    let mut net = Net::without_guards(&[conduct; 60]);
+                    net.fallbacks = net.listed.split_off(40);
+                    (net.round_trip, net.downlink) = (SECOND * round_trip_ms / 1000, downlink);
+                    let run = net.download(held, 0);
+                    let case = format!("{round_trip_ms} ms, {conduct:?}, {downlink}, {held:?}");
+                    assert_eq!(run.report.outcome, Outcome::Current, "{case}");
+                    assert!(run.seen_by.len() <= MAX_SEEN_BY, "{case}");
+                    assert!(
+                        held.is_none() || run.seen_by.iter().all(|it| *it < 40),
+                        "{case}"
+                    );
+                }
+            }
+        }
+    }
 }

@@ -15,7 +15,11 @@ pub(super) fn ask(
     session: &mut Session,
 ) {
     let is_link_full = leader.is_link_full(session);
-    if is_link_full && !leader.is_measured(session) {
+    // In its last moments a slow link no longer counts as full, but nothing has failed.
+    let is_nearly_done = session.now < session.inflow.busy_until
+        && outlook.stage == Stage::Slow
+        && outlook.finish <= session.now + 2 * session.patience();
+    if is_nearly_done || is_link_full && !leader.is_measured(session) {
         return;
     }
     // The promises of holders that have failed before count for nothing, until bytes come.
@@ -51,8 +55,12 @@ pub(super) fn ask(
             };
         // The guards' queues are compared all at once, and other sources are asked one at a time.
         let is_turn = questions.asked_in_time() == 0 || is_guard && !outlook.is_late();
-        let is_enough =
-            is_believed && !is_guard && session.roster.has_heard_enough(leader.vouchers());
+        // If its guards agree and its own link is full, no witness could help a running client.
+        let guards = leader.vouchers().filter(|it| session.roster[*it].is_guard);
+        let is_served = is_link_full && guards.count() > 1;
+        let is_enough = is_believed
+            && !is_guard
+            && (is_served || session.roster.has_heard_enough(leader.vouchers()));
         if !is_beaten || !is_turn || is_enough || !session.affords(1) {
             return;
         }

@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use lanternway_format::Period;
-use lanternway_net::datagram;
 use lanternway_net::pull::LEASE;
 use lanternway_net::wire::MAX_PROMISE;
 
@@ -90,12 +89,12 @@ impl Offer {
         session: &mut Session,
     ) -> Result<(), Offence> {
         match event {
-            Event::Queue(wait) if wait < datagram::NEVER => {
+            Event::Queue(wait) => {
                 self.handle_pull_answer(source);
                 let fetches = self.fetches.iter_mut().filter(|fetch| fetch.link == id);
                 fetches.for_each(|fetch| fetch.handle_promise(wait, session));
             }
-            Event::Queue(_) | Event::Answer(Answer::Busy(_)) => {
+            Event::Answer(Answer::Busy(_)) => {
                 self.add_holder(source).carrier = Carrier::Pull;
                 self.handle_refusal(Some(id), source, session);
             }

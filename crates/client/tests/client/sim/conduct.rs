@@ -42,6 +42,8 @@ pub enum Conduct {
     Luring(Duration),
     /// Says by datagram that the answer will come in a minute, and says no more.
     Deferring,
+    /// Five times a second, tells a pull to wait for ever, and takes that back at once.
+    Wavering,
     /// Gives outlines, and refuses long bodies.
     Full,
     /// Honest, but drops datagrams, as behind nginx.

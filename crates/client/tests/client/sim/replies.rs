@@ -136,6 +136,15 @@ impl Wire<'_> {
                 .then_some((self.now, number, request)),
         );
         match conduct {
+            Conduct::Wavering => {
+                let ticks = if self.pumping.insert(id) { 3000 } else { 0 };
+                for at in (0..ticks).map(|tick| at + Duration::from_millis(200) * tick) {
+                    for wait_ms in [0, 0, u16::MAX, 0] {
+                        self.tell(at, id, Event::Queue(Duration::from_millis(wait_ms.into())));
+                    }
+                }
+                return;
+            }
             Conduct::Busy | Conduct::Full | Conduct::ForgedBusy => {
                 return self.tell(at, id, Event::Answer(Answer::Busy(Vec::new())));
             }
