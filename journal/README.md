@@ -8,11 +8,12 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [All votes of an agreed set name one parent](one-parent-for-all-votes.md). An authority votes again when it learns of a newer document, so that no acknowledged upload is lost.
 - [Votes that name descriptors](votes-that-name-descriptors.md). Votes name uploads and not certificates, and uploads spread before the round.
 - [What counts as spread](what-counts-as-spread.md). A peer is charged only for the certificates that it gave, so liars can't make an honest vote look too large.
-- [A second reading](a-second-reading.md). A stamper's count of a share and its peers' count could drift apart, and that stopped a period. What is still open.
+- [A second reading](a-second-reading.md). A stamper's count of a share and its peers' count could drift apart, and that stopped a period.
 - [A bound on the round, in bytes and seconds](a-bound-on-the-round.md). How long a liar can make each wait, and the rules that keep the sum under the deadline.
 - [No view waits for data](no-view-waits-for-data.md). A leader proposes only what six hold, and votes travel as bits. It replaces heavy votes and previews.
 - [Two cases that promise 2 excused, and merge orders](closing-two-excuses.md). A hand-over that arrives just before a round no longer costs a period, and nor does being behind on a revocation.
 - [The round at 80,000 relays](a-round-at-ten-times.md). Most of the time went on fetching certificates, and not on the merge.
+- [Should a round follow what changed?](following-what-changed.md). Three incremental steps were built, and each lost to a cheaper pass over the whole list.
 - [Rounds open on a quorum's clocks](clocks-and-sitting-out.md). An authority's own clock opens a round, but is held back by its peers' clocks.
 - [Clocks that jump together](clocks-that-jump-together.md). How a running authority distrusts a jump, and why operators can declare periods void.
 - [Negotiating the merge's version](negotiating-the-merge.md). The version rises when all nine offer it, or on the operators' order.
@@ -32,6 +33,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 - [Budgets by range of addresses](budgets-by-range.md). Each range pays for the bytes that it makes clients download.
 - [Dividing the upload path](dividing-the-upload-path.md). A range may hold only a fraction of what is free in each queue.
+- [Pacing an origin](pacing-an-origin.md). One fair queue, let out as fast as the link and the share allow, replaces three limits.
+- [What a restart recovers](what-a-restart-recovers.md). Uploads are fetched certificate by certificate, and shares outlast a restart.
 - [Dividing the whole list](dividing-the-whole-list.md). Neither a former tenant of an address nor a few ranges can shut others out.
 - [Retries must cost the peers nothing](upload-retries.md). Why repeated uploads swamped stalled authorities, and what stops that.
 - [What a burst of uploads costs](what-a-burst-of-uploads-costs.md). Where the time goes, and why the aim of 12,000 receipts a second was missed.
@@ -66,6 +69,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [How caches feed each other](how-caches-feed-each-other.md). Each waits on a few randomly drawn servers for the next document.
 - [Small replies first](small-replies-first.md). Replies are paced to the uplink, and deltas pass snapshots.
 - [Sharing the public port](sharing-the-public-port.md). A range that is over its share waits in a line of its own.
+- [A refusal with a token](a-refusal-with-a-token.md). A client that has been refused can prove its address and queue, so a rush is no longer a lottery.
 - [Promising a minute](promising-a-minute.md). An overloaded cache states a long wait instead of refusing.
 - [Finding the real uplink](finding-the-real-uplink.md). How release 0.2's caches measured their own link. Release 0.3 [dropped that](sharing-the-public-port.md).
 - [A cache's core and memory](a-caches-core-and-memory.md). What limits replies a second, and why snapshots go by `sendfile`.
@@ -97,9 +101,11 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Making the model and the simulator able to fail](checking-the-checks.md). How the model reached nine authorities, and how we know that the checks catch faults.
 - [Testing each rule of the protocol by itself](testing-each-rule.md). One real authority faces eight scripted peers.
 - [Searching for lies](searching-for-lies.md). The simulator charges for bytes and work, and searches for the costliest lie.
+- [Making the search find the faults that we know](finding-known-faults.md). With each of three fixes off, it finds the fault in some of its seeds.
 - [Judging a history without trusting the product](judging-a-history.md). How the checker turns the promises' conditions into rules.
 - [A receipt that seemed to come before its vote](a-receipt-before-its-vote.md). The checker compared two machines' clocks, and now uses the origin's own record.
 - [Fuzzing past the signatures](fuzzing-past-the-signatures.md). The fuzzing build lets the fuzzer sign as one authority.
+- [Which tests need processes](which-tests-need-processes.md). Tests of a command's verdict or of one rule run without a network. The rest keep theirs.
 
 ## Measuring
 
