@@ -403,6 +403,17 @@ fn after_a_refusal_a_server_is_not_heard_until_more_is_wanted_of_it() {
 }
 
 #[test]
+fn the_longest_wait_is_a_refusal_that_cannot_be_taken_back() {
+    let ((mut puller, _), now) = (proved(0), Duration::from_millis(101));
+    let refusal = Some(News::Verdict(Verdict::Busy));
+    assert_eq!(
+        puller.handle_datagram(now, 0, &status(1, u16::MAX)),
+        refusal
+    );
+    assert_eq!(puller.handle_datagram(now, 0, &status(1, 0)), None);
+}
+
+#[test]
 fn a_delta_that_is_offered_without_a_token_can_still_be_pulled() {
     let (key, now) = (SealingKey::from_secret([1; 32]), Duration::from_millis(100));
     let question = Question::new(&key.public(), &Ask::update(1)).unwrap();

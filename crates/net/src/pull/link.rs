@@ -197,7 +197,12 @@ impl Link {
             self.is_changed |= self.new_tokens <= 2 && !self.is_idle();
         }
         self.pull.token = status.token;
-        match status.verdict {
+        // The longest wait means never, which is a refusal too.
+        let verdict = match status.verdict {
+            Verdict::Wait(u16::MAX) => Verdict::Busy,
+            verdict => verdict,
+        };
+        match verdict {
             Verdict::Wait(wait_ms) => {
                 self.expected_from = now + Duration::from_millis(wait_ms.into())
             }
@@ -206,7 +211,7 @@ impl Link {
                 (self.is_changed, self.has_place, self.has_refused) = (false, false, true);
             }
         }
-        Some(News::Verdict(status.verdict))
+        Some(News::Verdict(verdict))
     }
 
     fn handle_sent_below(&mut self, now: Duration, number: u32) {

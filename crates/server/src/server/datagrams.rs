@@ -238,7 +238,11 @@ impl<'a> Datagrams<'a> {
             // Its token has only run out.
             None => Verdict::Wait(0),
         };
-        self.pulls.advise(peer, &pull, verdict);
+        let kind = match datagram_bytes {
+            datagram::DATAGRAM_BYTES => Unqueued::Refusal,
+            _ => Unqueued::Wait,
+        };
+        self.pulls.advise(peer, &pull, verdict, kind);
         None
     }
 

@@ -72,11 +72,11 @@ impl<'a> Pulls<'a> {
     pub(super) async fn send_first_flight(&self, peer: Peer, pull: Pull, run: Run) {
         let body = match self.body(&pull, None).await {
             Ok(body) => body,
-            Err(verdict) => return self.advise(peer, &pull, verdict),
+            Err(verdict) => return self.advise(peer, &pull, verdict, Unqueued::Refusal),
         };
         let verdict = self.large_wait(peer);
         if verdict == Verdict::Busy {
-            return self.advise(peer, &pull, verdict);
+            return self.advise(peer, &pull, verdict, Unqueued::Refusal);
         }
         let pieces = body.datagrams(&pull, run);
         let status = self.status(peer, &pull, run.next_number(), verdict);
@@ -89,10 +89,10 @@ impl<'a> Pulls<'a> {
         self.port.send(peer, &status);
     }
 
-    /// Gives an address only its token and a verdict, if such advice has room.
-    pub(super) fn advise(&self, peer: Peer, pull: &Pull, verdict: Verdict) {
+    /// Gives an address only its token and a verdict, if that `kind` of advice has room.
+    pub(super) fn advise(&self, peer: Peer, pull: &Pull, verdict: Verdict, kind: Unqueued) {
         let status = self.status(peer, pull, 0, verdict);
-        if (self.downloads.uplink).charge(Unqueued::Refusal, datagram_cost(status.len())) {
+        if (self.downloads.uplink).charge(kind, datagram_cost(status.len())) {
             self.port.send(peer, &status);
         }
     }
@@ -156,7 +156,7 @@ impl<'a> Pulls<'a> {
             () = work => false,
         };
         if is_removed {
-            self.advise(peer, &pulls.borrow(), Verdict::Busy);
+            self.advise(peer, &pulls.borrow(), Verdict::Busy, Unqueued::Wait);
         }
         drop((pulls, entry));
         let mut open = self.open();

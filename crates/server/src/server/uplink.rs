@@ -134,7 +134,7 @@ impl Transfer {
 
     /// Leaves the queue until it next asks for a turn, and keeps its place. Says if it was waiting.
     pub(super) fn step_aside(&mut self) -> bool {
-        let was_queued = self.waiting && self.uplink.scheduler().cancel(&self.ticket).is_some();
+        let was_queued = self.waiting && self.uplink.scheduler().cancel(&mut self.ticket).is_some();
         self.waiting &= !was_queued;
         was_queued
     }

@@ -6,9 +6,9 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use lanternway_net::datagram::DATAGRAM_BYTES;
+use lanternway_net::datagram::{DATAGRAM_BYTES, Exchange};
 use lanternway_net::pull::{Pull, Puller, Run, Status, Token, Verdict};
-use lanternway_net::seal::{Ask, Extent, Question};
+use lanternway_net::seal::{Ask, Extent, Question, SealingKey};
 use lanternway_net::{Clock, Stream};
 use lanternway_server::{Archive, Carrier, Limits, Server};
 use tempfile::TempDir;
@@ -136,6 +136,21 @@ async fn one_range_cannot_take_all_the_key_agreements_for_pulls() {
     let verdict = |client| statuses(&replies, client).next().unwrap().verdict;
     assert_eq!(verdict(client(66, 1000)), Verdict::Busy);
     assert_ne!(verdict(honest), Verdict::Busy);
+}
+
+/// Anyone can forge their source, and each is a fiftieth as long as a question.
+#[tokio::test(start_paused = true)]
+async fn short_unproved_pulls_do_not_use_up_the_refusals() {
+    let (wire, honest) = (Wire::with_server(), client(2, 1));
+    let other_key = SealingKey::generate().public();
+    let exchange = Exchange::new(Question::new(&other_key, &Ask::update(1)).unwrap());
+    let mut junk = pull([0; 8], 1);
+    junk.runs[0].length = 50_000;
+    let flood = vec![(client(66, 1), junk.to_bytes()); 5000];
+    let question = (honest, exchange.request(0).to_vec());
+    let replies = wire.exchange(flood.into_iter().chain([question])).await;
+    assert!(replies.len() < 5000, "the flood was too small");
+    assert!(replies.iter().any(|(to, _)| *to == honest));
 }
 
 /// It would otherwise keep its body in memory, long after the server has dropped that.

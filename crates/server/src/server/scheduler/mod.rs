@@ -9,6 +9,9 @@
 //! and has whatever the common line leaves unused, the lightest range first. So a flood waits
 //! behind itself and is refused when its own line is full, while one address can still have the
 //! whole of an idle link.
+//!
+//! The number of waiting replies has no limit here. Each belongs to a connection, a pull or a
+//! datagram, and the tables of those are bounded.
 
 mod line;
 mod shares;
@@ -36,8 +39,6 @@ const DATAGRAM_FRAMING_BYTES: usize = 42;
 /// How much unused time is remembered, which covers a late timer on a busy machine. A reply that
 /// goes whole may also run this far ahead of the link, so that it needn't wait for a tick.
 const SLACK_S: f64 = 0.010;
-/// Bounds the memory of the common line. The side lines divide as much again.
-const MAX_WAITING: usize = 16_384;
 /// A cache that stays full refuses as many with a long queue as with a short one, and the next
 /// cache is probably idle. So a client's first try at a small reply waits no longer than this.
 const MAX_SMALL_WAIT: Duration = Duration::from_millis(30);
@@ -96,7 +97,8 @@ pub(super) enum Unqueued {
     /// A datagram that turns a question away. A client that hears none waits and then opens a
     /// stream, which costs nine times as much to refuse.
     Refusal,
-    /// The answer to a probe. Probes are cheap to send, so they must not use up the refusals' share.
+    /// The answer to a probe or to a pull without padding. Those are cheap to send, so they must not
+    /// use up the refusals' share.
     Wait,
 }
 
@@ -110,8 +112,9 @@ pub(super) struct Ticket {
     pub(super) class: Class,
     party: Party,
     order: Order,
-    /// What was left of the reply when it last came to the common line.
-    whole_bytes: usize,
+    /// What it has sent since it last came to the common line, and the turn that it last asked for.
+    own_bytes: usize,
+    asked_bytes: usize,
 }
 
 /// Decides when each reply is sent. Times count from any fixed instant.
@@ -217,15 +220,15 @@ impl<T> Scheduler<T> {
     ) -> Result<Duration, Refusal> {
         self.advance(now);
         let place = self.place(party, class, 0, None);
-        let ([bytes_per_s, lasting_bytes_per_s], max_waiting) = match place {
-            None => ([self.bytes_per_s; 2], MAX_WAITING),
+        let [bytes_per_s, lasting_bytes_per_s] = match place {
+            None => [self.bytes_per_s; 2],
             Some(range) => {
                 let sharers = self.aside.len() + usize::from(!self.aside.contains_key(&range));
                 let speed = |taken: f64| {
                     let unused = (self.bytes_per_s - taken).max(0.0) / sharers as f64;
                     (self.shares.bytes_per_s(range) + unused).min(self.bytes_per_s)
                 };
-                (self.common.bytes_per_s().map(speed), MAX_WAITING / sharers)
+                self.common.bytes_per_s().map(speed)
             }
         };
         let line = place.map_or(Some(&self.common), |range| self.aside.get(&range));
@@ -247,7 +250,7 @@ impl<T> Scheduler<T> {
             line.backlog_s(class, bytes_per_s) <= longest.as_secs_f64() * room
         };
         // A side line leads into the common one, so that must be short too.
-        if line.is_none_or(|line| is_short(line, draining) && line.len() < max_waiting)
+        if line.is_none_or(|line| is_short(line, draining))
             && (class != Class::Datagram || is_short(&self.common, self.bytes_per_s))
         {
             let own_s = line.map_or(0.0, |line| line.wait_s(class, bytes_per_s));
@@ -290,7 +293,8 @@ impl<T> Scheduler<T> {
             party,
             class,
             order: (now, self.issued_tickets),
-            whole_bytes: 0,
+            own_bytes: 0,
+            asked_bytes: 0,
         }
     }
 
@@ -304,11 +308,11 @@ impl<T> Scheduler<T> {
         token: T,
     ) -> Option<usize> {
         self.advance(now);
-        ticket.whole_bytes = ticket.whole_bytes.max(left_bytes);
-        let own_bytes = ticket.whole_bytes - left_bytes;
-        let place = self.place(ticket.party, ticket.class, own_bytes, None);
+        ticket.own_bytes += ticket.asked_bytes;
+        ticket.asked_bytes = left_bytes.min(ticket.turn_bytes);
+        let place = self.place(ticket.party, ticket.class, ticket.own_bytes, None);
         if place.is_some() {
-            ticket.whole_bytes = 0;
+            (ticket.own_bytes, ticket.asked_bytes) = (0, 0);
         }
         let overdraft = match ticket.class.goes_whole() {
             true => self.bytes_per_s * SLACK_S / 2.0 + self.chunk_bytes() as f64,
@@ -331,8 +335,9 @@ impl<T> Scheduler<T> {
     }
 
     /// Takes a reply out of line until it next asks for a turn. `None` if it wasn't waiting.
-    pub(super) fn cancel(&mut self, ticket: &Ticket) -> Option<T> {
+    pub(super) fn cancel(&mut self, ticket: &mut Ticket) -> Option<T> {
         let place = self.find(ticket)?;
+        ticket.asked_bytes = 0;
         Some(self.remove(place, ticket)?.token)
     }
 

@@ -165,14 +165,6 @@ fn a_minute_of_large_replies_is_admitted_and_each_finishes_when_promised() {
 }
 
 #[test]
-fn the_number_of_waiting_replies_is_bounded_however_short_they_are() {
-    let mut link = Link::new();
-    link.ask_as_stranger(Class::Small, 1_000_000).unwrap();
-    let admitted = std::iter::from_fn(|| link.ask_as_stranger(Class::Large, 1).ok());
-    assert_eq!(admitted.count(), MAX_WAITING);
-}
-
-#[test]
 fn a_small_reply_passes_a_full_queue_at_once() {
     let mut link = Link::new();
     link.fill_with_snapshots();
@@ -231,12 +223,16 @@ fn a_reply_that_is_abandoned_costs_nothing() {
         .into_iter()
         .skip(100)
         .for_each(|index| {
-            link.scheduler.cancel(&link.replies[index].ticket).unwrap();
+            link.scheduler
+                .cancel(&mut link.replies[index].ticket)
+                .unwrap();
         });
     let backlog_bytes = link.scheduler.backlog_bytes();
     for _ in 0..1000 {
         let index = link.ask(party, Class::Large, SNAPSHOT_BYTES).unwrap();
-        link.scheduler.cancel(&link.replies[index].ticket).unwrap();
+        link.scheduler
+            .cancel(&mut link.replies[index].ticket)
+            .unwrap();
     }
     assert_eq!(link.scheduler.backlog_bytes(), backlog_bytes);
     assert_eq!(link.scheduler.place(party, Class::Large, 0, None), None);
@@ -448,4 +444,79 @@ fn a_flood_of_probes_leaves_room_to_refuse_three_times_what_the_link_serves() {
             assert!((link.scheduler).charge(link.now, Unqueued::Refusal, datagram_cost(9)));
         }
     });
+}
+
+/// A pull of one byte weighs 50, so a host's share lets it have any number of places in the common line.
+#[test]
+fn one_host_with_tiny_pulls_does_not_take_every_place() {
+    let mut link = Link::new();
+    for _ in 0..120 {
+        link.ask_as_stranger(Class::Large, SNAPSHOT_BYTES).unwrap();
+    }
+    let (flooder, bytes) = (client([10, 0, 0, 1]), datagram_cost(10));
+    let mut refused = [0; 2];
+    link.run(3000, |link, _| {
+        // 17,000 pulls a second are 10 Mbit/s.
+        (0..17).for_each(|_| _ = link.ask(flooder, Class::Large, bytes));
+        refused[0] += usize::from(link.ask_as_stranger(Class::Small, 1000).is_err());
+        let cache = Party::Cache([11, 0, 0, 1].into());
+        refused[1] += usize::from(
+            link.scheduler
+                .admit(link.now, cache, Class::Follow)
+                .is_err(),
+        );
+    });
+    assert_eq!(
+        refused, [0; 2],
+        "of 3,000 warm clients, and of 3,000 tries by a cache"
+    );
+}
+
+/// A pull states its own `later_bytes`, so it can make a ticket look as if it had had a whole body.
+#[test]
+fn bytes_that_were_only_claimed_do_not_excuse_a_ranges_debt() {
+    for capacity_kb_s in [12_500, 800] {
+        let mut link = Link::new();
+        link.scheduler = Scheduler::new(capacity_kb_s);
+        let (flooder, turn_bytes) = (client([10, 0, 0, 1]), 14_000);
+        let mut tickets = Vec::new();
+        for _ in 0..100 {
+            let mut ticket = link
+                .scheduler
+                .admit(link.now, flooder, Class::Large)
+                .unwrap();
+            ticket.turn_bytes = 50;
+            link.scheduler
+                .request(link.now, &mut ticket, SNAPSHOT_BYTES, usize::MAX);
+            link.scheduler.cancel(&mut ticket);
+            ticket.turn_bytes = turn_bytes;
+            tickets.push((ticket, 0));
+        }
+        link.idle(1000);
+        let honest = link.ask_as_stranger(Class::Large, SNAPSHOT_BYTES).unwrap();
+        let mut is_waiting = false;
+        while link.replies[honest].took_s.is_none() {
+            while let Some((ticket, sent)) = tickets.last_mut().filter(|_| !is_waiting) {
+                *sent += turn_bytes;
+                is_waiting = link
+                    .scheduler
+                    .request(link.now, ticket, turn_bytes, usize::MAX)
+                    .is_none();
+                tickets.pop_if(|(_, sent)| *sent + turn_bytes > 2 * SNAPSHOT_BYTES);
+            }
+            link.now += TICK;
+            match link.scheduler.poll(link.now) {
+                Some((usize::MAX, _)) => is_waiting = false,
+                Some((index, bytes)) => link.send(index, bytes),
+                None => {}
+            }
+            link.ask_again();
+        }
+        // The first of the flooder's pulls is a lone download, and may have its two bodies.
+        let alone_s = SNAPSHOT_BYTES as f64 / link.scheduler.bytes_per_s;
+        assert!(
+            link.took_s(honest) < 3.0 * alone_s + 0.1,
+            "at {capacity_kb_s} kB/s"
+        );
+    }
 }
