@@ -243,6 +243,9 @@ impl Origin {
         // The link and our share both go to whoever comes first. So no more is under way than they will soon
         // have dealt with, and the rest waits in the queue, where ranges take turns.
         let (open, open_bytes) = self.receipts.under_way(cx, probed);
+        // The two queues have one share. Each overlooks one batch of the other, so that both get a turn.
+        let (_, other_bytes) = self.receipts.under_way(cx, !probed);
+        let share_bytes = share_bytes.saturating_sub(other_bytes.saturating_sub(LEAST_ROOM_BYTES));
         let room_bytes =
             (self.receipts.window_bytes(cx).min(share_bytes)).saturating_sub(open_bytes);
         if room_bytes < LEAST_ROOM_BYTES {

@@ -228,7 +228,8 @@ impl Receipts {
                 self.selections.insert(selection, *digest);
             }
             open.acknowledge(cx, effects, tickets, next);
-            if open.unanswered == 0 {
+            // Batches that a slow peer has held up end all at once, which shows no speed.
+            if open.unanswered == 0 && cx.now.monotonic < open.opened + RESEND {
                 self.finished
                     .push_back((cx.now.monotonic, open.bytes(open.whole())));
             }

@@ -115,6 +115,37 @@ fn the_window_grows_while_peers_keep_up() {
 }
 
 #[test]
+fn batches_that_are_answered_late_and_all_at_once_do_not_widen_the_window() {
+    let mut rig = unanswered(2000);
+    rig.post(&revisions(&rig, 0..2000));
+    for turn in 1..=2 {
+        rig.wait(millis(if turn == 1 { 1500 } else { 100 }));
+        let batches = rig.batches();
+        rig.forget();
+        for (batch, seat) in batches
+            .iter()
+            .flat_map(|it| (1..=5).map(move |seat| (it, seat)))
+        {
+            rig.hear(seat, rig.accept(seat, batch, whole(batch)))
+                .unwrap();
+        }
+        let under_way =
+            Vec::from_iter(rig.batches().into_iter().filter(|it| !batches.contains(it)));
+        assert!(under_way.len() <= 5, "{}", under_way.len());
+    }
+}
+
+#[test]
+fn the_two_windows_together_stay_within_one_batch_of_the_share() {
+    let mut rig = unanswered(1000);
+    rig.wait_for_cut();
+    rig.post(&revisions(&rig, 0..1000));
+    rig.post(&rig.relays(1000..2000));
+    rig.wait(RESEND);
+    assert_passed_on(&rig, 24_000 + 12_000);
+}
+
+#[test]
 fn a_batch_that_peers_have_turned_down_takes_no_room() {
     let mut rig = unanswered(1000);
     rig.post(&revisions(&rig, 0..1000));
@@ -134,6 +165,28 @@ fn uploads_that_peers_may_still_be_probing_keep_their_room() {
         rig.hear(seat, rig.accept(seat, &batch, 1)).unwrap();
     }
     rig.assert_after(millis(5000), |rig| passed_on(rig) > before);
+}
+
+#[test]
+fn relays_that_answer_probes_one_by_one_do_not_use_up_an_origins_share() {
+    let mut rig = unanswered(1);
+    rig.script([8], |peer| peer.tells = false);
+    for range in 0..32 {
+        rig.sender = address(range, 1);
+        rig.post(&rig.relays(8 * range + 1..8 * range + 9));
+    }
+    for unanswered in (0..19).rev() {
+        rig.wait(millis(250));
+        for batch in rig.batches() {
+            for seat in 1..=5 {
+                let mask = whole(&batch) >> unanswered;
+                rig.hear(seat, rig.accept(seat, &batch, mask)).unwrap();
+            }
+        }
+    }
+    rig.script(1..=7, |peer| peer.accepts = true);
+    rig.sender = address(100, 1);
+    assert!(rig.upload(&new_key(&rig, 0, 2)).is_ok());
 }
 
 #[test]
