@@ -29,10 +29,15 @@ impl<T, const MAX_ASKED: usize> Lacking<T, MAX_ASKED> {
     }
 
     /// Drops the first that are no longer needed, and returns those to ask for.
-    pub fn next(&mut self, mut is_needed: impl FnMut(&T) -> bool) -> &[T] {
+    pub fn next(&mut self, is_needed: impl FnMut(&T) -> bool) -> &[T] {
+        self.next_if(true, is_needed)
+    }
+
+    /// The same, but it takes up further ones only if it may.
+    pub fn next_if(&mut self, may_add: bool, mut is_needed: impl FnMut(&T) -> bool) -> &[T] {
         self.asked.retain(&mut is_needed);
         // If each answer drew a request for as many more, certificates would come in ever more pieces.
-        if self.asked.len() <= MAX_ASKED / 2 {
+        if may_add && self.asked.len() <= MAX_ASKED / 2 {
             let room = MAX_ASKED - self.asked.len();
             let later = std::iter::from_fn(|| self.later.pop_front());
             self.asked.extend(later.filter(is_needed).take(room));

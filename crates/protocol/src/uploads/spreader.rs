@@ -190,12 +190,10 @@ impl Spreader {
             let has_room = !heard.backlog.room(cx).is_zero();
             if !has_room {
                 effects.wake_at(cx.after(cx.timing.grace));
-                continue;
             }
-            for &(descriptor, from) in heard
-                .lacking
-                .next(|(it, _)| !note_holder(cx, held, seat, it))
-            {
+            // What has been asked for stays wanted. Its answers would be lost, and it would all be asked again.
+            let is_needed = |(it, _): &_| !note_holder(cx, held, seat, it);
+            for &(descriptor, from) in heard.lacking.next_if(has_room, is_needed) {
                 if effects.wait_until(from) {
                     let item = Item::Descriptor(Dated { descriptor, date });
                     fetcher.want(cx, effects, item, *peer);

@@ -276,3 +276,16 @@ fn a_liar_that_tells_first_cannot_make_it_ask_an_honest_peer_for_each_upload_apa
     }
     assert_eq!(rig.held_of(&relays), 4000);
 }
+
+#[test]
+fn a_peer_whose_share_is_spent_is_not_asked_for_everything_again_after_each_answer() {
+    let mut rig = Rig::voting();
+    let all = certificates(&rig, 0..512);
+    tell(&mut rig, 5, &all);
+    rig.wait(GRACE);
+    for certificate in all {
+        rig.hear(5, Message::Certificate(certificate)).unwrap();
+        rig.wait(millis(3));
+    }
+    assert_eq!(rig.fetched(5).len(), 512);
+}
