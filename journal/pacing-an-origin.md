@@ -51,7 +51,14 @@ A peer says so only when the difference is 6 kB, so a trickle of uploads draws n
 Reading the new rules as an attacker showed a way round both the window and the share. A batch is certified again whenever more of its relays have answered their probes,
 and each certificate carried all that came before. Relays that answered one by one could thus have a batch sent some thirty times over, after it had left the window.
 Now a certificate carries only what is new, each waits twice as long as the last, and uploads keep their room while they may be probed.
-A batch of 64 such relays draws six certificates. This was shown by tests of single rules, and the refusal is by argument.
+A batch of 64 such relays draws six certificates (de5ece7). A reader found the same fault at the same time: five batches drew 747 kB to each peer, and a listed
+relay's new key was refused. They now draw 120 kB.
+
+## Two floods at once
+
+Each of the scripts so far flooded one of the origin's two queues. `two-floods.toml` floods both, and had an honest upload refused. Batches that a slow peer had held up
+all ended within one second, which tripled the window, and each queue then spent the whole of the same share. Now only prompt batches widen the window, and each queue counts the other's.
+The slowest honest upload there takes 8.1 s of its 10, so the margin is thin. With one flood and three authorities down or silent it took 1.9 to 3.8 s, with or without junk on the links.
 
 ## What was left without a limit
 

@@ -18,6 +18,9 @@ Answering with whole certificates would need no order. But a vote that named one
 Reading the code showed three more costs, which all grow with the list. An answer of megabytes was sent again each second while it was on its way. A peer was asked
 anew every 5 s though its certificates were coming. And spreading fetched the same uploads beside catching up.
 
+A reader then found that spreading forgot what it had asked for whenever the peer's allowance ran out. Each bit of room drew the whole request again: 512 uploads were asked
+for 35,657 times in 1.5 s. With liars' stamps at each authority, and one of the last six cut off until shortly before the cut, that cost a period in the simulator. What was asked for now stays wanted.
+
 ## Shares
 
 A restart gave each origin a new share for the same cut. I first meant to work the shares out from the stored certificates. But that forgets how much had drained,
