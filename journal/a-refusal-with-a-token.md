@@ -80,3 +80,9 @@ We switched off six of the pacing's rules in turn. Two weren't needed and went (
 
 The peak of 244 MiB at 80,000 relays was measured at b06a7bf, before documents were held once and texts went to the disk (3af0e5c). The same three periods now peak at 169 MiB.
 A cache that follows 21 documents and serves every delta and text peaked at 177 MiB, and at 137 once it returned freed memory at once, as authorities do (ea608d9).
+
+## What a second reading found
+
+Tiny pulls weighed almost nothing against a share, and could take every place in the common line. Its limit went, since every waiting reply belongs to a table that is bounded already.
+A pull's claim of what would follow could excuse its range's debt, so only bytes that were sent now count. The slowest of up to three first flights set the rate
+that every server was asked for, so the slowest of several is now passed over. Two servers that collude can still set it, and a third can read it.

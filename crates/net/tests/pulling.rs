@@ -433,3 +433,35 @@ fn a_delta_that_is_offered_without_a_token_can_still_be_pulled() {
     let piece = pull.runs[0].datagrams(pull.id, &[0; 100], Some(&piece_key));
     assert!(puller.handle_datagram(now, 0, &piece).is_some());
 }
+
+/// The rate that an honest guard is asked for, after another has spread its answer like this.
+fn rate_after_another_guard(spread_ms: u64, last_bytes: usize) -> u32 {
+    let (key, at) = (SealingKey::from_secret([1; 32]), Duration::from_millis);
+    let blocks = Blocks {
+        outline: Outline::of_parts(2, &[0; 130_000], 0, &[]),
+        wait_ms: 0,
+        token: [1; 8],
+        range: 0..0,
+    };
+    let mut puller = Puller::default();
+    for (link, sent, spread, last_bytes) in [(0, 0, spread_ms, last_bytes), (1, 500, 1, 2432)] {
+        let question = Question::new(&key.public(), &Ask::update(1)).unwrap();
+        let mut flight = FirstFlight::new(at(sent), at(sent + 100));
+        flight.add(at(sent + 100), DATAGRAM_BYTES);
+        flight.add(at(sent + 100 + spread), DATAGRAM_BYTES + last_bytes);
+        puller.open_sealed(link, [1; 4]);
+        puller.handle_answer(at(sent + 100 + spread), link, &question, &blocks, flight);
+    }
+    puller.close(0);
+    puller.want(1, 0..130_000);
+    let sent = puller.poll_transmit(at(700));
+    Pull::parse(&sent[0].1).unwrap().bytes_per_s
+}
+
+#[test]
+fn one_guard_does_not_choose_the_rate_that_another_is_asked_for() {
+    let rates = [(1, 2432), (80, 12), (80, 333), (80, 777)];
+    let rates =
+        rates.map(|(spread_ms, last_bytes)| rate_after_another_guard(spread_ms, last_bytes));
+    assert!(rates.iter().all(|rate| *rate > 100_000), "{rates:?}");
+}

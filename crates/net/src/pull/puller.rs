@@ -244,8 +244,11 @@ impl<K: Copy + Ord> Puller<K> {
         let speed = |it: FirstFlight| if it.has_gap { Some(0.0) } else { it.speed() };
         let mut speeds: Vec<f64> = flights.filter_map(speed).collect();
         speeds.sort_by(f64::total_cmp);
-        // Taking the lower third means that neither one slow server nor a few lucky readings decide.
-        let chosen = speeds.get(speeds.len().saturating_sub(1) / 3);
+        // A low reading is taken, so that a few lucky ones don't decide. But it is never the lowest
+        // of several, or one server could choose the rate that the others are asked for.
+        let chosen = speeds
+            .get((speeds.len().saturating_sub(1) / 3).max(1))
+            .or(speeds.first());
         self.measured = chosen.copied().filter(|speed| *speed > 0.0);
     }
 
