@@ -20,6 +20,7 @@ anew every 5 s though its certificates were coming. And spreading fetched the sa
 
 A reader then found that spreading forgot what it had asked for whenever the peer's allowance ran out. Each bit of room drew the whole request again: 512 uploads were asked
 for 35,657 times in 1.5 s. With liars' stamps at each authority, and one of the last six cut off until shortly before the cut, that cost a period in the simulator. What was asked for now stays wanted.
+The same reader had uploads stamped in rows of 64 and again in columns. They were told of by row and served by column, which took 12.4 MB for 2.6 MB of shares. The first certificate is now the one served.
 
 ## Shares
 

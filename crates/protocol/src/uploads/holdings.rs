@@ -241,8 +241,14 @@ impl Holdings {
                 }
             });
             upload.proofs.retain(|other| !Arc::ptr_eq(other, &proof));
-            let is_better = proof.is_good(cx) && stamped_from.is_some();
-            if is_better || upload.proofs.first().is_none_or(|it| !it.is_good(cx)) {
+            // Peers ask in the order of the certificates that we first told of. Served from others, nearly
+            // each upload could come in a certificate of its own.
+            let worth = |it: &Proof| it.is_good(cx).then_some(it.stamped_from.is_some());
+            if upload
+                .proofs
+                .first()
+                .is_none_or(|it| worth(&proof) > worth(it))
+            {
                 upload.proofs.insert(0, proof.clone());
             } else {
                 upload.proofs.push(proof.clone());

@@ -289,3 +289,34 @@ fn a_peer_whose_share_is_spent_is_not_asked_for_everything_again_after_each_answ
     }
     assert_eq!(rig.fetched(5).len(), 512);
 }
+
+/// One liar has 7,680 uploads stamped in rows of 64, and the other has them stamped again, a period later, in columns.
+#[test]
+fn uploads_are_served_from_the_certificates_in_whose_order_they_were_told() {
+    let mut rig = Rig::with(|body| list(body, 0..8000));
+    rig.script([8], |peer| peer.tells = false);
+    rig.pass(1);
+    let uploads = Vec::from_iter((0..7680).map(|relay| rig.revision(relay, 2)));
+    let rows = rig.certify_all(&uploads);
+    let columns = Vec::from_iter((0..120).map(|column| {
+        let mut batch = rig.batch(&Vec::from_iter(
+            uploads.iter().skip(column).step_by(120).cloned(),
+        ));
+        batch.header.period = batch.header.period.next();
+        rig.certify(batch)
+    }));
+    assert_eq!(hold_all(&mut rig, 1, &rows), 120);
+    assert_eq!(hold_all(&mut rig, 2, &columns), 120);
+    // A peer asks in the order of the roll, for half a window at a time.
+    let mut fetched = 0;
+    for some in uploads.chunks(256) {
+        let items = Vec::from_iter(some.iter().map(|it| rig.item(it.digest())));
+        fetched += rig
+            .fetch(items)
+            .unwrap()
+            .iter()
+            .map(|it| it.encode().len())
+            .sum::<usize>();
+    }
+    assert_eq!(fetched, bytes_of(&rows));
+}
