@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lanternway_download::machine::{MAX_SEEN_BY, Request};
-use lanternway_download::{Offence, Outcome, Policy};
+use lanternway_download::{Offence, Outcome, Policy, Witnesses};
 use lanternway_format::Period;
 
 use crate::mock::{ROUND_TRIP, address};
@@ -229,6 +229,15 @@ fn caches_that_refuse_every_range_are_given_up_within_minutes() {
         "{:?}",
         run.took
     );
+}
+
+#[test]
+fn a_poll_by_a_client_with_no_list_hears_more_witnesses_before_it_fetches_a_stale_snapshot() {
+    for seed in 0..8 {
+        let mut net = net(Frozen(99), &[Frozen(99), Busy, Busy, Honest]);
+        net.witnesses = Witnesses { skip: 0, count: 2 };
+        assert_eq!(net.cold(seed).report.held, Some(Period(100)), "seed {seed}");
+    }
 }
 
 #[test]

@@ -114,16 +114,14 @@ impl Offer {
         // A cache that ignored the survey is probably down. The authorities' links are thin, and the
         // round needs them.
         let is_authority = session.roster[holder.source].is_authority();
-        let is_silent = !self.survey_ends.is_zero()
-            && !holder.vouches
-            && holder.wait.is_none()
-            && !is_connected;
         let is_last_resort =
-            is_silent || is_authority && !self.lacks_hints() && !holder.is_proved();
+            holder.is_silent || is_authority && !self.lacks_hints() && !holder.is_proved();
         start
             + Carrier::Pull.time_for(backlog_bytes, session)
             + holder.carrier.time_for(bytes, session)
             + session.patience() * holder.lates
+            // Otherwise liars could take turns for long, each a little ahead of an honest queue.
+            + session.now / 2 * holder.lates.saturating_sub(1)
             + VERY_SLOW * u32::from(is_last_resort)
     }
 }

@@ -65,6 +65,8 @@ pub(super) struct Holder {
     /// Until then a pull that has had its turn stays at the front of the cache's line.
     pub turn_ends: Duration,
     pub was_asked: bool,
+    /// Whether it was surveyed, and hasn't answered.
+    pub is_silent: bool,
     /// How many of its requests have been late.
     pub lates: u32,
     /// The rate at which it brought a block in time, unless it has been late since.

@@ -39,7 +39,7 @@ impl Offers {
         offer.has_lost = false;
         let subject = offer.blocks.as_ref().map(|(subject, _)| *subject);
         let holder = offer.add_holder(source);
-        holder.vouches = true;
+        (holder.vouches, holder.is_silent) = (true, false);
         if !matches!(subject, Some(Subject::Snapshot { .. })) {
             holder.wait = Some(head.wait);
         }

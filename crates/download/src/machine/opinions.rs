@@ -44,9 +44,9 @@ pub(super) fn ask(
     let elsewhere = 2 * session.round_trip() + carrier.time_for(leader.left_bytes(), session);
     loop {
         let is_guard = session.roster.has_unasked_guard();
-        // Witnesses are few, so they aren't asked to save a moment unless the update is failing.
+        // Witnesses are few, so they aren't asked to save a moment unless there is no other help.
         let is_long = leader.left_bytes() > SMALL_BYTES as u64;
-        let is_eager = !is_link_full && (is_guard && is_long || is_failing);
+        let is_eager = !is_link_full && (is_guard && is_long || leader.lacks_hints() || is_failing);
         let is_beaten = left
             > if is_eager {
                 elsewhere + MARGIN / 2

@@ -303,6 +303,10 @@ impl Questions {
                 let period = outline.period;
                 if session.is_stale(Some(Period(period))) {
                     session.roster.keep_hints(source, &outline.hints);
+                    // A few more questions cost far less than a snapshot that may be the wrong one.
+                    if session.job.newest.is_none() {
+                        session.roster.ask_all_witnesses();
+                    }
                 }
                 let head = head_of(period, outline.length, Duration::ZERO);
                 (head, Some((Subject::Snapshot { period }, outline)), None)

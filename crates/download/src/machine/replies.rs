@@ -27,7 +27,7 @@ impl Offer {
             holder.wait.get_or_insert(*wait);
         }
         // The survey ends a moment after the first hinted cache answers, so the silent aren't waited for.
-        if !holder.vouches {
+        if std::mem::take(&mut holder.is_silent) {
             self.survey_ends = self.survey_ends.min(now + GRACE);
         }
     }
@@ -66,6 +66,10 @@ impl Offer {
         source: SourceId,
         session: &mut Session,
     ) {
+        // To refuse after the first bytes is to break a promise.
+        let had_begun =
+            (self.fetches.iter()).any(|it| Some(it.link) == link && it.received_bytes > 0);
+        self.add_holder(source).lates += u32::from(had_begun);
         self.close_fetches(session, |fetch| Some(fetch.link) == link);
         session.record(source, Offence::Busy);
         if session.now > 2 * MAX_PROMISE {

@@ -115,6 +115,7 @@ impl Offer {
         self.survey_ends = session.now + session.patience();
         let (may_pull, mut blocks) = (session.may_pull(), each(self.unasked()));
         for index in vouchers..self.holders.len() {
+            self.holders[index].is_silent = true;
             if !session.links.datagram_answered {
                 session.prepare(self.holders[index].source);
             }
