@@ -87,3 +87,7 @@ The simulator's opinions are calm, so its votes arrive in 0.4 s where the table 
   Fetching 675 kB cost 1.47 MB, and 288 uploads were never fetched. A peer is now asked for all of its uploads at its first turn.
 - A brief that couldn't be read stayed, and each later message of a few bytes had it rebuilt for 30 ms.
 - In `restarts --first 520028` a document came while an authority caught up, and its peers dropped what they had named. It asked again only after two views.
+
+One finding is still open. One of the last six honest authorities was cut off until 6.5 s before the cut, while liars filled their shares at the other five and then filled its link.
+It lacked about 10 MB, the leader waited for a sixth holder, and the deadline was missed. Without the junk the round was signed after 4.6 s. Proposing what only five hold doesn't help, since two of the five may lie.
+The promises state this as a limit.
