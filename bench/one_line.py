@@ -144,7 +144,12 @@ def main() -> None:
         again = ["unshare", "--map-root-user", "--net", sys.executable, *sys.argv]
         os.execvpe(again[0], again, {**os.environ, INSIDE: "1"})
     is_policed = options.kind == "policed"
-    shared = [(32_000, 0.1, 10_000), (250_000, 0.1, 30_000), (1_250_000, 0.04, 60_000), (1_250_000, 0.15, 190_000)]
+    shared = [
+        (32_000, 0.1, 10_000),
+        (250_000, 0.1, 30_000),
+        (1_250_000, 0.04, 60_000),
+        (1_250_000, 0.15, 190_000),
+    ]
     shapes = [(32_000, 0.1, 10_000), (32_000, 0.1, 32_000)] if is_policed else shared
     with ExitStack() as stack:
         folder, lines = Path(stack.enter_context(tempfile.TemporaryDirectory())), [Line()]
