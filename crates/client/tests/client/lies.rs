@@ -291,6 +291,14 @@ fn a_guard_that_understates_a_deltas_length_does_not_make_the_true_one_too_long(
 }
 
 #[test]
+fn a_guard_that_offers_a_snapshot_to_a_running_client_is_checked_against_the_others_at_once() {
+    let mut net = Net::of(&[Honest; 5]);
+    net.snapshots_only = true;
+    let asked = net.warm(0).requests.into_iter().find(|(_, to, _)| *to == 1);
+    assert_eq!(asked.map(|(time, ..)| time), Some(net.round_trip));
+}
+
+#[test]
 fn a_guard_that_calls_a_delta_a_snapshot_does_not_decide_what_others_are_asked() {
     let mut net = Net::of(&[Miscalling, Honest, Honest, Honest, Honest]);
     let run = net.download(Some(LARGE_BASE), 0);
