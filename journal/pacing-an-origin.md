@@ -60,6 +60,11 @@ Each of the scripts so far flooded one of the origin's two queues. `two-floods.t
 all ended within one second, which tripled the window, and each queue then spent the whole of the same share. Now only prompt batches widen the window, and each queue counts the other's.
 The slowest honest upload there takes 8.1 s of its 10, so the margin is thin. With one flood and three authorities down or silent it took 1.9 to 3.8 s, with or without junk on the links.
 
+## Copies
+
+A repeat of a queued descriptor used to join the first copy. A reader showed that a liar could keep a relay's upload back, and have a copy posted at the end of a flooding address's line.
+The relay's own upload then expired with it. Each copy now waits in its own sender's line, and joins another only once that is in a batch.
+
 ## What was left without a limit
 
 These were played in the simulator with 8,000 relays, round trips of 280 ms, the liars' longest votes and three bad leaders. The deadline is at 15 s.

@@ -147,7 +147,10 @@ impl Origin {
         self.resume(cx, effects, ledger);
         for probed in [false, true] {
             for late in self.queues[usize::from(probed)].expire(effects) {
-                (self.tickets).fail(effects, late.descriptor.digest(), &UploadError::NoQuorum);
+                let digest = late.descriptor.digest();
+                if self.tickets.leave_queue(effects, digest, late.ticket) {
+                    self.tickets.fail(effects, digest, &UploadError::NoQuorum);
+                }
             }
             while let Some(descriptors) = self.next_batch(cx, effects, share_bytes, probed) {
                 self.open_batch(cx, effects, ready, descriptors, probed);
@@ -205,10 +208,11 @@ impl Origin {
             });
         match verdict {
             Ok((Admitted::Now, purse)) => {
-                if (self.tickets).join(effects, descriptor.digest(), upload.ticket) {
+                if (self.tickets).enter_queue(effects, descriptor.digest(), upload.ticket) {
                     self.quota.charge(sender, descriptor, purse);
                     let queue = usize::from(may_need_probe(cx, descriptor.profile()));
                     self.queues[queue].push(Queued {
+                        ticket: upload.ticket,
                         descriptor: upload.descriptor,
                         sender,
                         until: upload.until,
@@ -262,7 +266,10 @@ impl Origin {
             *turn = cx.now.monotonic.max(*turn) + STEADY_BATCH_INTERVAL;
         }
         *last_batch = cx.now.monotonic;
-        Some(queue.take(room_bytes))
+        let batch = queue.take(room_bytes, |upload| {
+            (self.tickets).leave_queue(effects, upload.descriptor.digest(), upload.ticket)
+        });
+        Some(batch).filter(|batch| !batch.is_empty())
     }
 
     fn open_batch(

@@ -14,6 +14,7 @@ use super::senders::Sender;
 use crate::effects::Effects;
 
 pub(super) struct Queued {
+    pub ticket: u64,
     pub descriptor: SignedDescriptor,
     pub sender: Sender,
     /// When it stops waiting.
@@ -58,8 +59,12 @@ impl Queue {
         (self.turns).insert((at_bytes, self.turns_given), range);
     }
 
-    /// Takes a batch, which ends with the upload that uses up this room.
-    pub fn take(&mut self, mut room_bytes: usize) -> Vec<SignedDescriptor> {
+    /// Takes a batch of those that need one. It ends with the upload that uses up this room.
+    pub fn take(
+        &mut self,
+        mut room_bytes: usize,
+        mut needs_batch: impl FnMut(&Queued) -> bool,
+    ) -> Vec<SignedDescriptor> {
         let mut batch = Vec::new();
         while batch.len() < MAX_BATCH_DESCRIPTORS
             && room_bytes > 0
@@ -68,17 +73,20 @@ impl Queue {
             let ranges = self.ranges.len();
             let addresses = self.ranges.get_mut(&range).expect("it has a turn");
             let mut its = addresses.pop_front().expect("no range is empty");
-            let Queued { descriptor, .. } = its.pop_front().expect("no address is empty");
+            let upload = its.pop_front().expect("no address is empty");
+            let bytes = upload.descriptor.bytes().len();
             addresses.extend(Some(its).filter(|its| !its.is_empty()));
-            self.served_bytes += descriptor.bytes().len().div_ceil(ranges) as u64;
+            self.served_bytes += bytes.div_ceil(ranges) as u64;
             match (addresses.front()).map(|its| its[0].descriptor.bytes().len()) {
                 Some(bytes) => self.give_turn(range, at_bytes + bytes as u64),
                 None => drop(self.ranges.remove(&range)),
             }
-            room_bytes = room_bytes.saturating_sub(descriptor.bytes().len());
-            batch.push(descriptor);
+            self.len -= 1;
+            if needs_batch(&upload) {
+                room_bytes = room_bytes.saturating_sub(bytes);
+                batch.push(upload.descriptor);
+            }
         }
-        self.len -= batch.len();
         batch
     }
 

@@ -3,13 +3,10 @@
 //! Every queue of an origin holds only such uploads, so the limit on them bounds all its queues.
 //!
 //! Relays retry most when authorities are slowest, and anyone can replay a descriptor. So a repeat
-//! costs the peers nothing: it joins the attempt under way, or gets the receipt already made.
+//! costs the peers nothing: it joins the batch under way, or gets the receipt already made. Until then
+//! each copy waits in its own sender's line, or a stranger could put one at the back of a flood.
 
-use std::{
-    collections::{BTreeMap, btree_map::Entry},
-    mem,
-    sync::Arc,
-};
+use std::{collections::BTreeMap, mem, sync::Arc};
 
 use lanternway_format::{Digest, Receipt};
 
@@ -29,6 +26,9 @@ pub(super) struct Tickets {
     open: BTreeMap<u64, (Sender, bool)>,
     places: Held<64>,
     probed_places: Held<4>,
+    /// How many copies of each descriptor are in the queues.
+    queued: BTreeMap<Digest, usize>,
+    /// The tickets of each descriptor that is in a batch.
     waiting: BTreeMap<Digest, Vec<u64>>,
     /// Receipts made since the newest document, and since the one before.
     made: [BTreeMap<Digest, Arc<Receipt>>; 2],
@@ -62,16 +62,38 @@ impl Tickets {
         (self.open.get(&ticket)).map_or(Sender::new(None), |(sender, _)| *sender)
     }
 
-    /// Takes an admitted upload. Returns whether it needs an attempt of its own.
-    pub fn join(&mut self, effects: &mut Effects, descriptor: Digest, ticket: u64) -> bool {
+    /// Takes an admitted upload. Returns whether it must wait in a queue.
+    pub fn enter_queue(&mut self, effects: &mut Effects, descriptor: Digest, ticket: u64) -> bool {
+        let is_queued = !self.join(effects, descriptor, ticket);
+        if is_queued {
+            *self.queued.entry(descriptor).or_default() += 1;
+        }
+        is_queued
+    }
+
+    /// Takes an upload that leaves its queue. Returns whether it needs a batch, and then has it wait for that.
+    pub fn leave_queue(&mut self, effects: &mut Effects, descriptor: Digest, ticket: u64) -> bool {
+        if let Some(copies @ 2..) = self.queued.remove(&descriptor) {
+            self.queued.insert(descriptor, copies - 1);
+        }
+        let is_first = !self.join(effects, descriptor, ticket);
+        if is_first {
+            self.waiting.insert(descriptor, vec![ticket]);
+        }
+        is_first
+    }
+
+    /// Returns whether there is a receipt to give it, or a batch for it to wait for.
+    fn join(&mut self, effects: &mut Effects, descriptor: Digest, ticket: u64) -> bool {
         if let Some(receipt) = self.made.iter().find_map(|made| made.get(&descriptor)) {
             self.reply(effects, ticket, Ok(Receipt::clone(receipt)));
-            return false;
+            return true;
         }
-        let entry = self.waiting.entry(descriptor);
-        let is_first = matches!(entry, Entry::Vacant(_));
-        entry.or_default().push(ticket);
-        is_first
+        (self
+            .waiting
+            .get_mut(&descriptor)
+            .map(|tickets| tickets.push(ticket)))
+        .is_some()
     }
 
     pub fn acknowledge(
@@ -107,7 +129,7 @@ impl Tickets {
     }
 
     pub fn is_waiting(&self, descriptor: &Digest) -> bool {
-        self.waiting.contains_key(descriptor)
+        self.queued.contains_key(descriptor) || self.waiting.contains_key(descriptor)
     }
 
     pub fn take(&mut self, descriptor: Digest) -> Vec<u64> {

@@ -214,6 +214,27 @@ fn a_short_upload_goes_before_the_long_ones_of_other_ranges_and_addresses_take_t
     assert!(places[0] < 70 && places[1] < 140, "{places:?}");
 }
 
+/// A liar that the relay tried first can give its descriptor to a stranger.
+#[test]
+fn a_copy_that_waits_behind_a_flood_does_not_hold_back_the_relays_own_upload() {
+    let mut rig = Rig::with(|body| list(body, 0..2000));
+    rig.script([8], |peer| peer.tells = false);
+    rig.wait_until(rig.next_cut() - 3 * PING);
+    for at in 0..17 {
+        rig.sender = address(at / 4, at as u8);
+        rig.post(&longest(&rig, 55 * at..55 * at + 55));
+    }
+    let key = new_key(&rig, 1999, 2);
+    let copy = rig.post([&key])[0];
+    rig.wait(GRACE);
+    rig.sender = address(100, 1);
+    let own = rig.post([&key])[0];
+    rig.wait(2 * RESEND);
+    assert!(rig.replies[&own].is_ok() && !rig.replies.contains_key(&copy));
+    rig.wait(2 * PING);
+    assert_eq!(rig.replies[&copy], rig.replies[&own]);
+}
+
 /// While a peer is silent no share is given back.
 #[test]
 fn ranges_that_come_one_after_another_do_not_use_up_an_origins_share() {
