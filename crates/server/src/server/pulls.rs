@@ -212,16 +212,6 @@ impl<'a> Pulls<'a> {
             };
             tokio::select! {
                 biased;
-                Ok(()) = pulls.changed() => {
-                    pull = pulls.borrow_and_update().clone();
-                    if !pull.fits(body.bytes.len()) {
-                        return Err(Verdict::Lacks);
-                    }
-                    sender.handle(self.started.elapsed(), &pull);
-                    // It keeps its place, and comes back with what is now left.
-                    place.step_aside();
-                    owes_status = pull.status_now || pull.token != self.token(peer);
-                }
                 Some(_) = turn => {
                     if let Some(run) = sender.take(self.started.elapsed()) {
                         self.send(peer, &body.datagrams(&pull, run));
@@ -231,6 +221,16 @@ impl<'a> Pulls<'a> {
                         }
                         (starts, owes_status) = (self.started, sender.owes_status());
                     }
+                }
+                Ok(()) = pulls.changed() => {
+                    pull = pulls.borrow_and_update().clone();
+                    if !pull.fits(body.bytes.len()) {
+                        return Err(Verdict::Lacks);
+                    }
+                    sender.handle(self.started.elapsed(), &pull);
+                    // It keeps its place, and comes back with what is now left.
+                    place.step_aside();
+                    owes_status = pull.status_now || pull.token != self.token(peer);
                 }
                 () = sleep_until(self.started + sender.expiry()) => return Ok(()),
             }

@@ -25,6 +25,8 @@ type Datagram = (SocketAddr, Vec<u8>);
 struct Wire {
     to_server: Mutex<(VecDeque<Datagram>, Option<Waker>)>,
     from_server: Mutex<Vec<Datagram>>,
+    /// Nothing arrives before this.
+    held_until: Mutex<Option<Instant>>,
 }
 
 impl Carrier for Wire {
@@ -39,7 +41,8 @@ impl Carrier for Wire {
     ) -> Poll<(usize, SocketAddr)> {
         let (datagrams, reader) = &mut *self.to_server.lock().unwrap();
         *reader = Some(context.waker().clone());
-        let Some((from, bytes)) = datagrams.pop_front() else {
+        let is_held = Some(Instant::now()) < *self.held_until.lock().unwrap();
+        let Some((from, bytes)) = datagrams.pop_front_if(|_| !is_held) else {
             return Poll::Pending;
         };
         buffer[..bytes.len()].copy_from_slice(&bytes);
@@ -194,4 +197,80 @@ async fn a_router_that_gives_each_datagram_another_port_draws_only_a_few_pulls_a
     }
     assert!((4..=90).contains(&port), "{port} pulls");
     assert!(replied_bytes < 5 * DATAGRAM_BYTES, "{replied_bytes} bytes");
+}
+
+/// Each long pull arrives just as the short one before it is given its turn.
+#[tokio::test(start_paused = true)]
+async fn a_turn_that_was_given_for_one_byte_is_not_spent_on_a_burst() {
+    let wire = Wire::with_server();
+    let long = |token, serial: u32, count: u32| Pull {
+        bytes_per_s: u32::MAX,
+        status_after: false,
+        runs: Vec::from_iter((0..count).map(|index| Run {
+            number: serial + 100 * index,
+            start: 0,
+            length: 14_000,
+        })),
+        ..pull(token, serial)
+    };
+    let (mut tokens, mut others) = (Vec::new(), Vec::new());
+    for port in 0..250 {
+        tokens.push(wire.prove(client(66, port)).await);
+    }
+    for range in 100..140 {
+        let token = wire.prove(client(range, 1)).await;
+        others.push((client(range, 1), long(token, 1, 64).to_bytes()));
+    }
+    let places = (0..).zip(&tokens).map(|(port, token)| {
+        (
+            client(66, port),
+            Pull {
+                round_trip_ms: 255,
+                ..pull(*token, 1)
+            }
+            .to_bytes(),
+        )
+    });
+    wire.exchange(places).await;
+    wire.exchange(others).await;
+    let began = Instant::now();
+    for round in 1..500 {
+        let (greedy, token) = (client(66, round as u16 / 2), tokens[round as usize / 2]);
+        let short = Pull {
+            bytes_per_s: u32::MAX,
+            status_after: false,
+            ..pull(token, 200 * round)
+        };
+        for (pull, wakes) in [(short, true), (long(token, 200 * round + 100, 1), false)] {
+            {
+                let (waiting, reader) = &mut *wire.to_server.lock().unwrap();
+                *wire.held_until.lock().unwrap() =
+                    (!wakes).then(|| Instant::now() + Duration::from_millis(1));
+                waiting.push_back((greedy, pull.to_bytes()));
+                reader.take_if(|_| wakes).into_iter().for_each(Waker::wake);
+            }
+            for _ in 0..4 * u32::from(wakes) {
+                tokio::task::yield_now().await;
+            }
+        }
+        sleep(Duration::from_millis(1)).await;
+        for _ in 0..4 {
+            tokio::task::yield_now().await;
+        }
+    }
+    let sent = wire.from_server.lock().unwrap();
+    let share = |is_greedy: bool| {
+        let own = sent
+            .iter()
+            .filter(|(to, _)| (to.ip() == client(66, 0).ip()) == is_greedy);
+        own.map(|(_, bytes)| bytes.len()).sum::<usize>() as f64
+            / began.elapsed().as_secs_f64()
+            / 12.5e6
+    };
+    assert!(
+        share(true) + share(false) < 1.0,
+        "{} and {} of the link",
+        share(true),
+        share(false)
+    );
 }
