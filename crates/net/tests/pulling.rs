@@ -435,7 +435,7 @@ fn a_delta_that_is_offered_without_a_token_can_still_be_pulled() {
 }
 
 /// The rate that an honest guard is asked for, after another has spread its answer like this.
-fn rate_after_another_guard(spread_ms: u64, last_bytes: usize) -> u32 {
+fn rate_after_another_guard(spread_ms: u64, last_bytes: usize, own_bytes: usize) -> u32 {
     let (key, at) = (SealingKey::from_secret([1; 32]), Duration::from_millis);
     let blocks = Blocks {
         outline: Outline::of_parts(2, &[0; 130_000], 0, &[]),
@@ -444,7 +444,8 @@ fn rate_after_another_guard(spread_ms: u64, last_bytes: usize) -> u32 {
         range: 0..0,
     };
     let mut puller = Puller::default();
-    for (link, sent, spread, last_bytes) in [(0, 0, spread_ms, last_bytes), (1, 500, 1, 2432)] {
+    for (link, sent, spread, last_bytes) in [(0, 0, spread_ms, last_bytes), (1, 500, 1, own_bytes)]
+    {
         let question = Question::new(&key.public(), &Ask::update(1)).unwrap();
         let mut flight = FirstFlight::new(at(sent), at(sent + 100));
         flight.add(at(sent + 100), DATAGRAM_BYTES);
@@ -461,7 +462,11 @@ fn rate_after_another_guard(spread_ms: u64, last_bytes: usize) -> u32 {
 #[test]
 fn one_guard_does_not_choose_the_rate_that_another_is_asked_for() {
     let rates = [(1, 2432), (80, 12), (80, 333), (80, 777)];
-    let rates =
-        rates.map(|(spread_ms, last_bytes)| rate_after_another_guard(spread_ms, last_bytes));
-    assert!(rates.iter().all(|rate| *rate > 100_000), "{rates:?}");
+    // An answer with a long wait is one datagram, which measures nothing.
+    for own_bytes in [2432, 0] {
+        let rates = rates.map(|(spread_ms, last_bytes)| {
+            rate_after_another_guard(spread_ms, last_bytes, own_bytes)
+        });
+        assert!(rates.iter().all(|rate| *rate > 100_000), "{rates:?}");
+    }
 }

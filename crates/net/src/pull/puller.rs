@@ -242,13 +242,16 @@ impl<K: Copy + Ord> Puller<K> {
         self.modest_speed = fastest.map_or(MODEST_SPEED, |it| MODEST_SPEED.min(it * MODEST_SHARE));
         // A flight with a gap counts against the others, since a policer may have cut it short.
         let speed = |it: FirstFlight| if it.has_gap { Some(0.0) } else { it.speed() };
-        let mut speeds: Vec<f64> = flights.filter_map(speed).collect();
+        let mut speeds: Vec<f64> = flights.clone().filter_map(speed).collect();
         speeds.sort_by(f64::total_cmp);
         // A low reading is taken, so that a few lucky ones don't decide. But it is never the lowest
         // of several, or one server could choose the rate that the others are asked for.
+        let is_alone = flights.count() == 1;
         let chosen = speeds
             .get((speeds.len().saturating_sub(1) / 3).max(1))
-            .or(speeds.first());
+            .or(speeds
+                .first()
+                .filter(|speed| is_alone || **speed > 4.0 * MODEST_SPEED));
         self.measured = chosen.copied().filter(|speed| *speed > 0.0);
     }
 
