@@ -1,5 +1,6 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use lanternway_announce::probe;
 use lanternway_format::{
     Body, Entry, Period, SecretKey, Timestamp,
     testing::{self, TestNetwork},
@@ -21,29 +22,39 @@ fn prober(test_network: bool) -> Arc<Prober> {
     Prober::new(net.network, Arc::default())
 }
 
-fn at(identity: PublicKey, address: SocketAddr) -> Target {
+fn at(number: u64, address: SocketAddr) -> Target {
     Target {
-        identity,
+        identity: relay(number),
         address,
         probe_port: None,
     }
 }
 
+async fn listen() -> (TcpListener, SocketAddr) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    (listener, address)
+}
+
+/// Answers for each of these relays, which is announced at the address beside it.
+fn serve(prober: &Prober, listener: TcpListener, relays: Vec<(u64, SocketAddr)>) {
+    let lookup = move |identity: &PublicKey, _: Option<&str>| {
+        let (number, address) = relays.iter().find(|(it, _)| relay(*it) == *identity)?;
+        Some((testing::key("relay", *number), *address))
+    };
+    tokio::spawn(probe::serve(listener, prober.network.clone(), lookup));
+}
+
+fn relay(number: u64) -> PublicKey {
+    testing::key("relay", number).public()
+}
+
 #[tokio::test]
 async fn an_agent_on_a_probe_port_passes_only_while_the_relays_own_port_is_up() {
-    let (prober, key) = (prober(true), testing::key("relay", 0));
-    let [own, agent] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0"));
-    let (own, agent) = (own.await.unwrap(), agent.await.unwrap());
-    let target = Target {
-        probe_port: Some(agent.local_addr().unwrap().port()),
-        ..at(key.public(), own.local_addr().unwrap())
-    };
-    let lookup = move |_: &PublicKey, _: Option<&str>| Some((key.clone(), target.address));
-    tokio::spawn(lanternway_announce::probe::serve(
-        agent,
-        prober.network.clone(),
-        lookup,
-    ));
+    let (prober, (own, address), (agent, agents)) = (prober(true), listen().await, listen().await);
+    let mut target = at(0, address);
+    target.probe_port = Some(agents.port());
+    serve(&prober, agent, vec![(0, address)]);
     assert!(prober.admit(Source::Uploads, target).await);
     drop(own);
     assert!(!prober.admit(Source::Uploads, target).await);
@@ -51,78 +62,35 @@ async fn an_agent_on_a_probe_port_passes_only_while_the_relays_own_port_is_up() 
 
 #[tokio::test]
 async fn only_the_key_itself_at_that_address_passes() {
-    let prober = prober(true);
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap();
-    let [here, elsewhere, absent] = [0, 1, 2].map(|number| testing::key("relay", number));
-    let known = [
-        (here.clone(), address),
-        (elsewhere.clone(), ([127, 0, 0, 2], 1).into()),
-    ];
-    let lookup = move |identity: &PublicKey, _: Option<&str>| {
-        known
-            .iter()
-            .find(|(key, _)| key.public() == *identity)
-            .cloned()
-    };
-    tokio::spawn(lanternway_announce::probe::serve(
-        listener,
-        prober.network.clone(),
-        lookup,
-    ));
-
-    assert!(
-        prober
-            .admit(Source::Uploads, at(here.public(), address))
-            .await
-    );
-    assert!(
-        !prober
-            .admit(Source::Uploads, at(elsewhere.public(), address))
-            .await
-    );
-    assert!(
-        !prober
-            .admit(Source::Uploads, at(absent.public(), address))
-            .await
-    );
+    let (prober, (listener, address)) = (prober(true), listen().await);
+    let elsewhere = ([127, 0, 0, 2], 1).into();
+    serve(&prober, listener, vec![(0, address), (1, elsewhere)]);
+    for number in 0..3 {
+        let passes = prober.admit(Source::Uploads, at(number, address)).await;
+        assert_eq!(passes, number == 0);
+    }
 }
 
 #[tokio::test]
 async fn a_real_network_never_dials_a_private_address() {
-    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    listener.set_nonblocking(true).unwrap();
-    assert!(
-        !prober(false)
-            .admit(
-                Source::Uploads,
-                at(PublicKey::default(), listener.local_addr().unwrap())
-            )
-            .await
-    );
-    assert_eq!(listener.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
+    let (listener, address) = listen().await;
+    assert!(!prober(false).admit(Source::Uploads, at(0, address)).await);
+    let nobody = listener.into_std().unwrap().accept().unwrap_err();
+    assert_eq!(nobody.kind(), ErrorKind::WouldBlock);
 }
 
 #[tokio::test]
 async fn silent_addresses_from_one_origin_hold_up_no_other() {
-    let (prober, key) = (prober(true), testing::key("relay", 0));
-    let [silent, answering] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0"));
-    let (silent, answering) = (silent.await.unwrap(), answering.await.unwrap());
-    let (identity, address) = (key.public(), answering.local_addr().unwrap());
-    let lookup = move |_: &PublicKey, _: Option<&str>| Some((key.clone(), address));
-    tokio::spawn(lanternway_announce::probe::serve(
-        answering,
-        prober.network.clone(),
-        lookup,
-    ));
-
+    let (prober, (silent, dead), (agent, address)) = (prober(true), listen().await, listen().await);
+    serve(&prober, agent, vec![(0, address)]);
     let liar = Source::Peer(PublicKey::default(), lanternway_protocol::Lane::Uploads);
+    let target = at(0, dead);
     for _ in 0..3 * MAX_OPEN_PROBES {
-        let (prober, silent) = (prober.clone(), silent.local_addr().unwrap());
-        tokio::spawn(async move { prober.admit(liar, at(identity, silent)).await });
+        let prober = prober.clone();
+        tokio::spawn(async move { prober.admit(liar, target).await });
     }
     let _first = silent.accept().await.unwrap();
-    assert!(prober.admit(Source::Uploads, at(identity, address)).await);
+    assert!(prober.admit(Source::Uploads, at(0, address)).await);
 }
 
 /// A sweep of a network with periods of a second, and one agent for relays 0 to 39. It signs for
@@ -140,8 +108,7 @@ struct Swept {
 impl Swept {
     async fn start() -> Self {
         let net = TestNetwork::new(Timestamp::from_secs(1_000_000), Duration::from_secs(1));
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let address = listener.local_addr().unwrap();
+        let (listener, address) = listen().await;
         let (lies, network) = (Arc::<AtomicBool>::default(), net.network.clone());
         let keys: Vec<_> = (0..40)
             .map(|number| testing::key("relay", number))
@@ -153,11 +120,7 @@ impl Swept {
             let signer = keys[if is_false { 0 } else { number }].clone();
             Some((Claimed(*identity, signer), address))
         };
-        tokio::spawn(lanternway_announce::probe::serve(
-            listener,
-            network.clone(),
-            lookup,
-        ));
+        tokio::spawn(probe::serve(listener, network.clone(), lookup));
         let entry = |number| {
             let mut entry = testing::entry(number);
             entry.profile.ipv4 = address.to_string().parse().ok();
@@ -245,14 +208,30 @@ async fn certified_relays_are_probed_again_and_again_until_a_list_has_them() {
 
 #[tokio::test]
 async fn a_probe_ends_with_a_reset_and_nothing_before_it() {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let target = at(PublicKey::default(), listener.local_addr().unwrap());
+    let (listener, address) = listen().await;
+    let target = at(0, address);
     let probing = tokio::spawn(async move { prober(true).admit(Source::Uploads, target).await });
     let (mut stream, _) = listener.accept().await.unwrap();
     assert!(stream.read(&mut [0; 1024]).await.unwrap() > 0);
-    let reply = b"HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 0\r\n\r\n";
-    stream.write_all(reply).await.unwrap();
+    let head = b"HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: 64\r\n\r\n";
+    stream.write_all(head).await.unwrap();
+    stream.write_all(&[0; 64]).await.unwrap();
     assert!(!probing.await.unwrap());
     let end = stream.read(&mut [0; 1]).await.unwrap_err();
     assert_eq!(end.kind(), ErrorKind::ConnectionReset);
+}
+
+#[tokio::test]
+async fn a_reply_may_have_16_kib_with_its_headers() {
+    for (reply_bytes, is_read) in [(16 << 10, true), ((16 << 10) + 1, false)] {
+        let (listener, address) = listen().await;
+        let stream = challenge::connect(address).await.unwrap();
+        let asking = tokio::spawn(challenge::ask(stream, "?"));
+        let rest = format!("\r\n\r\n{:64}", "");
+        let head = "HTTP/1.1 200 OK\r\npadding: ";
+        let reply = format!("{head:x<0$}{rest}", reply_bytes - rest.len());
+        let (mut stream, _) = listener.accept().await.unwrap();
+        stream.write_all(reply.as_bytes()).await.unwrap();
+        assert_eq!(asking.await.unwrap().is_some(), is_read);
+    }
 }
