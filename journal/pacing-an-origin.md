@@ -60,6 +60,8 @@ Each of the scripts so far flooded one of the origin's two queues. `two-floods.t
 all ended within one second, which tripled the window, and each queue then spent the whole of the same share. Now only prompt batches widen the window, and each queue counts the other's.
 The slowest honest upload there takes 8.1 s of its 10, so the margin is thin. With one flood and three authorities down or silent it took 1.9 to 3.8 s, with or without junk on the links.
 
+By cb10845, `revised-newcomers.toml` passed even with the window switched off. I did not find out why, so the window's mutant now plays `two-floods.toml`, which fails without it.
+
 ## Copies
 
 A repeat of a queued descriptor used to join the first copy. A reader showed that a liar could keep a relay's upload back, and have a copy posted at the end of a flooding address's line.
