@@ -71,6 +71,27 @@ promised no wait while the link dropped their replies (c3c4eb9).
 client, and never looked at the new one's figures. Round trips of 0.6 to 1.5 s, 8% loss, half the lines at 256 kbit/s and lists up to 48 periods old give 11 to 12 s, and about 5% that need over a minute.
 Round trips of up to 2 s gave 43 s warm, and twelve times the clients changed little.
 
+After these, the same commit (4cd6ef6) and seed (41870) gave the following, one run each. The larger loads were shrunk twice, and `deltas-80k` four times.
+
+| Load | Warm, real | Simulated | Cold, real | Simulated |
+|---|---|---|---|---|
+| `default` | 0.51 | 0.50 | 1.38 | 1.30 |
+| `streams` | 0.78 | 0.76 | 2.69 | 2.69 |
+| `bad-busiest` | 0.64 | 0.64 | 2.98 | 3.01 |
+| `forged-junk` | 0.70 | 0.70 | 1.33 | 1.44 |
+| `rush` | 1.07 | 1.06 | 4.42 | 4.35 |
+| `third-fails` | 2.08 | 2.03 | 8.06 | 7.87 |
+| `second-herd` | 0.87 | 0.87 | 3.17 | 3.55 |
+| `deltas-80k` | 22.8 | 22.0 | 17.9 | 17.7 |
+| `far-and-slow` | 11.9 | **10.1** | 36.9 | 36.9 |
+| `stopped` | | | 100 | **50** |
+
+So 17 of 19 are within 15%. The first in bold is just outside, and I don't know why. The second is the second slowest of 100 clients, whose choices follow no seed, and one
+that misses the period's end starts again. An earlier server, which the even flood overwhelmed, gave 1.2 and 4.4 s on real sockets against the simulated 2.1 and 7.7. So close to a collapse, trust only the direction.
+
+The unshrunk default takes 36 s on one core. Its profile is flat: the largest part is 9% for copying packets, and most of the rest is the product's own work. The one large cost
+was the product's too, a walk over all of a client's links for each datagram.
+
 ## The search
 
 A mix is ten traits drawn by lot, and a climb redraws one trait in each of the worst mixes. Twelve mixes and one step, against the first draft of the
@@ -96,8 +117,10 @@ In a rush the generator had been 1 to 2.7 s late, mostly over key agreements tha
 Reusing one agreement for many clients would have spared the caches their half too, so each question still gets its own, made between
 the cut and the top. The real client's processor time for it, and for decoding, is measured in the same process and added to the wait.
 
-The rush is now 0.056 s late when shrunk twice. `overload` was still 0.21 s late and `deltas-80k` 4.7 s, with two agreements prepared for each
-client. It now prepares up to seven, as time allows, but those two loads haven't been run again on an idle machine.
+With two agreements prepared for each client, `overload` was still 0.21 s late and `deltas-80k` 4.7 s, so it prepares up to seven. What remained was bytes, not clients:
+a pulled datagram costs a client far more than a kilobyte of a stream, and one process had all hundred snapshots of `many-relays`. A scenario can now ask for more generators.
+That took `many-relays` from 1.25 s late to 0.004, and `deltas-80k`, shrunk four times, from 0.118 to 0.042. The rush shrunk twice is 0.072 s late, and more generators don't help:
+its first second fills all 32 cores. On a host with busy neighbours it and two others were void, so shrink those four times.
 
 Floods ran inside the host's process, and eight of 10,000 connections met its limit of 20,000 open files. Each now has a process of its own.
 
