@@ -26,6 +26,7 @@ fn simulate(scenario: &str, seed: u64) -> Value {
 }
 
 /// Under each load every client must finish, and the warm and the cold p99 be within these seconds.
+/// The limits are about a sixth over what the product takes, so that a change which costs more shows.
 fn assert_within(loads: &[(String, f64, f64)]) {
     let misses = |(load, warm_s, cold_s): &(String, f64, f64)| {
         let waits = &simulate(&format!("{HERD}{load}"), 1)["waits"];
@@ -133,9 +134,9 @@ fn one_connection_fills_a_slow_line_whether_that_queues_polices_or_loses() {
 fn a_calm_herd_is_served_within_its_targets() {
     let shared = "clients.shared_addresses = { count = 10, share = 0.5 }";
     assert_within(&[
-        (String::new(), 0.55, 1.8),
-        ("clients.streams_only = true".into(), 0.75, 2.6),
-        (shared.into(), 0.55, 1.8),
+        (String::new(), 0.3, 1.0),
+        ("clients.streams_only = true".into(), 0.6, 1.8),
+        (shared.into(), 0.3, 1.0),
     ]);
 }
 
@@ -147,9 +148,9 @@ fn a_herd_gets_past_caches_that_go_silent_die_or_restart() {
         ))
     };
     assert_within(&[
-        (busiest("silence"), 1.0, 2.9),
-        (busiest("kill"), 1.0, 2.9),
-        (busiest("restart"), 1.0, 2.9),
+        (busiest("silence"), 0.65, 1.3),
+        (busiest("kill"), 0.65, 1.3),
+        (busiest("restart"), 0.6, 1.3),
     ]);
 }
 
@@ -157,19 +158,19 @@ fn a_herd_gets_past_caches_that_go_silent_die_or_restart() {
 fn a_herd_gets_past_every_kind_of_bad_cache() {
     let bad = |how| fault(&format!("kind = 'bad-cache', how = '{how}', caches = [1]"));
     assert_within(&[
-        (bad("stale"), 2.5, 9.0),
-        (bad("corrupt"), 2.5, 9.0),
-        (bad("truncated"), 2.5, 9.0),
-        (bad("trickling"), 2.5, 9.0),
-        (bad("five-signatures"), 2.5, 9.0),
-        (bad("expanding"), 2.5, 9.0),
-        (bad("inflated-capacity"), 2.5, 9.0),
-        (bad("false-hints"), 2.5, 9.0),
-        (bad("silent"), 2.5, 9.0),
-        (bad("dawdling"), 2.5, 9.0),
-        (bad("accomplices"), 2.5, 9.0),
-        (bad("always-busy"), 2.5, 9.0),
-        (bad("false-range"), 2.5, 9.0),
+        (bad("stale"), 0.55, 1.2),
+        (bad("corrupt"), 0.55, 1.2),
+        (bad("truncated"), 0.65, 2.1),
+        (bad("trickling"), 1.05, 2.1),
+        (bad("five-signatures"), 0.65, 4.3),
+        (bad("expanding"), 0.7, 1.4),
+        (bad("inflated-capacity"), 0.3, 1.0),
+        (bad("false-hints"), 0.55, 1.7),
+        (bad("silent"), 0.65, 1.5),
+        (bad("dawdling"), 0.55, 1.9),
+        (bad("accomplices"), 0.55, 1.2),
+        (bad("always-busy"), 0.55, 1.2),
+        (bad("false-range"), 0.3, 1.2),
     ]);
 }
 
@@ -182,8 +183,8 @@ fn a_herd_is_served_through_floods() {
     };
     let one_range = "connections = 1000, requests_a_second = 300, datagrams_a_second = 100";
     assert_within(&[
-        (flood(one_range), 0.75, 5.0),
-        (flood("datagrams_a_second = 2000, forged = true"), 0.75, 5.0),
+        (flood(one_range), 0.3, 1.0),
+        (flood("datagrams_a_second = 2000, forged = true"), 0.75, 2.4),
     ]);
 }
 
