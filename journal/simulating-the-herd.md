@@ -89,6 +89,8 @@ After these, the same commit (4cd6ef6) and seed (41870) gave the following, one 
 So 17 of 19 are within 15%. The first in bold is just outside, and I don't know why. The second is the second slowest of 100 clients, whose choices follow no seed, and one
 that misses the period's end starts again. An earlier server, which the even flood overwhelmed, gave 1.2 and 4.4 s on real sockets against the simulated 2.1 and 7.7. So close to a collapse, trust only the direction.
 
+The whole herd, 2,000,000 clients through 400 caches with no fault, simulates in 7 minutes and 8.5 GB. At f149899, with seed 61001 and a delta of 2.5 kB, it gave 0.48 and 1.57 s.
+
 The unshrunk default takes 36 s on one core. Its profile is flat: the largest part is 9% for copying packets, and most of the rest is the product's own work. The one large cost
 was the product's too, a walk over all of a client's links for each datagram.
 
