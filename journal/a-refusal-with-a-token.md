@@ -86,3 +86,19 @@ A cache that follows 21 documents and serves every delta and text peaked at 177 
 Tiny pulls weighed almost nothing against a share, and could take every place in the common line. Its limit went, since every waiting reply belongs to a table that is bounded already.
 A pull's claim of what would follow could excuse its range's debt, so only bytes that were sent now count. The slowest of up to three first flights set the rate
 that every server was asked for, so the slowest of several is now passed over. Two servers that collude can still set it, and a third can read it.
+
+## Beside TCP, and the cost in CPU (f149899)
+
+These are from real processes on a busy machine, as medians of three. `bench/one_line.py shared` gives a cold start's share of a line beside a TCP download:
+
+| Line | Pulls | Three ranges |
+|---|---|---|
+| 256 kbit/s, 100 ms | 74% | 77% |
+| 2 Mbit/s, 100 ms | 36% | 63% |
+| 10 Mbit/s, 40 ms | 42% | 40% |
+| 10 Mbit/s, 150 ms | 20% | 18% |
+
+Two earlier runs gave 35 and 40% against 42 and 39 on the third line, and 18 and 19% against 18 and 17 on the last. So on that one pulls may take a point or two more.
+
+A delta by datagram costs a cache 124 µs, against 122 in release 0.2, and by stream 153 against 132. A snapshot costs 2.0 ms pulled, against 1.55 in ranges. A quarter of the pull's
+cost is loopback's receiving, and pieces already go out with segmentation offload, so we changed nothing.
