@@ -189,6 +189,10 @@ impl Fetcher {
 
     /// The same for a descriptor in a certificate of this date, which answers older requests too.
     pub fn accept_descriptor(&mut self, cx: &Context, got: Dated, from: PublicKey) -> bool {
+        // One that another peer gave us first still shows that this one's answers are on their way.
+        if let Some(last) = self.last_answers.get_mut(&from) {
+            last.came = cx.now.monotonic;
+        }
         let (first, last) = got.and_older().into_inner();
         let wants = self
             .wants

@@ -187,6 +187,20 @@ fn a_peer_that_is_still_answering_is_not_asked_again_for_what_is_on_its_way() {
 }
 
 #[test]
+fn answers_that_are_no_longer_needed_still_show_that_a_peer_is_answering() {
+    let mut rig = Rig::voting();
+    let mut all = [0, 1].map(|relay| rig.certificate(rig.relay(relay)));
+    all.sort_by_key(upload_of);
+    rig.hear_vote(&rig.vote(1, |vote| vote.uploads = all.iter().map(upload_of).collect()));
+    rig.forget();
+    for _ in 0..4 {
+        rig.wait(GRACE);
+        rig.hear(1, Message::Certificate(all[0].clone())).unwrap();
+    }
+    assert_eq!(rig.fetched(1), []);
+}
+
+#[test]
 fn the_leader_is_asked_for_one_vote_at_a_time_and_a_voter_only_once_it_has_spoken() {
     let mut rig = Rig::voting();
     let mut votes = rig.hear_votes(1..=4);
