@@ -51,12 +51,16 @@ impl Ports {
 
     /// Claims `address`, unless something listens there or another has claimed it.
     pub fn claim(&mut self, address: SocketAddr) -> io::Result<()> {
-        if let Entry::Vacant(unclaimed) = self.claims.entry(address) {
-            let name = unix::SocketAddr::from_abstract_name(format!("lanternway {address}"))?;
-            unclaimed.insert(UnixDatagram::bind_addr(&name)?);
-        }
-        UdpSocket::bind(address)?;
-        TcpListener::bind(address).map(drop)
+        let check = || UdpSocket::bind(address).and_then(|_| TcpListener::bind(address).map(drop));
+        let Entry::Vacant(unclaimed) = self.claims.entry(address) else {
+            return check();
+        };
+        let name = unix::SocketAddr::from_abstract_name(format!("lanternway {address}"))?;
+        let claim = UnixDatagram::bind_addr(&name)?;
+        // A claim on a port in use would keep its user from resuming there.
+        check()?;
+        unclaimed.insert(claim);
+        Ok(())
     }
 }
 
@@ -76,7 +80,16 @@ fn candidates(ephemeral: &str) -> Vec<u16> {
 
 #[cfg(test)]
 mod tests {
-    use super::candidates;
+    use super::*;
+
+    #[test]
+    fn a_port_that_was_in_use_is_left_unclaimed() {
+        let address = Ports::default().free().unwrap();
+        let (user, mut first) = (UdpSocket::bind(address).unwrap(), Ports::default());
+        assert!(first.claim(address).is_err());
+        drop(user);
+        Ports::default().claim(address).unwrap();
+    }
 
     #[test]
     fn candidates_avoid_the_ephemeral_range_where_it_leaves_room() {
