@@ -147,3 +147,14 @@ shouldn't be quoted alone.
 
 Cold clients among silent caches took 3.6 s here and 3.8 s in the rehearsal, against 2.7 s on one machine's shaped links. I haven't
 found out why. In period 7 the waiting clients made 22 requests each, and the generators were 1.1 s late, so that period measures the rig too.
+
+## Release 0.3
+
+The stand-in has not been run with this release, whole or at a tenth: no machines could be had, whether 6 or 370. So no checker has judged a history of 0.3 with
+400 caches, and nothing shows what its pulled datagrams cost on real machines and tunnels.
+
+The nearest figure is [simulated](simulating-the-herd.md): `lanternway-lab simulate` on `scenarios/herd/default.toml`, with 2,000,000 clients, 400 caches and 40 fallbacks. At f149899, with seed 61001,
+a delta of 2,530 B and a snapshot of 495 kB, that gave 0.48 s warm and 1.57 s cold. It has no fault, no round and no processors.
+
+Two things may make the real run worse. Above, caches whose real limit was under their stated one caused the longest waits, and caches that overstate their links
+were also the worst loads that the search found for the new client. And a host's 12,500 clients share one address, which 0.3's caches count as one party.
