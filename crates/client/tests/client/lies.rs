@@ -262,6 +262,23 @@ fn one_fallback_among_dead_ones_keeps_no_running_client_from_the_authorities() {
 }
 
 #[test]
+fn in_an_outage_each_silent_authority_costs_one_patience() {
+    let took = |silent_authorities, seed| {
+        let mut net = Net::of(&[Frozen(99); 2]);
+        (net.fallbacks, net.authorities) = (vec![0, 1], Some(Frozen(99)));
+        net.silent_authorities = silent_authorities;
+        net.warm(seed).took
+    };
+    let longest = |silent| (0..300).map(|seed| took(silent, seed)).max().unwrap();
+    let (one, four) = (longest(1), longest(4));
+    // At this round trip, a question is late after 350 ms.
+    assert!(
+        four <= one + 3 * Duration::from_millis(350),
+        "{one:?} {four:?}"
+    );
+}
+
+#[test]
 fn fallbacks_that_all_stay_busy_only_put_the_authorities_off() {
     let mut net = Net::without_guards(&[Busy; 4]);
     (net.fallbacks, net.authorities) = ((0..4).collect(), Some(Honest));

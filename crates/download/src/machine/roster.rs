@@ -288,7 +288,10 @@ impl<'a> Roster<'a> {
         // A witness that failed is replaced, except in a running client's poll of a few.
         let is_poll = witnesses != Witnesses::ALL;
         let heard = asked.filter(|it| {
-            let is_replaced = it.state == SourceState::Failed && !(is_poll && has_fallbacks_enough);
+            // Few authorities are asked, so waiting for each to fail would take seconds.
+            let is_overdue = it.state == SourceState::Late && it.is_authority() && !is_poll;
+            let has_failed = it.state == SourceState::Failed || is_overdue;
+            let is_replaced = has_failed && !(is_poll && has_fallbacks_enough);
             it.is_witness() && !(is_poll && it.is_guard) && !is_replaced
         });
         if in_outage && heard.clone().count() >= witnesses.count {

@@ -61,6 +61,8 @@ pub struct Net {
     pub wanted: u64,
     /// What the authorities do, unless they are down.
     pub authorities: Option<Conduct>,
+    /// How many of them are silent instead.
+    pub silent_authorities: usize,
     pub round_trip: Duration,
     /// By default so much that the size limit stops no lie.
     pub held_bytes: usize,
@@ -80,6 +82,9 @@ pub struct Run {
     pub requests: Vec<(Duration, usize, Request)>,
     pub datagrams: usize,
 }
+
+/// The number in the address of the first authority.
+const FIRST_AUTHORITY: u16 = 5000;
 
 /// The number by which [`Run::requests`] names every authority.
 pub const AUTHORITY: usize = usize::MAX;
@@ -111,6 +116,7 @@ impl Net {
             change: None,
             wanted: WANTED,
             authorities: None,
+            silent_authorities: 0,
             round_trip: ROUND_TRIP,
             held_bytes: 32 << 20,
             pulls: PULLS.get(),
@@ -134,7 +140,7 @@ impl Net {
                 .iter()
                 .map(|&number| format!("http://{}", address(number as u16)));
             file.fallbacks = urls.clone().collect();
-            for (number, authority) in (5000..).zip(&mut file.authorities) {
+            for (number, authority) in (FIRST_AUTHORITY..).zip(&mut file.authorities) {
                 authority.url = format!("http://{}", address(number));
             }
             file.sealing_keys = urls.filter(|_| self.keyed).map(|url| (url, KEY)).collect();

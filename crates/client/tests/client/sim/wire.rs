@@ -11,7 +11,9 @@ use lanternway_download::Server;
 use lanternway_download::machine::{Action, Answer, Event, LinkId, Request};
 use lanternway_net::http::HttpError;
 
-use super::{AUTHORITY, Conduct, KEY, Net};
+use super::{AUTHORITY, Conduct, FIRST_AUTHORITY, KEY, Net};
+
+const SILENT_AUTHORITY: usize = AUTHORITY - 1;
 use crate::mock::{ROUND_TRIP, address};
 
 pub(super) enum Step {
@@ -168,8 +170,11 @@ impl<'a> Wire<'a> {
 
     fn open(&mut self, id: LinkId, server: &Server) -> Option<Conduct> {
         let number = usize::from(server.endpoint.port.wrapping_sub(address(0).port()));
-        let is_cache = number < self.net.conducts.len();
-        let number = if is_cache { number } else { AUTHORITY };
+        let number = match number.checked_sub(FIRST_AUTHORITY.into()) {
+            _ if number < self.net.conducts.len() => number,
+            Some(seat) if seat < self.net.silent_authorities => SILENT_AUTHORITY,
+            _ => AUTHORITY,
+        };
         self.links
             .insert(id, (number, self.now + self.net.round_trip));
         self.seen_by.extend(self.conduct(number).map(|_| number));
@@ -184,6 +189,7 @@ impl<'a> Wire<'a> {
         changed
             .map(|(.., conduct)| conduct)
             .or(self.net.conducts.get(number).copied())
+            .or((number == SILENT_AUTHORITY).then_some(Conduct::Silent))
             .or(self.net.authorities)
     }
 
