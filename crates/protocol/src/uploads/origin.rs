@@ -57,7 +57,7 @@ pub(crate) struct Origin {
 struct Upload {
     ticket: u64,
     descriptor: SignedDescriptor,
-    /// When it is refused if it is still in a queue.
+    /// When it is refused if it has no receipt.
     until: Duration,
     deferred_until: Option<Duration>,
 }
@@ -147,8 +147,8 @@ impl Origin {
         self.resume(cx, effects, ledger);
         for probed in [false, true] {
             for late in self.queues[usize::from(probed)].expire(effects) {
-                let digest = late.descriptor.digest();
-                if self.tickets.leave_queue(effects, digest, late.ticket) {
+                if self.tickets.leave_queue(effects, &late) {
+                    let digest = late.descriptor.digest();
                     self.tickets.fail(effects, digest, &UploadError::NoQuorum);
                 }
             }
@@ -156,6 +156,7 @@ impl Origin {
                 self.open_batch(cx, effects, ready, descriptors, probed);
             }
         }
+        self.tickets.expire(effects);
     }
 
     /// Checks the new uploads' signatures, many at a time, and admits those that are good.
@@ -208,15 +209,16 @@ impl Origin {
             });
         match verdict {
             Ok((Admitted::Now, purse)) => {
-                if (self.tickets).enter_queue(effects, descriptor.digest(), upload.ticket) {
-                    self.quota.charge(sender, descriptor, purse);
-                    let queue = usize::from(may_need_probe(cx, descriptor.profile()));
-                    self.queues[queue].push(Queued {
-                        ticket: upload.ticket,
-                        descriptor: upload.descriptor,
-                        sender,
-                        until: upload.until,
-                    });
+                let queue = usize::from(may_need_probe(cx, descriptor.profile()));
+                let queued = Queued {
+                    ticket: upload.ticket,
+                    descriptor: upload.descriptor,
+                    sender,
+                    until: upload.until,
+                };
+                if self.tickets.enter_queue(effects, &queued) {
+                    self.quota.charge(sender, &queued.descriptor, purse);
+                    self.queues[queue].push(queued);
                 }
             }
             Ok((Admitted::AfterNeighbours, _)) => {
@@ -267,7 +269,7 @@ impl Origin {
         }
         *last_batch = cx.now.monotonic;
         let batch = queue.take(room_bytes, |upload| {
-            (self.tickets).leave_queue(effects, upload.descriptor.digest(), upload.ticket)
+            self.tickets.leave_queue(effects, upload)
         });
         Some(batch).filter(|batch| !batch.is_empty())
     }

@@ -6,11 +6,14 @@
 //! costs the peers nothing: it joins the batch under way, or gets the receipt already made. Until then
 //! each copy waits in its own sender's line, or a stranger could put one at the back of a flood.
 
-use std::{collections::BTreeMap, mem, sync::Arc};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use lanternway_format::{Digest, Receipt};
 
-use super::senders::{Held, Sender};
+use super::{
+    queue::Queued,
+    senders::{Held, Sender},
+};
 use crate::{Action, UploadError, effects::Effects};
 
 /// The most uploads that are open at once.
@@ -30,6 +33,8 @@ pub(super) struct Tickets {
     queued: BTreeMap<Digest, usize>,
     /// The tickets of each descriptor that is in a batch.
     waiting: BTreeMap<Digest, Vec<u64>>,
+    /// The descriptors of those tickets, by when each ticket's time is up. Some have been answered.
+    due: BTreeMap<(Duration, u64), Digest>,
     /// Receipts made since the newest document, and since the one before.
     made: [BTreeMap<Digest, Arc<Receipt>>; 2],
 }
@@ -63,37 +68,57 @@ impl Tickets {
     }
 
     /// Takes an admitted upload. Returns whether it must wait in a queue.
-    pub fn enter_queue(&mut self, effects: &mut Effects, descriptor: Digest, ticket: u64) -> bool {
-        let is_queued = !self.join(effects, descriptor, ticket);
+    pub fn enter_queue(&mut self, effects: &mut Effects, upload: &Queued) -> bool {
+        let is_queued = !self.join(effects, upload);
         if is_queued {
-            *self.queued.entry(descriptor).or_default() += 1;
+            *self.queued.entry(upload.descriptor.digest()).or_default() += 1;
         }
         is_queued
     }
 
     /// Takes an upload that leaves its queue. Returns whether it needs a batch, and then has it wait for that.
-    pub fn leave_queue(&mut self, effects: &mut Effects, descriptor: Digest, ticket: u64) -> bool {
+    pub fn leave_queue(&mut self, effects: &mut Effects, upload: &Queued) -> bool {
+        let descriptor = upload.descriptor.digest();
         if let Some(copies @ 2..) = self.queued.remove(&descriptor) {
             self.queued.insert(descriptor, copies - 1);
         }
-        let is_first = !self.join(effects, descriptor, ticket);
+        let is_first = !self.join(effects, upload);
         if is_first {
-            self.waiting.insert(descriptor, vec![ticket]);
+            self.waiting.insert(descriptor, Vec::new());
+            self.join(effects, upload);
         }
         is_first
     }
 
+    /// Refuses those whose time is up, since a queue and a batch may each take all of it. The batch goes
+    /// on, so that the peers' acceptances aren't wasted, and a repeat may find its receipt.
+    pub fn expire(&mut self, effects: &mut Effects) {
+        while let Some(first) = self.due.first_entry() {
+            let (until, ticket) = *first.key();
+            if self.open.contains_key(&ticket) && !effects.wait_until(until) {
+                break;
+            }
+            if let Some(tickets) = self.waiting.get_mut(&first.remove())
+                && let Some(place) = tickets.iter().position(|it| *it == ticket)
+            {
+                tickets.remove(place);
+                self.refuse(effects, ticket, UploadError::NoQuorum);
+            }
+        }
+    }
+
     /// Returns whether there is a receipt to give it, or a batch for it to wait for.
-    fn join(&mut self, effects: &mut Effects, descriptor: Digest, ticket: u64) -> bool {
+    fn join(&mut self, effects: &mut Effects, upload: &Queued) -> bool {
+        let (descriptor, ticket) = (upload.descriptor.digest(), upload.ticket);
         if let Some(receipt) = self.made.iter().find_map(|made| made.get(&descriptor)) {
             self.reply(effects, ticket, Ok(Receipt::clone(receipt)));
-            return true;
+        } else if let Some(tickets) = self.waiting.get_mut(&descriptor) {
+            tickets.push(ticket);
+            self.due.insert((upload.until, ticket), descriptor);
+        } else {
+            return false;
         }
-        (self
-            .waiting
-            .get_mut(&descriptor)
-            .map(|tickets| tickets.push(ticket)))
-        .is_some()
+        true
     }
 
     pub fn acknowledge(

@@ -4,7 +4,7 @@
 use std::{collections::VecDeque, mem, ops::Range, time::Duration};
 
 use lanternway_format::SignedDescriptor;
-use lanternway_protocol::{Action, Message, UploadError};
+use lanternway_protocol::{Action, Message, UploadError, message::Batch};
 
 use crate::{
     rig::*,
@@ -51,6 +51,18 @@ fn an_origin_has_48_kb_under_way_and_the_rest_wait_ten_seconds() {
         count!(rig.replies.values(), Err(UploadError::NoQuorum)),
         1000
     );
+}
+
+#[test]
+fn the_ten_seconds_of_an_upload_cover_both_its_queue_and_its_batch() {
+    let mut rig = unanswered(1001);
+    rig.post(&revisions(&rig, 0..1000));
+    rig.wait(millis(5000));
+    let last = rig.revision(1000, 2);
+    rig.post([&last]);
+    rig.assert_after(millis(10_000), |rig| rig.replies.len() == 1001);
+    let has_last = |batch: &Batch| batch.descriptors.contains(last.bytes());
+    assert!(rig.batches().iter().any(has_last));
 }
 
 #[test]
