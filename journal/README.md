@@ -56,6 +56,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [One flipped bit](one-flipped-bit.md). Checksums of our own catch damage that the database misses.
 - [What an authority spends](what-an-authority-spends.md). Its processor time and memory at 8,000 relays, and the choice of allocator.
 - [What probes cost, and where an authority's memory went](what-probes-cost.md). The same at 80,000 relays, where answers to probes are checked in batches.
+- [Waking less often](waking-less-often.md). Probes skip the HTTP client, and batches are spaced out, which saves a third of the processor time.
 - [Who is to blame for a late round](who-is-to-blame-for-a-late-round.md). What the status measures each step from, so that a stalled reporter doesn't blame the rest.
 - [A health page that stays current](a-page-that-stays-current.md). A small script updates it, in place of reloading.
 
@@ -78,6 +79,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 - [A download without sockets](a-download-without-sockets.md). The download is a state machine, which takes events and gives actions.
 - [One scheduler of checked blocks](one-scheduler-of-blocks.md). Every long update is fetched as checked blocks, by one scheduler.
+- [Places in line](places-in-line.md). What the slowest clients waited for, and why they now queue at several caches.
 - [Datagrams or streams](datagrams-or-streams.md). Clients ask by datagram, and fall back on TCP.
 - [Sealing in one round trip](sealing-in-one-round-trip.md). How a request is encrypted without a handshake.
 - [Pulling by datagram](pulling-by-datagram.md). Long replies go by datagram too, which saves round trips.
