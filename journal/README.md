@@ -11,6 +11,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A second reading](a-second-reading.md). A stamper's count of a share and its peers' count could drift apart, and that stopped a period.
 - [A bound on the round, in bytes and seconds](a-bound-on-the-round.md). How long a liar can make each wait, and the rules that keep the sum under the deadline.
 - [No view waits for data](no-view-waits-for-data.md). A leader proposes only what six hold, and votes travel as bits. It replaces heavy votes and previews.
+- [A third reading](a-third-reading.md). Void and expired certificates could each cost a period. What is still open.
 - [Two cases that promise 2 excused, and merge orders](closing-two-excuses.md). A hand-over that arrives just before a round no longer costs a period, and nor does being behind on a revocation.
 - [The round at 80,000 relays](a-round-at-ten-times.md). Most of the time went on fetching certificates, and not on the merge.
 - [Should a round follow what changed?](following-what-changed.md). Three incremental steps were built, and each lost to a cheaper pass over the whole list.

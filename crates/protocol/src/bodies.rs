@@ -53,6 +53,12 @@ pub(crate) fn encode(base: Option<&Document>, target: &UnverifiedDocument) -> By
     lanternway_codec::encode(base.map(|base| &**base.body()), target).into()
 }
 
+/// Whether it is a delta from a document that we don't hold.
+pub(crate) fn lacks_base(cx: &Context, encoded: &[u8]) -> bool {
+    let base = lanternway_codec::peek(encoded).ok().and_then(|it| it.base);
+    base.is_some_and(|base| cx.documents().all(|it| it.period() != base))
+}
+
 /// Gives up once the new and changed entries take `limit_bytes` of text.
 pub(crate) fn decode(
     cx: &Context,

@@ -45,7 +45,9 @@ impl Roll {
     /// places. Returns whether the peer has started its roll again.
     pub fn note(&mut self, told: &Told, most: usize) -> bool {
         let places = told.first as usize..told.first as usize + told.stamped.len();
-        let is_repeated = told.first == 0 && self.uploads.first().is_some_and(|it| *it != UNTOLD);
+        let is_begun = self.uploads.first().is_some_and(|it| *it != UNTOLD);
+        // A first place counts whatever its date, or a thief could date its owner's roll far ahead for good.
+        let is_repeated = told.first == 0 && (is_begun || told.parent < self.parent);
         let is_anew = told.parent > self.parent || is_repeated;
         if is_anew && told.parent != self.parent {
             (self.parent, self.uploads) = (told.parent, Vec::new());

@@ -2,7 +2,6 @@
 
 use std::{mem, time::Duration};
 
-use lanternway_codec::DecodeError;
 use lanternway_format::{Digest, DocumentId, Endorsement, PublicKey, Purpose};
 
 use super::{Authority, Peer};
@@ -260,12 +259,10 @@ impl Authority {
         if self.cx.document(digest).is_some() {
             return Ok(());
         }
-        let is_useful = self.take_body(digest, signatures, encoded);
         // Our base may have moved on since we asked, and finding that out costs nothing.
-        if !matches!(
-            is_useful,
-            Ok(true) | Err(Offence::Delta(DecodeError::WrongBase { .. }))
-        ) {
+        let is_stale = bodies::lacks_base(&self.cx, encoded);
+        let is_useful = self.take_body(digest, signatures, encoded);
+        if is_useful != Ok(true) && !is_stale {
             self.fetcher.shun(&self.cx, from);
         }
         is_useful.map(drop)

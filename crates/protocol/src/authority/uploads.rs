@@ -1,6 +1,6 @@
 //! Passes certificates between peers and the parts that keep or need them.
 
-use lanternway_format::{Digest, PublicKey, Revoked};
+use lanternway_format::{Digest, PublicKey};
 
 use super::Authority;
 use crate::{
@@ -46,11 +46,9 @@ impl Authority {
         if asked.is_empty() {
             return Ok(());
         }
-        // Each vote is judged by the revocations of its own parent, which may be older than ours.
-        certified.verify(&cx.trust, Revoked::Ignored)?;
-        let is_void = certificate.has_revoked_key(&cx.trust, cx.height());
+        // A void one would leave its uploads wanted, and a liar can make any number with its revoked key.
+        certified.verify(&cx.trust, revocations_on(cx.height(), date.height))?;
         if let Some(catch_up) = &mut self.catch_up
-            && !is_void
             && !is_too_far_ahead(cx, date)
         {
             let recovered = catch_up.handle_uploads(cx, from, &certified, &asked);
@@ -62,9 +60,6 @@ impl Authority {
         }
         self.held
             .hold(cx, effects, &certified, asked, Ground::Fetched);
-        if is_void {
-            certified.verify(&cx.trust, revocations_on(cx.height(), date.height))?;
-        }
         self.ledger.handle_certificate(&certified);
         Ok(())
     }

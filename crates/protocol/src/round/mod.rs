@@ -332,13 +332,15 @@ impl Round {
     }
 
     /// How much new text we expand for a fetched body. A short delta can describe the longest list, and
-    /// reading that takes much of a view. So while the round can finish on our document, only a quorum's
-    /// word makes us read more than that document's length.
+    /// reading that takes much of a view. So until our document's successor is overdue, and while the round
+    /// can finish on our document, only a quorum's word makes us read more than that document's length.
     pub fn most_body_bytes(&self, cx: &Context, digest: Digest) -> usize {
         let decided = (self.progress.decided.as_ref()).map(|decided| decided.claim.subject);
-        let is_needless = cx.is_round_running()
-            && ![decided, self.locked()].contains(&Some(digest))
-            && self.usable.len() >= cx.committee.quorum();
+        let is_current =
+            cx.now.wall < (cx.network().schedule()).deadline(cx.newest_period().next());
+        let can_finish = cx.is_round_running() && self.usable.len() >= cx.committee.quorum();
+        let is_needless =
+            (is_current || can_finish) && ![decided, self.locked()].contains(&Some(digest));
         match cx.newest().filter(|_| is_needless) {
             Some(newest) => newest.body_bytes().max(LEAST_BODY_LIMIT_BYTES),
             None => usize::MAX,

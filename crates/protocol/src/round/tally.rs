@@ -6,8 +6,10 @@ use std::{
     sync::Arc,
 };
 
-use lanternway_format::{Digest, DocumentId, Height, Period, PublicKey, Seat, UnverifiedDocument};
-use lanternway_merge::Vote;
+use lanternway_format::{
+    Digest, DocumentId, Fingerprint, Height, Period, PublicKey, Seat, UnverifiedDocument,
+};
+use lanternway_merge::{Vote, VoteError};
 
 use super::votes::is_on_older_parent;
 use crate::{
@@ -55,6 +57,8 @@ struct Open {
     /// The oldest certificate that counts on that parent.
     date: Date,
     missing: Lacking<Dated, { 2 * MAX_FETCH_ITEMS }>,
+    /// Whose uploads have arrived.
+    relays: BTreeSet<Fingerprint>,
 }
 
 impl Open {
@@ -64,12 +68,18 @@ impl Open {
         cx: &Context,
         held: &Holdings,
         proofs: &mut BTreeMap<Dated, Arc<Proof>>,
-    ) -> &[Dated] {
-        self.missing.next(|wanted| {
+    ) -> Result<&[Dated], VoteError> {
+        let mut is_repeated = false;
+        let missing = self.missing.next(|wanted| {
             let proof = held.prove(*wanted, &cx.trust, self.height);
-            proofs.extend(proof.map(|proof| (*wanted, proof.clone())));
+            if let Some((proof, upload)) = proof.zip(held.get(&wanted.descriptor)) {
+                proofs.insert(*wanted, proof.clone());
+                // One relay can have any number of descriptors certified, and each would lengthen the merge.
+                is_repeated |= !self.relays.insert(upload.relay);
+            }
             proof.is_none()
-        })
+        });
+        (!is_repeated).then_some(missing).ok_or(VoteError::Order)
     }
 }
 
@@ -171,6 +181,7 @@ impl Votes {
                             height: body.map_or(Height::ZERO, |body| body.height),
                             date,
                             missing,
+                            relays: BTreeSet::new(),
                             vote,
                         })
                     }
@@ -181,7 +192,14 @@ impl Votes {
                 };
             }
             if let State::Open(open) = &mut held.state {
-                let missing = open.complete(cx, holdings, &mut self.proofs);
+                let missing = match open.complete(cx, holdings, &mut self.proofs) {
+                    Ok(missing) => missing,
+                    Err(error) => {
+                        effects.refuse(Some(held.from), EvidenceError::from(error));
+                        held.state = State::Bad;
+                        continue;
+                    }
+                };
                 // Our own vote lacks a certificate only if the journal survived and the disk
                 // didn't. Then any peer may have it.
                 let sources = if source == cx.identity && !missing.is_empty() {

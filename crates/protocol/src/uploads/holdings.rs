@@ -367,7 +367,7 @@ impl Holdings {
     pub fn best_stamped(&self, cx: &Context) -> Vec<Digest> {
         let best = self.for_vote(cx, Period(u64::MAX));
         let named = BTreeSet::from_iter(best.iter().map(SignedDescriptor::digest));
-        let mut all = self.stamped_and_unlisted();
+        let mut all = self.stamped_and_unlisted(cx);
         all.retain(|digest| named.contains(digest));
         all
     }
@@ -408,9 +408,14 @@ impl Holdings {
         self.unlisted.contains(descriptor)
     }
 
-    /// The unlisted uploads that we have stamped. Those of one certificate are together.
-    pub fn stamped_and_unlisted(&self) -> Vec<Digest> {
-        let stamped = |digest: &Digest| Some((*digest, self.uploads[digest].stamped().next()?));
+    /// The unlisted uploads that we have stamped and can prove. Those of one certificate are together.
+    ///
+    /// A liar can have us recover expired ones. Peers would ask us for those in vain, and get no further.
+    pub fn stamped_and_unlisted(&self, cx: &Context) -> Vec<Digest> {
+        let stamped = |digest: &Digest| {
+            let proof = self.uploads[digest].stamped().find(|it| it.is_good(cx));
+            Some((*digest, proof?))
+        };
         let Bundle(bundle) = self.unlisted.iter().filter_map(stamped).collect();
         (bundle.into_values().flat_map(|(_, digests)| digests)).collect()
     }
@@ -431,7 +436,8 @@ impl Holdings {
                 let is_its_own = upload.holders >> asker.0 & 1 == 1;
                 let is_owed = |proof: &&Arc<Proof>| {
                     (proof.stamped_from.is_some() || is_its_own)
-                        && !(proof.is_suspect || is_too_far_ahead(cx, proof.date))
+                        && proof.is_good(cx)
+                        && !is_too_far_ahead(cx, proof.date)
                         && (proof.date.height.after(RECENT_DOCUMENTS) >= cx.height()
                             || self.unlisted.contains(&descriptor))
                 };

@@ -62,7 +62,8 @@ impl Spreader {
     /// Starts our roll again, after a document or once we have caught up. A document may have made us
     /// drop what a peer has told us of, so their rolls are gone through again too.
     pub fn start_again(&mut self, cx: &Context, effects: &mut Effects, held: &Holdings) {
-        (self.roll.parent, self.roll.uploads) = (cx.newest_period(), held.stamped_and_unlisted());
+        self.roll.parent = cx.newest_period();
+        self.roll.uploads = held.stamped_and_unlisted(cx);
         (self.told, self.compacted) = (0, 0);
         self.tell_news(cx, effects);
         for heard in self.heard.values_mut() {

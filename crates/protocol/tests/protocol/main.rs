@@ -30,5 +30,6 @@ mod shares;
 mod signing;
 mod spreading;
 mod stale_keys;
+mod useless_answers;
 mod views;
 mod votes;

@@ -1,0 +1,137 @@
+//! What a liar's answers and votes may cost.
+
+use lanternway_format::{
+    Body, DocumentId, Entry, Height, Period, UnverifiedDocument, binary, testing, work::Work,
+};
+use lanternway_protocol::{
+    Message, StoragePlace,
+    message::{Brief, Encoded, Item, Ready, SignedVote, Told},
+};
+
+use crate::{rig::*, votes::has_opened};
+
+#[test]
+fn a_fetched_certificate_that_a_revocation_voids_is_not_kept() {
+    let mut rig = Rig::new();
+    rig.publish_revocation(1);
+    rig.pass(4);
+    let (relay, other) = (rig.relay(1), rig.relay(2));
+    for copies in 0..20 {
+        // Each is another certificate for the same upload, which seat 1 accepted with its revoked key.
+        let batch = [vec![relay.clone()], vec![other.clone(); copies]].concat();
+        let certificate = rig.certify(rig.batch(&batch));
+        rig.hear(2, rig.told(0, vec![relay.digest()])).unwrap();
+        rig.wait(GRACE);
+        assert!(rig.hear(2, Message::Certificate(certificate)).is_err());
+    }
+    assert_eq!(rig.records(StoragePlace::Disk, "fetched-"), 0);
+}
+
+fn claim(rig: &mut Rig, id: DocumentId) {
+    let signatures = Vec::new();
+    rig.hear(1, Message::Published { id, signatures }).unwrap();
+}
+
+/// A child of its document with 10 MB of text, nearly all of it one policy again and again.
+fn swollen(rig: &Rig) -> UnverifiedDocument {
+    let ports: Vec<_> = (0..160).map(|at| (10_000 + 2 * at).to_string()).collect();
+    let mut entry = testing::entry(0);
+    entry.profile.policy = format!("accept:{}", ports.join(",")).parse().unwrap();
+    let mut body: Body = rig.child(Period(START + 1));
+    body.entries = vec![entry; 10_000];
+    for (number, entry) in body.entries.iter_mut().enumerate() {
+        entry.profile.identity.0 = digest(number).0;
+    }
+    body.entries.sort_by_key(Entry::id);
+    UnverifiedDocument::new(body, Vec::new())
+}
+
+#[test]
+fn a_peers_word_alone_makes_it_expand_no_huge_document_before_a_deadline_is_missed() {
+    for mut rig in [Rig::new(), Rig::voting()] {
+        rig.script(1..=8, |peer| peer.tells_time = false);
+        let document = swollen(&rig);
+        let answer = body_message(&document);
+        claim(&mut rig, document.id());
+        let before = Work::HashedByte.done();
+        let _ = rig.hear(1, answer);
+        let hashed = Work::HashedByte.done() - before;
+        assert!(hashed < 5_000_000, "{hashed} bytes");
+    }
+}
+
+#[test]
+fn a_peer_whose_annex_names_another_base_than_its_document_is_shunned() {
+    let mut rig = Rig::new();
+    rig.script(1..=8, |peer| peer.tells_time = false);
+    let document = UnverifiedDocument::new(rig.child(Period(START + 1)), Vec::new());
+    let whole = lanternway_codec::encode(Some(rig.newest().body()), &document);
+    let annex = binary::encode(&(2u8, document.period(), Some(Period(1)), 0usize, 0usize));
+    let encoded = [lanternway_codec::lean_part(&whole).unwrap(), &annex].concat();
+    claim(&mut rig, document.id());
+    assert!((rig.hear(1, answer(&document, Encoded::Whole(encoded.into())))).is_err());
+    rig.forget();
+    rig.assert_after(4 * VIEW, |rig| {
+        rig.fetched(1).contains(&Item::Body(document.digest()))
+    });
+}
+
+#[test]
+fn a_vote_that_names_two_uploads_of_one_relay_is_not_merged() {
+    let mut rig = Rig::voting();
+    let both = [1, 2].map(|revision| rig.revision(1, revision));
+    let certificate = rig.certify(rig.batch(&both));
+    rig.hear_vote(&rig.vote(8, |vote| {
+        vote.uploads = certificate.batch.header.descriptors.clone();
+        vote.uploads.sort();
+    }));
+    let _ = rig.hear(8, Message::Certificate(certificate));
+    rig.hear_votes(1..=5);
+    let sent = rig.sent(rig.leader(0)).into_iter().rev();
+    let held = find!(sent, Message::Ready(Ready { votes, .. }) => votes.len());
+    assert_eq!(held, Some(6));
+}
+
+#[test]
+fn a_roll_that_a_thief_dated_far_ahead_gives_way_to_its_owners() {
+    let mut rig = Rig::voting();
+    let thiefs = Told {
+        parent: Period(u64::MAX),
+        first: 1,
+        stamped: vec![digest(0)],
+    };
+    rig.hear(1, Message::Told(thiefs)).unwrap();
+    let vote = rig.vote(1, |vote| vote.uploads = vec![digest(1)]);
+    let mut parts: lanternway_merge::VoteParts = binary::open(&vote.content).unwrap();
+    parts.uploads.clear();
+    let content = binary::seal(&parts).into();
+    let brief = Brief {
+        vote: SignedVote { content, ..vote },
+        places: vec![1].into(),
+    };
+    rig.hear(1, rig.told(0, vec![digest(1)])).unwrap();
+    rig.hear(1, Message::VoteInBrief(brief)).unwrap();
+    assert!(has_opened(&rig, 1));
+}
+
+#[test]
+fn it_tells_of_no_recovered_upload_whose_certificate_has_expired() {
+    let mut rig = Rig::stopped(START, |_| {});
+    rig.script([1], |peer| peer.helps_catch_up = false);
+    rig.restart();
+    let nonce = find!(rig.sent(1), Message::CatchUp { nonce } => nonce).unwrap();
+    let expired = rig.certificate_at(Height(START - 13), rig.relay(1));
+    let (newest, uploads) = (None, vec![dated(&expired)]);
+    let holdings = Message::Holdings {
+        nonce,
+        newest,
+        uploads,
+    };
+    rig.hear(1, holdings).unwrap();
+    rig.hear(1, Message::Certificate(expired.clone())).unwrap();
+    rig.wait(VIEW);
+    // A peer would ask for it in vain, and 257 such would keep it from asking for anything else.
+    let told = find!(rig.sent(2), Message::Told(told) => told.stamped);
+    assert_eq!(rig.fetch([rig.item(upload_of(&expired))]), Ok(vec![]));
+    assert_eq!(told, None);
+}
