@@ -19,8 +19,8 @@ The search could hardly have found the first three. They need a revocation, or t
 ## Still open
 
 - **A hand-over can lose a period with no liar.** Its messages to four members are lost across a cut. The others have pledged that period, and the four vote in the old committee,
-  so after the heal neither committee has six. `lanternway-sim handovers --first 7008` fails so, as do 7133 and 7158, of 162 seeds. It is older than the redesign. Nobody has seen whether the next period recovers.
-- **One reset connection between honest authorities costs a view,** since the greeting puts the whole vote and roll, 630 kB, on the round's lane. With three bad leaders and junk, all served after 14.5 s and not 11.
+  so after the heal neither committee has six. `lanternway-sim handovers --first 7008` fails so, as do 7133 and 7158, of 162 seeds. It is older than the redesign. Each loses just that period, and completes its hand-over.
+- **One reset connection between honest authorities can cost a view,** since the greeting puts the whole vote and roll, 630 kB, on the round's lane. With three bad leaders and junk, all served after 14.5 s and not 11, in two of six timings.
 - **A lying leader needs only one connected holder of the document,** where the bound assumes four. Fetching 450 kB then took 3.6 s.
 
 These were reasoned and not played:

@@ -29,4 +29,9 @@ revision, so it accused six honest authorities when an unlisted key was retired,
 ## CI
 
 CI took 1,874 s, as it built and tested one thing after another on 32 cores. It now builds everything side by side, runs the README's tests alone, and then runs
-side by side the three groups that mostly wait (4eaf1cc). No test runs beside a build, since tests have deadlines.
+side by side the groups that mostly wait (4eaf1cc). No test runs beside a build, since tests have deadlines.
+
+That made upgrade tests fail twice with a port in use. Release 0.1 claims ports in another way than later releases, so networks that start together can take each other's.
+The tests of each earlier release now have a network namespace of their own.
+
+On two cores the suite takes 566 s, of which the 40 tests that still run on processes take 213.
