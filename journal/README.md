@@ -123,3 +123,25 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [The new download on real sockets](the-new-download-on-real-sockets.md). Cold starts gained a third, some loads got worse, and why it was kept.
 - [The stand-in on 730 machines](the-stand-in.md). The first runs at full size.
 - [Rehearsing the sealed herd](rehearsing-the-sealed-herd.md). Sealing and guards, tried on 76 machines.
+
+## Bugs
+
+### Lost disks
+
+### Uploads and relays
+
+### Keys and committees
+
+### Rounds, clocks and links
+
+### The merge and the votes
+
+### Clients
+
+### Downloads
+
+### Following and serving
+
+### The public port
+
+### Commands and pages

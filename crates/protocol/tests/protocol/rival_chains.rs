@@ -1,0 +1,266 @@
+//! Revocations and hand-overs that only some authorities have seen.
+
+use lanternway_format::{Body, Period, RankedHandover, testing};
+use lanternway_protocol::{Input, Message, Topic};
+
+use crate::{rig::*, rounds::*};
+
+/// Gives a liar a key that revokes its first. Only its vote tells of that.
+fn revoke_first_key(nine: &mut Nine, seat: u8) {
+    let key = testing::signer(&nine.net.identities[usize::from(seat)], 2, 2);
+    nine.give(seat, Input::NewKey(key));
+}
+
+/// Heals every link, and asserts that these seats then publish the tenth round from now on time.
+#[track_caller]
+fn assert_publishes_again(nine: &mut Nine, honest: &[u8]) {
+    nine.heal();
+    let period = nine.schedule().round_at(nine.time).0 + 10;
+    nine.wait_until(nine.cut(period) + DEADLINE);
+    assert!(
+        nine.served_after(honest, period).is_some(),
+        "ten periods after the heal, in period {period}, the newest documents are {:?}; seat 0 last refused: {}",
+        nine.newest_periods(),
+        nine.hosts[0]
+            .last_refusal
+            .as_ref()
+            .map_or("nothing".into(), ToString::to_string),
+    );
+}
+
+// A revocation in a document that is passed over.
+
+/// Seats 0 to 2 are cut off from the other honest ones, and seat 8 lies. It completes the first round's
+/// document and shows it to those three alone. It then helps the other five to pass over that document,
+/// for this many rounds, and falls silent.
+fn passed_over(revokes: bool, rounds: u64) {
+    let mut nine = Nine::without(&[], |_| 0);
+    nine.connect(|from, to, message| match (from, to) {
+        (8, _) if matches!(message, Message::Revocation { .. }) => false,
+        (8, 3..=7) => !shows_document(ROUND, message),
+        (8, _) | (_, 8) => true,
+        _ => (from < 3) == (to < 3),
+    });
+    if revokes {
+        revoke_first_key(&mut nine, 8);
+    }
+    nine.wait_until(nine.cut(ROUND) + secs(30));
+    assert_eq!(nine.newest_periods(), [21, 21, 21, 20, 20, 20, 20, 20, 21]);
+
+    nine.connect(|from, to, _| (from < 3) == (to < 3));
+    nine.start_afresh(8);
+    let last = ROUND + rounds;
+    nine.wait_until(nine.cut(last) + secs(30));
+    assert_eq!(nine.newest_periods()[2..4], [21, last]);
+
+    nine.stop(8);
+    assert_publishes_again(&mut nine, &[0, 1, 2, 3, 4, 5, 6, 7]);
+}
+
+#[test]
+#[should_panic] // A known issue.
+fn a_revocation_that_two_documents_have_passed_over_divides_nobody() {
+    passed_over(true, 2);
+}
+
+#[test]
+fn control_a_revocation_that_one_document_has_passed_over_divides_nobody() {
+    passed_over(true, 1);
+}
+
+#[test]
+fn control_two_documents_that_pass_over_no_revocation_divide_nobody() {
+    passed_over(false, 2);
+}
+
+#[test]
+#[should_panic] // A known issue.
+fn it_takes_the_child_of_a_document_that_passed_over_its_own() {
+    let mut rig = Rig::new();
+    let (rival, later) = (rig.child(Period(ROUND + 1)), rig.child(Period(ROUND + 2)));
+    rig.publish_revocation(1);
+    let rival = rig.net.sign_by(rival, 1..=6);
+    let child = Body {
+        parent: Some(rival.id()),
+        height: later.height.next(),
+        ..later
+    };
+    assert!(rig.trust.verify(rival).is_ok());
+    assert_eq!(
+        rig.give(Input::Document(rig.net.sign_by(child, 1..=6))),
+        Ok(())
+    );
+}
+
+/// Seats 7 and 8 lie, and no fallback cache answers. They make two documents with seats 0 to 3, while seats 4 to 6 are cut off. Then seats
+/// 0 to 2 are cut off, seat 3 comes back on an old disk, and the liars make these rounds' with seats 3 to 6.
+fn final_document_passed_over(nine: &mut Nine, between: impl FnOnce(&mut Nine), rounds: u64) {
+    let is_away = |seat| (4..=6).contains(&seat);
+    nine.connect(move |from, to, message| {
+        is_away(from) == is_away(to) && !matches!(message, Message::Revocation { .. })
+            // The liars keep their confirmations to themselves.
+            && !(from >= 7 && matches!(message, Message::Handover { .. }))
+    });
+    nine.wait_until(nine.cut(ROUND + 1) + secs(30));
+    assert_eq!(nine.newest_periods(), [22, 22, 22, 22, 20, 20, 20, 22, 22]);
+
+    nine.connect(|from, to, message| {
+        (from < 3) == (to < 3) && !(from >= 7 && matches!(message, Message::Handover { .. }))
+    });
+    nine.stop(3);
+    for liar in [7, 8] {
+        nine.host(liar).stored.clear();
+        nine.stop(liar);
+    }
+    nine.wait(secs(1));
+    [3, 7, 8]
+        .into_iter()
+        .for_each(|seat| nine.start_afresh(seat));
+    between(nine);
+    let last = ROUND + 1 + rounds;
+    nine.wait_until(nine.cut(last) + secs(30));
+    assert_eq!(nine.newest_periods()[2..4], [22, last]);
+    [7, 8].into_iter().for_each(|liar| nine.stop(liar));
+}
+
+const SEVEN: &[u8] = &[0, 1, 2, 3, 4, 5, 6];
+
+#[test]
+#[should_panic] // A known issue.
+fn a_final_revocation_that_an_old_disk_lets_be_passed_over_divides_nobody() {
+    let mut nine = Nine::without(&[], |_| 0);
+    nine.connect(|_, _, _| false);
+    revoke_first_key(&mut nine, 8);
+    final_document_passed_over(&mut nine, |_| {}, 1);
+    assert_publishes_again(&mut nine, SEVEN);
+}
+
+#[test]
+fn control_a_final_document_that_an_old_disk_lets_be_passed_over_divides_nobody() {
+    let mut nine = Nine::without(&[], |_| 0);
+    final_document_passed_over(&mut nine, |_| {}, 1);
+    assert_publishes_again(&mut nine, SEVEN);
+}
+
+/// No disk is lost. Seats 0 to 2 and seats 4 to 6 are cut off in turn, and the liars help each side to a chain of
+/// this length. Seat 3 votes on both, since it sees each document only two rounds later.
+fn chains_take_turns(length: u64) {
+    let mut nine = Nine::without(&[], |_| 0);
+    for period in ROUND..ROUND + 2 * length {
+        let is_first = (period - ROUND).is_multiple_of(2);
+        let (side, away) = if is_first { (0, 4) } else { (4, 0) };
+        nine.connect(|_, _, _| false);
+        nine.wait(secs(1));
+        for liar in [7, 8] {
+            let serial = 1 + u32::from(is_first && liar == 8);
+            let key = testing::signer(&nine.net.identities[usize::from(liar)], serial, serial);
+            nine.host(liar).stored.clear();
+            nine.host(liar).newest = nine.hosts[side].newest.clone();
+            nine.start(liar, key);
+        }
+        let arrives = move |from, to, message: &Message| {
+            let is_hidden = to == 3 && shows_document(period, message);
+            (away..away + 3).contains(&from) == (away..away + 3).contains(&to)
+                && !(is_hidden || matches!(message, Message::Revocation { .. }))
+        };
+        // Seat 3 joins at the cut, when it has given up the last round.
+        nine.connect(move |from, to, it| from != 3 && to != 3 && arrives(from, to, it));
+        nine.wait_until(nine.cut(period));
+        nine.connect(arrives);
+        nine.wait_until(nine.cut(period) + secs(30));
+        assert_eq!(nine.newest_periods()[side], period);
+    }
+    assert_eq!(
+        nine.hosts[0].newest.as_ref().unwrap().body().height.0,
+        START + length
+    );
+    [7, 8].into_iter().for_each(|liar| nine.stop(liar));
+    nine.wait(PERIOD);
+    assert_publishes_again(&mut nine, SEVEN);
+}
+
+#[test]
+#[should_panic] // A known issue.
+fn a_revocation_four_deep_in_one_of_two_rival_chains_divides_nobody() {
+    chains_take_turns(4);
+}
+
+#[test]
+fn control_one_that_is_three_deep_divides_nobody() {
+    chains_take_turns(3);
+}
+
+// Honest authorities that have confirmed different hand-overs.
+
+/// Seats 0 to 3 confirm one hand-over, and seats 4 to 6 its replacement. The liars may then confirm the first.
+fn rival_handovers(liars_confirm: bool) {
+    let handover = |rank| -> RankedHandover { Rig::new().handover(ROUND + 2, rank) };
+    let mut nine = Nine::without(&[], |_| 0);
+    nine.connect(|from, to, _| !(4..=6).contains(&from) && !(4..=6).contains(&to));
+    nine.give(0, Input::Handover(handover(1)));
+    let replace = |nine: &mut Nine| nine.give(4, Input::Handover(handover(2)));
+    final_document_passed_over(&mut nine, replace, 2);
+    nine.heal();
+    let handover = handover(1).handover;
+    let confirmations = [7, 8].map(|seat| nine.sign(seat, Topic::Confirmation, handover.digest()));
+    let message = Message::Handover {
+        handover,
+        confirmations: confirmations.into(),
+        releases: Vec::new(),
+    };
+    if liars_confirm {
+        nine.send(8, 0, message);
+    }
+    assert_publishes_again(&mut nine, SEVEN);
+}
+
+#[test]
+#[should_panic] // A known issue.
+fn authorities_that_are_divided_between_two_handovers_go_on_publishing() {
+    rival_handovers(true);
+}
+
+#[test]
+fn control_they_go_on_publishing_if_the_liars_confirm_neither() {
+    rival_handovers(false);
+}
+
+// A hand-over that is cut off from some members, as in `lanternway-sim handovers --first 7008`.
+
+/// Nobody lies. Only the first `pledgers` seats hear of the confirmations until 6 s into the hand-over's
+/// first round, and these seats go down before it.
+fn handover_cut_off(pledgers: u8, down: &[u8]) {
+    let mut nine = Nine::without(&[], |_| 0);
+    nine.connect(move |_, to, it| to < pledgers || !matches!(it, Message::Handover { .. }));
+    nine.give(0, Input::Handover(Rig::new().handover(ROUND + 2, 0)));
+    nine.wait_until(nine.cut(ROUND + 2) - secs(20));
+    down.iter().for_each(|seat| nine.stop(*seat));
+    nine.wait(secs(26));
+    nine.heal();
+    nine.wait_until(nine.cut(ROUND + 3) - SKEW);
+    let running = Vec::from_iter((0..9).filter(|seat| !down.contains(seat)));
+    assert!(
+        nine.served_after(&running, ROUND + 2).is_some(),
+        "52 s after the heal the newest documents are {:?}",
+        nine.newest_periods(),
+    );
+}
+
+#[test]
+#[should_panic] // A known issue.
+fn a_handover_that_four_or_five_have_released_loses_no_period() {
+    handover_cut_off(5, &[]);
+    handover_cut_off(4, &[]);
+}
+
+#[test]
+#[should_panic] // A known issue.
+fn a_handover_that_three_of_eight_have_released_loses_no_period() {
+    handover_cut_off(3, &[7]);
+}
+
+#[test]
+fn control_one_that_three_or_six_of_nine_have_released_loses_none() {
+    handover_cut_off(3, &[]);
+    handover_cut_off(6, &[]);
+}
