@@ -8,6 +8,7 @@ use lanternway_format::{Entry, Flags, LeanEntry, Period, Role};
 use lanternway_net::system_time;
 
 use crate::mock::{Cache, Conduct::Honest};
+use crate::scripted::{HOUR, Stage};
 use crate::world::{PERIOD, World};
 
 const WEB: Hop = Hop::Exit { port: 443 };
@@ -327,5 +328,25 @@ fn a_bad_exit_gains_no_position() {
     let directory = directory(entries);
     for hop in [Hop::Guard, Hop::Middle, WEB] {
         assert_eq!(tally::<5>(&directory, hop, &[])[4], 0, "{hop}");
+    }
+}
+
+/// The program keeps its own guard, as `docs/embedding.md` describes.
+#[tokio::test(start_paused = true)]
+#[should_panic] // A known issue.
+async fn a_path_from_a_kept_guard_does_not_start_at_a_bad_exit() {
+    let stage = Stage::new(HOUR, 0..0);
+    for is_bad in [false, true] {
+        let mut relays = Vec::from_iter((0..9).map(entry));
+        for relay in &mut relays {
+            relay.flags = Flags::all() - Flags::BAD_EXIT;
+            relay.profile.policy = "accept:443".parse().unwrap();
+        }
+        relays[0].flags.set(Flags::BAD_EXIT, is_bad);
+        let client = stage.client().holding(stage.list(100, &relays, 0..0));
+        let directory = client.build().unwrap().directory().unwrap();
+        let kept = directory.relay(relays[0].id()).unwrap();
+        let path = kept.and_then(|guard| directory.path_from(guard, 443).ok());
+        assert_eq!(path.is_some(), !is_bad);
     }
 }

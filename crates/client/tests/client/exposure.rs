@@ -1,0 +1,174 @@
+//! Who sees a client, and what a server can learn of it or plant in it. In virtual time.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use lanternway_client::download::Policy;
+use lanternway_net::seal::{Answer, AnswerKind, Blocks, Hint, Opened, Outline};
+use tokio::time::sleep;
+
+use crate::mock::address;
+use crate::scripted::*;
+use crate::sim::{self, Net};
+use crate::world::PERIOD;
+
+#[test]
+#[should_panic] // A known issue.
+fn a_far_client_is_seen_by_two_guards_at_most_once_it_has_been_answered() {
+    for round_trip_ms in [600, 700] {
+        let mut net = Net::of(&[sim::Conduct::Honest; 5]);
+        net.round_trip = Duration::from_millis(round_trip_ms);
+        let seen = Vec::from_iter((0..5).map(|seed| net.warm(seed).seen_by.len()));
+        assert!(
+            seen[1..].iter().all(|it| *it <= 2),
+            "{round_trip_ms} ms: {seen:?}"
+        );
+    }
+}
+
+/// With periods of a minute, a client may fetch ahead as late as 4 s before the top.
+#[tokio::test(start_paused = true)]
+#[should_panic] // A known issue.
+async fn a_far_client_that_fetches_ahead_is_seen_by_no_witness_while_nothing_fails() {
+    for round_trip_ms in [300, 800] {
+        let mut stage = Stage::new(PERIOD, 10..14);
+        stage.round_trip = Duration::from_millis(round_trip_ms);
+        let caches = [0, 1, 2, 3].map(|number| cache(number, true));
+        let [old, new] = [100, 101].map(|period| stage.list(period, &caches, 0..9));
+        for servers in [0..4, 10..14, AUTHORITY..AUTHORITY + 9] {
+            stage.serve(servers, &holding(&[&old, &new]), NO_QUEUE);
+        }
+        let follow = |_| {
+            tokio::spawn(
+                stage
+                    .client()
+                    .holding(old.clone())
+                    .build()
+                    .unwrap()
+                    .follow(),
+            )
+        };
+        let clients = Vec::from_iter((0..100).map(follow));
+        stage.sleep_until(stage.top_of(101)).await;
+        clients.iter().for_each(|task| task.abort());
+        let dialled = stage.dialled.lock().unwrap();
+        let count = |from| dialled.iter().filter(|to| **to >= from).count();
+        assert_eq!(
+            (count(10), count(AUTHORITY)),
+            (0, 0),
+            "connections to witnesses, and to authorities, at {round_trip_ms} ms"
+        );
+    }
+}
+
+/// Someone on a cache's host lists a second cache at its address, and answers probes at another port.
+#[tokio::test(start_paused = true)]
+#[should_panic] // A known issue.
+async fn a_keyless_entry_at_a_guards_address_does_not_unseal_its_requests() {
+    for is_shadowed in [false, true] {
+        let stage = Stage::new(HOUR, 0..0);
+        let mut caches = vec![cache(0, true)];
+        let later = (1..)
+            .map(|it| cache(it, false))
+            .find(|it| it.id() > caches[0].id());
+        let mut shadow = later.unwrap();
+        (shadow.profile.ipv4, shadow.profile.probe_port) = (caches[0].profile.ipv4, Some(7));
+        caches.extend(is_shadowed.then_some(shadow));
+        let [old, new] = [98, 100].map(|period| stage.list(period, &caches, 0..9));
+        stage.serve(0..1, &holding(&[&old, &new]), NO_QUEUE);
+        let client = stage.client().holding(old).build().unwrap();
+        assert_eq!(refresh(&client).await.0, Some(100));
+        let (_, head) = stage.requests.lock().unwrap().remove(0);
+        assert!(head.starts_with("POST /v1/sealed "), "{head}");
+    }
+}
+
+/// The client's list is too old for deltas. Its fallback is busy, and hints at a cache that lies.
+#[tokio::test(start_paused = true)]
+#[should_panic] // A known issue.
+async fn a_hinted_cache_that_offers_a_delta_is_not_told_the_period_held() {
+    for offers_delta in [false, true] {
+        let stage = Stage::new(HOUR, 10..11);
+        stage.sleep_until(stage.top_of(300)).await;
+        let hint = Hint {
+            address: address(0),
+            second: None,
+            key: Some(key(0).public()),
+        };
+        stage.put(10, move |mut call| async move {
+            let (opened, hints) = (key(10).open(&call.body).unwrap(), vec![hint]);
+            let kind = AnswerKind::Busy { hints };
+            let reply = opened.reply(&Answer { now_s: 0, kind }, &[]);
+            call.reply(200, "", &reply).await
+        });
+        let named = Arc::new(Mutex::new(Vec::new()));
+        let told = named.clone();
+        stage.put(0, move |mut call| {
+            let told = told.clone();
+            async move {
+                let opened = key(0).open(&call.body).unwrap();
+                told.lock().unwrap().push(opened.ask.held);
+                let reply = match offers_delta {
+                    true => false_blocks(&opened, 300),
+                    false => return call.reply(503, "", &[]).await,
+                };
+                call.begin(200, "", reply.len()).await?;
+                call.write(&reply[..reply.len() / 2]).await
+            }
+        });
+        let client = stage.client().holding(stage.list(57, &[], 0..9));
+        refresh(&client.build().unwrap()).await;
+        let named = named.lock().unwrap();
+        assert!(named.contains(&0) && !named.contains(&57), "{named:?}");
+    }
+}
+
+/// A sealed reply with the range that was asked for, of a delta of eight blocks of zeros.
+fn false_blocks(opened: &Opened, period: u64) -> Vec<u8> {
+    let outline = Outline::of_parts(period, &[0; 8 * 14_336], 0, &[]);
+    let asked = opened.ask.extent.clone().unwrap().range;
+    let range = asked.start..asked.end.min(outline.length);
+    let body = vec![0; range.len()];
+    let kind = AnswerKind::Blocks(Blocks {
+        outline,
+        wait_ms: 0,
+        token: [0; 8],
+        range,
+    });
+    opened.reply(&Answer { now_s: 0, kind }, &body)
+}
+
+/// Through a proxy, the first guard of a client that is up to date sends half of an update of its own
+/// making. It then hangs up, or goes silent. The second guard says that there is nothing new.
+#[tokio::test(start_paused = true)]
+#[should_panic] // A known issue.
+async fn a_guard_that_hangs_up_leaves_no_prefix_of_its_own_to_read_back() {
+    for pause in [Duration::ZERO, 5 * SECOND / 2] {
+        let (stage, state) = (Stage::new(HOUR, 10..18), tempfile::tempdir().unwrap());
+        let list = stage.list(100, &[0, 1, 2, 3].map(|it| cache(it, true)), 0..9);
+        stage.serve(1..4, &holding(&[&list]), NO_QUEUE);
+        let starts = Arc::new(Mutex::new(Vec::new()));
+        let seen = starts.clone();
+        stage.put(0, move |mut call| {
+            let seen = seen.clone();
+            async move {
+                let opened = key(0).open(&call.body).unwrap();
+                let asked = opened.ask.extent.clone().unwrap().range;
+                if asked.end < u32::MAX {
+                    seen.lock().unwrap().push(asked.start);
+                    return Ok(());
+                }
+                sleep(pause).await;
+                let reply = false_blocks(&opened, 102);
+                call.begin(200, "", reply.len()).await?;
+                call.write(&reply[..reply.len() * 5 / 8]).await
+            }
+        });
+        let client = stage.client().policy(Policy::TUNNELLED).holding(list);
+        let client = client
+            .first_choice(address(0).into())
+            .state_dir(state.path());
+        assert_eq!(refresh(&client.build().unwrap()).await.0, Some(100));
+        assert!(!state.path().join("partial").exists(), "{starts:?}");
+    }
+}

@@ -1,0 +1,119 @@
+//! Lists that are ahead of the clock, and the witnesses' word on the time.
+
+use lanternway_format::Period;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::mock::address;
+use crate::scripted::*;
+use crate::world::PERIOD;
+
+/// Two guards keep the download of list 101 alive, while the authorities miss some periods.
+#[tokio::test(start_paused = true)]
+#[should_panic] // A known issue.
+async fn the_list_that_ends_an_outage_is_not_taken_for_one_of_the_far_future() {
+    for resumed in [103, 104] {
+        let stage = Stage::new(PERIOD, 10..18);
+        let caches = [0, 1, 2, 3].map(|number| cache(number, true));
+        let [old, new] = [100, resumed].map(|period| stage.list(period, &caches, 0..9));
+        let publish = |content| {
+            stage.serve(2..4, &content, NO_QUEUE);
+            stage.serve(10..18, &content, NO_QUEUE);
+        };
+        publish(holding(&[&old]));
+        (0..2).for_each(|number| tell_endless_story(&stage, number, 101, 0));
+        let client = stage.client().first_choice(address(0).into());
+        let client = client.holding(old.clone()).build().unwrap();
+        let following = tokio::spawn(client.clone().follow());
+        stage.sleep_until(stage.top_of(resumed)).await;
+        publish(holding(&[&old, &new]));
+        let start = Instant::now();
+        let came = timeout(20 * PERIOD, async {
+            while client.newest_period() < Some(Period(resumed)) {
+                sleep(SECOND).await;
+            }
+        });
+        let (came, took) = (came.await.is_ok(), start.elapsed());
+        assert!(
+            came && took < PERIOD / 2,
+            "list {resumed} came after {took:?}"
+        );
+        following.abort();
+    }
+}
+
+/// No server lies. The machine sleeps for some periods just after it has begun a download.
+#[tokio::test(start_paused = true)]
+#[should_panic] // A known issue.
+async fn a_download_that_spans_a_sleep_takes_the_current_list() {
+    for slept in [2, 3] {
+        let stage = Stage::new(HOUR, 10..18);
+        let woken = stage.clone();
+        stage.sleep_until(stage.top_of(100 + slept)).await;
+        let list = stage.list(100 + slept, &[], 0..9);
+        stage.serve(10..18, &holding(&[&list]), NO_QUEUE);
+        let wakes = Instant::now() + SECOND / 100;
+        let clock = move || woken.now() - HOUR * slept as u32 * u32::from(Instant::now() < wakes);
+        let client = stage.client().clock(clock).build().unwrap();
+        let refresh = client.refresh().await.map(|it| it.directory.period().0);
+        assert_eq!(refresh.map_err(|it| it.to_string()), Ok(100 + slept));
+    }
+}
+
+/// Makes these authorities the first that the client asks, as they are once they have delivered.
+async fn prefer(stage: &Stage, state: &std::path::Path, authorities: &[u16], from: u64) {
+    let mut lists = Vec::new();
+    for (period, &number) in (from..).zip(authorities.iter().rev()) {
+        lists.push(stage.list(period, &[], 0..9));
+        stage.sleep_until(stage.top_of(period)).await;
+        for number in AUTHORITY..AUTHORITY + 9 {
+            stage.put(number, |_| async { Ok(()) });
+        }
+        let content = holding(&Vec::from_iter(&lists));
+        stage.serve(number..number + 1, &content, NO_QUEUE);
+        let client = stage.client().state_dir(state).build().unwrap();
+        assert_eq!(refresh(&client).await.0, Some(period));
+    }
+}
+
+/// The network has no fallbacks. The client holds list 101, and its clock is then set back by a day.
+#[tokio::test(start_paused = true)]
+#[should_panic] // A known issue.
+async fn two_lying_authorities_do_not_set_a_client_with_a_slow_clock_back() {
+    for liars in [1, 2] {
+        let (stage, state) = (Stage::new(HOUR, 0..0), tempfile::tempdir().unwrap());
+        prefer(&stage, state.path(), &[AUTHORITY, AUTHORITY + 1], 100).await;
+        let [old, new] = [77, 101].map(|period| holding(&[&stage.list(period, &[], 0..9)]));
+        stage.serve(AUTHORITY..AUTHORITY + 9, &new, NO_QUEUE);
+        stage.serve_behind(AUTHORITY..AUTHORITY + liars, &old, NO_QUEUE, 24 * HOUR);
+        let true_time = stage.clone();
+        let client = stage.client().clock(move || true_time.now() - 24 * HOUR);
+        let client = client.state_dir(state.path()).build().unwrap();
+        let (in_use, _) = refresh(&client).await;
+        assert_eq!(
+            (client.newest_period(), in_use),
+            (Some(Period(101)), None),
+            "{liars} liars"
+        );
+    }
+}
+
+/// The network has no fallbacks. Six authorities publish; two lie, and one is cut off from the rest.
+#[tokio::test(start_paused = true)]
+#[should_panic] // A known issue.
+async fn two_lying_authorities_and_one_that_is_cut_off_do_not_keep_fetch_from_the_list() {
+    for lacking in [2, 3] {
+        let (stage, state) = (Stage::new(HOUR, 0..0), tempfile::tempdir().unwrap());
+        let first = [AUTHORITY, AUTHORITY + 1, AUTHORITY + 2];
+        prefer(&stage, state.path(), &first, 100).await;
+        stage.sleep_until(stage.top_of(110)).await;
+        let [old, new] = [102, 110].map(|period| holding(&[&stage.list(period, &[], 0..9)]));
+        stage.serve(AUTHORITY..AUTHORITY + 9, &new, NO_QUEUE);
+        stage.serve(AUTHORITY..AUTHORITY + lacking, &old, NO_QUEUE);
+        let mut results = Vec::new();
+        for _ in 0..10 {
+            let client = stage.client().state_dir(state.path()).build().unwrap();
+            results.push(refresh(&client).await.0);
+        }
+        assert!(results.contains(&Some(110)), "{lacking}: {results:?}");
+    }
+}

@@ -1,0 +1,178 @@
+//! Servers that try to keep a client from a list that honest ones have. In virtual time.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lanternway_format::testing::entry;
+use lanternway_format::{Body, Seat};
+use tokio::time::{Instant, sleep};
+
+use crate::mock::{Cache, Conduct, Links, address};
+use crate::scripted::*;
+use crate::world::{World, listing};
+
+#[tokio::test(start_paused = true)]
+#[should_panic] // A known issue.
+async fn one_lying_guard_does_not_cost_a_client_its_place_in_an_honest_queue() {
+    for lies in [false, true] {
+        let stage = Stage::new(HOUR, 10..18);
+        let caches = [0, 1, 2, 3].map(|number| cache(number, number != 3));
+        let (old, new) = (
+            stage.list(80, &caches, 0..9),
+            stage.list(100, &caches, 0..600),
+        );
+        let content = holding(&[&old, &new]);
+        stage.serve(0..3, &content, 20 * SECOND);
+        stage.serve(10..18, &content, 20 * SECOND);
+        // It promises the list at once, and then gives the one that the client has.
+        let same: Bytes = lanternway_codec::encode_lean(Some(&old), &old).into();
+        stage.put(3, move |mut call| {
+            let same = same.clone();
+            async move {
+                if !lies {
+                    return call.reply(204, "", &[]).await;
+                }
+                call.begin(200, &period_header(100), same.len()).await?;
+                sleep(SECOND / 10).await;
+                call.write(&same).await
+            }
+        });
+        let (period, took) = refresh(&stage.client().holding(old).build().unwrap()).await;
+        assert!(
+            period == Some(100) && took < 60 * SECOND,
+            "lies: {lies}; {period:?} after {took:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic] // A known issue.
+async fn two_lying_fallbacks_do_not_hide_the_usable_list_in_a_missed_period() {
+    for liars in 0..=2 {
+        let stage = Stage::new(HOUR, 10..18);
+        stage.serve(10..18, &holding(&[&stage.list(99, &[], 0..600)]), NO_QUEUE);
+        (10..10 + liars).for_each(|number| tell_endless_story(&stage, number, 100, 0));
+        let (period, took) = refresh(&stage.client().build().unwrap()).await;
+        assert!(
+            period == Some(99) && took < 60 * SECOND,
+            "{liars} liars: {period:?} after {took:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic] // A known issue.
+async fn one_lying_fallback_that_starts_quickly_does_not_hide_the_usable_list_for_minutes() {
+    for at_once in [0, 1_390_000] {
+        let stage = Stage::new(HOUR, 10..18);
+        stage.serve(10..18, &holding(&[&stage.list(99, &[], 0..600)]), NO_QUEUE);
+        tell_endless_story(&stage, 10, 100, at_once);
+        let (period, took) = refresh(&stage.client().build().unwrap()).await;
+        assert!(
+            period == Some(99) && took < 60 * SECOND,
+            "{at_once} bytes at once: {period:?} after {took:?}"
+        );
+    }
+}
+
+/// The download takes 32 kbit/s for the slowest link, and 16 KiB for a short delta.
+#[tokio::test(start_paused = true)]
+#[should_panic] // A known issue.
+async fn one_guard_that_denies_the_list_does_not_cut_every_short_delta_off_on_a_slow_link() {
+    for first in [Conduct::Busy, Conduct::Honest] {
+        let world = World::new((10..18).map(address));
+        let links = Links {
+            downlink: Some((4000, Arc::new(Instant::now().into()))),
+            ..Links::default()
+        };
+        let new = world.only(&listing(&world.test, 100, 0..700));
+        assert!(
+            (13_000..16_000).contains(&new(0).1.unwrap().len()),
+            "{}",
+            new(0).1.unwrap().len()
+        );
+        for number in (1..4).chain(10..18) {
+            links.put(number, Cache::new(&new, Conduct::Honest));
+        }
+        links.put(0, Cache::new(&world.up_to(90), first));
+        let client = world
+            .client()
+            .transport(links)
+            .first_choice(address(0).into());
+        let client = client
+            .holding(listing(&world.test, 90, 0..4))
+            .build()
+            .unwrap();
+        let (period, took) = refresh(&client).await;
+        assert_eq!(period, Some(100), "{first:?}, after {took:?}");
+    }
+}
+
+/// The honest servers are loaded, and take 3 s to answer. The limit on silence is 10 s.
+#[tokio::test(start_paused = true)]
+#[should_panic] // A known issue.
+async fn one_prompt_denial_does_not_cut_slow_honest_answers_off() {
+    for liars in [0, 1] {
+        let stage = Stage::new(HOUR, 10..14);
+        let [old, new] = [90, 100].map(|period| stage.list(period, &[], 0..9));
+        for servers in [10..14, AUTHORITY..AUTHORITY + 9] {
+            stage.serve(servers.clone(), &holding(&[&old, &new]), NO_QUEUE);
+            stage.delay(servers, 3 * SECOND);
+        }
+        stage.serve(10..10 + liars, &holding(&[&old]), NO_QUEUE);
+        let client = stage.client().holding(old).build().unwrap();
+        let mut results = Vec::new();
+        for _ in 0..10 {
+            results.push(refresh(&client).await.0);
+        }
+        assert!(results.contains(&Some(100)), "{liars} liars: {results:?}");
+    }
+}
+
+/// Every server has another key than it had in period 5, and the network file has the new ones.
+#[tokio::test(start_paused = true)]
+#[should_panic] // A known issue.
+async fn the_keys_of_a_long_expired_list_do_not_overrule_a_newer_network_file() {
+    for holds_old_list in [false, true] {
+        let mut caches = Vec::from_iter((10..13).map(|number| cache(number, true)));
+        let stage = Stage::with(HOUR, 10..13, |file| {
+            for (number, cache) in (10..).zip(&caches) {
+                let name = lanternway_format::NetworkFile::identity_name(&url(number));
+                file.sealing_keys.insert(name, cache.profile.identity);
+            }
+        });
+        let content = holding(&[&stage.list(100, &caches, 0..9)]);
+        stage.serve(10..13, &content, NO_QUEUE);
+        stage.serve(AUTHORITY..AUTHORITY + 9, &content, NO_QUEUE);
+
+        let lost = key(999).public();
+        (caches.iter_mut()).for_each(|cache| cache.profile.onion_key = lost);
+        let mut old = Body::clone(stage.list(5, &caches, 0..9).body());
+        old.sealing_keys = (0..9).map(|seat| (Seat(seat), lost)).collect();
+        let client = match holds_old_list {
+            true => stage.client().holding(stage.test.sign(old)),
+            false => stage.client(),
+        };
+        let refresh = client.build().unwrap().refresh().await;
+        let refresh = refresh.map(|it| it.directory.period().0);
+        assert_eq!(refresh.map_err(|it| it.to_string()), Ok(100));
+    }
+}
+
+/// The list has 8,000 relays with one long policy: 9 MB of text, in a snapshot of 400 kB.
+#[tokio::test(start_paused = true)]
+#[should_panic] // A known issue.
+async fn a_client_with_no_list_believes_a_lone_witness_about_a_long_text() {
+    let ports = Vec::from_iter((1..160).map(|number| (10_000 + 2 * number).to_string()));
+    let policy = format!("accept:{}", ports.join(","));
+    for witnesses in [2, 1] {
+        let stage = Stage::new(HOUR, 10..18);
+        let mut relays = Vec::from_iter((0..8000).map(entry));
+        (relays.iter_mut()).for_each(|relay| relay.profile.policy = policy.parse().unwrap());
+        let content = holding(&[&stage.list(100, &relays, 0..0)]);
+        stage.serve(10..10 + witnesses, &content, NO_QUEUE);
+        let refresh = stage.client().build().unwrap().refresh().await;
+        let refresh = refresh.map(|it| it.directory.period().0);
+        assert_eq!(refresh.map_err(|it| it.to_string()), Ok(100), "{witnesses}");
+    }
+}
