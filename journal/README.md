@@ -142,6 +142,19 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 ### Following and serving
 
+- [Lost disks restarted the list while a silent fallback had it](a-silent-fallback-is-not-an-empty-one.md).
+- [A busy fallback refused authorities that held no document](a-busy-fallback-refused-authorities.md).
+- [A resumed cache gave the next list in place of the one in use](the-next-list-in-place-of-the-one-in-use.md).
+- [A cache on a slow clock gave a lifetime of decades](a-slow-clock-poisoned-a-proxy.md).
+- [A stalled disk stretched a reply's lifetime](a-stalled-disk-stretched-a-lifetime.md).
+- [A cache with an old disk never caught up on a slow link](forty-snapshots-on-a-slow-link.md).
+- [A cache that lost its route for a second opened without its history](a-second-without-a-route.md).
+- [One slow cache kept a starting one closed](one-slow-cache-kept-another-closed.md).
+- [Abandoned requests kept a cache on its old list](abandoned-requests-held-up-a-cache.md).
+- [A follower expanded a stranger's delta to the format's limit](a-follower-expanded-a-strangers-delta.md).
+- [A `.snapshots` folder stopped a cache](a-snapshots-folder-stopped-the-start.md).
+- [One unreadable document stopped every start](one-unreadable-document-stopped-the-start.md).
+
 ### The public port
 
 ### Commands and pages

@@ -110,7 +110,7 @@ impl Status {
     }
 
     fn current(&self) -> (bool, Finding) {
-        if !self.gate.is_open() {
+        if !self.gate.is_open() || self.archive.lacks_document_in_use() {
             return (false, Finding::bad("catching up"));
         }
         let (schedule, now) = (self.archive.schedule(), self.archive.now());

@@ -16,9 +16,10 @@ mod server;
 
 pub use archive::{Archive, ArchiveError, HISTORY_DOCUMENTS, Worker};
 pub use checkup::{Checkup, Finding};
-pub use follow::fallbacks::ask_fallbacks;
+pub use follow::Follower;
+pub use follow::fallbacks::{FallbackNews, ask_fallbacks};
+pub use follow::history::fill_history;
 pub use follow::sources::{FOLLOWERS_PER_AUTHORITY, Kind, Sources, search_step};
-pub use follow::{Follower, fill_history};
 pub use metrics::Metrics;
 pub use open_files::raise_open_files_limit;
 pub use sealing_key::read_sealing_key;

@@ -52,9 +52,8 @@ impl Disk {
         for entry in fs::read_dir(folder).map_err(failed)? {
             let entry = entry.map_err(failed)?;
             let name = entry.file_name().to_string_lossy().into_owned();
-            if name.starts_with('.') && name.contains(EXTENSION) {
-                // A write that a kill cut short.
-                fs::remove_file(entry.path()).map_err(failed)?;
+            if is_draft(&name) {
+                remove_file(&entry.path());
             } else if let Some(Ok(period)) = name.strip_suffix(EXTENSION).map(str::parse) {
                 match disk.read_header(Period(period)) {
                     Ok(header) => drop(parents.insert(Period(period), header.parent)),
@@ -62,6 +61,8 @@ impl Disk {
                         tracing::warn!("{error}");
                         disk.set_aside(Period(period));
                     }
+                    // It is fetched again, and that write replaces the file.
+                    Err(error @ ArchiveError::File(_)) => tracing::warn!("{error}"),
                     Err(error) => return Err(error),
                 }
             }
@@ -106,13 +107,8 @@ impl Disk {
     }
 
     pub(super) fn remove(&self, period: Period) {
-        for path in [self.path(period), checked::aside_path(&self.path(period))] {
-            if let Err(error) = fs::remove_file(&path)
-                && error.kind() != std::io::ErrorKind::NotFound
-            {
-                tracing::warn!("can't remove {}: {error}", path.display());
-            }
-        }
+        remove_file(&self.path(period));
+        remove_file(&checked::aside_path(&self.path(period)));
     }
 
     /// Keeps a damaged file for the operator to look at, until its period leaves the archive.
@@ -179,6 +175,25 @@ impl Disk {
 
     fn path(&self, period: Period) -> PathBuf {
         self.folder.join(format!("{period}{EXTENSION}"))
+    }
+}
+
+/// Whether this is what a write leaves if a kill cuts it short: `.PERIOD.snapshot.RANDOM`.
+fn is_draft(name: &str) -> bool {
+    let parts = name
+        .strip_prefix('.')
+        .and_then(|name| name.rsplit_once('.'));
+    parts.is_some_and(|(file, random)| {
+        (file.strip_suffix(EXTENSION)).is_some_and(|period| period.parse::<u64>().is_ok())
+            && matches!(random.len(), 6 | 8)
+    })
+}
+
+fn remove_file(path: &Path) {
+    if let Err(error) = fs::remove_file(path)
+        && error.kind() != std::io::ErrorKind::NotFound
+    {
+        tracing::warn!("can't remove {}: {error}", path.display());
     }
 }
 

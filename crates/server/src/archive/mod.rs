@@ -15,6 +15,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 use lanternway_files::config::FileError;
@@ -58,7 +59,7 @@ pub enum ArchiveError {
 }
 
 impl Archive {
-    /// Opens or creates the archive in `folder`. A damaged document is logged and left out.
+    /// Opens or creates the archive in `folder`. A damaged or unreadable document is logged and left out.
     pub fn open(folder: &Path, network: &Network, clock: Clock) -> Result<Self, ArchiveError> {
         let (archive, worker) = Self::open_stepped(folder, network, clock)?;
         std::thread::Builder::new()
@@ -94,7 +95,7 @@ impl Archive {
         for period in archive.periods().into_iter().rev() {
             match archive.load(period) {
                 Ok(Some(document)) => shared.index().remember(document),
-                Ok(None) | Err(ArchiveError::Damaged { .. }) => {}
+                Ok(None) | Err(ArchiveError::Damaged { .. } | ArchiveError::File(_)) => {}
                 Err(error) => return Err(error),
             }
             if shared.index().recent.len() == DOCUMENTS_IN_MEMORY {
@@ -283,6 +284,29 @@ impl Archive {
             .map(|(child, _)| *child)
     }
 
+    /// Whether a document that is published ahead shows that the one in use is missing.
+    pub fn lacks_document_in_use(&self) -> bool {
+        let (current, index) = (self.schedule().period_at(self.now()), self.shared.index());
+        let in_use = index.in_use(current).unwrap_or_default();
+        (index.parents.last_key_value()).is_some_and(|(newest, parent)| {
+            *newest > current && *parent > in_use && !index.parents.contains_key(parent)
+        })
+    }
+
+    /// For how long `item` is sure to stay the answer to a request that names no period, if at all.
+    pub(crate) fn lifetime(&self, item: Item) -> Option<Duration> {
+        let (schedule, now) = (self.schedule(), self.now());
+        let (current, index) = (schedule.period_at(now), self.shared.index());
+        let left = schedule.valid_until(item.target).since(now);
+        // Any other client would be sent the document in use first, once we have it.
+        let is_for_its_parents_holder = (index.parents.get(&item.target))
+            .is_some_and(|parent| item.form == Form::DeltaFrom(*parent));
+        // Nothing is published further ahead than the next period, unless a clock is wrong.
+        let is_clock_sane = index.parents.keys().next_back() <= Some(&current.next())
+            && left <= schedule.length * 2;
+        (is_clock_sane && (item.target == current || is_for_its_parents_holder)).then_some(left)
+    }
+
     pub(crate) fn holds(&self, period: Period) -> bool {
         self.shared.index().parents.contains_key(&period)
     }
@@ -351,18 +375,24 @@ impl Archive {
             form: Form::WholeFrom(Some(base)),
         });
         let mut index = self.shared.index();
+        // The thread that builds replies goes on to sync the disk, which may stall.
+        let commonest = previous.filter(|_| index.builds_ahead).map(|base| Item {
+            target,
+            form: Form::DeltaFrom(base),
+        });
         index.parents.insert(target, parent);
         index.remember(document.clone());
-        step.into_iter()
-            .chain([snapshot])
+        [step, commonest, Some(snapshot)]
+            .into_iter()
+            .flatten()
             .for_each(|item| index.replies.reserve(item));
         drop(index);
         self.shared
             .newest
             .send_modify(|newest| *newest = Some(target).max(*newest));
-        // Followers are waiting for this delta, so nothing goes before it.
-        if let Some(step) = step {
-            self.shared.build(step);
+        // Followers are waiting for the first, so nothing goes before it.
+        for item in step.into_iter().chain(commonest) {
+            self.shared.build(item);
         }
         let whole = Bytes::from(lanternway_codec::encode(None, &document));
         let lean = lanternway_codec::lean_part(&whole).ok();

@@ -62,19 +62,19 @@ impl Shared {
         self.index.lock().expect("no panic under the lock")
     }
 
-    /// Takes jobs and builds in turn, so that neither can starve the other.
-    fn work_until_idle(&self, mut job: Option<Job>, queue: &Receiver<Option<Job>>) {
+    /// Takes all waiting jobs and one build in turn, so that neither can starve the other. A job whose
+    /// caller has gone costs nothing, so strangers who hang up can't put builds before the follower's.
+    fn work_until_idle(&self, first: Option<Job>, queue: &Receiver<Option<Job>>) {
+        let mut jobs = Vec::from_iter(first);
         loop {
-            if let Some(job) = job {
-                job();
-            }
+            jobs.into_iter().for_each(|job| job());
             let item = self.index().replies.next_to_build();
             if let Some(item) = item {
                 self.drop_unwanted_replies();
                 self.build(item);
             }
-            job = queue.try_iter().flatten().next();
-            if job.is_none() && !self.index().replies.has_work() {
+            jobs = queue.try_iter().flatten().collect();
+            if jobs.is_empty() && !self.index().replies.has_work() {
                 break;
             }
         }

@@ -1,57 +1,100 @@
 //! An authority asks the fallback caches at its start, in case every peer has lost its disk too.
 
-use std::sync::{Arc, Mutex};
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::{StreamExt as _, stream};
+use futures_util::FutureExt as _;
 use lanternway_format::{Document, Network, Period};
 use lanternway_net::Endpoint;
-use tokio::time::{Instant, sleep};
 
+use super::search::Search;
 use super::{Follower, Patience, period_of};
 use crate::{Archive, Gate};
 
-const CACHES_AT_ONCE: usize = 8;
-const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// What the fallback caches have told an authority.
+#[derive(Debug)]
+pub enum FallbackNews {
+    /// It is newer than the archive's, and than the last one found.
+    Document(Document),
+    /// There is no document to build on: every fallback has said so, or the network is new.
+    Nothing,
+}
 
-/// How long a host with no document waits for silent caches, or half a period if less.
-const MAX_WAIT: Duration = Duration::from_secs(120);
-
-/// Gives `found` each document of the fallback caches that is newer than the archive's and than
-/// the last one found. Stores nothing.
+/// Asks the fallback caches for a newer document than the archive's, and stores nothing.
 ///
-/// Silent caches are asked again only while there is no document at all.
-pub async fn ask_fallbacks(network: Arc<Network>, archive: Archive, found: impl Fn(&Document)) {
-    let schedule = *network.schedule();
-    let give_up = Instant::now() + (schedule.length / 2).min(MAX_WAIT);
+/// Silence and "busy" don't mean "I have nothing". So it goes on until it has a document and every
+/// fallback has answered, or the archive has a document that was made after the start.
+pub async fn ask_fallbacks(network: Arc<Network>, archive: Archive, tell: impl Fn(FallbackNews)) {
+    let first_round = network.schedule().round_at(archive.now());
+    let follower = Follower::new(network, archive.clone(), Gate::default(), None);
+    let mut unheard = BTreeSet::from_iter(follower.fallbacks());
     // Before the second round, no document can list anything that the first wouldn't.
-    let is_new = schedule.round_at(archive.now()) <= Period(1);
-    let follower = Follower::new(network, archive, Gate::default(), None);
-    let newest = Mutex::new(follower.learn_newest());
-    let newest = || newest.lock().expect("no panic under the lock");
-    let is_silent = async |cache: &Endpoint| {
-        let held = newest().clone();
-        let answer = follower
-            .ask_after(cache, held.as_ref(), Patience::None)
-            .await;
-        if let Ok(Some(document)) = &answer {
-            let mut newest = newest();
-            if period_of(newest.as_ref()) < document.period() {
-                found(newest.insert(document.clone()));
+    if first_round <= Period(1) || unheard.is_empty() {
+        tell(FallbackNews::Nothing);
+    }
+    let (mut newest, mut found) = (archive.subscribe(), None);
+    while *newest.borrow_and_update() <= Some(first_round) {
+        let stored = follower.learn_newest();
+        let held = [stored, found.clone()].into_iter().flatten();
+        let held = held.max_by_key(|document| document.period());
+        let asking = follower.ask_unheard(held.as_ref(), &mut unheard, &tell);
+        tokio::select! {
+            newer = asking => found = newer,
+            _ = newest.changed() => continue,
+        }
+        match &found {
+            Some(document) => tell(FallbackNews::Document(document.clone())),
+            None => return,
+        }
+    }
+}
+
+impl Follower {
+    /// `None` once a document is held, and no fallback is left that may have a newer one.
+    async fn ask_unheard(
+        &self,
+        held: Option<&Document>,
+        unheard: &mut BTreeSet<Endpoint>,
+        tell: &impl Fn(FallbackNews),
+    ) -> Option<Document> {
+        let transfers = &self.transfers();
+        let mut search = Search::new(move |cache| {
+            async move { (self.ask_after(transfers, &cache, held, Patience::None)).await }.boxed()
+        });
+        let mut told = None;
+        loop {
+            // One that had nothing may have found the list at another cache since.
+            let order = match period_of(held) {
+                Period(0) => self.fallbacks(),
+                _ => unheard.iter().cloned().collect(),
+            };
+            let mut found = search.pass(order, Duration::ZERO, true).await;
+            if found.is_none() {
+                unheard.retain(|cache| !search.denials.contains(cache));
+                match (held, unheard.is_empty()) {
+                    (Some(_), true) => return None,
+                    (None, _) if told.replace(unheard.len()) != Some(unheard.len()) => {
+                        report(unheard, tell);
+                    }
+                    _ => {}
+                }
+                found = search.rest(self.longest_retry()).await;
+            }
+            if let Some((cache, document)) = found {
+                unheard.remove(&cache);
+                return Some(document);
             }
         }
-        answer.is_err()
-    };
-    let mut silent = follower.fallbacks();
-    loop {
-        let asked =
-            stream::iter(silent).map(|cache| async { is_silent(&cache).await.then_some(cache) });
-        let asked: Vec<_> = asked.buffer_unordered(CACHES_AT_ONCE).collect().await;
-        silent = asked.into_iter().flatten().collect();
-        let has_document = newest().is_some() || follower.archive.newest_period().is_some();
-        if silent.is_empty() || has_document || is_new || Instant::now() >= give_up {
-            return;
-        }
-        sleep(RETRY_INTERVAL).await;
     }
+}
+
+fn report(unheard: &BTreeSet<Endpoint>, tell: &impl Fn(FallbackNews)) {
+    if unheard.is_empty() {
+        return tell(FallbackNews::Nothing);
+    }
+    let names = Vec::from_iter(unheard.iter().map(Endpoint::to_string)).join(", ");
+    tracing::info!(
+        "it has no document, and these fallbacks haven't said whether they have one: {names}"
+    );
 }

@@ -1,35 +1,36 @@
-//! Keeps an archive current and its history whole, from sources that aren't trusted.
+//! Keeps an archive current, from sources that aren't trusted.
 
 pub(crate) mod fallbacks;
+pub(crate) mod history;
+mod search;
 pub(crate) mod sources;
+mod transfer;
 
 use std::convert::Infallible;
 use std::future::pending;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use bytes::Bytes;
+use futures_util::FutureExt as _;
 use futures_util::future::select_all;
-use futures_util::stream::{FuturesUnordered, StreamExt};
 use http::StatusCode;
 use lanternway_codec::DecodeError;
 use lanternway_format::{Document, Network, Period, STALE_PERIODS, Trust, VerifyError};
-use lanternway_net::http::{HttpError, get, send};
-use lanternway_net::{Backoff, Endpoint, Tcp, wire};
+use lanternway_net::http::HttpError;
+use lanternway_net::wire::NOW_QUERY;
+use lanternway_net::{Backoff, Endpoint, wire};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::archive::COMMON_LAG;
-use crate::{Archive, Gate, HISTORY_DOCUMENTS};
-use lanternway_net::wire::{BEFORE_PREFIX, NOW_QUERY};
+use crate::{Archive, Gate};
+use search::{Answer, Search};
 use sources::{Kind, Sources, search_step};
+use transfer::{ANSWER_TIMEOUT, Request, Transfers};
 
-/// For a question that is answered at once.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
-/// For a snapshot, on top of any long poll. A busy source may queue it for seconds.
-const TRANSFER_TIMEOUT: Duration = Duration::from_secs(30);
-/// A search for a whole snapshot gives each source longer, or it would fetch many at once.
+/// How long one source's word that it has a document counts against those that say there is none.
+const CLAIM_LIFETIME: Duration = Duration::from_secs(30);
+/// A whole snapshot gets this many steps of a search before another source is asked for it.
 const SNAPSHOT_STEPS: u32 = 8;
 const SPARE_BYTES: usize = 1 << 20;
 const FIRST_RETRY: Duration = Duration::from_millis(100);
@@ -70,15 +71,6 @@ enum Patience {
     None,
 }
 
-/// Fetches the older documents that `archive` lacks, for a host that gets new ones by itself and
-/// has caught up. Opens `gate` once the archive has the document in use.
-pub async fn fill_history(network: Arc<Network>, archive: Archive, gate: Gate) -> Infallible {
-    let follower = Follower::new(network, archive, gate, None);
-    follower.fetch_document_in_use().await;
-    follower.gate.open();
-    follower.fill_gaps().await
-}
-
 impl Follower {
     /// A follower that opens `gate` once it has caught up, and never asks `own_address`.
     pub fn new(
@@ -108,14 +100,14 @@ impl Follower {
     async fn follow(&self) -> Infallible {
         loop {
             let held = self.learn_newest();
-            let sources = self.sources();
+            let (sources, transfers) = (self.sources(), self.transfers());
             let kinds = sources.waits(held.is_some(), &mut rand::rng());
             let waits = kinds
                 .into_iter()
-                .map(|kind| Box::pin(self.wait_on(kind, &sources, held.as_ref())));
+                .map(|kind| Box::pin(self.wait_on(&transfers, kind, &sources, held.as_ref())));
             let document = tokio::select! {
                 (document, ..) = select_all(waits) => document,
-                document = self.search_when_overdue(&sources, held.as_ref()) => document,
+                document = self.search_when_overdue(&transfers, &sources, held.as_ref()) => document,
             };
             tracing::info!(period = document.period().0, digest = %document.digest(), "serving a new document");
             self.store(document).await;
@@ -125,6 +117,7 @@ impl Follower {
     /// Long-polls one source of this kind after another, until one has something newer.
     async fn wait_on(
         &self,
+        transfers: &Transfers,
         kind: Kind,
         sources: &Sources<Endpoint>,
         held: Option<&Document>,
@@ -135,7 +128,8 @@ impl Follower {
                 return pending().await;
             };
             let asked = Instant::now();
-            if let Ok(Some(document)) = self.ask_next(source, held, Patience::LongPoll).await {
+            let answer = self.ask_next(transfers, source, held, Patience::LongPoll);
+            if let Ok(Some(document)) = answer.await {
                 return document;
             }
             // Counted from the request, so a poll that ran its course is renewed at once.
@@ -149,11 +143,12 @@ impl Follower {
 
     async fn search_when_overdue(
         &self,
+        transfers: &Transfers,
         sources: &Sources<Endpoint>,
         held: Option<&Document>,
     ) -> Document {
         let schedule = self.archive.schedule();
-        let step = search_step(schedule.length) * if held.is_some() { 1 } else { SNAPSHOT_STEPS };
+        let step = self.step() * if held.is_some() { 1 } else { SNAPSHOT_STEPS };
         let due = schedule.deadline(period_of(held).next());
         let is_caught_up = || *self.confirmed.borrow() || self.holds_current();
         // In parts, since a clock that is behind may be set right meanwhile.
@@ -161,123 +156,50 @@ impl Follower {
             sleep(due.since(self.archive.now()).min(self.longest_retry())).await;
         }
         sleep(step).await;
+        let mut search = Search::new(move |source| {
+            async move { (self.ask_next(transfers, &source, held, Patience::None)).await }.boxed()
+        });
         loop {
             let order = sources.search(&mut rand::rng());
-            let (mut order, mut asking) = (order.iter(), FuturesUnordered::new());
-            let mut was_answered = false;
-            loop {
-                asking.extend(
-                    order
-                        .next()
-                        .map(|source| self.ask_next(source, held, Patience::None)),
-                );
-                let answer = tokio::select! {
-                    answer = asking.next() => answer,
-                    () = sleep(step), if order.len() > 0 => continue,
-                };
-                match answer {
-                    Some(Ok(Some(document))) => return document,
-                    Some(Ok(None)) => was_answered = true,
-                    Some(Err(_)) => {}
-                    None => break,
-                }
-                if order.len() > 0 && is_caught_up() {
-                    sleep(step).await;
-                }
+            if let Some((_, document)) = search.pass(order, step, !is_caught_up()).await {
+                return document;
             }
-            if was_answered {
-                self.confirmed.send_replace(true);
-            } else {
-                tracing::warn!("no authority or cache has answered");
+            let is_expected = self.expects_document(&search);
+            match (is_expected, search.denials.is_empty()) {
+                (true, _) => {}
+                (false, true) => tracing::warn!("no authority or cache has answered"),
+                (false, false) => drop(self.confirmed.send_replace(true)),
             }
-            sleep(if is_caught_up() {
-                schedule.length / 2
-            } else {
-                step
-            })
-            .await;
-        }
-    }
-
-    /// Opens the gate once caught up, and from then on fills any gap in the history.
-    async fn keep_history(&self) -> Infallible {
-        let (mut newest, mut confirmed) = (self.archive.subscribe(), self.confirmed.subscribe());
-        while !(self.holds_current() || *confirmed.borrow_and_update()) {
-            tokio::select! {
-                _ = newest.changed() => {}
-                _ = confirmed.changed() => {}
-            }
-        }
-        self.fill(COMMON_LAG).await;
-        self.fetch_document_in_use().await;
-        self.gate.open();
-        tracing::info!(documents = self.archive.periods().len(), "caught up");
-        self.fill_gaps().await
-    }
-
-    /// Without its parent, a document that was published ahead is of no use yet. Sources can send
-    /// the parent only once they have the child too, and we may be the first, so we keep asking.
-    async fn fetch_document_in_use(&self) {
-        self.learn_newest();
-        while self.lacks_document_in_use() && !self.fill(1).await {
-            sleep(search_step(self.archive.schedule().length)).await;
-        }
-    }
-
-    async fn fill_gaps(&self) -> Infallible {
-        let (mut newest, mut tried) = (self.archive.subscribe(), None);
-        loop {
-            self.fetch_document_in_use().await;
-            let newest_period = self.archive.newest_period().unwrap_or_default();
-            let orphan = self.archive.orphan(HISTORY_DOCUMENTS);
-            // A gap that nobody could fill is tried again, but only now and then.
-            if orphan != tried || newest_period.0.is_multiple_of(COMMON_LAG as u64) {
-                self.fill(HISTORY_DOCUMENTS).await;
-                tried = self.archive.orphan(HISTORY_DOCUMENTS);
-            }
-            let _never_closed = newest.changed().await;
-        }
-    }
-
-    /// Fetches missing parents of the newest `depth` documents; returns whether none is left.
-    async fn fill(&self, depth: usize) -> bool {
-        let order = self.sources().search(&mut rand::rng());
-        let mut order = order.iter().peekable();
-        while let Some(child) = self.archive.orphan(depth) {
-            let Ok(Some(child)) = self.archive.work(move |archive| archive.load(child)).await
-            else {
-                return false;
+            let pause = match is_caught_up() {
+                true => schedule.length / 2,
+                false => step,
             };
-            let parent = loop {
-                let Some(source) = order.peek() else {
-                    return false;
-                };
-                let path = format!("{BEFORE_PREFIX}{}", child.period());
-                let is_parent = |document: &Document| Some(document.id()) == child.body().parent;
-                match self
-                    .ask(source, &path, ANSWER_TIMEOUT, Some(&child), is_parent)
-                    .await
-                {
-                    Ok(Some(parent)) => break parent,
-                    Ok(None) | Err(_) => order.next(),
-                };
-            };
-            if !self.store(parent).await {
-                return false;
+            if let Some((_, document)) = search.rest(pause).await {
+                return document;
             }
         }
-        true
+    }
+
+    /// Whether a document is on its way. Liars can send for ever, so their word counts only briefly.
+    fn expects_document(&self, search: &Search) -> bool {
+        let senders = self
+            .authorities()
+            .into_iter()
+            .filter(|it| search.open.contains(it));
+        let is_fresh = search.began.elapsed() < CLAIM_LIFETIME;
+        senders.count() > self.trust().committee().liars() || is_fresh && !search.open.is_empty()
     }
 
     /// A document from the far future would outrank every true one, here and with each client that
     /// was given it. Refusing it costs less: at worst, this one cache falls behind.
     async fn ask_next(
         &self,
+        transfers: &Transfers,
         source: &Endpoint,
         held: Option<&Document>,
         patience: Patience,
-    ) -> Result<Option<Document>, SourceError> {
-        let document = self.ask_after(source, held, patience).await?;
+    ) -> Answer {
+        let document = self.ask_after(transfers, source, held, patience).await?;
         let period = period_of(document.as_ref());
         if period.0 > self.current().0 + u64::from(STALE_PERIODS) {
             let error = SourceError::FarAhead(period);
@@ -289,16 +211,17 @@ impl Follower {
 
     async fn ask_after(
         &self,
+        transfers: &Transfers,
         source: &Endpoint,
         held: Option<&Document>,
         patience: Patience,
-    ) -> Result<Option<Document>, SourceError> {
+    ) -> Answer {
         let path = wire::next_path(period_of(held).0);
         let (path, patience) = match patience {
             Patience::LongPoll => (path, wire::LONG_POLL + ANSWER_TIMEOUT),
             Patience::None => (format!("{path}?{NOW_QUERY}"), ANSWER_TIMEOUT),
         };
-        self.ask(source, &path, patience, held, |document| {
+        self.ask(transfers, source, &path, patience, held, |document| {
             document.period() > period_of(held)
         })
         .await
@@ -307,29 +230,35 @@ impl Follower {
     /// `None` if the source has nothing to send. `patience` is for the reply's head.
     async fn ask(
         &self,
+        transfers: &Transfers,
         source: &Endpoint,
         path: &str,
         patience: Duration,
         base: Option<&Document>,
         is_wanted: impl Fn(&Document) -> bool,
-    ) -> Result<Option<Document>, SourceError> {
+    ) -> Answer {
         let answer = async {
-            let Some(bytes) =
-                download(source, path, patience, self.limit_bytes(source, base)).await?
-            else {
+            let limit_bytes = self.limit_bytes(source, base);
+            let kind = match self.authorities().contains(source) {
+                true => Kind::Authority,
+                false => Kind::Cache,
+            };
+            let request = Request {
+                source,
+                kind,
+                path,
+                patience,
+                limit_bytes: limit_bytes.min(wire::MAX_UPDATE_BYTES),
+            };
+            let Some(bytes) = transfers.download(request).await? else {
                 return Ok(None);
             };
 
-            let (base, trust) = (
-                base.cloned(),
-                self.trust.lock().expect("no panic under the lock").clone(),
-            );
+            let (base, trust) = (base.cloned(), self.trust().clone());
             let check = move |_: &Archive| {
-                let document = match &base {
-                    Some(base) => lanternway_codec::apply(base, &bytes)?,
-                    None => lanternway_codec::decode(None, &bytes)?,
-                };
-                Ok::<_, SourceError>(trust.verify(document)?)
+                let document =
+                    lanternway_codec::decode_within(base.as_deref(), &bytes, limit_bytes);
+                Ok::<_, SourceError>(trust.verify(document?)?)
             };
             let document = self.archive.work(check).await?;
             if is_wanted(&document) {
@@ -353,10 +282,7 @@ impl Follower {
 
     fn learn_newest(&self) -> Option<Document> {
         let newest = self.archive.newest()?;
-        self.trust
-            .lock()
-            .expect("no panic under the lock")
-            .learn(&newest);
+        self.trust().learn(&newest);
         Some(newest)
     }
 
@@ -380,26 +306,43 @@ impl Follower {
     }
 
     fn fallbacks(&self) -> Vec<Endpoint> {
-        let trust = self.trust.lock().expect("no panic under the lock");
+        let trust = self.trust();
         let urls = trust.network().fallbacks().iter();
         urls.filter_map(|url| url.parse().ok()).collect()
     }
 
     fn authorities(&self) -> Vec<Endpoint> {
-        let trust = self.trust.lock().expect("no panic under the lock");
+        let trust = self.trust();
         let members = trust.committee().members().iter();
         members
             .filter_map(|member| member.url.parse().ok())
             .collect()
     }
 
-    /// Anyone can run a listed cache, so it may send only as much as a list of thrice the size needs.
+    fn trust(&self) -> MutexGuard<'_, Trust> {
+        self.trust.lock().expect("no panic under the lock")
+    }
+
+    /// Whether the network's operators chose this source.
+    fn is_known(&self, source: &Endpoint) -> bool {
+        self.authorities().contains(source) || self.fallbacks().contains(source)
+    }
+
+    /// Anyone can run a listed cache, so what it sends, and what is rebuilt from that, may be only
+    /// about twice as long as the list.
     fn limit_bytes(&self, source: &Endpoint, base: Option<&Document>) -> usize {
-        let is_known = self.authorities().contains(source) || self.fallbacks().contains(source);
         match base {
-            Some(base) if !is_known => 2 * base.body_bytes() + SPARE_BYTES,
-            _ => wire::MAX_UPDATE_BYTES,
+            Some(base) if !self.is_known(source) => 2 * base.body_bytes() + SPARE_BYTES,
+            _ => usize::MAX,
         }
+    }
+
+    fn step(&self) -> Duration {
+        search_step(self.archive.schedule().length)
+    }
+
+    fn transfers(&self) -> Transfers {
+        Transfers::new(self.step() * SNAPSHOT_STEPS)
     }
 
     fn current(&self) -> Period {
@@ -410,35 +353,8 @@ impl Follower {
         self.archive.newest_period() >= Some(self.current())
     }
 
-    fn lacks_document_in_use(&self) -> bool {
-        self.archive
-            .orphan(1)
-            .is_some_and(|newest| newest > self.current())
-    }
-
     fn longest_retry(&self) -> Duration {
         (self.archive.schedule().length / 12).clamp(FIRST_RETRY, LAST_RETRY)
-    }
-}
-
-async fn download(
-    source: &Endpoint,
-    path: &str,
-    patience: Duration,
-    limit_bytes: usize,
-) -> Result<Option<Bytes>, SourceError> {
-    let reply = timeout(patience, send(&Tcp, source, get(path)))
-        .await
-        .map_err(|_| HttpError::Timeout(patience))??;
-    match reply.status() {
-        StatusCode::OK => {
-            let body = timeout(TRANSFER_TIMEOUT, reply.into_body().collect(limit_bytes)).await;
-            Ok(Some(
-                body.map_err(|_| HttpError::Timeout(TRANSFER_TIMEOUT))??,
-            ))
-        }
-        StatusCode::NO_CONTENT => Ok(None),
-        status => Err(SourceError::Status(status)),
     }
 }
 

@@ -55,6 +55,14 @@ pub(super) enum Download {
     NoPeriod,
 }
 
+/// How long a proxy may keep a reply.
+#[derive(Clone, Copy)]
+enum Lifetime {
+    None,
+    WhileInUse,
+    ForEver,
+}
+
 /// A request for a download, and who made it.
 #[derive(Clone, Copy)]
 struct Asking<'a> {
@@ -127,18 +135,15 @@ impl Downloads {
             // Caches ask each other while they are all catching up.
             Download::Next { held, wait } => self.next(held, wait, request, progress).await,
             Download::Before(child) => match self.archive.before(child) {
-                Some(item) => self.send(item, FOR_EVER, request).await,
+                Some(item) => self.send(item, Lifetime::ForEver, request).await,
                 None => self.refuse(
                     StatusCode::NOT_FOUND,
                     "that document or its parent is not held",
                 ),
             },
-            _ if !self.gate.is_open() => self.shed("catching up", true),
+            _ if !self.has_caught_up() => self.shed("catching up", true),
             Download::Update(held) => match self.update(held, self.archive.now()) {
-                Some(item) => {
-                    self.send(item, self.while_in_use(item.target), request)
-                        .await
-                }
+                Some(item) => self.send(item, Lifetime::WhileInUse, request).await,
                 None => self.unchanged(),
             },
             Download::Outline => self.plain_outline().await,
@@ -149,24 +154,33 @@ impl Downloads {
                 };
                 match schedule.check_usable(period, now) {
                     Ok(()) => {
-                        self.text(period, Form::Text, self.while_in_use(period), request)
+                        self.text(period, Form::Text, Lifetime::WhileInUse, request)
                             .await
                     }
                     Err(expired) => self.refuse(StatusCode::NOT_FOUND, &expired.to_string()),
                 }
             }
-            Download::Text(period) => self.text(period, Form::Text, FOR_EVER, request).await,
+            Download::Text(period) => {
+                self.text(period, Form::Text, Lifetime::ForEver, request)
+                    .await
+            }
             Download::AnnexText(period) => {
-                self.text(period, Form::AnnexText, FOR_EVER, request).await
+                self.text(period, Form::AnnexText, Lifetime::ForEver, request)
+                    .await
             }
             Download::AnnexUpdate { target, held } => match self.archive.annex(target, held) {
-                Some(item) => self.send(item, FOR_EVER, request).await,
+                Some(item) => self.send(item, Lifetime::ForEver, request).await,
                 None => self.refuse(
                     StatusCode::NOT_FOUND,
                     "only the annexes of the newest two documents are sent as deltas",
                 ),
             },
         }
+    }
+
+    /// A server that was paused or cut off gets the newest document first, and then the one in use.
+    pub(super) fn has_caught_up(&self) -> bool {
+        self.gate.is_open() && !self.archive.lacks_document_in_use()
     }
 
     /// What a client that holds `held` is sent. Never an expired document, which it would refuse.
@@ -237,7 +251,7 @@ impl Downloads {
             }
         }
         match self.archive.after(held) {
-            Some(item) => self.send(item, NO_STORE, request).await,
+            Some(item) => self.send(item, Lifetime::None, request).await,
             None if self.gate.is_open() => self.unchanged(),
             None => self.shed("catching up", false),
         }
@@ -247,7 +261,7 @@ impl Downloads {
         &self,
         period: Period,
         form: Form,
-        lifetime: HeaderValue,
+        lifetime: Lifetime,
         request: Asking<'_>,
     ) -> Response<Paced> {
         let item = Item {
@@ -274,12 +288,7 @@ impl Downloads {
         reply
     }
 
-    async fn send(
-        &self,
-        item: Item,
-        lifetime: HeaderValue,
-        request: Asking<'_>,
-    ) -> Response<Paced> {
+    async fn send(&self, item: Item, lifetime: Lifetime, request: Asking<'_>) -> Response<Paced> {
         match self.archive.finished(item).await {
             Some(finished) => self.send_finished(item, &finished, lifetime, request).await,
             None => self.shed(LOST, false),
@@ -290,18 +299,20 @@ impl Downloads {
         &self,
         item: Item,
         finished: &Arc<Finished>,
-        lifetime: HeaderValue,
+        lifetime: Lifetime,
         request: Asking<'_>,
     ) -> Response<Paced> {
         let total = finished.content.len();
         let mut headers = HeaderMap::with_capacity(8);
         headers.insert(wire::PERIOD, finished.period.clone());
         headers.insert(ETAG, finished.etag.clone());
-        headers.insert(CACHE_CONTROL, lifetime);
         let range = match conditions::select(request.head, &finished.etag, total) {
             Selection::Whole => None,
             Selection::Range(range) => Some(range),
-            Selection::NotModified => return self.without_body(StatusCode::NOT_MODIFIED, headers),
+            Selection::NotModified => {
+                headers.insert(CACHE_CONTROL, self.cache_control(item, lifetime));
+                return self.without_body(StatusCode::NOT_MODIFIED, headers);
+            }
             Selection::NoMatch => {
                 return self.refuse(StatusCode::PRECONDITION_FAILED, "the entity tag differs");
             }
@@ -336,6 +347,8 @@ impl Downloads {
             transfer.turn(sent_bytes).await;
         }
 
+        // Only now, since the build and the turn may have taken long.
+        headers.insert(CACHE_CONTROL, self.cache_control(item, lifetime));
         match &range {
             Some(Range { start, end }) => {
                 headers.insert(
@@ -383,14 +396,14 @@ impl Downloads {
     }
 
     /// Lets a proxy keep a reply until its document's period ends. A stale one may go at any time.
-    fn while_in_use(&self, period: Period) -> HeaderValue {
-        let left = self
-            .archive
-            .schedule()
-            .valid_until(period)
-            .since(self.archive.now());
+    fn cache_control(&self, item: Item, lifetime: Lifetime) -> HeaderValue {
+        let left = match lifetime {
+            Lifetime::None => None,
+            Lifetime::WhileInUse => self.archive.lifetime(item),
+            Lifetime::ForEver => return FOR_EVER,
+        };
         // A proxy counts in whole seconds, and may round up.
-        match left.as_secs() {
+        match left.unwrap_or_default().as_secs() {
             0 | 1 => NO_STORE,
             // Varnish would otherwise go on serving it for 10 s.
             seconds => value(format!("max-age={},stale-while-revalidate=0", seconds - 1)),
@@ -448,6 +461,8 @@ fn class_of(item: Item, sent_bytes: usize, party: Party) -> Class {
     let is_server = matches!(party, Party::Cache(_) | Party::Fallback(_));
     match item.form {
         Form::WholeFrom(Some(base)) if is_server && base < item.target => Class::Follow,
+        // An authority that lost its disk needs this before it can vote.
+        Form::WholeFrom(None) if matches!(party, Party::Fallback(_)) => Class::Follow,
         Form::DeltaFrom(_) | Form::WholeFrom(Some(_)) | Form::AnnexFrom(Some(_)) => {
             Class::of_delta(sent_bytes)
         }

@@ -103,7 +103,7 @@ impl<'a> Pulls<'a> {
             .downloads
             .uplink
             .expected_wait(peer.party(), Class::Large);
-        Verdict::after(wait.ok().filter(|_| self.downloads.gate.is_open()))
+        Verdict::after(wait.ok().filter(|_| self.downloads.has_caught_up()))
     }
 
     /// Passes a proved pull to its transfer. If there is none yet, gives what one needs to be [served](Self::serve).
@@ -239,7 +239,7 @@ impl<'a> Pulls<'a> {
 
     async fn body(&self, pull: &Pull, opened: Option<&Opened>) -> Result<Body, Verdict> {
         let (downloads, archive) = (self.downloads, &self.downloads.archive);
-        if !downloads.gate.is_open() || opened.is_none() != pull.question.is_empty() {
+        if !downloads.has_caught_up() || opened.is_none() != pull.question.is_empty() {
             return Err(Verdict::Busy);
         }
         let item = match opened {

@@ -153,7 +153,7 @@ async fn offer(downloads: &Downloads, ask: &Ask, is_short: impl Fn(usize) -> boo
     let Downloads {
         archive, metrics, ..
     } = downloads;
-    if !downloads.gate.is_open() {
+    if !downloads.has_caught_up() {
         return Offer::Word(busy(downloads, downloads.hints()));
     }
     let Some(item) = item(downloads, ask) else {

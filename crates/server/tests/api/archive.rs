@@ -96,6 +96,31 @@ fn a_damaged_file_is_left_out_until_it_is_stored_again() {
 }
 
 #[test]
+fn what_others_keep_in_the_folder_is_left_alone() {
+    let (folder, _) = stored([1]);
+    let folders = [".snapshots", ".snapshot", "2.snapshot"].map(|name| folder.path().join(name));
+    let files = [".snapshot-notes", ".1.snapshot.swp", ".my.snapshot.config"]
+        .map(|name| folder.path().join(name));
+    folders.iter().for_each(|it| fs::create_dir(it).unwrap());
+    files.iter().for_each(|it| fs::write(it, b"mine").unwrap());
+    assert_eq!(open(&folder).unwrap().periods(), [Period(1)]);
+    assert!(folders.iter().chain(&files).all(|it| it.exists()));
+}
+
+#[test]
+fn a_file_that_cannot_be_read_costs_only_its_document() {
+    let (folder, documents) = stored(1..=3);
+    let path = folder.path().join("1.snapshot");
+    fs::remove_file(&path).unwrap();
+    // Not even root can read a link to itself.
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    let archive = open(&folder).unwrap();
+    assert_eq!(archive.periods(), [Period(2), Period(3)]);
+    assert!(archive.insert(documents[0].clone()).unwrap());
+    assert_eq!(open(&folder).unwrap().periods().len(), 3);
+}
+
+#[test]
 fn a_write_that_was_cut_short_is_cleared_away() {
     let (folder, _) = stored([1]);
     let (partial, other) = (

@@ -1,0 +1,200 @@
+//! A cache catches up though its sources or its link are slow, or fail for a while.
+
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use http::StatusCode;
+use lanternway_format::testing::TestNetwork;
+use lanternway_format::{NetworkFile, Period};
+use lanternway_net::{Clock, wire};
+use lanternway_server::{Follower, Limits};
+use tokio::io::{AsyncReadExt as _, AsyncWriteExt as _};
+use tokio::net::TcpListener;
+use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::support::*;
+
+pub fn authorities_at(address: SocketAddr, file: &mut NetworkFile) {
+    for member in &mut file.authorities {
+        member.url = format!("http://{address}");
+    }
+}
+
+pub fn follow(test: &TestNetwork, host: &Host) -> JoinHandle<()> {
+    let (archive, gate) = (host.archive.clone(), host.gate.clone());
+    let follower = Follower::new(test.network.clone(), archive, gate, None);
+    tokio::spawn(async move { match follower.run().await {} })
+}
+
+/// What stands between a follower and a true source.
+#[derive(Default)]
+pub struct Between {
+    /// Between each head and its body.
+    pub pause: Duration,
+    /// For each 16 KiB of a body, on a link that all bodies share.
+    pub time_per_part: Duration,
+    /// So many requests whose path starts so get 503.
+    pub refuses: (&'static str, AtomicUsize),
+    pub sent_bytes: AtomicUsize,
+    pub link_is_free: Mutex<Option<Instant>>,
+}
+
+impl Between {
+    /// Passes on `upstream`'s true replies.
+    pub async fn serve(self: Arc<Self>, listener: TcpListener, upstream: SocketAddr) {
+        loop {
+            let ((mut stream, _), this) = (listener.accept().await.unwrap(), self.clone());
+            tokio::spawn(async move {
+                let mut head = [0; 1024];
+                let length = stream.read(&mut head).await?;
+                let head = String::from_utf8_lossy(&head[..length]);
+                let path = head.split(' ').nth(1).unwrap_or("/");
+                let mut reply = fetch(upstream, path).await;
+                let (prefix, left) = &this.refuses;
+                let one_fewer = |left: usize| left.checked_sub(1);
+                let count = || left.fetch_update(Ordering::Relaxed, Ordering::Relaxed, one_fewer);
+                if path.starts_with(prefix) && count().is_ok() {
+                    *reply.status_mut() = StatusCode::SERVICE_UNAVAILABLE;
+                }
+                let (status, length) = (reply.status(), reply.body().len());
+                let head = format!("HTTP/1.1 {status}\r\ncontent-length: {length}\r\n\r\n");
+                stream.write_all(head.as_bytes()).await?;
+                sleep(this.pause).await;
+                for part in reply.body().chunks(16 * 1024) {
+                    sleep_until(this.book_link()).await;
+                    stream.write_all(part).await?;
+                    this.sent_bytes.fetch_add(part.len(), Ordering::Relaxed);
+                }
+                std::io::Result::Ok(())
+            });
+        }
+    }
+
+    fn book_link(&self) -> Instant {
+        let mut free = self.link_is_free.lock().unwrap();
+        let start = free.unwrap_or_else(Instant::now).max(Instant::now());
+        *free.insert(start + self.time_per_part)
+    }
+}
+
+pub async fn listener() -> (TcpListener, SocketAddr) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    (listener, address)
+}
+
+/// How long a new cache takes to open, with nine prompt authorities and one other cache.
+async fn time_to_open(pause: Duration) -> Duration {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (slow, upstream) = (listener.local_addr().unwrap(), free_address());
+    let test = network_at(14, |file| {
+        authorities_at(upstream, file);
+        file.fallbacks = vec![format!("http://{slow}").parse().unwrap()];
+    });
+    let documents = chain(&test, 1..=14, relays(10));
+    let source = Host::closed(upstream, &test, &documents, Limits::default());
+    source.gate.open();
+    let between = Between {
+        pause,
+        ..Between::default()
+    };
+    let dawdling = tokio::spawn(Arc::new(between).serve(listener, upstream));
+    let cache = Host::closed(free_address(), &test, &[], Limits::default());
+    let (began, following) = (Instant::now(), follow(&test, &cache));
+    while !cache.gate.is_open() && began.elapsed() < Duration::from_secs(90) {
+        sleep(Duration::from_millis(10)).await;
+    }
+    following.abort();
+    dawdling.abort();
+    began.elapsed()
+}
+
+#[tokio::test]
+async fn control_a_new_cache_opens_at_once() {
+    let took = time_to_open(Duration::ZERO).await;
+    assert!(took < Duration::from_secs(10), "{took:?}");
+}
+
+/// The pause may be as long as 30 s.
+#[tokio::test]
+async fn one_slow_cache_does_not_keep_a_new_one_closed_for_twelve_of_its_pauses() {
+    let took = time_to_open(Duration::from_secs(4)).await;
+    assert!(took < Duration::from_secs(10), "{took:?}");
+}
+
+#[tokio::test]
+async fn a_cache_whose_disk_is_too_old_for_a_delta_does_not_fill_its_link_with_snapshots() {
+    let (mut listeners, upstream) = (Vec::new(), free_address());
+    for _ in 0..20 {
+        listeners.push(listener().await);
+    }
+    let minute = HOUR / 60;
+    let test = TestNetwork::with(Clock::system().now() - minute * 200, minute, |file| {
+        let mut urls = listeners.iter().map(|(_, at)| format!("http://{at}"));
+        for member in &mut file.authorities {
+            member.url = urls.next().unwrap();
+        }
+        file.fallbacks = urls.collect();
+    });
+    let [old, new] = [1, 201].map(|period| chain(&test, [period], relays(8000)));
+    let source = Host::closed(upstream, &test, &new, Limits::default());
+    let snapshot_bytes = fetch(source.address, "/v1/next/1").await.body().len();
+    let link = Arc::new(Between {
+        time_per_part: Duration::from_millis(30),
+        ..Between::default()
+    });
+    let mut tasks = JoinSet::new();
+    for (listener, _) in listeners {
+        tasks.spawn(link.clone().serve(listener, upstream));
+    }
+    let cache = Host::closed(free_address(), &test, &old, Limits::default());
+    let following = follow(&test, &cache);
+    eventually("it has the new document", async || {
+        cache.archive.periods().contains(&Period(201))
+    })
+    .await;
+    following.abort();
+    let sent_bytes = link.sent_bytes.load(Ordering::Relaxed);
+    assert!(
+        sent_bytes < 5 * snapshot_bytes,
+        "{sent_bytes} for {snapshot_bytes}"
+    );
+}
+
+#[tokio::test]
+async fn a_cache_that_loses_its_route_for_a_moment_opens_with_its_history_and_gets_the_rest() {
+    let ((listener, address), upstream) = (listener().await, free_address());
+    let test = network_at(20, |file| authorities_at(address, file));
+    let documents = chain(&test, 1..=20, relays(10));
+    let _source = Host::closed(upstream, &test, &documents, Limits::default());
+    let between = Arc::new(Between {
+        refuses: (wire::BEFORE_PREFIX, 27.into()),
+        ..Between::default()
+    });
+    let serving = tokio::spawn(between.serve(listener, upstream));
+    let cache = Host::closed(free_address(), &test, &[], Limits::default());
+    let following = follow(&test, &cache);
+    eventually("it opens", async || cache.gate.is_open()).await;
+    assert!(cache.archive.periods().len() >= 13);
+    eventually("the rest", async || cache.archive.periods().len() == 20).await;
+    following.abort();
+    serving.abort();
+}
+
+#[tokio::test]
+async fn a_gap_that_its_sources_share_does_not_keep_a_cache_closed_and_is_filled_once_they_can() {
+    let address = free_address();
+    let test = network_at(20, |file| authorities_at(address, file));
+    let documents = chain(&test, 18..=20, relays(10));
+    let source = Host::closed(address, &test, &documents[1..], Limits::default());
+    let cache = Host::closed(free_address(), &test, &[], Limits::default());
+    let following = follow(&test, &cache);
+    eventually("it opens", async || cache.gate.is_open()).await;
+    sleep(Duration::from_millis(300)).await;
+    source.archive.insert(documents[0].clone()).unwrap();
+    eventually("the gap", async || cache.archive.periods().len() == 3).await;
+    following.abort();
+}
