@@ -39,6 +39,7 @@ fn seeds() -> [Vec<u8>; 2] {
         known: Flags::all(),
         set: Flags::RUNNING | Flags::VALID,
         weight: Some(700),
+        measured: None,
         second_answers: Some(true),
     };
     [None, Some(handover(&OPEN))].map(|handover| {

@@ -286,6 +286,7 @@ impl Judge for Approving {
                 known: Flags::all(),
                 set,
                 weight: Some(1000),
+                measured: None,
                 second_answers: None,
             };
             subjects.len()

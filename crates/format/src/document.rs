@@ -46,6 +46,10 @@ pub struct Body<E = Entry> {
     pub height: Height,
     /// The document that the votes were merged into.
     pub parent: Option<DocumentId>,
+    /// What [`final_height`](Self::final_height) gives, in a document that follows a gap.
+    pub final_before_gap: Option<Height>,
+    /// The height of the first document that listed a relay. Merge version 3 doesn't record it.
+    pub founding_height: Option<Height>,
     /// The version of the merge's rules.
     pub merge_version: u32,
     /// Absent until the network first changes merge versions.
@@ -95,6 +99,8 @@ impl Default for Body {
             valid_until: Default::default(),
             height: Default::default(),
             parent: Default::default(),
+            final_before_gap: Default::default(),
+            founding_height: Default::default(),
             merge_version: Default::default(),
             merge_plan: Default::default(),
             voters: Default::default(),
@@ -163,6 +169,8 @@ impl<E> Body<E> {
             valid_until: self.valid_until,
             height: self.height,
             parent: self.parent,
+            final_before_gap: self.final_before_gap,
+            founding_height: self.founding_height,
             merge_version: self.merge_version,
             merge_plan: self.merge_plan,
             voters: self.voters.clone(),
@@ -181,6 +189,16 @@ impl<E> Body<E> {
             unknown_annex_lines: Default::default(),
             retired: Default::default(),
             entries,
+        }
+    }
+
+    /// The height up to which this document shows its ancestors to be final. From merge version 4
+    /// on, it is never below the parent's. Version 3 records nothing after a gap, which gives 0.
+    pub fn final_height(&self) -> Height {
+        if self.follows_at_once() {
+            self.height.before(1)
+        } else {
+            self.final_before_gap.unwrap_or(Height::ZERO)
         }
     }
 

@@ -4,6 +4,7 @@ use std::{
     fmt,
     net::{SocketAddr, SocketAddrV4, SocketAddrV6},
     str::FromStr,
+    sync::LazyLock,
 };
 
 use serde::{Deserialize, Serialize};
@@ -11,6 +12,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Contact, ExitPolicy, Extension, FieldError, Fingerprint, Height, Nickname, PublicKey, Word,
 };
+
+/// The word that follows an entry's contact in the annex, if scanners gave it its weight.
+const MEASURED: &str = "measured";
 
 /// What a relay says of itself, and what the authorities say of it: its lines of the document and
 /// of the annex together.
@@ -34,7 +38,8 @@ pub struct Entry {
     pub second_confirmed: bool,
     /// Flags and fields of a later release, in the document.
     pub extension: Extension,
-    /// Fields of a later release, in the annex.
+    /// The further words of its line in the annex: [whether it is measured](Self::is_measured), and
+    /// fields of a later release.
     pub annex_extension: Extension,
 }
 
@@ -86,6 +91,23 @@ impl Entry {
 
     /// How many documents list an entry after it last ran or uploaded.
     pub const IDLE_DOCUMENTS: u64 = 24;
+
+    /// Whether scanners gave it its weight, and not its own word. Merge version 3 doesn't record that.
+    pub fn is_measured(&self) -> bool {
+        self.annex_extension.as_str().split(' ').nth(1) == Some(MEASURED)
+    }
+
+    /// Records that, in place of all further words. The mark is such a word so that readers of
+    /// release 0.3 carry it.
+    pub fn set_measured(&mut self, is_measured: bool) {
+        static MARK: LazyLock<Extension> =
+            LazyLock::new(|| format!(" {MEASURED}").parse().expect("a word"));
+        self.annex_extension = if is_measured {
+            MARK.clone()
+        } else {
+            Extension::default()
+        };
+    }
 
     /// Whether clients use it: it is `Running` and `Valid`.
     pub fn is_usable(&self) -> bool {

@@ -3,23 +3,24 @@
 use std::{cell::LazyCell, collections::BTreeMap, ops::Deref};
 
 use lanternway_format::{
-    Body, Descriptor, Entry, Fingerprint, Flags, Network, Profile, SignedDescriptor, Standing,
+    Body, Descriptor, Entry, ExitPolicy, Fingerprint, Flags, Network, Profile, Role,
+    SignedDescriptor, Standing,
     admission::{Crowding, params::Rules},
-    limits::MAX_RETIRED,
 };
 
 use crate::{
-    Ballot, Opinion, Revisions,
+    Ballot, Opinion, Revisions, Version,
     addresses::{self, AddressClaim},
     budget::{
         cost::{self, Vocabulary},
         size::Size,
     },
-    continues, tally,
+    continues, retired, tally,
 };
 
 /// Fills in the entries and the retired keys of a body that has its header.
 pub(crate) fn merge<'a>(
+    version: Version,
     network: &Network,
     old: &Body,
     body: &mut Body,
@@ -28,10 +29,11 @@ pub(crate) fn merge<'a>(
 ) {
     let rules = Rules::after(network, Some(old));
     let uploads: Vec<_> = uploads.into_iter().collect();
-    let revisions = Revisions::of(uploads.iter().copied());
+    let revisions = Revisions::of(version, uploads.iter().copied());
     let mut uploads = winners(old, uploads);
-    body.retired = retire(old, &mut uploads);
+    body.retired = retired::merge(version, old, body, &mut uploads);
     let mut merger = Merger {
+        version,
         rules: &rules,
         majority_of_seats: tally::majority_of_seats(network),
         liars: network.founders().liars(),
@@ -76,13 +78,18 @@ pub(crate) fn merge<'a>(
             fits
         });
         let mut entry = match (before, upload) {
-            (_, Some(upload)) => apply(&rules, &vocabulary, before, upload),
+            (_, Some(upload)) => apply(version, &rules, &vocabulary, before, upload),
             (Some(before), None) => before.clone(),
             (None, None) => continue,
         };
         // Drop any fields that a later merge version added, since these rules can't keep them up to date.
         (entry.extension, entry.annex_extension) = Default::default();
         claims.push(merger.vote_on(parent, &mut entry));
+        if version >= Version::V4 && upload.is_some() {
+            // The opinions may be on another revision's policy.
+            let Profile { role, policy, .. } = &entry.profile;
+            (entry.flags).set(Flags::EXIT, *role == Role::Relay && is_exit(policy));
+        }
         entries.push(entry);
     }
     let crowding = Crowding::new(&Rules::after(network, Some(body)));
@@ -116,37 +123,9 @@ fn winners<'a>(
     winners
 }
 
-/// The retired keys, with those that these uploads retire. Takes out the uploads of unlisted ones,
-/// which were never probed and get no entry.
-fn retire(
-    old: &Body,
-    uploads: &mut BTreeMap<Fingerprint, &SignedDescriptor>,
-) -> BTreeMap<Fingerprint, u32> {
-    let mut retired = old.retired.clone();
-    uploads.retain(|id, upload| {
-        let profile = upload.profile();
-        if profile.standing != Standing::Retired {
-            return true;
-        }
-        let listed = old.entry(&profile.identity);
-        let age = listed.map_or(0, |entry| old.height.next().since(entry.listed_since));
-        retired.insert(*id, u32::try_from(age).unwrap_or(u32::MAX));
-        listed.is_some()
-    });
-    // Those that served the shortest are forgotten first, so that throwaway keys can't push out
-    // one that a thief could make use of.
-    if let Some(excess @ 1..) = retired.len().checked_sub(MAX_RETIRED) {
-        let mut by_age: Vec<_> = retired.iter().map(|(id, age)| (*age, *id)).collect();
-        by_age.sort_unstable();
-        for (_, id) in &by_age[..excess] {
-            retired.remove(id);
-        }
-    }
-    retired
-}
-
 /// An entry as an upload leaves it, before the votes.
 fn apply(
+    version: Version,
     rules: &Rules,
     vocabulary: &impl Deref<Target = Vocabulary>,
     before: Option<&Entry>,
@@ -179,9 +158,14 @@ fn apply(
         };
     }
     let keeps_second = before.profile.second_address() == profile.second_address();
+    // A cache's capacity belongs to the address that passed a test download.
+    let is_untested = version >= Version::V4
+        && rules.are_strict()
+        && profile.role == Role::Cache
+        && !continues(&before.profile, profile);
     Entry {
         flags,
-        weight: before.weight,
+        weight: if is_untested { 0 } else { before.weight },
         listed_since: rules.aging_since(before),
         allowance,
         second_confirmed: fresh.second_confirmed || keeps_second && before.second_confirmed,
@@ -193,7 +177,7 @@ fn apply(
 pub fn carried_flags(before: &Entry, profile: &Profile) -> Flags {
     if before.profile.role != profile.role {
         // Sanctions belong to the key, or a spell as a cache would lift them.
-        before.flags & (Flags::BAD_EXIT | Flags::VALID)
+        before.flags & tally::SANCTIONS
     } else if continues(&before.profile, profile) {
         before.flags
     } else {
@@ -202,7 +186,13 @@ pub fn carried_flags(before: &Entry, profile: &Profile) -> Flags {
     }
 }
 
+/// Whether a relay with this policy earns `Exit`.
+pub fn is_exit(policy: &ExitPolicy) -> bool {
+    policy.allows(80) && policy.allows(443)
+}
+
 struct Merger<'a> {
+    version: Version,
     rules: &'a Rules,
     majority_of_seats: usize,
     liars: usize,
@@ -217,11 +207,10 @@ impl Merger<'_> {
     fn vote_on(&mut self, parent: Option<(usize, &Entry)>, entry: &mut Entry) -> AddressClaim {
         let profile = &entry.profile;
         let continued = parent.filter(|(_, before)| continues(&before.profile, profile));
-        let index = continued.map(|(index, _)| index);
         let ballots = self.ballots.iter();
         self.opinions.clear();
         (self.opinions)
-            .extend(ballots.map(|ballot| ballot.vote.opinion(index, profile, &self.revisions)));
+            .extend(ballots.map(|ballot| ballot.vote.opinion(parent, profile, &self.revisions)));
         let flags = parent.map(|_| entry.flags);
         entry.flags = tally::flags(flags, &self.opinions, self.majority_of_seats);
         if profile.standing != Standing::Active {
@@ -232,12 +221,19 @@ impl Merger<'_> {
 
         let verdict = continued.and_then(|(_, before)| self.second_answers(before, profile));
         entry.second_confirmed &= verdict != Some(false);
-        AddressClaim {
+        let claim = AddressClaim {
             is_incumbent: parent.is_some_and(|(_, before)| {
                 before.is_usable() && Crowding::same_host(&before.profile, profile)
             }),
             second_answers: verdict == Some(true) && !entry.second_confirmed,
+        };
+        if self.version >= Version::V4 {
+            let was = parent.is_some_and(|(_, before)| before.is_measured());
+            let votes = self.opinions.iter().map(|opinion| opinion.measured);
+            let is = tally::choice(was, votes, self.opinions.len() / 2 + 1);
+            entry.set_measured(is && profile.role == Role::Relay);
         }
+        claim
     }
 
     /// Whether the second address answers, by a majority of the authorities that can tell, if

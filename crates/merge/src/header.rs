@@ -7,9 +7,15 @@ use lanternway_format::{
     limits::MAX_PARAMS,
 };
 
-use crate::{Ballot, MERGE_VERSION, Settings, tally};
+use crate::{Ballot, Settings, Version, tally};
 
-pub(crate) fn merge(network: &Network, period: Period, old: &Body, ballots: &[Ballot<'_>]) -> Body {
+pub(crate) fn merge(
+    version: Version,
+    network: &Network,
+    period: Period,
+    old: &Body,
+    ballots: &[Ballot<'_>],
+) -> Body {
     let height = old.height.next();
     let handover = ballots
         .iter()
@@ -24,10 +30,10 @@ pub(crate) fn merge(network: &Network, period: Period, old: &Body, ballots: &[Ba
         valid_after: network.schedule().valid_after(period),
         valid_until: network.schedule().valid_until(period),
         height,
-        merge_version: MERGE_VERSION,
+        merge_version: version as u32,
         voters: ballots.iter().map(|ballot| ballot.seat).collect(),
         votes: Digest::of_value(&digests),
-        params: params(old, ballots, needed),
+        params: params(version, old, ballots, needed),
         recommended_versions: versions(&old.recommended_versions, ballots, needed, |said| {
             &said.recommended_versions
         }),
@@ -47,7 +53,12 @@ pub(crate) fn merge(network: &Network, period: Period, old: &Body, ballots: &[Ba
     }
 }
 
-fn params(old: &Body, ballots: &[Ballot<'_>], needed: usize) -> BTreeMap<Word, u32> {
+fn params(
+    version: Version,
+    old: &Body,
+    ballots: &[Ballot<'_>],
+    needed: usize,
+) -> BTreeMap<Word, u32> {
     let opinions = || ballots.iter().map(|ballot| &ballot.vote.settings.params);
     let names: BTreeSet<&Word> = opinions()
         .chain([&old.params])
@@ -55,12 +66,12 @@ fn params(old: &Body, ballots: &[Ballot<'_>], needed: usize) -> BTreeMap<Word, u
         .collect();
     let tally = |name: &Word| {
         let parent = old.params.get(name).copied().unwrap_or(0);
-        let value = tally::number_by(
-            parent,
-            opinions().map(|params| params.get(name).copied()),
-            needed,
-            &mut Vec::new(),
-        );
+        let votes = opinions().map(|params| params.get(name).copied());
+        let value = match version {
+            Version::V3 => tally::number_by(parent, votes, needed, &mut Vec::new()),
+            // Zero stands for a default, which is on no particular side of the other values.
+            Version::V4 => tally::alike(votes.flatten(), needed).unwrap_or(parent),
+        };
         (value != 0).then(|| (name.clone(), value))
     };
     // A parameter stays until it is unset, so over time they could outgrow the lines that readers take.
@@ -72,13 +83,9 @@ fn params(old: &Body, ballots: &[Ballot<'_>], needed: usize) -> BTreeMap<Word, u
 
 /// It changes only to a version and a time that `needed` votes name alike.
 fn required_version(old: &Body, ballots: &[Ballot<'_>], needed: usize) -> Option<RequiredVersion> {
-    let votes = || {
-        ballots
-            .iter()
-            .filter_map(|ballot| ballot.vote.settings.required_version.as_ref())
-    };
-    let agreed = votes().find(|vote| votes().filter(|other| other == vote).count() >= needed);
-    agreed
+    let votes =
+        (ballots.iter()).filter_map(|ballot| ballot.vote.settings.required_version.as_ref());
+    tally::alike(votes, needed)
         .or(old.required_version.as_ref())
         .filter(|required| required.version.as_str() != "0")
         .cloned()

@@ -13,20 +13,25 @@ mod header;
 mod keys;
 mod position;
 mod quiet;
+mod retired;
 mod tally;
 mod versions;
 mod vote;
 mod weight;
+
+use std::borrow::Cow;
 
 use lanternway_format::{
     Body, Digest, Entry, Height, MAX_BATCH_LEAD, Network, Period, Seat, SignedDescriptor,
     UnverifiedDocument,
 };
 
-pub use entries::carried_flags;
+pub use entries::{carried_flags, is_exit};
 pub use position::{position_totals, position_weights};
 pub use quiet::QuietVotes;
-pub use versions::{MERGE_VERSION, MergeFunction, MergeOffer, Merges, UnknownVersion, plan_after};
+pub use versions::{
+    MERGE_VERSION, MergeFunction, MergeOffer, Merges, UnknownVersion, Version, plan_after,
+};
 pub use vote::{
     Newcomer, Opinion, Place, Revisions, Settings, Vote, VoteError, VoteParts, continues, place,
 };
@@ -71,13 +76,34 @@ pub fn merge<'a>(
     ballots: &[Ballot<'_>],
     uploads: impl IntoIterator<Item = &'a SignedDescriptor>,
 ) -> Body {
+    merge_by(Version::V4, network, period, parent, ballots, uploads)
+}
+
+fn merge_by<'a>(
+    version: Version,
+    network: &Network,
+    period: Period,
+    parent: Option<&UnverifiedDocument>,
+    ballots: &[Ballot<'_>],
+    uploads: impl IntoIterator<Item = &'a SignedDescriptor>,
+) -> Body {
     let mut ballots = ballots.to_vec();
     ballots.sort_by_key(|ballot| ballot.seat);
     let nothing = Body::default();
-    let old = parent.map_or(&nothing, |parent| parent.unverified_body());
-    let mut body = header::merge(network, period, old, &ballots);
+    let mut old = Cow::Borrowed(parent.map_or(&nothing, |parent| parent.unverified_body()));
+    if version == Version::V3 && old.founding_height.is_some() {
+        // The network has been ordered back, and release 0.3 can't read that line.
+        old.to_mut().founding_height = None;
+    }
+    let mut body = header::merge(version, network, period, &old, &ballots);
     body.parent = parent.map(UnverifiedDocument::id);
-    entries::merge(network, old, &mut body, &ballots, uploads);
+    entries::merge(version, network, &old, &mut body, &ballots, uploads);
+    if version >= Version::V4 {
+        // Any other document shows its parent to be final, and a line would cost every delta bytes.
+        let follows_a_gap = parent.is_some() && !body.follows_at_once();
+        body.final_before_gap = follows_a_gap.then(|| old.final_height());
+        body.founding_height = old.founding().or_else(|| body.founding());
+    }
     body.position_weights = position_weights(&body.entries);
     body
 }

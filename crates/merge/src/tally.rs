@@ -24,6 +24,15 @@ pub(crate) fn choice(
     parent ^ (votes.filter(|vote| *vote == Some(!parent)).count() >= needed)
 }
 
+/// The value that `needed` votes name alike. That is more than half of them, so there is at most one.
+pub(crate) fn alike<T: PartialEq>(
+    votes: impl Iterator<Item = T> + Clone,
+    needed: usize,
+) -> Option<T> {
+    let mut candidates = votes.clone();
+    candidates.find(|vote| votes.clone().filter(|other| other == vote).count() >= needed)
+}
+
 impl Opinion {
     /// How many of `merged` opinions it takes to change a flag of an entry that had `parent`, or of a
     /// new one.
@@ -37,13 +46,18 @@ impl Opinion {
     }
 }
 
+/// The flags that an operator can turn against an entry.
+pub(crate) const SANCTIONS: Flags = Flags::BAD_EXIT.union(Flags::VALID);
+
+/// Those of them that these flags have turned against it.
+pub(crate) fn sanctions(flags: Flags) -> Flags {
+    (flags ^ Flags::VALID) & SANCTIONS
+}
+
 /// Lifting a sanction takes `majority_of_seats` votes. Imposing one takes only a majority of those
 /// merged, since a relay that is wrongly shunned for a period endangers nobody.
 fn needed(parent: Option<Flags>, flag: Flags, merged: usize, majority_of_seats: usize) -> usize {
-    let sanctions = parent.map_or(Flags::empty(), |flags| {
-        (flags & Flags::BAD_EXIT) | (!flags & Flags::VALID)
-    });
-    if sanctions.contains(flag) {
+    if parent.is_some_and(|flags| sanctions(flags).contains(flag)) {
         majority_of_seats
     } else {
         merged / 2 + 1

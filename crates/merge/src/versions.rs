@@ -14,9 +14,33 @@ use serde::{Deserialize, Serialize};
 
 use crate::Ballot;
 
-/// The version of this crate's [`merge`](crate::merge). A network starts with it. So does one whose
-/// last document is of an earlier version, since those merged votes of another form.
-pub const MERGE_VERSION: u32 = 3;
+/// The version of this crate's [`merge`](crate::merge), which is the newest that it has.
+pub const MERGE_VERSION: u32 = Version::V4 as u32;
+
+/// The rules that this release has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Version {
+    /// Those of release 0.3, faults and all. Its documents are audited by them, and a network uses them
+    /// until all have upgraded.
+    V3 = 3,
+    /// Those of release 0.4.
+    V4 = 4,
+}
+
+impl Version {
+    /// A network whose last document is of an earlier version moves to this one at once, since those
+    /// merged votes of another form.
+    pub const OLDEST: Self = Self::V3;
+
+    /// The rules that made a document, or the nearest that this release has.
+    pub fn of<E>(body: &Body<E>) -> Self {
+        if body.merge_version < Self::V4 as u32 {
+            Self::V3
+        } else {
+            Self::V4
+        }
+    }
+}
 
 /// One version of the rules: the body that these votes and uploads make of the parent.
 pub type MergeFunction =
@@ -28,12 +52,14 @@ pub struct Merges(BTreeMap<u32, MergeFunction>);
 
 impl Default for Merges {
     fn default() -> Self {
-        Self(BTreeMap::new()).with(
-            MERGE_VERSION,
-            |network, period, parent, ballots, uploads| {
-                crate::merge(network, period, parent, ballots, uploads.iter().copied())
-            },
-        )
+        let third: MergeFunction = |network, period, parent, ballots, uploads| {
+            let uploads = uploads.iter().copied();
+            crate::merge_by(Version::V3, network, period, parent, ballots, uploads)
+        };
+        let newest: MergeFunction = |network, period, parent, ballots, uploads| {
+            crate::merge(network, period, parent, ballots, uploads.iter().copied())
+        };
+        Self([(Version::V3 as u32, third), (MERGE_VERSION, newest)].into())
     }
 }
 
@@ -66,7 +92,8 @@ impl Merges {
         uploads: &[&SignedDescriptor],
     ) -> Result<Body, UnknownVersion> {
         let old = parent.map(|parent| &**parent.unverified_body());
-        let mut plan = plan_after(old);
+        let used = old.map_or_else(|| first_version(network, ballots), version_of);
+        let mut plan = old.map_or(unchanged(used), |_| plan_after(old));
         let orders = ballots
             .iter()
             .filter_map(|ballot| ballot.vote.settings.merge.order.as_ref());
@@ -75,7 +102,7 @@ impl Merges {
             .max_by_key(|order| (order.from, order.until, Reverse(order.version)));
         if let Some(order) = order {
             plan.before = match order.version.cmp(&plan.next) {
-                Ordering::Greater => Some(version_of(old)),
+                Ordering::Greater => Some(used),
                 Ordering::Equal => plan.before,
                 Ordering::Less => None,
             };
@@ -116,9 +143,9 @@ impl MergeOffer {
 #[error("the round uses merge version {0}, which this release can't run")]
 pub struct UnknownVersion(pub u32);
 
-/// What holds for the round after this document, or for a network's first.
+/// What holds for the round after this document, or for the first of a network that this release founds.
 pub fn plan_after(document: Option<&Body>) -> MergePlan {
-    let version = version_of(document);
+    let version = document.map_or(MERGE_VERSION, version_of);
     match document.and_then(|body| Some((body.merge_version, body.merge_plan?))) {
         Some((used, plan)) if used == version => plan,
         // The plan of an earlier version is void, but its orders must stay carried out.
@@ -131,8 +158,22 @@ pub fn plan_after(document: Option<&Body>) -> MergePlan {
 }
 
 /// The version that made a document, or the oldest that this release has if that is later.
-fn version_of(document: Option<&Body>) -> u32 {
-    document.map_or(MERGE_VERSION, |body| body.merge_version.max(MERGE_VERSION))
+fn version_of(document: &Body) -> u32 {
+    document.merge_version.max(Version::OLDEST as u32)
+}
+
+/// A network starts with the newest version that a quorum offers. So the first document of an earlier
+/// release merges as it did then.
+fn first_version(network: &Network, ballots: &[Ballot<'_>]) -> u32 {
+    let oldest = Version::OLDEST as u32;
+    (oldest..=MERGE_VERSION)
+        .rfind(|version| offers(ballots, *version) >= network.founders().quorum())
+        .unwrap_or(oldest)
+}
+
+fn offers(ballots: &[Ballot<'_>], version: u32) -> usize {
+    let has_it = |each: &&Ballot<'_>| each.vote.settings.merge.versions.contains(&version);
+    ballots.iter().filter(has_it).count()
 }
 
 fn unchanged(version: u32) -> MergePlan {
@@ -147,13 +188,9 @@ fn unchanged(version: u32) -> MergePlan {
 /// The highest version that every seat offers. Eight of nine would not do: two false offers and
 /// one failure would leave five who can merge.
 fn offered_by_all(network: &Network, ballots: &[Ballot<'_>]) -> Option<u32> {
-    let offers = || {
-        ballots
-            .iter()
-            .map(|each| &each.vote.settings.merge.versions)
-    };
     let seats = network.founders().members().len();
-    let is_unanimous =
-        |version: &&u32| offers().filter(|offer| offer.contains(version)).count() == seats;
-    offers().next()?.iter().filter(is_unanimous).max().copied()
+    let first = ballots.first()?.vote.settings.merge.versions.iter();
+    (first.copied())
+        .filter(|version| offers(ballots, *version) == seats)
+        .max()
 }

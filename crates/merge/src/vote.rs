@@ -17,7 +17,7 @@ use serde::{
     de::{DeserializeOwned, SeqAccess, Visitor},
 };
 
-use crate::{MergeOffer, weight};
+use crate::{MergeOffer, Version, tally, weight};
 
 /// One authority's input to the merge, relative to a parent document.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,26 +63,37 @@ pub struct Newcomer {
     pub opinion: Opinion,
 }
 
-/// The uploads of a merge, by key and address. Voters may hold different revisions of a newcomer, and
+/// The uploads of a merge, by key and place. Voters may hold different revisions of a newcomer, and
 /// an opinion on one holds for the others.
-pub struct Revisions(Vec<((PublicKey, Option<SocketAddr>), Digest)>);
+pub struct Revisions {
+    version: Version,
+    all: Vec<(RevisionKey, Digest)>,
+}
+
+/// An identity, its address, and whether it is a cache.
+type RevisionKey = (PublicKey, Option<SocketAddr>, bool);
 
 impl Revisions {
-    /// Of all the uploads that the votes name.
-    pub fn of<'a>(uploads: impl IntoIterator<Item = &'a SignedDescriptor>) -> Self {
-        let keyed = |upload: &SignedDescriptor| (Self::key(upload.profile()), upload.digest());
+    /// Of all the uploads that the votes name, in a merge by these rules.
+    pub fn of<'a>(
+        version: Version,
+        uploads: impl IntoIterator<Item = &'a SignedDescriptor>,
+    ) -> Self {
+        let keyed = |it: &SignedDescriptor| (Self::key(version, it.profile()), it.digest());
         let mut all: Vec<_> = uploads.into_iter().map(keyed).collect();
         all.sort_unstable();
-        Self(all)
+        Self { version, all }
     }
 
-    fn key(profile: &Profile) -> (PublicKey, Option<SocketAddr>) {
-        (profile.identity, profile.address())
+    fn key(version: Version, profile: &Profile) -> RevisionKey {
+        let (role, address) = place(profile);
+        let is_cache = version >= Version::V4 && role == Role::Cache;
+        (profile.identity, address, is_cache)
     }
 
     fn digests(&self, profile: &Profile) -> impl Iterator<Item = &Digest> {
-        let key = Self::key(profile);
-        let from = self.0[self.0.partition_point(|(other, _)| *other < key)..].iter();
+        let key = Self::key(self.version, profile);
+        let from = self.all[self.all.partition_point(|(other, _)| *other < key)..].iter();
         from.map_while(move |(other, digest)| (*other == key).then_some(digest))
     }
 }
@@ -96,6 +107,8 @@ pub struct Opinion {
     pub set: Flags,
     /// In kB/s. Travels with three significant digits.
     pub weight: Option<u32>,
+    /// Whether that weight is a scanner's.
+    pub measured: Option<bool>,
     /// Whether the second address of the parent's entry answers.
     pub second_answers: Option<bool>,
 }
@@ -104,6 +117,24 @@ impl Opinion {
     /// Its vote on one flag.
     pub fn on(&self, flag: Flags) -> Option<bool> {
         self.known.contains(flag).then_some(self.set.contains(flag))
+    }
+
+    /// What still holds of an opinion on `old`, once its key is at the place of `new`.
+    fn after_move(self, old: &Profile, new: &Profile) -> Self {
+        // It can't lift a sanction, since the new address may be one that its operator names.
+        let imposed = tally::sanctions(self.set);
+        // A relay's merits go with its key. A cache is tested anew at each address.
+        let kept = Some(self).filter(|_| [old.role, new.role] == [Role::Relay; 2]);
+        let merits = kept.map_or(Flags::empty(), |_| {
+            Flags::FAST | Flags::STABLE | Flags::GUARD
+        });
+        let known = self.known & (imposed | merits);
+        Self {
+            known,
+            set: self.set & known,
+            second_answers: None,
+            ..kept.unwrap_or_default()
+        }
     }
 }
 
@@ -227,12 +258,27 @@ impl Vote {
         }
     }
 
-    /// Its opinion on a profile, which continues the parent's entry at `index` if that is given.
-    pub fn opinion(&self, index: Option<usize>, profile: &Profile, all: &Revisions) -> Opinion {
-        let newcomer = || all.digests(profile).find_map(|it| self.on_upload(it));
-        index
-            .map_or_else(newcomer, |index| self.listed.get(index).copied())
-            .unwrap_or_default()
+    /// Its opinion on a profile, given the parent's entry for that key and its index.
+    pub fn opinion(
+        &self,
+        parent: Option<(usize, &Entry)>,
+        profile: &Profile,
+        all: &Revisions,
+    ) -> Opinion {
+        let on_upload = || all.digests(profile).find_map(|it| self.on_upload(it));
+        let Some((index, before)) = parent else {
+            return on_upload().unwrap_or_default();
+        };
+        let on_parent = self.listed.get(index).copied().unwrap_or_default();
+        if continues(&before.profile, profile) {
+            return on_parent;
+        }
+        on_upload().unwrap_or_else(|| match all.version {
+            Version::V3 => Opinion::default(),
+            // A lying origin chooses which voters hear of a move. If the others abstained, an entry
+            // that kept moving would keep its flags and weight, whatever they think of it.
+            Version::V4 => on_parent.after_move(&before.profile, profile),
+        })
     }
 
     fn on_upload(&self, upload: &Digest) -> Option<Opinion> {
@@ -243,10 +289,10 @@ impl Vote {
     /// Its bytes, given the parent's entries.
     pub fn encode(&self, parent: &[Entry]) -> Vec<u8> {
         let (mut known, mut flipped, mut steps) = (Vec::new(), Vec::new(), Vec::new());
-        let mut seconds = Vec::new();
+        let mut answers = Vec::new();
         let on_uploads = (self.uploads.iter()).map(|it| self.on_upload(it).unwrap_or_default());
         let opinions = self.listed.iter().copied().chain(on_uploads);
-        for (opinion, (flags, step, second)) in opinions.zip(bases(parent)) {
+        for (opinion, (flags, step, answered)) in opinions.zip(bases(parent)) {
             known.push(
                 opinion.known.bits()
                     | if opinion.weight.is_some() {
@@ -255,7 +301,7 @@ impl Vote {
                         0
                     },
             );
-            seconds.push(answer_bits(opinion.second_answers) ^ second);
+            answers.push(answer_bits(opinion.second_answers, opinion.measured) ^ answered);
             flipped.push(((opinion.set ^ flags) & opinion.known).bits());
             steps.push(
                 opinion
@@ -289,7 +335,7 @@ impl Vote {
                 compress(&known),
                 compress(&flipped),
                 compress(&steps),
-                compress(&seconds),
+                compress(&answers),
             ],
         })
     }
@@ -334,9 +380,9 @@ impl Vote {
         let known = decompress::<u8>(&columns[0], count)?;
         let flipped = decompress::<u8>(&columns[1], count)?;
         let steps = decompress::<i16>(&columns[2], count)?;
-        let seconds = decompress::<u8>(&columns[3], count)?;
-        let opinion = |(index, (flags, step, second)): (usize, (Flags, i32, u8))| {
-            let second = seconds[index] ^ second;
+        let answers = decompress::<u8>(&columns[3], count)?;
+        let opinion = |(index, (flags, step, answered)): (usize, (Flags, i32, u8))| {
+            let [second_answers, measured] = read_answers(answers[index] ^ answered);
             let weight = (known[index] & HAS_WEIGHT != 0)
                 .then(|| weight::from_step(step + i32::from(steps[index])));
             let known = Flags::from_bits_truncate(known[index]);
@@ -344,7 +390,8 @@ impl Vote {
             Ok(Opinion {
                 known,
                 set,
-                second_answers: (second & 2 != 0).then_some(second & 1 != 0),
+                second_answers,
+                measured,
                 weight: weight
                     .map(|weight| weight.ok_or(VoteError::Column))
                     .transpose()?,
@@ -385,14 +432,20 @@ fn bases(parent: &[Entry]) -> impl Iterator<Item = (Flags, i32, u8)> {
         (
             entry.flags,
             weight::to_step(entry.weight),
-            answer_bits(second),
+            answer_bits(second, None),
         )
     });
     listed.chain(std::iter::repeat((Flags::empty(), 0, 0)))
 }
 
-fn answer_bits(answer: Option<bool>) -> u8 {
-    answer.map_or(0, |answers| 2 | u8::from(answers))
+/// Two bits for each. Release 0.3 reads only the lowest two, so both releases take each other's votes.
+fn answer_bits(second_answers: Option<bool>, measured: Option<bool>) -> u8 {
+    let bits = |answer: Option<bool>| answer.map_or(0, |yes| 2 | u8::from(yes));
+    bits(second_answers) | bits(measured) << 2
+}
+
+fn read_answers(bits: u8) -> [Option<bool>; 2] {
+    [bits, bits >> 2].map(|bits| (bits & 2 != 0).then_some(bits & 1 != 0))
 }
 
 fn compress<T: Serialize>(column: &[T]) -> Bytes {

@@ -20,6 +20,7 @@ fn opinion() -> impl Strategy<Value = Opinion> {
             known: Flags::from_bits_truncate(known),
             set: Flags::from_bits_truncate(known & set),
             weight: weight.map(round_weight),
+            measured: None,
             second_answers,
         })
 }

@@ -6,7 +6,7 @@ mod world;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddrV4, SocketAddrV6};
 
 use lanternway_format::{
-    Digest, Flags, Profile, Role, SignedDescriptor, Standing, UnverifiedDocument, testing,
+    Body, Digest, Flags, Profile, Role, SignedDescriptor, Standing, UnverifiedDocument, testing,
 };
 use lanternway_merge::{MERGE_VERSION, Newcomer, Opinion, Vote};
 use world::{DOWN, UP, World, newcomer};
@@ -45,10 +45,12 @@ impl Dice {
     fn opinion(&mut self) -> Opinion {
         let known = Flags::from_bits_truncate(!(1 << self.below(16)) as u8);
         let set = Flags::from_bits_truncate(self.below(128) as u8) | UP.set;
+        let weight = self.below(1000);
         Opinion {
             known,
             set: set & known,
-            weight: Some(self.below(1000)).filter(|weight| *weight > 50),
+            weight: Some(weight).filter(|weight| *weight > 50),
+            measured: [None, Some(false), Some(true), Some(true)][weight as usize % 4],
             second_answers: [None, Some(false), Some(true), Some(true)][self.below(4) as usize],
         }
     }
@@ -107,10 +109,11 @@ fn votes(world: &World, dice: &mut Dice, uploads: &[SignedDescriptor]) -> Vec<Vo
     votes
 }
 
-#[test]
-fn forty_documents_of_mixed_votes_and_uploads_end_in_a_known_digest() {
+fn digest_after_forty_documents(
+    merge: fn(&World, &[Vote], &[&SignedDescriptor]) -> Body,
+) -> String {
     let mut world = World::new((0..RELAYS).map(testing::entry));
-    let mut first = lanternway_format::Body::clone(world.parent.unverified_body());
+    let mut first = Body::clone(world.parent.unverified_body());
     // Second addresses then run out of room.
     (first.params).insert("narrow-snapshot-bytes".parse().unwrap(), 600);
     world.parent = UnverifiedDocument::new(first, Vec::new());
@@ -118,13 +121,26 @@ fn forty_documents_of_mixed_votes_and_uploads_end_in_a_known_digest() {
     for _ in 0..40 {
         let uploads = uploads(&world, &mut dice);
         let votes = votes(&world, &mut dice, &uploads);
-        let body = world.merge(&votes, &Vec::from_iter(&uploads));
+        let body = merge(&world, &votes, &Vec::from_iter(&uploads));
         // Each names its parent by digest, so the last digest covers them all.
         world.parent = UnverifiedDocument::new(body, Vec::new());
     }
-    assert_eq!(MERGE_VERSION, 3);
+    world.parent.digest().to_string()
+}
+
+#[test]
+fn forty_documents_of_mixed_votes_and_uploads_end_in_a_known_digest() {
+    assert_eq!(MERGE_VERSION, 4);
     assert_eq!(
-        world.parent.digest().to_string(),
+        digest_after_forty_documents(World::merge),
+        "ef1d15d11e0691a3d7fa2d5c41bc2549e4152aa8c44a8af99cc6e60f6dc36d7b"
+    );
+}
+
+#[test]
+fn version_3_ends_in_the_digest_that_release_0_3_did() {
+    assert_eq!(
+        digest_after_forty_documents(World::merge_as_planned),
         "50027847496e36181363be5c48df4d4367811539a9ee3c6e63dbc3945da7b88f"
     );
 }

@@ -15,8 +15,14 @@ struct Chain {
 }
 
 impl Chain {
-    /// Merged by a program that has versions 3 to `highest`.
+    /// A network that release 0.3 has founded, merged by a program that has versions 3 to `highest`.
     fn new(highest: u32) -> Self {
+        let mut chain = Self::unfounded(highest);
+        assert_eq!(chain.next(&[3; 9], &[]), Ok(3));
+        chain
+    }
+
+    fn unfounded(highest: u32) -> Self {
         let add = |merges: Merges, version| {
             merges.with(version, |network, period, parent, ballots, _| {
                 merge(network, period, parent, ballots, [])
@@ -28,7 +34,7 @@ impl Chain {
                 Duration::from_secs(60),
                 |_| {},
             ),
-            merges: (4..=highest).fold(Merges::default(), add),
+            merges: (5..=highest).fold(Merges::default(), add),
             newest: None,
         }
     }
@@ -75,6 +81,15 @@ fn order(version: u32, from: u64, approvals: u8) -> MergeOrder {
         approvals: (0..approvals)
             .map(|seat| (Seat(seat), Signature([0; 64])))
             .collect(),
+    }
+}
+
+#[test]
+fn a_network_starts_with_version_4_if_six_votes_offer_it() {
+    for (offers, version) in [([4, 4, 4, 4, 4, 3, 3], 3), ([4, 4, 4, 4, 4, 4, 3], 4)] {
+        let mut chain = Chain::unfounded(4);
+        assert_eq!(chain.next(&offers, &[]), Ok(version));
+        assert_eq!(chain.newest.unwrap().unverified_body().merge_plan, None);
     }
 }
 
@@ -150,10 +165,10 @@ fn an_order_cannot_be_replayed_and_the_later_of_two_counts() {
 
 #[test]
 fn a_program_without_the_version_merges_nothing_until_it_is_ordered_back() {
-    let mut chain = Chain::new(3);
-    assert_eq!(chain.next(&[4; 9], &[]), Ok(3));
-    assert_eq!(chain.next(&[4; 9], &[]), Err(UnknownVersion(4)));
-    assert_eq!(chain.next(&[4; 9], &[&order(3, 2, 6)]), Ok(3));
+    let mut chain = Chain::new(4);
+    assert_eq!(chain.next(&[5; 9], &[]), Ok(3));
+    assert_eq!(chain.next(&[5; 9], &[]), Err(UnknownVersion(5)));
+    assert_eq!(chain.next(&[5; 9], &[&order(3, 2, 6)]), Ok(3));
 }
 
 #[test]

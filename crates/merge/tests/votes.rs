@@ -77,6 +77,7 @@ fn random_opinions_on_25_000_relays_take_under_four_bytes_each() {
             known: Flags::from_bits_truncate(known),
             set: Flags::from_bits_truncate(set),
             weight: Some(weight),
+            measured: [None, Some(false), Some(true)][usize::from(second / 3 % 3)],
             second_answers: [None, Some(false), Some(true)][usize::from(second % 3)],
         }
     };
@@ -114,6 +115,7 @@ fn opinions_that_contradict_the_parent_in_everything_survive_their_encoding() {
             known: Flags::all(),
             set: !parent[0].flags,
             weight: Some(999_000_000),
+            measured: None,
             second_answers,
         };
         let vote = World::new([]).vote(vec![opinion; 100]);
@@ -148,9 +150,9 @@ fn a_measured_flag_takes_a_majority_of_the_votes_and_lifting_a_sanction_one_of_t
 }
 
 #[test]
-fn this_release_runs_one_merge() {
+fn this_release_runs_its_own_merge_and_the_one_before() {
     let merges = Merges::default();
-    assert_eq!(merges.versions(), [MERGE_VERSION]);
+    assert_eq!(merges.versions(), [3, MERGE_VERSION]);
     assert_eq!(
         [MERGE_VERSION, MERGE_VERSION + 1].map(|version| merges.can_run(version)),
         [true, false]

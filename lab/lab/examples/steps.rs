@@ -111,6 +111,7 @@ fn vote(test: &TestNetwork, old: &Body, all: &Population, uploads: &[SignedDescr
         known: lanternway_format::Flags::all(),
         set: entry.flags,
         weight: Some(round_weight(entry.weight)),
+        measured: None,
         second_answers: entry.profile.second_address().map(|_| true),
     };
     let mut vote = Vote::new(test.signers[0].certificate);

@@ -163,6 +163,7 @@ impl Judge for NoisyJudge {
                     Flags::VALID | Flags::RUNNING
                 },
                 weight: Some(HONEST_WEIGHTS.start() + (noise % 100) as u32),
+                measured: None,
                 second_answers: None,
             }
         };

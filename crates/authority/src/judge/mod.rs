@@ -23,8 +23,9 @@ pub(crate) use bandwidth::Measurement;
 pub use bandwidth::{BandwidthError, BandwidthFile};
 pub use history::{History, Uptime};
 pub(crate) use knowledge::Knowledge;
+pub use lanternway_merge::is_exit;
 pub(crate) use policy::Policy;
-pub use rules::{MAX_CACHE_CAPACITY, MAX_UNMEASURED_WEIGHT, Merits, Thresholds, is_exit};
+pub use rules::{MAX_CACHE_CAPACITY, MAX_UNMEASURED_WEIGHT, Merits, Thresholds};
 
 pub(crate) use weights::earned;
 use weights::{Basis, Shares, WeightClaim};

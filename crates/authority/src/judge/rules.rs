@@ -4,7 +4,7 @@
 use std::fmt;
 
 use lanternway_format::{
-    ExitPolicy, Flags,
+    Flags,
     admission::params::{GUARD_AGE, Rules},
 };
 use serde::Serialize;
@@ -183,9 +183,4 @@ impl fmt::Display for Demand {
             Measure::Up => write!(f, "up {}%, needs {}%", percent(has), percent(needs)),
         }
     }
-}
-
-/// Whether a relay with this policy earns `Exit`.
-pub fn is_exit(policy: &ExitPolicy) -> bool {
-    policy.allows(80) && policy.allows(443)
 }

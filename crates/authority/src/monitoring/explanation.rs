@@ -4,7 +4,7 @@ use lanternway_format::{
     Document, Entry, Flags, Member, Nickname, Period, Profile, PublicKey, Seat, Standing, Trust,
     Word,
 };
-use lanternway_merge::{Opinion, carried_flags, continues};
+use lanternway_merge::{Opinion, Revisions, Version, carried_flags};
 use lanternway_protocol::Recomputed;
 use serde::Serialize;
 
@@ -142,22 +142,18 @@ impl<'a> Trace<'a> {
     }
 
     fn opinions(&self, profile: Option<&Profile>) -> Vec<Opinion> {
-        let parent = self.merged.parent.as_ref().filter(|_| !self.has_moved());
+        let parent = self.merged.parent.as_ref();
         let index = parent.and_then(|parent| parent.body().index_of(&self.id));
-        let revisions = lanternway_merge::Revisions::of(self.merged.recomputed.uploads.values());
+        let version = Version::of(self.merged.document.body());
+        let revisions = Revisions::of(version, self.merged.recomputed.uploads.values());
         let votes = self.merged.recomputed.votes.iter();
         votes
             .map(|(_, vote)| {
                 profile
-                    .map(|profile| vote.opinion(index, profile, &revisions))
+                    .map(|profile| vote.opinion(index.zip(self.before), profile, &revisions))
                     .unwrap_or_default()
             })
             .collect()
-    }
-
-    fn has_moved(&self) -> bool {
-        let both = self.before.zip(self.after);
-        both.is_some_and(|(before, after)| !continues(&before.profile, &after.profile))
     }
 
     /// The entry whose weight the votes start from.

@@ -171,6 +171,8 @@ fn plain_body() -> impl Strategy<Value = Body> {
                     digest: Digest(digest),
                 }),
                 merge_version,
+                final_before_gap: (height % 2 == 0).then_some(Height(period)),
+                founding_height: (period % 2 == 0).then_some(Height(height)),
                 merge_plan: None,
                 voters,
                 votes: Digest(votes.0),

@@ -86,6 +86,15 @@ pub const KNOWN: &[Param] = &[
     UNMEASURED_WEIGHT,
 ];
 
+impl Body {
+    /// The height at which the founding began, if a relay has come. A document of merge version 3
+    /// doesn't say, and its oldest relay is the only evidence.
+    pub fn founding(&self) -> Option<Height> {
+        let relays = (self.entries.iter()).filter(|entry| entry.profile.role == Role::Relay);
+        (self.founding_height).or_else(|| relays.map(|entry| entry.listed_since).min())
+    }
+}
+
 /// The rules for the document that follows a given one.
 #[derive(Clone, Debug)]
 pub struct Rules {
@@ -107,13 +116,11 @@ impl Rules {
         };
         let height = parent.map_or(Height::ZERO, |body| body.height).next();
         // Authorities may run for weeks before the first relay comes.
-        let entries = parent.into_iter().flat_map(|body| &body.entries);
-        let relays = entries.filter(|entry| entry.profile.role == Role::Relay);
-        let oldest = relays.map(|entry| entry.listed_since).min();
+        let founding = parent.and_then(Body::founding);
         Self {
             values: std::array::from_fn(|index| value(KNOWN[index])),
             height,
-            founded_by: oldest
+            founded_by: founding
                 .unwrap_or(height)
                 .after(value(FOUNDING_DOCUMENTS).into()),
         }
@@ -152,7 +159,7 @@ impl Rules {
     /// The height from which an entry's age counts in that document. Documents in which it was idle don't
     /// count, or a party could let keys grow old enough for `Guard` without running relays.
     pub fn aging_since(&self, entry: &Entry) -> Height {
-        // The founders' heights must stay, as they say when the founding ended.
+        // A founder's height must stay, or an idle spell would move it out of the founding.
         let idle_since = entry
             .idle_since
             .filter(|_| entry.listed_since >= self.founded_by);

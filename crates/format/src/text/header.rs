@@ -31,6 +31,12 @@ pub(crate) fn render_header<E>(body: &Body<E>, annex: Option<Digest>) -> Vec<u8>
     if let Some(parent) = body.parent {
         line!(out, "parent {} {}", parent.period, parent.digest);
     }
+    if let Some(height) = body.final_before_gap {
+        line!(out, "final-height {height}");
+    }
+    if let Some(height) = body.founding_height {
+        line!(out, "founding-height {height}");
+    }
     line!(out, "merge {}", body.merge_version);
     if let Some(plan) = body.merge_plan {
         line!(out, "merge-plan {plan}");
@@ -127,6 +133,8 @@ pub(super) fn read_header_line<E>(
                 digest: fields.next("a digest")?,
             });
         }
+        "final-height" => body.final_before_gap = Some(fields.next("a height")?),
+        "founding-height" => body.founding_height = Some(fields.next("a height")?),
         "merge" => body.merge_version = fields.next("a merge version")?,
         "merge-plan" => body.merge_plan = Some(crate::MergePlan::read(fields)?),
         "merge-before" => {

@@ -3,7 +3,7 @@
 use anyhow::{Context, bail, ensure};
 use lanternway_authority::monitoring::Merged;
 use lanternway_format::{Document, Period, Trust, UnverifiedDocument, Word, binary};
-use lanternway_merge::{MERGE_VERSION, Merges};
+use lanternway_merge::{Merges, Version};
 use lanternway_protocol::{Certified, Evidence, EvidenceError};
 
 use super::source::Source;
@@ -61,7 +61,7 @@ impl Audited {
     /// that a later document can't escape the audit by naming an old version.
     pub fn is_from_earlier_release(&self) -> bool {
         let mut both = self.parent.iter().chain([&self.document]);
-        both.all(|document| document.body().merge_version < MERGE_VERSION)
+        both.all(|document| document.body().merge_version < Version::OLDEST as u32)
     }
 
     /// Checks that its votes and uploads are signed, and returns the uploads.

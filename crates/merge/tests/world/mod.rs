@@ -8,18 +8,20 @@ use lanternway_format::{
     Body, Digest, Entry, Flags, Period, Seat, SignedDescriptor, Timestamp, UnverifiedDocument,
     testing::{self, TestNetwork},
 };
-use lanternway_merge::{Ballot, Newcomer, Opinion, Settings, Vote, merge};
+use lanternway_merge::{Ballot, Merges, Newcomer, Opinion, Settings, Vote, merge};
 
 pub const UP: Opinion = Opinion {
     known: Flags::all(),
     set: Flags::RUNNING.union(Flags::VALID),
     weight: Some(1000),
+    measured: None,
     second_answers: None,
 };
 pub const DOWN: Opinion = Opinion {
     known: Flags::RUNNING,
     set: Flags::empty(),
     weight: None,
+    measured: None,
     second_answers: None,
 };
 
@@ -78,6 +80,19 @@ impl World {
             ballots,
             uploads.iter().copied(),
         )
+    }
+
+    /// By the version that the parent calls for, which is 3 after a parent that [`new`](Self::new) made.
+    pub fn merge_as_planned(&self, votes: &[Vote], uploads: &[&SignedDescriptor]) -> Body {
+        let (network, period) = (&self.test.network, self.parent.period().next());
+        (Merges::default().merge(
+            network,
+            period,
+            Some(&self.parent),
+            &ballots(votes),
+            uploads,
+        ))
+        .unwrap()
     }
 
     pub fn advance(&mut self, votes: &[Vote]) {

@@ -86,6 +86,7 @@ fn a_merge_order_is_carried_only_in_its_own_periods() {
 fn its_own_vote_carries_only_an_order_that_is_good_pending_and_within_its_power() {
     let carries = |version, span, approvals| {
         let mut rig = Rig::with(|body| {
+            body.merge_version = MERGE_VERSION;
             body.merge_plan = Some(MergePlan {
                 next: MERGE_VERSION,
                 highest: MERGE_VERSION,
@@ -97,7 +98,7 @@ fn its_own_vote_carries_only_an_order_that_is_good_pending_and_within_its_power(
         rig.give(Input::MergeOrder(order)).unwrap();
         rig.wait_for_cut();
         let offer = rig.opened_vote().settings.merge;
-        assert_eq!(offer.versions, [MERGE_VERSION]);
+        assert_eq!(offer.versions, [3, MERGE_VERSION]);
         offer.order.is_some()
     };
     assert!(carries(MERGE_VERSION, (6, ROUND), 6));

@@ -99,7 +99,7 @@ fn its_vote_judges_each_relay_by_its_newest_upload() {
     let mut digests = certificate.batch.header.descriptors;
     digests.sort();
     assert_eq!(vote.uploads, digests);
-    let revisions = lanternway_merge::Revisions::of(&uploads);
+    let revisions = lanternway_merge::Revisions::of(lanternway_merge::Version::V4, &uploads);
     let weights = uploads.each_ref().map(|upload| {
         let index = rig.newest().body().index_of(&upload.profile().identity);
         let listed = index.and_then(|index| vote.listed[index].weight);

@@ -25,6 +25,7 @@ impl Behaviour for FalseOpinions {
                     known: Flags::all(),
                     set: Flags::BAD_EXIT,
                     weight: Some(number),
+                    measured: None,
                     second_answers: Some(number != 0),
                 };
                 vote.listed.fill(lie);

@@ -104,6 +104,7 @@ fn invent(cabal: &mut Cabal) -> Option<(Certificate, Newcomer)> {
         known: Flags::all(),
         set: !Flags::BAD_EXIT,
         weight: Some(1_000_000),
+        measured: None,
         second_answers: Some(true),
     };
     let batch = cabal.batch(&[descriptor.sign(cabal.network(), &key)])?;

@@ -30,6 +30,7 @@ impl Judge for Operator {
             known: Flags::RUNNING,
             set: Flags::RUNNING,
             weight: Some(subject.profile.revision),
+            measured: None,
             second_answers: None,
         };
         subjects.iter().map(opinion).collect()

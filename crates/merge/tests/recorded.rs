@@ -1,0 +1,117 @@
+//! What a document records of its chain's past, and of where a weight came from.
+
+mod world;
+
+use lanternway_format::{
+    Body, Entry, Height, Period, Role, SignedDescriptor, UnverifiedDocument,
+    admission::params::Rules, testing,
+};
+use lanternway_merge::{Opinion, Vote, merge};
+use world::{DOWN, UP, World, ballots, newcomer};
+
+impl World {
+    /// Moves on by so many periods, with six votes that hold this opinion of every listed entry.
+    fn step(&mut self, periods: u64, opinion: Opinion, uploads: &[&SignedDescriptor]) -> &Body {
+        let vote = Vote {
+            newcomers: uploads.iter().map(|upload| newcomer(upload)).collect(),
+            ..self.vote(vec![opinion; self.entries().len()])
+        };
+        let (votes, period) = (vec![vote; 6], Period(self.parent.period().0 + periods));
+        let (parent, uploads) = (Some(&self.parent), uploads.iter().copied());
+        let body = merge(
+            &self.test.network,
+            period,
+            parent,
+            &ballots(&votes),
+            uploads,
+        );
+        let written = UnverifiedDocument::new(body, Vec::new());
+        self.parent = UnverifiedDocument::parse(written.text(), &written.annex_text()).unwrap();
+        self.parent.unverified_body()
+    }
+
+    fn age_of(&self, relay: u32) -> u32 {
+        let body = self.parent.unverified_body();
+        let entry = body.entry(&testing::entry(relay).profile.identity);
+        Rules::after(&self.test.network, Some(body)).age(Some(entry.unwrap()))
+    }
+}
+
+#[test]
+fn the_final_height_never_falls_and_has_a_line_only_after_a_gap() {
+    let mut world = World::new([]);
+    let seen = [2, 1, 1, 2, 3, 2, 1].map(|periods| {
+        let body = world.step(periods, UP, &[]);
+        assert_eq!(body.final_before_gap.is_some(), periods > 1);
+        (body.height.0, body.final_height().0)
+    });
+    assert_eq!(
+        seen,
+        [(2, 0), (3, 2), (4, 3), (5, 3), (6, 3), (7, 3), (8, 7)]
+    );
+}
+
+#[test]
+fn the_founding_begins_with_the_first_relay_and_is_over_though_all_founders_leave() {
+    let mut world = World::new([]);
+    let cache = world.upload(0, |profile| profile.role = Role::Cache);
+    assert_eq!(world.step(1, UP, &[&cache]).founding_height, None);
+    let [founder, latecomer] = [1, 2].map(|relay| world.upload(relay, |_| {}));
+    assert_eq!(
+        world.step(1, UP, &[&founder]).founding_height,
+        Some(Height(3))
+    );
+    assert_eq!(world.age_of(1), u32::MAX);
+    while !world.step(1, DOWN, &[]).entries.is_empty() {}
+    assert_eq!(
+        world.step(1, UP, &[&latecomer]).founding_height,
+        Some(Height(3))
+    );
+    assert_eq!(world.age_of(2), 1);
+}
+
+#[test]
+fn a_network_that_moves_up_records_the_founding_that_its_oldest_relay_shows() {
+    let since = |relay: u32| Entry {
+        listed_since: Height(relay.into()),
+        ..testing::entry(relay)
+    };
+    let mut world = World::new([0, 1].map(since));
+    assert_eq!(world.step(1, UP, &[]).founding_height, Some(Height(0)));
+}
+
+#[test]
+fn an_entry_is_marked_as_measured_until_a_majority_says_otherwise_or_it_changes_its_role() {
+    let mut world = World::new([testing::entry(0)]);
+    let says = |measured| Opinion { measured, ..UP };
+    let marks = [None, Some(true), None, Some(false), Some(true)]
+        .map(|measured| world.step(1, says(measured), &[]).entries[0].is_measured());
+    assert_eq!(marks, [false, true, true, false, true]);
+    for (revision, role) in [(2, Role::Relay), (3, Role::Cache)] {
+        let upload = world.upload(0, |it| (it.revision, it.role) = (revision, role));
+        let entry = &world.step(1, UP, &[&upload]).entries[0];
+        assert_eq!(entry.is_measured(), role == Role::Relay);
+    }
+}
+
+#[test]
+fn version_3_neither_reads_nor_writes_what_version_4_records() {
+    let mut world = World::new([testing::entry(0)]);
+    let measured = Opinion {
+        measured: Some(true),
+        ..UP
+    };
+    // By this line the idle relay is no founder, and by release 0.3's reckoning it is one.
+    let mut parent = world.step(2, measured, &[]).clone();
+    (parent.merge_version, parent.height) = (3, Height(100));
+    let entry = &mut parent.entries[0];
+    (entry.listed_since, entry.idle_since) = (Height(50), Some(Height(90)));
+    world.parent = UnverifiedDocument::new(parent, Vec::new());
+    let body = world.merge_as_planned(&vec![world.vote(vec![measured]); 6], &[]);
+    assert_eq!((body.final_before_gap, body.founding_height), (None, None));
+    let entry = &body.entries[0];
+    assert_eq!(
+        (entry.listed_since, entry.is_measured()),
+        (Height(50), false)
+    );
+}
