@@ -157,4 +157,13 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 ### The public port
 
+- [One address stopped every HTTP reply](one-address-stopped-every-head.md).
+- [A half-closed sealed request got 16 KiB with no turn](a-sealed-record-without-a-turn.md).
+- [One address filled the table of waiting questions](one-address-filled-the-table-of-questions.md).
+- [Pulls of 25 bytes used up the refusals](short-pulls-used-up-the-refusals.md).
+- [A client that closed its sending side lost the end of its reply](a-half-closed-reader-lost-the-end.md).
+- [The `date` header stayed in the future](a-date-that-stayed-in-the-future.md).
+- [A gauge showed the period that a sealed client held](a-gauge-showed-the-period-held.md).
+- [A range of an empty body underflowed](a-range-of-an-empty-body.md).
+
 ### Commands and pages

@@ -174,12 +174,15 @@ impl Replies {
             .retain(|&item, slot| wanted(item) || slot.borrow().is_none());
     }
 
+    /// Leaves out clients' deltas, since which of those are built shows what periods clients hold.
     pub(super) fn bytes(&self) -> usize {
         let length = |slot: &watch::Sender<Option<Arc<Finished>>>| {
             slot.borrow()
                 .as_ref()
                 .map_or(0, |finished| finished.bytes.len())
         };
-        self.slots.values().map(length).sum()
+        let is_public = |form| !matches!(form, Form::DeltaFrom(_) | Form::AnnexFrom(Some(_)));
+        let public = self.slots.iter().filter(|(item, _)| is_public(item.form));
+        public.map(|(_, slot)| length(slot)).sum()
     }
 }

@@ -111,6 +111,10 @@ impl Paced {
     fn poll_bytes(&mut self, context: &mut Context<'_>) -> Poll<Option<io::Result<Bytes>>> {
         if let Some(reset_wait) = &mut self.reset_wait {
             ready!(reset_wait.as_mut().poll(context));
+            // The byte that went may have been the first of a sealed record, whose rest has had no turn.
+            if let Some(transfer) = self.transfer.as_mut().filter(|_| !self.ready.is_empty()) {
+                ready!(transfer.poll_turn(context, self.ready.len()));
+            }
         }
         if !self.ready.is_empty() {
             return Poll::Ready(Some(Ok(std::mem::take(&mut self.ready))));

@@ -34,7 +34,7 @@ pub(super) fn select(request: &Parts, etag: &HeaderValue, total_bytes: usize) ->
     let is_same_body = headers.get(IF_RANGE).is_none_or(|held| held == etag);
     headers
         .get(RANGE)
-        .filter(|_| request.method == Method::GET && is_same_body)
+        .filter(|_| request.method == Method::GET && is_same_body && total_bytes > 0)
         .and_then(|range| one_range(range, total_bytes))
         .unwrap_or(Selection::Whole)
 }

@@ -7,7 +7,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::FutureExt as _;
@@ -23,12 +23,15 @@ use super::agreements::Agreements;
 use super::downloads::Downloads;
 use super::port::{Batch, DatagramPort, Peer};
 use super::pulls::Pulls;
-use super::scheduler::{Class, Party, Refusal, Unqueued, datagram_cost};
+use super::scheduler::{Class, Party, Range, Refusal, Unqueued, datagram_cost};
 use super::sealed;
 
 /// Bounds the parts that wait for the link, or for their delta to be built. Half are kept for
 /// proved addresses.
 const MAX_WAITING: usize = 8192;
+/// A part that waits for a build is in no line, so the link's shares don't bound it. This does, for
+/// each wide range.
+const MAX_UNBUILT: usize = MAX_WAITING / 32;
 /// Replies are remembered for the other parts of a question, and for one that is sent again.
 const MAX_REMEMBERED: usize = 2048;
 const MEMORY: Duration = Duration::from_secs(2);
@@ -42,6 +45,8 @@ pub(super) struct Datagrams<'a> {
     pulls: Pulls<'a>,
     downloads: &'a Downloads,
     key: &'a SealingKey,
+    /// How many parts wait for a build.
+    unbuilt: Mutex<HashMap<Range, usize>>,
 }
 
 /// A question that has been opened.
@@ -85,6 +90,7 @@ impl<'a> Datagrams<'a> {
             pulls: Pulls::new(port, downloads),
             downloads,
             key,
+            unbuilt: Mutex::default(),
         }
     }
 
@@ -166,7 +172,8 @@ impl<'a> Datagrams<'a> {
             (None, 1..) => 0.5,
             (_, 0) => 1.0,
         };
-        let wait = match has_room(request.party, waiting) {
+        let has_share = self.add_unbuilt(request.party, 0) < MAX_UNBUILT;
+        let wait = match has_room(request.party, waiting) && has_share {
             true => uplink.wait_within(request.party, Class::Datagram, room),
             false => Err(Refusal::Busy),
         };
@@ -230,17 +237,17 @@ impl<'a> Datagrams<'a> {
             .downloads
             .uplink
             .expected_wait(Party::Unproved, Class::FirstFlight);
+        let kind = match datagram_bytes {
+            datagram::DATAGRAM_BYTES => Unqueued::Refusal,
+            _ => Unqueued::Wait,
+        };
         let verdict = match pull.unproved_run(datagram_bytes) {
             Some(run) if has_room && wait.is_ok() => {
-                return Some(self.pulls.send_first_flight(peer, pull, run));
+                return Some(self.pulls.send_first_flight(peer, pull, run, kind));
             }
             Some(_) => self.pulls.large_wait(peer),
             // Its token has only run out.
             None => Verdict::Wait(0),
-        };
-        let kind = match datagram_bytes {
-            datagram::DATAGRAM_BYTES => Unqueued::Refusal,
-            _ => Unqueued::Wait,
         };
         self.pulls.advise(peer, &pull, verdict, kind);
         None
@@ -250,7 +257,9 @@ impl<'a> Datagrams<'a> {
         let Request { peer, party, .. } = request;
         let (opened, token) = (&exchange.opened, || self.pulls.token(peer));
         let seal = || sealed::reply_for_datagrams(self.downloads, opened, peer.party(), token);
+        self.add_unbuilt(party, 1);
         let reply = exchange.reply.get_or_init(seal).await;
+        self.add_unbuilt(party, -1);
         let datagrams = datagram::reply_part(&request.question, reply, request.part);
         if !datagrams.is_empty() {
             let mut transfer = self.downloads.uplink.join(party, Class::Datagram);
@@ -259,6 +268,17 @@ impl<'a> Datagrams<'a> {
             let sent_bytes = &self.downloads.metrics.sent_bytes;
             sent_bytes.inc_by(datagrams.len() as u64);
         }
+    }
+
+    /// The new count of the party's widest range. Unproved parts have only their half of the table.
+    fn add_unbuilt(&self, party: Party, change: isize) -> usize {
+        let Some(range) = party.ranges().last().filter(|_| party != Party::Unproved) else {
+            return 0;
+        };
+        let mut unbuilt = self.unbuilt.lock().expect("no panic under the lock");
+        let count = (unbuilt.remove(&range).unwrap_or(0)).saturating_add_signed(change);
+        unbuilt.extend((count > 0).then_some((range, count)));
+        count
     }
 
     fn advise(&self, peer: Peer, advice: Unqueued, datagram: &[u8]) {

@@ -23,9 +23,10 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
+use headers::{Date, HeaderMapExt as _};
 use http::header::{CACHE_CONTROL, CONNECTION, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
 use http::{HeaderValue, Request, Response, StatusCode, Version};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
@@ -211,6 +212,8 @@ impl Server {
     {
         let mut http = http1::Builder::new();
         http.max_buf_size(MAX_HEAD_BYTES).header_read_timeout(None);
+        // Hyper's date never follows a clock back, and isn't by the clock that an authority believes.
+        http.auto_date_header(false);
         let service = Arc::new(Service {
             key: self.key,
             downloads: self.downloads,
@@ -276,6 +279,8 @@ where
             // Even this takes a turn, or a flood of requests for nothing much would fill the link.
             let mut notice = self.downloads.uplink.join(progress.party, Class::Notice);
             notice.turn(bytes).await;
+            let now = Duration::from_secs(self.downloads.archive.now().as_secs());
+            (reply.headers_mut()).typed_insert(Date::from(UNIX_EPOCH + now));
             progress.set_snapshot(reply.extensions_mut().remove());
             reply.body_mut().report_to(progress.clone());
             Ok::<_, Infallible>(reply)

@@ -69,14 +69,15 @@ impl<'a> Pulls<'a> {
 
     /// Gives an unproved address its token and the wait, after the pieces that it has paid for.
     /// Those don't queue with the rest: the client needs them at once, to measure its line.
-    pub(super) async fn send_first_flight(&self, peer: Peer, pull: Pull, run: Run) {
+    /// If there are none, the verdict is advice of this `kind`.
+    pub(super) async fn send_first_flight(&self, peer: Peer, pull: Pull, run: Run, kind: Unqueued) {
         let body = match self.body(&pull, None).await {
             Ok(body) => body,
-            Err(verdict) => return self.advise(peer, &pull, verdict, Unqueued::Refusal),
+            Err(verdict) => return self.advise(peer, &pull, verdict, kind),
         };
         let verdict = self.large_wait(peer);
         if verdict == Verdict::Busy {
-            return self.advise(peer, &pull, verdict, Unqueued::Refusal);
+            return self.advise(peer, &pull, verdict, kind);
         }
         let pieces = body.datagrams(&pull, run);
         let status = self.status(peer, &pull, run.next_number(), verdict);

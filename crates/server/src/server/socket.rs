@@ -34,6 +34,8 @@ pub(super) struct Socket {
     unread: Bytes,
     /// Whether hyper has yet to be told that the input has ended.
     hides_end: bool,
+    /// Whether hyper holds bytes that the socket wouldn't take. It drops them if told of the end.
+    is_blocked: bool,
     discarded_bytes: Option<usize>,
 }
 
@@ -50,6 +52,7 @@ impl Socket {
             progress,
             unread: Bytes::new(),
             hides_end: false,
+            is_blocked: false,
             discarded_bytes: None,
         }
     }
@@ -116,7 +119,7 @@ impl hyper::rt::Read for Socket {
             // Hyper is only checking for a hang-up. If the reply is delayed, it will check again.
             return Poll::Pending;
         }
-        if !ready!(self.poll_fill(context))? && self.progress.is_exchanging() {
+        if !ready!(self.poll_fill(context))? && (self.progress.is_exchanging() || self.is_blocked) {
             // A reset that follows the end of the input doesn't fail a read.
             let reset = |socket: &socket2::Socket| socket.take_error()?.map_or(Ok(0), Err);
             if self.carried.is_none() {
@@ -171,6 +174,7 @@ impl hyper::rt::Write for Socket {
             Some(stream) => Pin::new(stream).poll_write_vectored(context, slices),
             None => self.poll_io(context, Interest::WRITABLE, send),
         };
+        self.is_blocked = poll.is_pending();
         match poll {
             Poll::Ready(Ok(_)) => self.progress.wrote(),
             Poll::Ready(Err(_)) => {}

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 use http::StatusCode;
 use lanternway_format::{Document, Role};
 use lanternway_net::http::{get, post, send};
+use lanternway_net::seal::{Ask, Extent, Question};
 use lanternway_net::{Tcp, wire};
 use lanternway_server::{Limits, MAX_HEAD_BYTES};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -371,4 +372,39 @@ async fn four_ranges_that_read_slowly_cannot_keep_all_the_slots_for_old_texts() 
     let old = fetch(host.address, "/v1/document/2").await;
     assert_eq!(old.status(), StatusCode::OK);
     assert_eq!(old.body(), documents[1].text());
+}
+
+#[tokio::test]
+async fn sealed_replies_to_peers_that_close_their_side_go_no_faster_than_the_capacity() {
+    const CAPACITY_KB_S: u32 = 400;
+    let (host, _) = host(Limits {
+        capacity_kb_s: CAPACITY_KB_S,
+        ..Limits::default()
+    });
+    let mut ask = Ask::annex(2, 0);
+    ask.extent = Some(Extent {
+        lag: 1,
+        parts: 0,
+        range: 0..16_384,
+    });
+    let question = Question::new(&server_key().public(), &ask).unwrap();
+    let (path, length) = (wire::SEALED_PATH, question.bytes().len());
+    let head = format!("POST {path} HTTP/1.1\r\ncontent-length: {length}\r\n\r\n");
+    let request = [head.as_bytes(), question.bytes()].concat();
+    let (began, mut readers) = (Instant::now(), JoinSet::new());
+    for range in 1..=60 {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, range, 0, 1], 0).into()).unwrap();
+        let mut stream = socket.connect(host.address).await.unwrap();
+        stream.write_all(&request).await.unwrap();
+        stream.shutdown().await.unwrap();
+        readers.spawn(async move { stream.read_to_end(&mut Vec::new()).await.unwrap() });
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    let bytes: usize = readers.join_all().await.into_iter().sum();
+    let allowed = began.elapsed().as_secs_f64() * f64::from(CAPACITY_KB_S) * 1000.0 + 50_000.0;
+    assert!(
+        (500_000.0..allowed).contains(&(bytes as f64)),
+        "{bytes} of {allowed}"
+    );
 }

@@ -1,15 +1,18 @@
 //! What RFC 9110 and RFC 9112 ask of a server, and what proxies may keep.
 
+use std::time::{Duration, SystemTime};
+
 use bytes::Bytes;
+use headers::{Date, HeaderMapExt as _};
 use http::{Method, Response, StatusCode};
-use lanternway_format::{Document, Role};
+use lanternway_format::{Document, Role, Timestamp};
 use lanternway_net::http::get;
 use lanternway_net::seal::AnswerKind;
-use lanternway_net::wire;
-use lanternway_server::Limits;
+use lanternway_net::{Clock, wire};
+use lanternway_server::{Archive, Limits, Server};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::time::{sleep, timeout};
 
 use crate::sealed::over_a_stream;
 use crate::support::*;
@@ -152,4 +155,48 @@ async fn an_expired_document_is_not_the_one_in_use() {
         assert_eq!(status("/v1/next/0").await, 200);
         assert_eq!(status("/v1/document/2").await, 200);
     }
+}
+
+#[tokio::test]
+async fn a_peer_that_closes_its_side_and_reads_slowly_gets_the_end_of_the_reply() {
+    let (host, documents) = host(12_500);
+    let text = documents[1].text();
+    for length in (60_000..100_000).step_by(5000) {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(4096).unwrap();
+        let mut stream = socket.connect(host.address).await.unwrap();
+        let request = format!("GET /v1/document HTTP/1.1\r\nrange: bytes=1-{length}\r\n\r\n");
+        stream.write_all(request.as_bytes()).await.unwrap();
+        stream.shutdown().await.unwrap();
+        let mut reply = Vec::new();
+        while (&mut stream).take(4096).read_buf(&mut reply).await.unwrap() > 0 {
+            sleep(Duration::from_millis(2)).await;
+        }
+        assert!(
+            reply.ends_with(&text[1..=length]),
+            "{} of {length}",
+            reply.len()
+        );
+    }
+}
+
+#[tokio::test]
+async fn the_date_follows_the_servers_clock_back() {
+    let (test, clock, folder) = (
+        network_at(2, |_| {}),
+        Clock::system(),
+        tempfile::tempdir().unwrap(),
+    );
+    let archive = Archive::open(folder.path(), &test.network, clock.clone()).unwrap();
+    let server = Server::bind(free_address(), archive, Limits::default()).unwrap();
+    let address = server.local_addr();
+    let serving = tokio::spawn(async { match server.serve(async |_| unreachable!()).await {} });
+    for time in [clock.now() + HOUR, clock.now() - HOUR] {
+        clock.run_from(time);
+        let reply = fetch(address, "/v1/document").await;
+        let date = SystemTime::from(reply.headers().typed_get::<Date>().unwrap());
+        let error = Timestamp::from(date).as_secs().abs_diff(time.as_secs());
+        assert!(error <= PATIENCE.as_secs(), "{error} s");
+    }
+    serving.abort();
 }

@@ -113,14 +113,20 @@ impl<T> Line<T> {
         owed.or_else(|| waiting.next())?.waiters.values().next()
     }
 
+    /// Adds bytes to a class's rates.
+    pub(super) fn count(&mut self, class: Class, bytes: usize) {
+        let queue = &mut self.queues[class as usize];
+        queue.recent_bytes += bytes as f64;
+        queue.lasting_bytes += bytes as f64;
+    }
+
     /// Notes that a class has had a turn.
     pub(super) fn spend(&mut self, class: Class, bytes: usize) {
+        self.count(class, bytes);
         let bytes = bytes as f64;
         let (queue, later) = self.queues[class as usize..]
             .split_first_mut()
             .expect("a queue for each class");
-        queue.recent_bytes += bytes;
-        queue.lasting_bytes += bytes;
         // Having had an idle link to itself doesn't count against a class later.
         queue.owed_bytes = (queue.owed_bytes - bytes * (1.0 - KEPT_SHARE)).max(-bytes);
         for queue in later.iter_mut().filter(|queue| !queue.waiters.is_empty()) {

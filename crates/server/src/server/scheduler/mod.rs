@@ -362,7 +362,8 @@ impl<T> Scheduler<T> {
         if has_room {
             *credit_bytes -= bytes as f64;
             self.credit_bytes -= bytes as f64;
-            self.common.spend(Class::Notice, bytes);
+            // They are no turn. Shares of them could exceed what is left, and heads would never go.
+            self.common.count(Class::Notice, bytes);
         }
         has_room
     }
