@@ -63,14 +63,14 @@ impl Client {
         let caches = self.caches(Some(document));
         let servers = {
             // As in a download, guards are stored before they are used.
-            let mut saved = self.0.saved.lock().await;
-            let servers = self.held().memory.directory_guards.servers(
-                &caches,
-                document.period(),
-                &mut crate::random::rng(),
-            );
-            let _ = self.save(&mut saved).await;
-            servers
+            let _downloading = self.0.downloading.lock().await;
+            let (listed, period) = (caches.clone(), document.period());
+            let choose = move |guards: &mut lanternway_download::Guards| {
+                guards.servers(&listed, period, &mut crate::random::rng())
+            };
+            let draw = choose.clone();
+            let _ = self.save_with(move |guards| drop(draw(guards))).await;
+            choose(&mut self.held().memory.directory_guards)
         };
         let mut faults = Vec::new();
         let mut limit = SizeLimit::new(&caches, document.text().len());

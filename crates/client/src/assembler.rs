@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lanternway_codec::{DecodeError, decode_lean_within};
-use lanternway_format::{LeanDocument, Period, Trust};
+use lanternway_format::{DocumentId, LeanDocument, Period, Trust};
 use serde::Serialize;
 
 use crate::Client;
@@ -34,6 +34,8 @@ pub(crate) struct Assembler<'a> {
     pub trust: Trust,
     pub base: Option<LeanDocument>,
     pub newest: Option<Period>,
+    /// The list in use, if that is what a client that holds the next one is after.
+    pub parent: Option<DocumentId>,
     pub wanted: Period,
     /// How the newest document came.
     pub via: Via,
@@ -47,7 +49,7 @@ impl Assembler<'_> {
     fn must_wait(&self, document: &LeanDocument) -> bool {
         let body = document.body();
         let missed = body.parent.map(|parent| parent.period) > self.newest;
-        body.period.0 > self.wanted.0 + MAX_PERIODS_AHEAD
+        self.client.is_far_ahead(body.period, self.wanted)
             || missed
                 && self.newest < Some(self.wanted)
                 && body.period > self.wanted
@@ -66,7 +68,11 @@ impl Receiver for Assembler<'_> {
             Err(DecodeError::DocumentTooLarge) => return Err(Outsized.into()),
             document => document?,
         };
-        let document = self.trust.verify(document)?;
+        let document = match Some(document.id()) == self.parent {
+            // The next list vouches for it, whatever that one has since said of its signers.
+            true => Trust::new(self.trust.network().clone()).verify(document)?,
+            false => self.trust.verify(document)?,
+        };
         let period = document.period();
         if Some(period) <= self.newest || self.is_premature(period) {
             return Ok(period);
@@ -77,10 +83,12 @@ impl Receiver for Assembler<'_> {
         }
         self.trust.learn(&document);
         (self.newest, self.via) = (Some(period), via);
-        if period < self.wanted {
+        if period < self.wanted && self.parent.is_none() {
             self.client.held().keep_base();
         }
         self.client.adopt(document);
+        // The save at the end of the download reports any failure.
+        drop(self.client.save_with(|_| {}));
         Ok(period)
     }
 

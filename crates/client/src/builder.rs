@@ -118,7 +118,8 @@ impl Builder {
         self
     }
 
-    /// Makes the client. It reads and verifies the state folder, and connects to nothing.
+    /// Makes the client. It reads and verifies the state folder, stores any guards that it draws, and
+    /// connects to nothing.
     pub fn build(mut self) -> Result<Client, FileError> {
         let trust = Trust::new(self.settings.network.clone());
         self.settings.store = self.state_dir.map(Store::open).transpose()?;

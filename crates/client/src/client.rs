@@ -1,4 +1,4 @@
-//! The client: what it holds, in memory and on disk.
+//! The client: what it holds, and which of that is in use.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -8,7 +8,10 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use crate::builder::{Builder, Settings};
+use crate::lists::Lists;
 use crate::memory::{Base, Memory};
+use crate::path_guards::PathGuards;
+use crate::saving::Saved;
 use crate::store::Store;
 use crate::{Directory, Reach, Unusable};
 use lanternway_download::{Caches, Prefix};
@@ -20,38 +23,38 @@ pub struct Client(pub(crate) Arc<Shared>);
 pub(crate) struct Shared {
     pub settings: Settings,
     held: Mutex<Held>,
-    /// Its lock also keeps downloads from overlapping.
-    pub saved: tokio::sync::Mutex<Saved>,
+    /// Its lock is held throughout a save, and is taken before that of `held`.
+    pub saved: Mutex<Saved>,
+    /// Keeps downloads from overlapping.
+    pub downloading: tokio::sync::Mutex<()>,
     pub gained: Notify,
     pub dormant: watch::Sender<bool>,
 }
 
-/// What is on disk.
-pub(crate) struct Saved {
-    newest: Option<Period>,
-    memory: Memory,
-    /// The documents after this period have been given up, and their files are still to be removed.
-    forsaken_after: Option<Period>,
-}
-
 pub(crate) struct Held {
     pub trust: Trust,
-    /// The newest document whose period has begun. It is kept when expired, as a base for deltas.
-    current: Option<LeanDocument>,
-    /// A newer one, whose period hasn't.
-    next: Option<LeanDocument>,
+    /// What has been verified, and what downloads go on from.
+    pub lists: Lists,
+    /// The same as of the last save. Only these are given to the program.
+    pub shown: Lists,
     /// The document that requests name, while that is not the newest.
     earlier_base: Option<LeanDocument>,
     pub memory: Memory,
     /// The start of a download that was cut short.
     pub prefix: Option<Prefix>,
     /// The newest list that path guards have been drawn from.
-    guarded: Option<Period>,
-    reach: Reach,
+    pub guarded: Option<Period>,
+    pub reach: Reach,
+    /// It comes into force with the next save, which draws guards for it.
+    pub next_reach: Reach,
     /// Until then the witnesses aren't asked again about a list of the far future.
     pub next_doubt: Option<Instant>,
     /// The periods of such lists that were given up.
     forsaken: Vec<Period>,
+    /// The documents after this period have been given up, and their files are still to be removed.
+    pub forsaken_after: Option<Period>,
+    /// The newest list whose parent the servers were asked for in vain.
+    pub parent_sought_of: Option<Period>,
 }
 
 impl Client {
@@ -62,14 +65,15 @@ impl Client {
 
     pub(crate) fn new(
         settings: Settings,
-        trust: Trust,
+        mut trust: Trust,
         given: Option<LeanDocument>,
         reach: Reach,
     ) -> Result<Self, FileError> {
-        let (mut stored, mut memory, mut earlier_base) = (Vec::new(), Memory::default(), None);
+        let (mut lists, mut memory, mut earlier_base) = (Lists::default(), Memory::default(), None);
         if let Some(store) = &settings.store {
-            stored = store.load(&trust, settings.clock.now())?;
+            // Each save tries again, and reports the failure.
             memory = store.load_memory().unwrap_or_default();
+            lists = store.load(&trust, memory.base, settings.clock.now())?;
             if let Base::Earlier(Some(period)) = memory.base {
                 let given = given.clone().filter(|given| given.period() == period);
                 earlier_base = given.map_or_else(
@@ -78,120 +82,108 @@ impl Client {
                 )?;
             }
         }
-        let newest = stored.last().map(|document| document.period());
-        let saved = tokio::sync::Mutex::new(Saved {
-            newest,
+        let mut saved = Saved {
             memory: memory.clone(),
-            forsaken_after: None,
-        });
+            periods: Vec::new(),
+        };
+        for stored in lists.current.iter().chain(&lists.next) {
+            (settings.clock).handle_verified(settings.network.schedule(), stored.period());
+            trust.learn(stored);
+            saved.periods.push(stored.period());
+        }
         if let Some(first) = &settings.first {
             memory.directory_guards.impose(first.clone());
         }
         let held = Mutex::new(Held {
             trust,
-            current: None,
-            next: None,
+            lists,
+            shown: Lists::default(),
             earlier_base,
             memory,
             prefix: settings.store.as_ref().and_then(Store::load_prefix),
             guarded: None,
+            next_reach: reach.clone(),
             reach,
             next_doubt: None,
             forsaken: Vec::new(),
+            forsaken_after: None,
+            parent_sought_of: None,
         });
         let client = Self(Arc::new(Shared {
             settings,
             held,
-            saved,
+            saved: Mutex::new(saved),
+            downloading: tokio::sync::Mutex::new(()),
             gained: Notify::new(),
             dormant: watch::Sender::new(false),
         }));
-        stored
-            .into_iter()
-            .chain(given)
-            .for_each(|document| client.adopt(document));
+        given.into_iter().for_each(|given| client.adopt(given));
+        // The first refresh reports it, if the fault lasts.
+        let _ = client.save_here(&|_| {});
         Ok(client)
     }
 
     /// The list in use at this instant. It is cheap, so call it for each path.
     pub fn directory(&self) -> Result<Directory, Unusable> {
-        let held = self.held();
+        let mut held = self.held();
+        // Only when a clock that was ahead has been set right.
+        if self.list_to_draw_from(&held.shown, held.guarded).is_some() {
+            drop(held);
+            let _ = self.save_here(&|_| {});
+            held = self.held();
+        }
         let judge = |document: &LeanDocument| {
-            let directory = self.directory_of(document, &held);
+            let directory = self.directory_of(document, &held.memory.path_guards, &held.reach);
             directory.document()?;
             Ok(directory)
         };
-        let current = held.current.as_ref().map_or(Err(Unusable::Missing), judge);
-        current.or_else(|unusable| held.next.as_ref().map_or(Err(unusable), judge))
+        let Lists { current, next, .. } = &held.shown;
+        let current = current.as_ref().map_or(Err(Unusable::Missing), judge);
+        current.or_else(|unusable| next.as_ref().map_or(Err(unusable), judge))
     }
 
     /// Changes what [`Builder::reach`] set, as when a phone moves to another network. It holds for
     /// each [`directory`](Self::directory) from now on, even if new guards could not be saved.
     pub async fn set_reach(&self, reach: Reach) -> Result<(), FileError> {
-        {
-            let mut held = self.held();
-            (held.reach, held.guarded) = (reach, None);
-        }
-        self.tidy().await
+        self.held().next_reach = reach;
+        self.save().await
     }
 
+    /// Holds a verified document. It comes into use with the next save.
     pub(crate) fn adopt(&self, document: LeanDocument) {
-        self.0
-            .settings
-            .clock
-            .handle_verified(self.schedule(), document.period());
+        let clock = &self.0.settings.clock;
+        clock.handle_verified(self.schedule(), document.period());
         let mut held = self.held();
-        if held
-            .newest()
-            .is_none_or(|newest| newest.period() < document.period())
-        {
-            held.trust.learn(&document);
-            held.next = Some(document);
-            self.draw_path_guards(&mut held);
-            self.0.gained.notify_waiters();
-        }
+        held.trust.learn(&document);
+        held.lists.take(document, self.now());
     }
 
     /// Gives up the documents after `last`, and all that was learnt from them.
-    pub(crate) fn forsake_after(&self, last: Period, saved: &mut Saved) {
+    pub(crate) fn forsake_after(&self, last: Period) {
         let Settings { network, clock, .. } = &self.0.settings;
         let held = &mut *self.held();
         held.name_newest();
         clock.forget_proven_time();
-        (held.trust, held.guarded) = (Trust::new(network.clone()), None);
-        for place in [&mut held.current, &mut held.next] {
-            let forsaken = place.take_if(|document| document.period() > last);
-            held.forsaken.extend(forsaken.map(|it| it.period()));
-            if let Some(kept) = place {
-                held.trust.learn(kept);
-            }
-        }
-        (saved.newest, saved.forsaken_after) = (None, Some(last));
-    }
-
-    /// An expired list is passed over, as a cache may have picked it for the guards that it lists.
-    /// It gets its turn if the clock was ahead, and is set right.
-    fn draw_path_guards(&self, held: &mut Held) {
-        let is_due = |newest: &&LeanDocument| {
-            held.guarded != Some(newest.period())
-                && self.now() <= self.schedule().usable_until(newest.period())
-        };
-        if let Some(newest) = held.newest().filter(is_due) {
-            let directory = self.directory_of(newest, held);
-            let guards = &mut held.memory.path_guards;
-            guards.replenish(&directory, &mut crate::random::rng());
-            held.guarded = Some(directory.period());
+        held.forsaken.extend(held.lists.forsake_after(last));
+        (held.trust, held.forsaken_after) = (Trust::new(network.clone()), Some(last));
+        for kept in held.lists.current.iter().chain(&held.lists.next) {
+            held.trust.learn(kept);
         }
     }
 
-    fn directory_of(&self, document: &LeanDocument, held: &Held) -> Directory {
+    pub(crate) fn directory_of(
+        &self,
+        document: &LeanDocument,
+        guards: &PathGuards,
+        reach: &Reach,
+    ) -> Directory {
         let Settings { network, clock, .. } = &self.0.settings;
         Directory {
             document: document.clone(),
             network: network.clone(),
             clock: clock.clone(),
-            guards: held.memory.path_guards.clone(),
-            reach: held.reach.clone(),
+            guards: guards.clone(),
+            reach: reach.clone(),
         }
     }
 
@@ -203,74 +195,18 @@ impl Client {
             .unwrap_or(caches)
     }
 
-    /// Makes the state folder show what is held, after a switch of lists.
-    pub(crate) async fn tidy(&self) -> Result<(), FileError> {
-        self.save(&mut *self.0.saved.lock().await).await
-    }
-
-    pub(crate) async fn save(&self, saved: &mut Saved) -> Result<(), FileError> {
-        let Some(store) = self.0.settings.store.clone() else {
-            return Ok(());
-        };
-        let (current, next, memory) = {
-            let held = self.held();
-            (held.current.clone(), held.next.clone(), held.memory.clone())
-        };
-        let (before, newest) = (
-            saved.newest,
-            next.as_ref()
-                .or(current.as_ref())
-                .map(|document| document.period()),
-        );
-        let changed = (memory != saved.memory).then(|| memory.clone());
-        let base = match memory.base {
-            Base::Newest => None,
-            Base::Earlier(period) => period,
-        };
-        let forsaken_after = saved.forsaken_after;
-        let write = move || {
-            forsaken_after.map_or(Ok(()), |last| store.forget(|period| period > last))?;
-            // The memory says which stale document a request must not name, so it is saved before the
-            // documents.
-            changed.map_or(Ok(()), |memory| store.save_memory(&memory))?;
-            let mut unsaved = current
-                .iter()
-                .chain(&next)
-                .filter(|document| Some(document.period()) > before);
-            unsaved.try_for_each(|document| store.save(document))?;
-            current.map_or(Ok(()), |current| {
-                store.forget(|period| period < current.period() && Some(period) != base)
-            })
-        };
-        match tokio::task::spawn_blocking(write).await {
-            Ok(written) => written?,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            Err(_) => return std::future::pending().await, // The runtime is shutting down.
-        }
-        *saved = Saved {
-            newest,
-            memory,
-            forsaken_after: None,
-        };
-        Ok(())
-    }
-
     /// What is held, with the switch to the next document made if it is due. No clock undoes that.
     pub(crate) fn held(&self) -> MutexGuard<'_, Held> {
         let mut held = self.0.held.lock().unwrap_or_else(PoisonError::into_inner);
-        if let Some(next) = held
-            .next
-            .take_if(|next| next.body().valid_after <= self.now())
-        {
-            held.current = Some(next);
-        }
-        self.draw_path_guards(&mut held);
+        let now = self.now();
+        held.lists.switch(self.schedule(), now);
+        held.shown.switch(self.schedule(), now);
         held
     }
 
     /// The newest period held, whether it is in use, still to come or expired.
     pub fn newest_period(&self) -> Option<Period> {
-        self.held().newest().map(|document| document.period())
+        self.held().shown.newest_period()
     }
 
     pub(crate) fn schedule(&self) -> &Schedule {
@@ -291,7 +227,7 @@ impl Client {
 impl Held {
     pub fn base(&self) -> Option<&LeanDocument> {
         match self.memory.base {
-            Base::Newest => self.newest(),
+            Base::Newest => self.lists.newest(),
             Base::Earlier(_) => self.earlier_base.as_ref(),
         }
     }
@@ -309,9 +245,5 @@ impl Held {
     /// Whether the list of period `in_use` has taken the place of that of `other`.
     pub fn succeeds(&self, in_use: Period, other: Option<Period>) -> bool {
         other.is_none_or(|other| in_use > other || in_use < other && self.forsaken.contains(&other))
-    }
-
-    pub fn newest(&self) -> Option<&LeanDocument> {
-        self.next.as_ref().or(self.current.as_ref())
     }
 }

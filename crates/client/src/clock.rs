@@ -53,10 +53,12 @@ impl Clock {
 
     /// Judges the machine's clock by the proven time, and by what most servers say the time is.
     ///
+    /// They spoke at some time after they were `asked`, and perhaps long before a paused client heard.
     /// One server's word counts only if the `newest` list is current by its clock and not by ours.
     pub fn diagnose(
         &self,
         said: &[ServerTime],
+        asked: Instant,
         schedule: &Schedule,
         newest: Option<Period>,
     ) -> Option<WrongClock> {
@@ -81,11 +83,15 @@ impl Clock {
             times.len().checked_sub(majority).map(|index| times[index]),
             times.get(majority - 1),
         );
+        let unheard = said
+            .iter()
+            .map(|it| it.heard.saturating_duration_since(asked));
+        let unheard = unheard.max().unwrap_or_default();
         match (late, early) {
             (Some(late), _) if late > machine + DATE_TOLERANCE => {
                 Some(WrongClock::Behind(late.since(machine)))
             }
-            (_, Some(&early)) if machine > early + DATE_TOLERANCE => {
+            (_, Some(&early)) if machine > early + unheard + DATE_TOLERANCE => {
                 Some(WrongClock::Ahead(machine.since(early)))
             }
             _ => (proven.since(machine).as_secs() > 0)
@@ -93,12 +99,10 @@ impl Clock {
         }
     }
 
-    /// How many servers say that the time is what the machine's clock says, give or take `tolerance`.
-    pub fn count_agreeing(&self, said: &[ServerTime], tolerance: Duration) -> usize {
-        let now = self.machine_time();
-        let agrees =
-            |time: &Timestamp| time.since(now).max(now.since(*time)) <= tolerance + DATE_TOLERANCE;
-        said.iter().map(brought_forward).filter(agrees).count()
+    /// Whether a server says that the time is what the machine's clock says, give or take `tolerance`.
+    pub fn agrees_with(&self, said: &ServerTime, tolerance: Duration) -> bool {
+        let (now, time) = (self.machine_time(), brought_forward(said));
+        time.since(now).max(now.since(time)) <= tolerance + DATE_TOLERANCE
     }
 
     pub fn machine_time(&self) -> Timestamp {

@@ -103,7 +103,9 @@ impl fmt::Display for NoList {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match (self.clock, self.held) {
             (Some(clock), held) => write!(f, "{clock}: {held}")?,
-            (None, Unusable::Age(age @ AgeError::NotYetValid { from, now, .. })) => {
+            (None, Unusable::Age(age @ AgeError::NotYetValid { from, now, .. }))
+                if !self.clock_checked =>
+            {
                 write!(
                     f,
                     "{age}; if it is in use elsewhere, this machine's clock is behind by at least {}",

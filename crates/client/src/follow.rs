@@ -79,22 +79,29 @@ impl Client {
             }
             self.reconsider_newest().await;
             let pacer = retries.get_or_insert_with(Retries::default);
-            let attempt = pacer.next_try(&schedule, self.newest_period(), self.now());
+            let attempt = pacer.next_try(&schedule, self.period_reached(), self.now());
             let (result, miss) = self.download(attempt).await;
             observe(result);
-            if self.newest_period() >= Some(attempt.wanted) {
+            if self.period_reached() >= Some(attempt.wanted) {
                 retries = None;
                 continue;
             }
-            let (now, has_usable) = (self.now(), self.directory().is_ok());
+            let (now, in_use) = (self.now(), self.directory().ok().map(|it| it.period()));
             let retry = pacer.handle_miss(
                 &schedule,
                 attempt,
                 miss,
                 now,
-                has_usable,
+                in_use.is_some(),
                 crate::random::random(),
             );
+            let retry = in_use.map_or(retry, |period| {
+                retry.min(pace::retry_after_expiry(
+                    &schedule,
+                    period,
+                    crate::random::random(),
+                ))
+            });
             // A clock that was far ahead and is then set right must not put the retry off.
             let _ = tokio::time::timeout(retry.since(now), self.sleep_until(retry)).await;
         }
@@ -128,7 +135,8 @@ impl Client {
     /// Waits until there is something to ask for.
     async fn wait_for_fetch_ahead(&self) {
         let schedule = self.schedule();
-        let Some(newest) = self.newest_period() else {
+        let newest = self.newest_period();
+        let Some(newest) = newest.filter(|_| self.period_reached() == newest) else {
             return;
         };
         if self.now() < schedule.valid_after(newest) {
@@ -145,7 +153,7 @@ impl Client {
 
     /// The next refresh warns, if the fault lasts.
     async fn tidy_or_log(&self) {
-        if let Err(error) = self.tidy().await {
+        if let Err(error) = self.save().await {
             tracing::debug!("can't tidy the state folder: {error}");
         }
     }

@@ -4,7 +4,7 @@
 //! second it must not, as it would shut out every true list until its date. No one cache may decide
 //! which it is, so the witnesses are asked for the time.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,9 +12,9 @@ use lanternway_format::{LeanDocument, Period};
 use tokio::time::Instant;
 
 use crate::assembler::MAX_PERIODS_AHEAD;
-use crate::{Client, Via};
+use crate::{Client, Endpoint, Via};
 use lanternway_download::{
-    self as download, Job, Offence, Outcome, Policy, Receiver, Rejection, Report,
+    self as download, Caches, Job, Offence, Outcome, Policy, Receiver, Rejection, Report,
 };
 
 /// To a client that names this, every server answers only with its time. It tells nothing of the client.
@@ -23,13 +23,27 @@ const LAST_PERIOD: Period = Period(u32::MAX as u64);
 const RETRY_INTERVAL: Duration = Duration::from_secs(60);
 
 /// What the witnesses say of this machine's clock.
+#[derive(Default)]
 struct Poll {
-    asked: usize,
-    answered: usize,
-    agreeing: usize,
+    asked: HashSet<Endpoint>,
+    /// Whether each that answered agrees with it.
+    answers: HashMap<Endpoint, bool>,
+}
+
+impl Poll {
+    fn count(&self, agreeing: bool) -> usize {
+        self.answers.values().filter(|it| **it == agreeing).count()
+    }
 }
 
 impl Client {
+    /// Whether only a wrong clock can account for a list of this period. The clock is read anew, since
+    /// a download may outlast an outage or a sleep.
+    pub(crate) fn is_far_ahead(&self, period: Period, wanted: Period) -> bool {
+        let present = wanted.max(self.schedule().period_at(self.now()));
+        period.0 > present.0 + MAX_PERIODS_AHEAD
+    }
+
     /// Holds or refuses the documents that a download set aside. Returns how the newest one held came.
     pub(crate) async fn settle_premature(
         &self,
@@ -37,12 +51,12 @@ impl Client {
         wanted: Period,
         report: &mut Report,
     ) -> Option<Via> {
-        let is_far = |document: &LeanDocument| document.period().0 > wanted.0 + MAX_PERIODS_AHEAD;
+        let is_far = |document: &LeanDocument| self.is_far_ahead(document.period(), wanted);
         if documents.iter().any(|(document, _)| is_far(document)) {
             let poll = self.poll_witnesses().await;
-            let is_clock_right = match poll.answered {
+            let is_clock_right = match poll.answers.len() {
                 0 => report.outcome == Outcome::Current,
-                answered => poll.agreeing > answered / 2,
+                answered => poll.count(true) > answered / 2,
             };
             documents.retain(|(document, _)| !(is_clock_right && is_far(document)));
         }
@@ -70,28 +84,31 @@ impl Client {
     /// A client that talks to one server keeps it: that server could otherwise set it back.
     pub(crate) fn doubts_newest(&self) -> bool {
         let held = self.held();
-        held.newest().map(|newest| newest.period()) > Some(self.last_sound_period())
+        held.lists.newest_period() > Some(self.last_sound_period())
             && held.next_doubt.is_none_or(|time| time <= Instant::now())
             && self.0.settings.only.is_none()
     }
 
     /// Gives up the lists of the far future, which came while this machine's clock was ahead too.
     ///
-    /// It is the one way back to an earlier period, so silent witnesses count against it.
+    /// It is the one way back to an earlier period, so silent witnesses count against it, and more
+    /// must agree than can be liars.
     pub(crate) async fn reconsider_newest(&self) {
-        let mut saved = self.0.saved.lock().await;
+        let _downloading = self.0.downloading.lock().await;
         if !self.doubts_newest() {
             return;
         }
         let poll = self.poll_witnesses().await;
-        let interval = match (poll.answered, self.schedule().length) {
+        let interval = match (poll.answers.len(), self.schedule().length) {
             (0, length) => length.min(RETRY_INTERVAL),
             (_, length) => length,
         };
         self.held().next_doubt = Some(Instant::now() + interval);
-        if poll.agreeing >= 2 && poll.agreeing > poll.asked / 2 {
+        if poll.count(true) > self.liars().max(1).max(poll.asked.len() / 2) {
             tracing::warn!("giving up a list of the far future: the servers agree with this clock");
-            self.forsake_after(self.last_sound_period(), &mut saved);
+            self.forsake_after(self.last_sound_period());
+            // The download that follows reports any failure.
+            let _ = self.save().await;
         }
     }
 
@@ -100,28 +117,42 @@ impl Client {
         Period(self.schedule().period_at(now).0 + MAX_PERIODS_AHEAD)
     }
 
+    fn liars(&self) -> usize {
+        self.network().founders().liars()
+    }
+
+    /// The authorities are spared, unless the clock has support and either side could be all liars.
     async fn poll_witnesses(&self) -> Poll {
-        let settings = &self.0.settings;
-        let (caches, policy) = (self.caches(None), &settings.policy);
+        let (caches, mut poll) = (self.caches(None), Poll::default());
+        self.ask_the_time(&caches, &mut poll).await;
+        let is_open = poll.count(true).max(poll.count(false)) <= self.liars();
+        if is_open && poll.count(true) > 0 && self.0.settings.only.is_none() {
+            self.ask_the_time(&caches.authorities_only(), &mut poll)
+                .await;
+        }
+        poll
+    }
+
+    async fn ask_the_time(&self, caches: &Caches, poll: &mut Poll) {
+        let (settings, policy) = (&self.0.settings, &self.0.settings.policy);
         let mut guards = self.held().memory.directory_guards.witnesses_only();
         let job = Job {
             policy: &Policy {
                 time_limit: policy.silence_limit,
                 ..policy.clone()
             },
-            ..Job::new(&caches, Some(LAST_PERIOD), LAST_PERIOD.next())
+            ..Job::new(caches, Some(LAST_PERIOD), LAST_PERIOD.next())
         };
         let report = download::run(job, &mut guards, &*settings.transport, &mut Nothing).await;
         self.held()
             .memory
             .directory_guards
             .keep_witnesses_of(guards);
-        let faulted = report.faults.iter().map(|fault| &fault.cache);
-        let timed = report.times.iter().map(|time| &time.server);
-        Poll {
-            asked: faulted.chain(timed).collect::<HashSet<_>>().len(),
-            answered: report.times.len(),
-            agreeing: (settings.clock).count_agreeing(&report.times, self.schedule().length),
+        (poll.asked).extend(report.faults.into_iter().map(|fault| fault.cache));
+        for said in report.times {
+            let agrees = settings.clock.agrees_with(&said, self.schedule().length);
+            poll.asked.insert(said.server.clone());
+            poll.answers.insert(said.server, agrees);
         }
     }
 }

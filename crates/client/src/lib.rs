@@ -19,12 +19,14 @@ mod directory;
 mod error;
 mod follow;
 mod future;
+mod lists;
 mod memory;
 mod network;
 mod path;
 mod path_guards;
 mod reach;
 mod refresh;
+mod saving;
 mod store;
 
 use lanternway_download::random;

@@ -1,6 +1,6 @@
 //! What a client keeps besides its documents.
 
-use lanternway_format::Period;
+use lanternway_format::{Period, binary};
 use serde::{Deserialize, Serialize};
 
 use crate::path_guards::PathGuards;
@@ -35,4 +35,9 @@ impl Base {
             Self::Earlier(base) => Some(period) <= base,
         }
     }
+}
+
+/// Whether two values are the same in all that the file `guards` has of them.
+pub(crate) fn is_stored_alike<T: Serialize>(one: &T, other: &T) -> bool {
+    binary::encode(one) == binary::encode(other)
 }

@@ -133,13 +133,18 @@ impl Directory {
     }
 
     /// A path from a guard that the program has chosen and keeps by itself.
+    ///
+    /// It gives [`ChoiceError::NoGuard`] if that relay may no longer be a first hop.
     pub fn path_from<'a>(
         &'a self,
         guard: &'a LeanEntry,
         port: u16,
     ) -> Result<Path<'a>, ChoiceError> {
         self.document()?;
-        self.complete(guard, Route::to(port))
+        // The entry may be from an earlier list, and only this one says what the relay is now.
+        let listed = self.document.body().find(guard.id);
+        let guard = listed.filter(|relay| self.admits(Hop::Guard, relay));
+        self.complete(guard.ok_or(ChoiceError::NoGuard)?, Route::to(port))
     }
 
     /// A relay for `hop`, in proportion to the weight that it gives to that position.

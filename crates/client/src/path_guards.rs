@@ -7,6 +7,9 @@
 //! a path starts there, and a client that is cut off from the first few can't be made to draw others,
 //! however often it restarts.
 
+use std::net::SocketAddr;
+use std::sync::Arc;
+
 use lanternway_format::{Fingerprint, LeanEntry};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
@@ -26,14 +29,38 @@ const MIN_LIFETIME_PERIODS: u64 = 2160;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct PathGuards(Vec<Guard>);
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Guard {
     id: Fingerprint,
     /// The period of the list that it leaves with.
     until: u64,
+    /// Where it was last listed, if that is known. It is stored apart, so that release 0.3 can read the rest.
+    #[serde(skip)]
+    addresses: Arc<[SocketAddr]>,
 }
 
+/// Where guards were last listed.
+pub(crate) type Addresses = Vec<(Fingerprint, Arc<[SocketAddr]>)>;
+
 impl PathGuards {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn addresses(&self) -> Addresses {
+        let known = self.0.iter().filter(|guard| !guard.addresses.is_empty());
+        (known.map(|guard| (guard.id, guard.addresses.clone()))).collect()
+    }
+
+    /// Takes back what [`addresses`](Self::addresses) gave.
+    pub fn recall(&mut self, known: Addresses) {
+        for (id, addresses) in known {
+            if let Some(guard) = self.0.iter_mut().find(|guard| guard.id == id) {
+                guard.addresses = addresses;
+            }
+        }
+    }
+
     /// Drops the guards whose time is up, and draws new ones for the places that are free.
     pub fn replenish(&mut self, directory: &Directory, rng: &mut impl RngExt) {
         let period = directory.period().0;
@@ -47,6 +74,9 @@ impl PathGuards {
             first.any(|relay| relay.id == id && !were_first.contains(relay))
         };
         for guard in &mut self.0 {
+            if let Some(relay) = directory.document.body().find(guard.id) {
+                guard.addresses = relay.addresses().collect();
+            }
             // A later date was drawn from a list of the far future.
             guard.until = guard.until.min(after(lifetimes.end));
             // A spare starts a new lifetime, or it would soon follow the guard that it replaces.
@@ -54,7 +84,9 @@ impl PathGuards {
                 guard.until = after(rng.random_range(lifetimes.clone()));
             }
         }
-        let free = MAX_TRIED - self.places(directory).count();
+        // One that left before its addresses were stored may have been within reach.
+        let unknown = self.0.iter().filter(|guard| guard.addresses.is_empty());
+        let free = MAX_TRIED.saturating_sub(self.places(directory).count() + unknown.count());
         let free = free.min(MAX_KEPT.saturating_sub(self.0.len()));
         if free == 0 {
             return;
@@ -69,6 +101,7 @@ impl PathGuards {
             self.0.push(Guard {
                 id: relay.id,
                 until,
+                addresses: relay.addresses().collect(),
             });
         }
     }
@@ -78,13 +111,14 @@ impl PathGuards {
         listed.filter(|relay| directory.admits(Hop::Guard, relay))
     }
 
-    /// The guards that may be tried. One that has left the list may have been within reach, so it
-    /// holds its place, as `None`.
+    /// The guards that may be tried. One that has left the list holds its place, as `None`, if it was
+    /// within reach.
     fn places<'a>(&self, directory: &'a Directory) -> impl Iterator<Item = Option<&'a LeanEntry>> {
-        let body = directory.document.body();
-        let all = self.0.iter().map(|guard| body.find(guard.id));
-        let within_reach =
-            all.filter(|listed| listed.is_none_or(|relay| directory.reach.includes(relay)));
+        let (body, reach) = (directory.document.body(), &directory.reach);
+        let within_reach = self.0.iter().filter_map(|guard| match body.find(guard.id) {
+            Some(relay) => reach.includes(relay).then_some(Some(relay)),
+            None => (guard.addresses.iter().any(|it| reach.allows(*it))).then_some(None),
+        });
         within_reach.take(MAX_TRIED)
     }
 }

@@ -1,16 +1,17 @@
 //! One refresh: a download, and what the client makes of it.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use lanternway_files::config::FileError;
-use lanternway_format::AgeError;
+use lanternway_format::{AgeError, DocumentId, Period};
 
 use crate::assembler::{Assembler, MAX_WAIT_FOR_VALIDITY, Via};
-use crate::client::Saved;
+use crate::client::Held;
 use crate::{Client, Directory, NoList, RefreshError, Unusable, WrongClock};
 use lanternway_download::machine::Download;
 use lanternway_download::pace::{Miss, Try};
-use lanternway_download::{self as download, Job, Offence, Prefix, Report, Witnesses};
+use lanternway_download::{self as download, Guards, Job, Offence, Prefix, Report, Witnesses};
 
 /// What a refresh that left a usable list did.
 #[derive(Debug)]
@@ -54,40 +55,62 @@ impl Client {
 
     /// Also returns what the download found out about the wanted list.
     pub(crate) async fn download(&self, attempt: Try) -> (Result<Refresh, RefreshError>, Miss) {
-        let mut saved = self.0.saved.lock().await;
-        let (via, report) = self.run_download(attempt, &mut saved).await;
+        let _downloading = self.0.downloading.lock().await;
+        let began = Instant::now();
+        let (via, report) = self.run_download(attempt).await;
         let miss = Miss::of(&report);
-        (self.conclude(via, report, &mut saved).await, miss)
+        (self.conclude(via, report, began).await, miss)
     }
 
-    async fn run_download(&self, attempt: Try, saved: &mut Saved) -> (Via, Report) {
+    /// The period that the next download goes on from.
+    pub(crate) fn period_reached(&self) -> Option<Period> {
+        let held = self.held();
+        match self.wanted_parent(&held) {
+            Some(_) => held.lists.current_period(),
+            None => held.lists.newest_period(),
+        }
+    }
+
+    /// The list in use, if the client holds the next one without it. The machine's own clock must say
+    /// so: to one that is slow, servers have only the next one to give.
+    fn wanted_parent(&self, held: &Held) -> Option<DocumentId> {
+        let (parent, next) = (held.lists.missing_parent()?, held.lists.newest_period()?);
+        let (schedule, clock) = (self.schedule(), &self.0.settings.clock);
+        let is_wanted = (schedule.check_usable(parent.period, clock.machine_time())).is_ok()
+            && schedule.valid_after(next) > self.now() + MAX_WAIT_FOR_VALIDITY
+            && held.parent_sought_of != Some(next);
+        is_wanted.then_some(parent)
+    }
+
+    async fn run_download(&self, attempt: Try) -> (Via, Report) {
         let settings = &self.0.settings;
-        let (caches, mut guards, trust, base, newest) = {
+        let (caches, trust, base, newest, parent) = {
             let held = &mut *self.held();
-            let newest = held.newest().map(|newest| newest.period());
-            if newest >= Some(self.schedule().period_at(self.now())) {
+            if held.lists.newest_period() >= Some(self.schedule().period_at(self.now())) {
                 held.name_newest();
             }
-            let caches = self.caches(held.newest());
-            held.memory
-                .directory_guards
-                .active(&caches, newest, &mut crate::random::rng());
-            (
-                caches,
-                held.memory.directory_guards.clone(),
-                held.trust.clone(),
-                held.base().cloned(),
-                newest,
-            )
+            let parent = self.wanted_parent(held);
+            let (base, newest) = match parent {
+                Some(_) => (None, held.lists.current_period()),
+                None => (held.base().cloned(), held.lists.newest_period()),
+            };
+            let caches = Arc::new(self.caches(held.lists.newest()));
+            (caches, held.trust.clone(), base, newest, parent)
         };
         // Guards are stored before they are used, or a client that is killed each time would wander.
         // If that fails the download still goes ahead, and the next save reports it.
-        let _ = self.save(saved).await;
+        let (listed, listed_in) = (caches.clone(), self.held().lists.newest_period());
+        let draw = move |guards: &mut Guards| {
+            guards.active(&listed, listed_in, &mut crate::random::rng());
+        };
+        let _ = self.save_with(draw).await;
+        let guards_before = self.held().memory.directory_guards.clone();
+        let mut guards = guards_before.clone();
         let prefix = self.held().prefix.clone();
         let job = Job {
             prefix: prefix.as_ref(),
             newest,
-            held_bytes: self.held().newest().map_or(0, |it| it.text().len()),
+            held_bytes: self.held().lists.newest().map_or(0, |it| it.text().len()),
             witnesses: attempt.witnesses,
             time_to_top: attempt.time_to_top,
             policy: &settings.policy,
@@ -102,6 +125,7 @@ impl Client {
             trust,
             base,
             newest,
+            parent,
             wanted: attempt.wanted,
             via: Via::Unchanged,
             premature: Vec::new(),
@@ -138,14 +162,25 @@ impl Client {
                 total_bytes: Some(total),
             });
         }
-        self.held().memory.directory_guards = guards;
+        {
+            let stored = &mut self.held().memory.directory_guards;
+            if *stored != guards_before {
+                guards.join(stored);
+            }
+            *stored = guards;
+        }
+        let was_answered = !assembler.premature.is_empty() || report.stale_answers() > 0;
         let via = self
             .settle_premature(assembler.premature, attempt.wanted, &mut report)
             .await
             .unwrap_or(assembler.via);
         report.source.take_if(|_| via == Via::Unchanged);
+        let mut held = self.held();
         if report.corroborated {
-            self.held().name_newest();
+            held.name_newest();
+        }
+        if was_answered && (parent.is_some() || via != Via::Unchanged) {
+            held.parent_sought_of = held.lists.newest_period();
         }
         (via, report)
     }
@@ -154,11 +189,10 @@ impl Client {
         &self,
         via: Via,
         report: Report,
-        saved: &mut Saved,
+        began: Instant,
     ) -> Result<Refresh, RefreshError> {
         let settings = &self.0.settings;
-        let directory = self.directory_soon().await;
-        let unsaved = self.save(saved).await.err();
+        let (directory, unsaved) = self.directory_soon().await;
         let named = report
             .faults
             .iter()
@@ -167,10 +201,8 @@ impl Client {
                 _ => None,
             });
         let newest_named = named.max().filter(|named| Some(*named) > report.held);
-        let clock =
-            settings
-                .clock
-                .diagnose(&report.times, self.schedule(), report.held.or(newest_named));
+        let newest = report.held.or(newest_named);
+        let clock = (settings.clock).diagnose(&report.times, began, self.schedule(), newest);
         match directory {
             Ok(directory) => Ok(Refresh {
                 directory,
@@ -192,13 +224,17 @@ impl Client {
         }
     }
 
+    /// Saves, and gives the list that is then in use.
+    ///
     /// A clock that is a moment slow at the top of the period should cost that moment, not a refusal.
-    async fn directory_soon(&self) -> Result<Directory, Unusable> {
+    async fn directory_soon(&self) -> (Result<Directory, Unusable>, Option<FileError>) {
+        let mut saved = self.save().await;
         if let Err(Unusable::Age(AgeError::NotYetValid { from, now, .. })) = self.directory()
             && from.since(now) <= MAX_WAIT_FOR_VALIDITY
         {
             tokio::time::sleep(from.since(now) + Duration::from_millis(2)).await;
+            saved = self.save().await;
         }
-        self.directory()
+        (self.directory(), saved.err())
     }
 }

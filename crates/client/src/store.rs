@@ -2,9 +2,17 @@
 //!
 //! A file appears whole or not at all, and an older one is removed only after a newer one is
 //! durable. So a kill at any moment, or a second client in the same folder, can't set it back.
-//! No document is believed without being verified again. The file `guards` has the [`Memory`],
-//! and `partial` the start of a download that was cut short.
+//! No document is believed without being verified again.
+//!
+//! | Other file | Has |
+//! |---|---|
+//! | `guards` | The [`Memory`] |
+//! | `guard-addresses` | Where each path guard was last listed |
+//! | `document-N.unused` | Nothing. It says that this list hasn't come into use |
+//! | `partial` | The start of a download that was cut short |
+//! | `lock` | Nothing. It is locked while guards are read, drawn and written |
 
+use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -16,10 +24,16 @@ use lanternway_format::{
     UnverifiedLean, VerifyError, binary,
 };
 
-use crate::memory::Memory;
+use serde::de::DeserializeOwned;
+
+use crate::lists::Lists;
+use crate::memory::{Base, Memory, is_stored_alike};
 
 const PREFIX: &str = "document-";
 const MEMORY_FILE: &str = "guards";
+const ADDRESSES_FILE: &str = "guard-addresses";
+const LOCK_FILE: &str = "lock";
+const UNUSED_SUFFIX: &str = ".unused";
 const PARTIAL_FILE: &str = "partial";
 /// Far above what the guards and every server of a network file take.
 const MAX_MEMORY_BYTES: u64 = 1 << 20;
@@ -29,9 +43,21 @@ pub(crate) struct Store {
     folder: PathBuf,
 }
 
+pub(crate) struct Lock(File);
+
+impl Drop for Lock {
+    /// Closing it isn't enough, if the host has forked meanwhile.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
 impl Store {
     pub fn open(folder: PathBuf) -> Result<Self, FileError> {
         use io::ErrorKind::{PermissionDenied, QuotaExceeded, ReadOnlyFilesystem, StorageFull};
+        // The host may change its working directory later.
+        let folder = std::path::absolute(Path::new(".").join(&folder))
+            .map_err(|error| FileError::new(&folder, error))?;
         match fs::create_dir_all(&folder) {
             // The list can be had without it. Each refresh says that nothing was saved.
             Err(error)
@@ -49,28 +75,67 @@ impl Store {
         }
     }
 
-    /// The newest good document and, if that isn't valid yet, the one before it. Oldest first.
-    pub fn load(&self, trust: &Trust, now: Timestamp) -> Result<Vec<LeanDocument>, FileError> {
-        let mut files = self.files().unwrap_or_default();
-        files.retain(|(period, path)| *path == self.path(*period));
-        files.sort_unstable();
-        let mut documents = Vec::new();
-        for (_, path) in files.iter().rev() {
-            let Some(document) = read(path, trust)? else {
-                continue;
-            };
-            let begun = document.body().valid_after <= now;
-            documents.insert(0, document);
-            if begun || documents.len() == 2 {
-                break;
-            }
-        }
-        Ok(documents)
+    /// `None` where no lock is to be had, or if another client has been paused with it. The list must
+    /// not wait for that, and each file is still written whole.
+    pub fn lock(&self) -> Option<Lock> {
+        self.make_folder().ok()?;
+        let mut options = File::options();
+        let options = options.write(true).create(true).truncate(false);
+        let file = options.open(self.folder.join(LOCK_FILE)).ok()?;
+        let is_taken = |error: &TryLockError| matches!(error, TryLockError::WouldBlock);
+        lanternway_files::take_over(|| file.try_lock(), is_taken).ok()?;
+        Some(Lock(file))
     }
 
-    pub fn save(&self, document: &LeanDocument) -> Result<(), FileError> {
+    /// The newest good document and, unless that has come into use, the one before it.
+    pub fn load(&self, trust: &Trust, base: Base, now: Timestamp) -> Result<Lists, FileError> {
+        loop {
+            let periods = self.periods();
+            let mut documents = (periods.iter().rev())
+                .filter_map(|period| self.load_period(*period, trust).transpose());
+            let mut lists = Lists {
+                next: documents.next().transpose()?,
+                ..Lists::default()
+            };
+            if let Some(newest) = lists.newest_period() {
+                let schedule = trust.network().schedule();
+                let is_marked = self.unused_path(newest).exists();
+                let is_early = now < schedule.valid_after(newest);
+                if is_early || is_marked && now > schedule.usable_until(newest) {
+                    // A base is kept after a later list has come into use, and so is no sign that none has.
+                    let may_be_used =
+                        |it: &LeanDocument| is_marked || base != Base::Earlier(Some(it.period()));
+                    lists.current = documents.next().transpose()?.filter(may_be_used);
+                }
+                // Earlier releases left no mark, but removed the earlier list at the switch.
+                lists.is_next_unused = is_marked || lists.current.is_some();
+            }
+            // Another client may have replaced the files while they were read.
+            if self.periods() == periods {
+                return Ok(lists);
+            }
+        }
+    }
+
+    pub fn newest_period(&self) -> Option<Period> {
+        self.periods().pop()
+    }
+
+    pub fn has(&self, period: Period) -> bool {
+        self.path(period).is_file()
+    }
+
+    pub fn save(&self, document: &LeanDocument, is_unused: bool) -> Result<(), FileError> {
         self.make_folder()?;
+        if is_unused {
+            // Without the mark, the worst is a wait for the top of the period.
+            let _ = File::create(self.unused_path(document.period()));
+        }
         config::write_atomically(&self.path(document.period()), document.text())
+    }
+
+    pub fn mark_used(&self, period: Period) -> Result<(), FileError> {
+        remove(&self.unused_path(period))
     }
 
     pub fn load_period(
@@ -81,20 +146,55 @@ impl Store {
         read(&self.path(period), trust)
     }
 
-    /// `None` in a new folder. A damaged file costs the client its guards, so that is said.
-    pub fn load_memory(&self) -> Option<Memory> {
-        let path = Some(self.folder.join(MEMORY_FILE)).filter(|path| path.exists())?;
-        let decode =
-            |bytes: Vec<u8>| binary::decode(&bytes).map_err(|error| FileError::new(&path, error));
-        let memory = checked::read(&path, MAX_MEMORY_BYTES).and_then(decode);
-        memory
-            .inspect_err(|error| tracing::warn!("choosing new guards: {error}"))
-            .ok()
+    /// Empty in a new folder.
+    pub fn load_memory(&self) -> Result<Memory, FileError> {
+        let mut memory: Memory = self.load_record(MEMORY_FILE)?;
+        (memory.path_guards).recall(self.load_record(ADDRESSES_FILE).unwrap_or_default());
+        Ok(memory)
     }
 
-    pub fn save_memory(&self, memory: &Memory) -> Result<(), FileError> {
+    /// Writes the files in which `memory` differs from what is `stored`.
+    pub fn save_memory(&self, stored: &Memory, memory: &Memory) -> Result<(), FileError> {
+        if !is_stored_alike(stored, memory) {
+            self.save_record(MEMORY_FILE, &binary::encode(memory))?;
+        }
+        let addresses = memory.path_guards.addresses();
+        if addresses != stored.path_guards.addresses() {
+            self.save_record(ADDRESSES_FILE, &binary::encode(&addresses))?;
+        }
+        Ok(())
+    }
+
+    /// A damaged file costs the client its guards, so that is said. One that can't be read is an
+    /// error, since it may be whole.
+    fn load_record<T: DeserializeOwned + Default>(&self, name: &str) -> Result<T, FileError> {
+        let path = self.folder.join(name);
+        if !path.exists() {
+            return Ok(T::default());
+        }
+        let is_too_long = |it: fs::Metadata| it.len() > MAX_MEMORY_BYTES;
+        let damage = match checked::read(&path, MAX_MEMORY_BYTES) {
+            Ok(bytes) => match binary::decode(&bytes) {
+                Ok(record) => return Ok(record),
+                Err(error) => FileError::new(&path, error),
+            },
+            Err(error) if path.metadata().is_ok_and(|it| !is_too_long(it)) => return Err(error),
+            Err(error) => error,
+        };
+        let _ = checked::set_aside(&path);
+        tracing::warn!("doing without stored guards: {damage}");
+        Ok(T::default())
+    }
+
+    fn save_record(&self, name: &str, content: &[u8]) -> Result<(), FileError> {
         self.make_folder()?;
-        checked::write(&self.folder.join(MEMORY_FILE), &binary::encode(memory))
+        // What a kill left. Whoever writes has the lock, so it is no one's work in progress.
+        for entry in fs::read_dir(&self.folder).into_iter().flatten().flatten() {
+            if (entry.file_name().to_string_lossy()).starts_with(&format!(".{name}.")) {
+                let _ = fs::remove_file(entry.path());
+            }
+        }
+        checked::write(&self.folder.join(name), content)
     }
 
     pub fn load_prefix(&self) -> Option<Prefix> {
@@ -119,15 +219,8 @@ impl Store {
 
     /// Removes the documents of these periods, and what interrupted writes of them left.
     pub fn forget(&self, unwanted: impl Fn(Period) -> bool) -> Result<(), FileError> {
-        for (_, path) in self.files()?.iter().filter(|(period, _)| unwanted(*period)) {
-            match fs::remove_file(path) {
-                Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                    return Err(FileError::new(path, error));
-                }
-                _ => {}
-            }
-        }
-        Ok(())
+        let files = self.files()?.into_iter();
+        (files.filter(|(period, _)| unwanted(*period))).try_for_each(|(_, path)| remove(&path))
     }
 
     /// A system that is short of room may remove an app's folder at any time.
@@ -139,7 +232,19 @@ impl Store {
         self.folder.join(format!("{PREFIX}{period}"))
     }
 
-    /// Documents, and the temporary files `.document-N.*` that they are written through.
+    fn unused_path(&self, period: Period) -> PathBuf {
+        self.folder.join(format!("{PREFIX}{period}{UNUSED_SUFFIX}"))
+    }
+
+    /// The periods that have a document's file, in order.
+    fn periods(&self) -> Vec<Period> {
+        let mut files = self.files().unwrap_or_default();
+        files.retain(|(period, path)| *path == self.path(*period));
+        files.sort_unstable();
+        files.into_iter().map(|(period, _)| period).collect()
+    }
+
+    /// Documents, their marks, and the temporary files `.document-N.*` that they are written through.
     fn files(&self) -> Result<Vec<(Period, PathBuf)>, FileError> {
         let entries =
             fs::read_dir(&self.folder).map_err(|error| FileError::new(&self.folder, error))?;
@@ -148,6 +253,7 @@ impl Store {
             let stem = name
                 .strip_prefix('.')
                 .and_then(|rest| rest.split('.').next())
+                .or(name.strip_suffix(UNUSED_SUFFIX))
                 .unwrap_or(&name);
             Some((
                 Period(stem.strip_prefix(PREFIX)?.parse().ok()?),
@@ -155,6 +261,13 @@ impl Store {
             ))
         };
         Ok(entries.flatten().filter_map(ours).collect())
+    }
+}
+
+fn remove(path: &Path) -> Result<(), FileError> {
+    match fs::remove_file(path) {
+        Err(error) if path.symlink_metadata().is_ok() => Err(FileError::new(path, error)),
+        _ => Ok(()),
     }
 }
 
@@ -171,6 +284,7 @@ fn read(path: &Path, trust: &Trust) -> Result<Option<LeanDocument>, FileError> {
             }
             Err(error) => FileError::new(path, error),
         },
+        Err(_) if !path.exists() => return Ok(None),
         Err(error) => error,
     };
     tracing::warn!("ignoring a damaged file: {damage}");

@@ -79,6 +79,15 @@ impl Caches {
         }
     }
 
+    /// The authorities and no other, each asked as readily as a fallback.
+    #[must_use]
+    pub fn authorities_only(&self) -> Self {
+        Self {
+            fallbacks: self.authorities.clone(),
+            ..Self::default()
+        }
+    }
+
     /// A fallback's or an authority's key comes first: a cache listed at its address can't change it.
     /// Without one the list's will do, since a cache is listed as running only if it answers at its address.
     pub(super) fn describe(&self, endpoint: &Endpoint) -> Server {

@@ -105,6 +105,20 @@ impl Guards {
             .collect()
     }
 
+    /// Takes in what another client of the same user has `stored`, so that both are seen by the same
+    /// few. Its order comes first.
+    pub fn join(&mut self, stored: &Self) {
+        let (imposed, own): (Vec<_>, Vec<_>) = self.sample.drain(..).partition(|it| it.imposed);
+        let most = Self::MAX_SAMPLE + imposed.len();
+        for guard in imposed.iter().chain(&stored.sample).chain(&own) {
+            if self.sample.len() < most && self.sample.iter().all(|it| it.cache != guard.cache) {
+                self.sample.push(guard.clone());
+            }
+        }
+        self.witnesses.retain(|it| !stored.witnesses.contains(it));
+        self.witnesses.splice(..0, stored.witnesses.iter().cloned());
+    }
+
     /// The same without its guards, for a question that only witnesses are asked.
     pub fn witnesses_only(&self) -> Self {
         Self {

@@ -27,6 +27,14 @@ pub fn fetch_ahead_at(schedule: &Schedule, period: Period, fraction: f64) -> Tim
     between(opens, window_closes(schedule, period), fraction)
 }
 
+/// The latest time for the next try, once the list of `period` has expired. A pause that began while
+/// it was usable may be far longer than a client without a list should wait.
+pub fn retry_after_expiry(schedule: &Schedule, period: Period, fraction: f64) -> Timestamp {
+    let expiry = schedule.usable_until(period);
+    let most = (schedule.length / 2).min(MAX_BACKOFF_WITHOUT_A_LIST);
+    between(expiry + MIN_PAUSE.min(most), expiry + most, fraction)
+}
+
 /// The pace of one client's tries for a document that it hasn't got. Make a new one once it has.
 #[derive(Clone, Debug, Default)]
 pub struct Retries {

@@ -333,7 +333,6 @@ fn a_bad_exit_gains_no_position() {
 
 /// The program keeps its own guard, as `docs/embedding.md` describes.
 #[tokio::test(start_paused = true)]
-#[should_panic] // A known issue.
 async fn a_path_from_a_kept_guard_does_not_start_at_a_bad_exit() {
     let stage = Stage::new(HOUR, 0..0);
     for is_bad in [false, true] {

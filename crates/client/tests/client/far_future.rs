@@ -9,7 +9,6 @@ use crate::world::PERIOD;
 
 /// Two guards keep the download of list 101 alive, while the authorities miss some periods.
 #[tokio::test(start_paused = true)]
-#[should_panic] // A known issue.
 async fn the_list_that_ends_an_outage_is_not_taken_for_one_of_the_far_future() {
     for resumed in [103, 104] {
         let stage = Stage::new(PERIOD, 10..18);
@@ -43,7 +42,6 @@ async fn the_list_that_ends_an_outage_is_not_taken_for_one_of_the_far_future() {
 
 /// No server lies. The machine sleeps for some periods just after it has begun a download.
 #[tokio::test(start_paused = true)]
-#[should_panic] // A known issue.
 async fn a_download_that_spans_a_sleep_takes_the_current_list() {
     for slept in [2, 3] {
         let stage = Stage::new(HOUR, 10..18);
@@ -77,7 +75,6 @@ async fn prefer(stage: &Stage, state: &std::path::Path, authorities: &[u16], fro
 
 /// The network has no fallbacks. The client holds list 101, and its clock is then set back by a day.
 #[tokio::test(start_paused = true)]
-#[should_panic] // A known issue.
 async fn two_lying_authorities_do_not_set_a_client_with_a_slow_clock_back() {
     for liars in [1, 2] {
         let (stage, state) = (Stage::new(HOUR, 0..0), tempfile::tempdir().unwrap());
@@ -99,7 +96,6 @@ async fn two_lying_authorities_do_not_set_a_client_with_a_slow_clock_back() {
 
 /// The network has no fallbacks. Six authorities publish; two lie, and one is cut off from the rest.
 #[tokio::test(start_paused = true)]
-#[should_panic] // A known issue.
 async fn two_lying_authorities_and_one_that_is_cut_off_do_not_keep_fetch_from_the_list() {
     for lacking in [2, 3] {
         let (stage, state) = (Stage::new(HOUR, 0..0), tempfile::tempdir().unwrap());

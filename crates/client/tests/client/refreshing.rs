@@ -37,7 +37,7 @@ fn files(folder: &Path) -> Vec<String> {
     let names = fs::read_dir(folder)
         .unwrap()
         .map(|entry| entry.unwrap().file_name().into_string().unwrap());
-    names.filter(|name| name != "guards").collect()
+    (names.filter(|name| !["guards", "lock"].contains(&name.as_str()))).collect()
 }
 
 #[tokio::test]

@@ -10,7 +10,6 @@ use crate::scripted::*;
 use crate::world::World;
 
 #[tokio::test(start_paused = true)]
-#[should_panic] // A known issue.
 async fn setting_the_reach_does_not_wait_for_a_download() {
     for is_downloading in [false, true] {
         let stage = Stage::new(HOUR, 10..11);
@@ -27,7 +26,6 @@ async fn setting_the_reach_does_not_wait_for_a_download() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic] // A known issue.
 async fn a_stale_list_on_one_servers_word_is_not_named_after_a_failed_write() {
     for write_fails in [false, true] {
         let (world, links) = (World::new((0..2).map(address)), Links::default());
@@ -51,7 +49,6 @@ async fn a_stale_list_on_one_servers_word_is_not_named_after_a_failed_write() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic] // A known issue.
 async fn guards_are_saved_again_when_the_system_has_emptied_the_state_folder() {
     for is_emptied in [false, true] {
         let (stage, state) = (Stage::new(HOUR, 10..11), tempfile::tempdir().unwrap());
@@ -76,7 +73,6 @@ async fn guards_are_saved_again_when_the_system_has_emptied_the_state_folder() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic] // A known issue.
 async fn two_clients_that_share_a_folder_share_their_path_guards() {
     for start_together in [false, true] {
         let (stage, state) = (Stage::new(HOUR, 10..11), tempfile::tempdir().unwrap());

@@ -26,6 +26,8 @@ const FALLBACKS_ENOUGH: usize = 3;
 const GUARDS_BEFORE_WITNESSES: usize = 2;
 /// Of this many authorities one is honest, so no more need say it.
 pub(super) const AUTHORITY_WITNESSES: usize = 3;
+/// A list is published while three authorities lie or are cut off, so a fourth must deny it.
+const AUTHORITY_DENIALS: usize = 4;
 /// How many hinted caches are asked for an outline, in place of a server that is busy or stale.
 const MAX_HINTS_ASKED: usize = 3;
 /// From this many witnesses on, every second request goes to a busy server that was asked before.
@@ -299,8 +301,12 @@ impl<'a> Roster<'a> {
         }
         let is_overloaded = self.retries < MAX_RETRIES && fallbacks.any(Source::is_busy);
         let authorities = heard.filter(|it| it.is_authority() && (in_outage || it.is_busy()));
+        let authorities_enough = match in_outage {
+            true => AUTHORITY_DENIALS,
+            false => AUTHORITY_WITNESSES,
+        };
         let spares_authorities = has_fallbacks_enough && (in_outage || is_overloaded || is_served)
-            || authorities.count() >= AUTHORITY_WITNESSES;
+            || authorities.count() >= authorities_enough;
         let tables = [&self.caches.fallbacks, &self.caches.authorities];
         let tables = &tables[..if spares_authorities { 1 } else { 2 }];
         let mut passed = Vec::new();

@@ -1,0 +1,190 @@
+//! Store, then use: the one way by which a list or a guard comes into use.
+//!
+//! A program may be ended at any moment after it has used either. So both are shown to it only once
+//! the attempt to store them has ended. If that fails they are shown all the same, and the failure is
+//! reported.
+//!
+//! The folder is never taken to be as it was left. Another client may share it, and a system that is
+//! short of room may empty it.
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::PoisonError;
+
+use lanternway_download::Guards;
+use lanternway_files::config::FileError;
+use lanternway_format::{LeanDocument, Period};
+
+use crate::Client;
+use crate::lists::Lists;
+use crate::memory::{Base, Memory, is_stored_alike};
+use crate::store::{Lock, Store};
+
+/// What this client knows of the folder.
+#[derive(Default)]
+pub(crate) struct Saved {
+    /// As it was last read or written. What differs now is another client's doing.
+    pub memory: Memory,
+    /// The documents that were verified or written. Any other file may be damaged.
+    pub periods: Vec<Period>,
+}
+
+impl Client {
+    /// Stores what is held, and then brings it into use.
+    pub(crate) async fn save(&self) -> Result<(), FileError> {
+        self.save_with(|_| {}).await
+    }
+
+    /// The same, and lets `draw` add to the directory guards while no other client can.
+    ///
+    /// The work starts at once, and is finished even if the future is dropped.
+    pub(crate) fn save_with<F: Fn(&mut Guards) + Clone + Send + 'static>(
+        &self,
+        draw: F,
+    ) -> impl Future<Output = Result<(), FileError>> + use<F> {
+        let client = self.clone();
+        let work = move || client.save_here(&draw);
+        // Tokio panics if the system refuses it a thread. It is better to block than to have no list.
+        let spawn = AssertUnwindSafe(|| tokio::task::spawn_blocking(work.clone()));
+        let task = (self.0.settings.store.as_ref()).and_then(|_| catch_unwind(spawn).ok());
+        let task = task.ok_or_else(work);
+        async move {
+            match task {
+                Err(done) => done,
+                Ok(task) => match task.await {
+                    Ok(done) => done,
+                    Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
+                    Err(_) => std::future::pending().await, // The runtime is shutting down.
+                },
+            }
+        }
+    }
+
+    /// The same on this thread, which it blocks.
+    pub(crate) fn save_here(&self, draw: &dyn Fn(&mut Guards)) -> Result<(), FileError> {
+        let saved = &mut *(self.0.saved.lock()).unwrap_or_else(PoisonError::into_inner);
+        let store = self.0.settings.store.as_ref();
+        let lock = store.and_then(Store::lock);
+        let stored = store.map_or(Ok(Memory::default()), Store::load_memory);
+
+        let mut held = self.held();
+        let (lists, reach) = (held.lists.clone(), held.next_reach.clone());
+        let mut guarded = held.guarded.filter(|_| reach == held.reach);
+        let mut path_guards = held.memory.path_guards.clone();
+        if let Ok(stored) = &stored {
+            if !is_stored_alike(&stored.directory_guards, &saved.memory.directory_guards) {
+                held.memory.directory_guards.join(&stored.directory_guards);
+            }
+            if !is_stored_alike(&stored.path_guards, &saved.memory.path_guards)
+                && !stored.path_guards.is_empty()
+            {
+                (path_guards, guarded) = (stored.path_guards.clone(), None);
+            }
+            saved.memory = stored.clone();
+        }
+        draw(&mut held.memory.directory_guards);
+        let (mut memory, forsaken_after) = (held.memory.clone(), held.forsaken_after);
+        drop(held);
+
+        if let Some(newest) = self.list_to_draw_from(&lists, guarded) {
+            let directory = self.directory_of(newest, &path_guards, &reach);
+            path_guards.replenish(&directory, &mut crate::random::rng());
+            guarded = Some(newest.period());
+        }
+        memory.path_guards = path_guards;
+        let written = store.map_or(Ok(()), |store| {
+            forsaken_after.map_or(Ok(()), |last| store.forget(|period| period > last))?;
+            saved.write(store, lock, stored.map(drop), &memory, &lists)
+        });
+
+        let mut held = self.held();
+        (held.shown, held.reach, held.guarded) = (lists, reach, guarded);
+        held.memory.path_guards = memory.path_guards;
+        if written.is_ok() && held.forsaken_after == forsaken_after {
+            held.forsaken_after = None;
+        }
+        self.0.gained.notify_waiters();
+        written
+    }
+
+    /// The newest list, unless path guards were drawn from it when it was `guarded`.
+    ///
+    /// An expired list is passed over, as a cache may have picked it for the guards that it lists.
+    /// It gets its turn if the clock was ahead, and is set right.
+    pub(crate) fn list_to_draw_from<'a>(
+        &self,
+        lists: &'a Lists,
+        guarded: Option<Period>,
+    ) -> Option<&'a LeanDocument> {
+        lists.newest().filter(|newest| {
+            guarded != Some(newest.period())
+                && self.now() <= self.schedule().usable_until(newest.period())
+        })
+    }
+}
+
+impl Saved {
+    /// The folder may lose its guards to nobody, so they are written only if they could be `read`.
+    ///
+    /// It must never say that a stale list may be named, unless that is so. A bar on naming is thus
+    /// stored before the documents, and lifted after them.
+    fn write(
+        &mut self,
+        store: &Store,
+        lock: Option<Lock>,
+        read: Result<(), FileError>,
+        memory: &Memory,
+        lists: &Lists,
+    ) -> Result<(), FileError> {
+        let is_newest_stored = |saved: &Self| {
+            store.newest_period() == lists.newest_period()
+                && (lists.newest_period()).is_none_or(|newest| saved.periods.contains(&newest))
+        };
+        let base = match memory.base {
+            Base::Newest if !is_newest_stored(self) => self.memory.base,
+            base => base,
+        };
+        let first = Memory {
+            base,
+            ..memory.clone()
+        };
+        let guards_written = read.and_then(|()| store.save_memory(&self.memory, &first));
+        drop(lock);
+        if guards_written.is_ok() {
+            self.memory = first;
+        } else if memory.base != Base::Newest && memory.base != self.memory.base {
+            return guards_written;
+        }
+        self.write_documents(store, lists)?;
+        guards_written?;
+        if base != memory.base && is_newest_stored(self) {
+            let _lock = store.lock();
+            let stored = store.load_memory()?;
+            let lifted = Memory {
+                base: memory.base,
+                ..stored.clone()
+            };
+            store.save_memory(&stored, &lifted)?;
+            self.memory.base = memory.base;
+        }
+        lists.current_period().map_or(Ok(()), |current| {
+            let is_base = |period| self.memory.base == Base::Earlier(Some(period));
+            store.forget(|period| period < current && !is_base(period))
+        })
+    }
+
+    /// The newer first: if only one is written, it must be the one that the base was judged by.
+    fn write_documents(&mut self, store: &Store, lists: &Lists) -> Result<(), FileError> {
+        let documents = [(&lists.next, lists.is_next_unused), (&lists.current, false)];
+        let held = documents.map(|(document, _)| document.as_ref().map(|it| it.period()));
+        self.periods
+            .retain(|period| held.contains(&Some(*period)) && store.has(*period));
+        for (document, is_unused) in documents {
+            let Some(document) = document else { continue };
+            if !self.periods.contains(&document.period()) {
+                store.save(document, is_unused)?;
+                self.periods.push(document.period());
+            }
+        }
+        (lists.current_period()).map_or(Ok(()), |current| store.mark_used(current))
+    }
+}
