@@ -12,7 +12,6 @@ use crate::world::World;
 
 /// `docs/client.md` gives 100 kbit/s as enough for a first download.
 #[tokio::test(start_paused = true)]
-#[should_panic] // A known issue.
 async fn a_link_that_carries_the_list_carries_its_annex() {
     for bytes_per_s in [50_000, 12_500] {
         let world = World::new((0..3).map(address));

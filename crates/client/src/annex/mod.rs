@@ -1,0 +1,162 @@
+//! Fetching the annex, for a program that wants nicknames, revisions or whole identity keys.
+
+mod request;
+
+use std::panic::resume_unwind;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanternway_download::{Caches, Guards, Server, SizeLimit};
+use lanternway_format::{AgeError, Document, LeanDocument, Period};
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
+
+use self::request::{AnnexRequest, Fault};
+use crate::{Client, Directory};
+
+/// Servers give the sealed annexes of this many documents, their newest.
+const ANNEXES_SERVED: u64 = 2;
+/// After a silence of this many patiences the next server is asked too: 2 s, or 18 s with a proxy.
+const SILENT_PATIENCES: u32 = 6;
+/// So it is after this long, whatever comes, and then after each doubling. A link of 100 kbit/s
+/// carries the annex of 8,000 relays in that time.
+const SLOW: Duration = Duration::from_secs(30);
+
+/// No server gave the annex that the document names.
+#[derive(Debug, thiserror::Error)]
+#[error("no server gave the annex: {}", .faults.join("; "))]
+pub struct AnnexError {
+    /// What went wrong with each.
+    pub faults: Vec<String>,
+}
+
+impl Client {
+    /// The list joined with its annex, which has what no path needs. An expired list is refused.
+    ///
+    /// The annex comes whole, so that no server learns which relay is of interest. With the result of
+    /// an earlier call as `base`, only what has changed is fetched. The request is sealed as a
+    /// refresh's is. It names the list's period, so none is made for a stale list on one cache's word.
+    pub async fn with_annex(
+        &self,
+        directory: &Directory,
+        base: Option<&Document>,
+    ) -> Result<Document, AnnexError> {
+        let document = directory.document().map_err(AnnexError::of_age)?;
+        if let Some(base) = base.filter(|base| base.id() == document.id()) {
+            return Ok(base.clone());
+        }
+        if directory.is_stale() {
+            // A download under way may bring a later list, or a second word on this one.
+            drop(self.0.downloading.lock().await);
+            if !self.held().memory.base.may_name(document.period()) {
+                let fault = "none was asked, as one cache may have chosen this stale list";
+                return Err(AnnexError::of(fault));
+            }
+        }
+        if (self.newest_period()).is_some_and(|newest| outdates(newest, document.period())) {
+            let fault = "none was asked, as later lists have taken this one's place";
+            return Err(AnnexError::of(fault));
+        }
+        let caches = Arc::new(self.caches(Some(document)));
+        let servers = self.annex_servers(&caches, document.period()).await;
+        let whole = self.ask_in_turn(servers, &caches, document, base).await?;
+        directory.document().map_err(AnnexError::of_age)?;
+        Ok(whole)
+    }
+
+    /// As in a download, guards are stored before they are used.
+    async fn annex_servers(&self, caches: &Arc<Caches>, period: Period) -> Vec<Server> {
+        let caches = caches.clone();
+        let choose =
+            move |guards: &mut Guards| guards.servers(&caches, period, &mut crate::random::rng());
+        let draw = choose.clone();
+        let _ = self.save_with(move |guards| drop(draw(guards))).await;
+        choose(&mut self.held().memory.directory_guards)
+    }
+
+    /// A slow server is joined by the next and not cut off, since the slow link may be the client's.
+    async fn ask_in_turn(
+        &self,
+        servers: Vec<Server>,
+        caches: &Caches,
+        document: &LeanDocument,
+        base: Option<&Document>,
+    ) -> Result<Document, AnnexError> {
+        let (mut servers, mut open) = (servers.into_iter(), JoinSet::new());
+        let (mut limit, heard) = (
+            SizeLimit::new(caches, document.text().len()),
+            Arc::new(Notify::new()),
+        );
+        let request = |server, limit: &SizeLimit| AnnexRequest {
+            client: self.clone(),
+            server,
+            document: document.clone(),
+            base: base.cloned(),
+            wire_bytes: limit.wire_bytes(),
+            text_bytes: limit.text_bytes(),
+            heard: heard.clone(),
+        };
+        let silence = self.0.settings.policy.patience * SILENT_PATIENCES;
+        let (began, mut slow) = (Instant::now(), SLOW);
+        let (mut faults, mut moved_on, mut asks_next) = (Vec::new(), 0, true);
+        loop {
+            if std::mem::take(&mut asks_next)
+                && let Some(server) = servers.next()
+            {
+                open.spawn(request(server, &limit).run());
+            }
+            let patience_ends = (Instant::now() + silence).min(began + slow);
+            let ended = tokio::select! {
+                biased;
+                ended = open.join_next() => ended,
+                heard = timeout_at(patience_ends, heard.notified()) => {
+                    let is_slow = began.elapsed() >= slow;
+                    slow *= 1 + u32::from(is_slow);
+                    asks_next = heard.is_err() || is_slow;
+                    continue;
+                }
+            };
+            let (asked, fault) = match ended {
+                None => return Err(AnnexError { faults }),
+                Some(Ok((_, Ok(whole)))) => return Ok(whole),
+                Some(Ok((asked, Err(fault)))) => (asked, fault),
+                Some(Err(error)) if error.is_panic() => resume_unwind(error.into_panic()),
+                Some(Err(_)) => std::future::pending().await, // The runtime is shutting down.
+            };
+            if fault.is_outsized() {
+                limit.handle_claim(caches, &asked.server.endpoint, u64::MAX);
+                if limit.text_bytes() > asked.text_bytes {
+                    open.spawn(request(asked.server, &limit).run());
+                    continue;
+                }
+            }
+            faults.push(format!("{}: {fault}", asked.server.endpoint));
+            // If the network has moved on, all would decline, and each would have seen the client for
+            // nothing. No one server is believed about that, nor any that the clock contradicts.
+            let possible = self.schedule().round_at(self.now());
+            moved_on += u32::from(matches!(fault,
+                Fault::Lacking { newest } if outdates(newest.min(possible), document.period())));
+            if moved_on >= 2 {
+                return Err(AnnexError { faults });
+            }
+            asks_next = true;
+        }
+    }
+}
+
+/// Whether a server with the list of period `newest` may have ceased to give the annex of `period`.
+fn outdates(newest: Period, period: Period) -> bool {
+    newest.0 >= period.0.saturating_add(ANNEXES_SERVED)
+}
+
+impl AnnexError {
+    fn of(fault: impl Into<String>) -> Self {
+        let faults = vec![fault.into()];
+        Self { faults }
+    }
+
+    fn of_age(error: AgeError) -> Self {
+        Self::of(error.to_string())
+    }
+}
