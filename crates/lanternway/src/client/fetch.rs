@@ -1,20 +1,20 @@
 //! `fetch` and `follow`.
 
 use std::convert::Infallible;
+use std::fmt::Display;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Context;
 use clap::Args;
 use lanternway_client::download::{Policy, Way};
 use lanternway_client::{Client, Directory, Via};
-use lanternway_files::config;
-use lanternway_format::{Digest, Document, Timestamp, limits::MAX_ANNEX_BYTES};
+use lanternway_format::{Document, LeanDocument};
 use lanternway_net::{Endpoint, Socks5};
 use serde::Serialize;
+use tokio::sync::watch;
 
+use super::out::Out;
 use super::view::Summary;
-use super::{annex_beside, out};
 use crate::output::Output;
 
 /// Timers stand still while a machine sleeps, and ignore a clock that is set.
@@ -39,8 +39,28 @@ pub struct Options {
     annex: bool,
     /// Connect through this SOCKS5 proxy, which also resolves host names: HOST:PORT, or
     /// socks5h://USER:PASSWORD@HOST:PORT
-    #[arg(long, value_name = "PROXY")]
-    socks5: Option<String>,
+    #[arg(long, value_name = "PROXY", value_parser = ProxyParser)]
+    socks5: Option<Socks5>,
+}
+
+/// Unlike the usual parser it doesn't quote a bad value, which may have a password.
+#[derive(Clone)]
+struct ProxyParser;
+
+impl clap::builder::TypedValueParser for ProxyParser {
+    type Value = Socks5;
+
+    fn parse_ref(
+        &self,
+        command: &clap::Command,
+        _: Option<&clap::Arg>,
+        value: &std::ffi::OsStr,
+    ) -> Result<Socks5, clap::Error> {
+        value.to_string_lossy().parse().map_err(|cause| {
+            let kind = clap::error::ErrorKind::ValueValidation;
+            command.clone().error(kind, format!("--socks5: {cause}"))
+        })
+    }
 }
 
 #[derive(Serialize)]
@@ -62,19 +82,25 @@ pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
     let client = options.client()?;
     // Remove an expired `--out` file before the refresh, in case we are killed during it. Check again if the
     // refresh fails, since the list may have expired meanwhile.
-    let mut expiry = options.expiry(&client);
-    options.withdraw_if_expired(&client, &mut expiry)?;
+    let out = options.out(&client);
+    let withdraw_if_expired = || out.iter().try_for_each(Out::withdraw_if_expired);
+    withdraw_if_expired()?;
     let refresh = client.refresh().await;
     if refresh.is_err() {
-        options.withdraw_if_expired(&client, &mut expiry)?;
+        withdraw_if_expired()?;
     }
     let refresh = refresh?;
     refresh.log();
     // Write the list first. Otherwise a server could keep an old list in the file by withholding the annex.
-    let summary = options.deliver(&refresh.directory)?;
-    let annex = options
-        .deliver_annex(&client, &refresh.directory, &mut None)
-        .await?;
+    let Some(document) = deliver(&refresh.directory, out.as_ref()).await? else {
+        withdraw_if_expired()?;
+        anyhow::bail!("the list expired before it could be delivered");
+    };
+    let annex = match &out {
+        Some(out) if out.has_annex => deliver_annex(out, &document, &mut None).await?,
+        _ => false,
+    };
+    let summary = summarize(&client, &document);
     let report = &refresh.report;
     let fetched = Fetched {
         summary,
@@ -98,29 +124,34 @@ pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
         ),
         None => fetched.via.to_string(),
     };
-    output.report(&fetched, format_args!("{}; {arrival}", fetched.summary))
+    let text = format!("{}; {arrival}", fetched.summary);
+    report_beside(out.as_ref(), output, &fetched, text)
 }
 
 pub async fn follow(options: &Options, output: &Output) -> anyhow::Result<()> {
     let client = options.client()?;
+    let (out, delivered) = (options.out(&client), watch::Sender::new(None));
     tokio::select! {
         never = client.clone().follow() => match never {},
-        failure = deliver_each(&client, options, output) => failure.map(|never| match never {}),
-        failure = deliver_annexes(&client, options) => failure.map(|never| match never {}),
+        failure = deliver_each(&client, out.as_ref(), &delivered, output) => match failure? {},
+        failure = deliver_annexes(out.as_ref(), delivered.subscribe()) => match failure? {},
     }
 }
 
 async fn deliver_each(
     client: &Client,
-    options: &Options,
+    out: Option<&Out<'_>>,
+    delivered: &watch::Sender<Option<LeanDocument>>,
     output: &Output,
 ) -> anyhow::Result<Infallible> {
     let mut period = None;
-    let mut expiry = options.expiry(client);
+    let mut expiry = out.and_then(Out::expiry);
     loop {
-        if options.withdraw_if_expired(client, &mut expiry)? {
-            // If the clock was ahead, the same list comes back into use when it is set right.
-            period = None;
+        if expiry.is_some_and(|expiry| client.now() > expiry) {
+            out.map_or(Ok(()), Out::withdraw_if_expired)?;
+            // If the clock was ahead, the same list comes back into use when it is set right. And
+            // another program may have written a newer one.
+            (period, expiry) = (None, out.and_then(Out::expiry));
         }
         let left = expiry.map_or(MAX_SLEEP, |expiry| {
             expiry.since(client.now()).min(MAX_SLEEP)
@@ -130,29 +161,100 @@ async fn deliver_each(
             client.directory_after(period),
         );
         let Ok(directory) = next.await else { continue };
-        period = Some(directory.period());
-        match options.deliver(&directory) {
-            Ok(summary) => {
-                expiry = Some(client.network().schedule().usable_until(directory.period()));
-                output.report(&summary, &summary)?;
-            }
-            // It expired in this very instant.
-            Err(_) if directory.document().is_err() => {}
-            Err(error) => return Err(error),
-        }
+        let Some(document) = deliver(&directory, out).await? else {
+            continue;
+        };
+        // The file may have had a later list than the client, or a pipe's reader may have come late.
+        let own = client
+            .directory()
+            .map_or(directory.period(), |it| it.period());
+        period = Some(document.period().min(own));
+        expiry = Some(client.network().schedule().usable_until(document.period()));
+        let summary = summarize(client, &document);
+        report_beside(out, output, &summary, &summary)?;
+        delivered.send_replace(Some(document));
     }
 }
 
 /// Apart from the lists, so that a server that withholds an annex delays none of them.
-async fn deliver_annexes(client: &Client, options: &Options) -> anyhow::Result<Infallible> {
-    let (mut period, mut whole) = (None, None);
-    loop {
-        let directory = client.directory_after(period).await;
-        period = Some(directory.period());
-        options
-            .deliver_annex(client, &directory, &mut whole)
-            .await?;
+async fn deliver_annexes(
+    out: Option<&Out<'_>>,
+    mut delivered: watch::Receiver<Option<LeanDocument>>,
+) -> anyhow::Result<Infallible> {
+    let mut whole = None;
+    while let Some(out) = out.filter(|out| out.has_annex) {
+        let document = delivered.borrow_and_update().clone();
+        let deliver = async {
+            if let Some(document) = &document {
+                if is_stale(out.client, document) {
+                    // Let the refresh start first. If it finds a later list, nobody has this one's annex.
+                    tokio::time::sleep(MAX_SLEEP).await;
+                }
+                deliver_annex(out, document, &mut whole).await?;
+            }
+            std::future::pending::<anyhow::Result<Infallible>>().await
+        };
+        tokio::select! {
+            biased;
+            changed = delivered.changed() => changed?,
+            failure = deliver => match failure? {},
+        }
     }
+    std::future::pending().await
+}
+
+/// Returns the list that was given out, unless none was usable by then.
+async fn deliver(
+    directory: &Directory,
+    out: Option<&Out<'_>>,
+) -> anyhow::Result<Option<LeanDocument>> {
+    match out {
+        Some(out) => out.deliver().await,
+        None => Ok(directory.document().ok().cloned()),
+    }
+}
+
+/// Returns whether the annex is now beside the list. The list is usable without it.
+async fn deliver_annex(
+    out: &Out<'_>,
+    document: &LeanDocument,
+    held: &mut Option<Document>,
+) -> anyhow::Result<bool> {
+    if out.has_annex_of(document) {
+        return Ok(true);
+    }
+    let in_use = out.client.directory().ok();
+    let Some(directory) = in_use.filter(|it| it.period() == document.period()) else {
+        return Ok(false);
+    };
+    match out.client.with_annex(&directory, held.as_ref()).await {
+        Ok(whole) => out.deliver_annex(held.insert(whole)).await,
+        Err(error) => {
+            tracing::warn!("{error}");
+            Ok(false)
+        }
+    }
+}
+
+fn summarize(client: &Client, document: &LeanDocument) -> Summary {
+    Summary::new(document, is_stale(client, document))
+}
+
+fn is_stale(client: &Client, document: &LeanDocument) -> bool {
+    client.now() >= document.body().valid_until
+}
+
+fn report_beside(
+    out: Option<&Out<'_>>,
+    output: &Output,
+    object: &impl Serialize,
+    text: impl Display,
+) -> anyhow::Result<()> {
+    if out.is_some_and(Out::is_standard_output) {
+        tracing::info!("{text}");
+        return Ok(());
+    }
+    output.report(object, text)
 }
 
 impl Options {
@@ -163,67 +265,16 @@ impl Options {
             builder = builder.only(server.clone());
         }
         if let Some(proxy) = &self.socks5 {
-            builder = builder
-                .transport(proxy.parse::<Socks5>().context("--socks5")?)
-                .policy(Policy::TUNNELLED);
+            builder = builder.transport(proxy.clone()).policy(Policy::TUNNELLED);
         }
         Ok(builder.build()?)
     }
 
-    fn expiry(&self, client: &Client) -> Option<Timestamp> {
-        out::expiry(self.out.as_ref()?, client.network())
-    }
-
-    fn withdraw_if_expired(
-        &self,
-        client: &Client,
-        expiry: &mut Option<Timestamp>,
-    ) -> anyhow::Result<bool> {
-        let has_expired = expiry.take_if(|expiry| client.now() > *expiry).is_some();
-        // Another program may have written a newer list since.
-        if let Some(path) = &self.out
-            && has_expired
-            && self
-                .expiry(client)
-                .is_some_and(|expiry| client.now() > expiry)
-        {
-            out::withdraw(path)?;
-        }
-        Ok(has_expired)
-    }
-
-    /// Returns whether the annex is now beside the list. The list is usable without it.
-    async fn deliver_annex(
-        &self,
-        client: &Client,
-        directory: &Directory,
-        held: &mut Option<Document>,
-    ) -> anyhow::Result<bool> {
-        let (Some(out), true, Ok(document)) = (&self.out, self.annex, directory.document()) else {
-            return Ok(false);
-        };
-        let path = annex_beside(out);
-        if path.is_file()
-            && config::read_bytes(&path, MAX_ANNEX_BYTES as u64)
-                .is_ok_and(|text| Some(Digest::of(&text)) == document.annex_digest())
-        {
-            return Ok(true);
-        }
-        match client.with_annex(directory, held.as_ref()).await {
-            Ok(whole) => out::write(&path, &held.insert(whole).annex_text()).map(|()| true),
-            Err(error) => {
-                tracing::warn!("{error}");
-                // Whatever is there belongs to another list.
-                out::remove(&path).map(|()| false)
-            }
-        }
-    }
-
-    fn deliver(&self, directory: &Directory) -> anyhow::Result<Summary> {
-        let document = directory.document()?;
-        if let Some(path) = &self.out {
-            out::write(path, document.text())?;
-        }
-        Ok(Summary::new(document, directory.is_stale()))
+    fn out<'a>(&'a self, client: &'a Client) -> Option<Out<'a>> {
+        Some(Out {
+            path: self.out.as_ref()?,
+            has_annex: self.annex,
+            client,
+        })
     }
 }
