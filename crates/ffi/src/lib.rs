@@ -5,8 +5,10 @@
 
 mod session;
 mod signals;
+mod worker;
 
 use std::ffi::{CStr, CString, c_char};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::ptr::{null, null_mut};
 use std::time::Duration;
 
@@ -26,7 +28,7 @@ pub unsafe extern "C" fn lanternway_open(
     let (network, state_dir, proxy) =
         unsafe { (borrow(network), borrow(state_dir), borrow(proxy)) };
     let open = || Session::open(network?.ok_or("the network is NULL")?, state_dir?, proxy?);
-    let opened = open();
+    let opened = contained(open);
     if let (Err(cause), Some(error)) = (&opened, error) {
         *error = give(cause.to_string());
     }
@@ -39,11 +41,9 @@ pub extern "C" fn lanternway_wait(
     after_period: u64,
     timeout_ms: u32,
 ) -> *mut c_char {
-    give(
-        client
-            .wait(after_period, Duration::from_millis(timeout_ms.into()))
-            .to_string(),
-    )
+    let limit = Duration::from_millis(timeout_ms.into());
+    let status = contained(|| Ok(client.wait(after_period, limit)));
+    give((status.unwrap_or_else(|cause| Session::status_of_failure(&cause))).to_string())
 }
 
 #[unsafe(no_mangle)]
@@ -66,7 +66,7 @@ pub unsafe extern "C" fn lanternway_path_with(
     // SAFETY: each is null or a C string that outlives this call.
     let (unreachable, needs) = unsafe { (borrow(unreachable), borrow(needs)) };
     let path = || client.path(unreachable?, port, needs?);
-    let reply = path().unwrap_or_else(|cause| json!({ "error": cause.to_string() }));
+    let reply = contained(path).unwrap_or_else(|cause| json!({ "error": cause.to_string() }));
     give(reply.to_string())
 }
 
@@ -76,24 +76,25 @@ pub unsafe extern "C" fn lanternway_set_reach(
     reach: *const c_char,
 ) -> *mut c_char {
     // SAFETY: it is null or a C string that outlives this call.
-    let outcome = unsafe { borrow(reach) }.and_then(|reach| client.set_reach(reach));
+    let outcome = unsafe { borrow(reach) }.and_then(|reach| contained(|| client.set_reach(reach)));
     outcome.map_or_else(|cause| give(cause.to_string()), |()| null_mut())
 }
 
 #[unsafe(no_mangle)]
 pub extern "C" fn lanternway_document(client: &Session) -> *mut c_char {
-    client.document().map_or(null_mut(), give)
+    let text = contained(|| Ok(client.document()));
+    text.ok().flatten().map_or(null_mut(), give)
 }
 
 #[unsafe(no_mangle)]
 pub extern "C" fn lanternway_set_dormant(client: &Session, dormant: bool) {
-    client.set_dormant(dormant);
+    let _ = catch_unwind(AssertUnwindSafe(|| client.set_dormant(dormant)));
 }
 
 #[unsafe(no_mangle)]
 pub extern "C" fn lanternway_close(client: Option<Box<Session>>) {
     if let Some(client) = client {
-        client.close();
+        let _ = catch_unwind(AssertUnwindSafe(|| client.close()));
     }
 }
 
@@ -103,6 +104,19 @@ pub unsafe extern "C" fn lanternway_free(text: *mut c_char) {
         // SAFETY: it came from `give`, and is freed once.
         drop(unsafe { CString::from_raw(text) });
     }
+}
+
+/// A panic that reached the host would abort it.
+fn contained<T>(work: impl FnOnce() -> Result<T, Failure>) -> Result<T, Failure> {
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        let text = text.or(panic.downcast_ref::<&str>().copied());
+        Err(format!(
+            "the library failed: {}",
+            text.unwrap_or("no cause is known")
+        )
+        .into())
+    })
 }
 
 unsafe fn borrow<'a>(text: *const c_char) -> Result<Option<&'a str>, Failure> {

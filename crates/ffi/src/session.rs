@@ -1,4 +1,4 @@
-//! A client with a runtime of its own, for callers that have none.
+//! A client with a thread of its own, for callers that have none.
 
 #![forbid(unsafe_code)]
 
@@ -7,21 +7,23 @@ use std::time::Duration;
 
 use lanternway_client::download::Policy;
 use lanternway_client::{
-    Client, Family, Fingerprint, LeanEntry, Network, Period, Progress, Reach, Route, Socks5,
+    Client, Directory, Family, Fingerprint, LeanEntry, Network, Period, Progress, Reach, Route,
+    Socks5,
 };
 use serde_json::{Value, json};
-use tokio::runtime::{Builder, Runtime};
 
-/// Time for a write to finish. A name look-up that hangs is not waited for.
-const CLOSING_TIME: Duration = Duration::from_secs(1);
+use crate::worker::Worker;
+
+/// The pause before a client that has panicked starts again.
+const RESTART_PAUSE: Duration = Duration::from_secs(1);
 
 pub(crate) type Failure = Box<dyn std::error::Error>;
 
 /// What C knows as `lanternway_client`.
 pub struct Session {
-    /// The process that has the runtime's thread.
+    /// The process that has the worker's thread.
     process: u32,
-    runtime: Runtime,
+    worker: Worker,
     client: Client,
     news: Arc<Mutex<News>>,
 }
@@ -50,27 +52,13 @@ impl Session {
                 .policy(Policy::TUNNELLED);
         }
         let news = Arc::new(Mutex::new(News::default()));
-        let (progress, outcomes) = (news.clone(), news.clone());
+        let progress = news.clone();
         let client = builder
             .on_progress(move |now| lock(&progress).progress = now)
             .build()?;
-        let runtime = Builder::new_multi_thread()
-            .worker_threads(1)
-            .on_thread_start(crate::signals::block_broken_pipe)
-            .enable_all()
-            .build()?;
-        runtime.spawn(client.clone().follow_with(move |outcome| {
-            *lock(&outcomes) = News {
-                progress: Progress::default(),
-                error: outcome.as_ref().err().map(ToString::to_string),
-                unsaved: outcome
-                    .ok()
-                    .and_then(|refresh| Some(refresh.unsaved?.to_string())),
-            };
-        }));
         Ok(Self {
             process: std::process::id(),
-            runtime,
+            worker: Worker::start(follow(client.clone(), news.clone()))?,
             client,
             news,
         })
@@ -89,22 +77,30 @@ impl Session {
 
     pub(crate) fn wait(&self, after_period: u64, limit: Duration) -> Value {
         let waited = self.client().map(|client| {
-            let newer = client.directory_after(Some(Period(after_period)));
-            let _ = (self.runtime).block_on(async { tokio::time::timeout(limit, newer).await });
+            let is_newer = |it: Directory| it.period().0 > after_period;
+            if !client.directory().is_ok_and(is_newer) {
+                let client = client.clone();
+                let newer = async move { client.directory_after(Some(Period(after_period))).await };
+                self.worker.run(newer, limit);
+            }
             let news = lock(&self.news).clone();
             (client.directory().ok(), client.is_dormant(), news)
         });
-        let (directory, dormant, news) = waited.unwrap_or_else(|cause| {
-            let error = Some(cause.to_string());
-            (
-                None,
-                false,
-                News {
-                    error,
-                    ..News::default()
-                },
-            )
-        });
+        match waited {
+            Ok((directory, dormant, news)) => Self::status(directory, dormant, &news),
+            Err(cause) => Self::status_of_failure(&cause),
+        }
+    }
+
+    pub(crate) fn status_of_failure(cause: &Failure) -> Value {
+        let news = News {
+            error: Some(cause.to_string()),
+            ..News::default()
+        };
+        Self::status(None, false, &news)
+    }
+
+    fn status(directory: Option<Directory>, dormant: bool, news: &News) -> Value {
         json!({
             "period": directory.as_ref().map(|directory| directory.period().0),
             "stale": directory.map(|directory| directory.is_stale()),
@@ -158,7 +154,10 @@ impl Session {
         if !ports.is_empty() {
             reach = reach.ports(ports);
         }
-        if let Err(unsaved) = self.runtime.block_on(self.client()?.set_reach(reach)) {
+        let client = self.client()?.clone();
+        let set = async move { client.set_reach(reach).await };
+        let saved = self.worker.run(set, Duration::MAX);
+        if let Err(unsaved) = saved.ok_or("the client's thread failed to set the reach")? {
             lock(&self.news).unsaved = Some(unsaved.to_string());
         }
         Ok(())
@@ -177,10 +176,29 @@ impl Session {
 
     pub(crate) fn close(self) {
         match self.client() {
-            Ok(_) => self.runtime.shutdown_timeout(CLOSING_TIME),
+            Ok(_) => self.worker.stop(),
             // A fork shares its sockets and their poller with the parent, which still needs them.
             Err(_) => std::mem::forget(self),
         }
+    }
+}
+
+/// Follows the list for good. A panic, as when the system refuses a thread, is reported and outlasted.
+async fn follow(client: Client, news: Arc<Mutex<News>>) {
+    loop {
+        let outcomes = news.clone();
+        let following = client.clone().follow_with(move |outcome| {
+            *lock(&outcomes) = News {
+                progress: Progress::default(),
+                error: outcome.as_ref().err().map(ToString::to_string),
+                unsaved: outcome
+                    .ok()
+                    .and_then(|refresh| Some(refresh.unsaved?.to_string())),
+            };
+        });
+        let Err(failure) = tokio::spawn(following).await;
+        lock(&news).error = Some(format!("the client failed, and starts again: {failure}"));
+        tokio::time::sleep(RESTART_PAUSE).await;
     }
 }
 
