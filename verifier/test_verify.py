@@ -38,6 +38,26 @@ def test_only_the_annex_that_a_document_names_is_accepted() -> None:
         verify_annex(document, annex.replace(b"relay1", b"relay7"))
 
 
+def judge_under(**changes: object) -> str:
+    now = datetime.fromisoformat(GOOD["at"]).timestamp()
+    return verify(NETWORK | changes, (VECTORS / GOOD["file"]).read_bytes(), now)[1]
+
+
+def test_the_document_of_a_void_period_is_refused() -> None:
+    assert judge_under(void=[{"first": 1, "last": 1}, {"first": 3, "last": 9}]) == GOOD["digest"]
+    with pytest.raises(ValueError, match="void period"):
+        judge_under(void=[{"first": 2, "last": 2}])
+
+
+@pytest.mark.parametrize("period", ["60 s", "1 minute", "0.5m 30sec", "60000ms"])
+def test_a_period_may_be_spelled_as_the_product_allows(period: str) -> None:
+    assert judge_under(period=period) == GOOD["digest"]
+
+
+def test_the_genesis_needs_no_quotes() -> None:
+    assert judge_under(**tomllib.loads(f"genesis = {NETWORK['genesis']}")) == GOOD["digest"]
+
+
 def test_a_change_to_any_byte_is_refused() -> None:
     document = (VECTORS / GOOD["file"]).read_bytes()
     for index in range(len(document)):

@@ -6,6 +6,7 @@ import sys
 import tomllib
 from base64 import b64decode, b64encode
 from datetime import UTC, datetime
+from fractions import Fraction
 from hashlib import sha256
 from pathlib import Path
 from typing import Any
@@ -14,7 +15,19 @@ from Crypto.Signature import eddsa
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-SECONDS = {"d": 86400, "h": 3600, "m": 60, "s": 1}
+UNITS = {
+    "nanos nsec ns": Fraction(1, 10**9),
+    "usec us µs": Fraction(1, 10**6),
+    "millis msec ms": Fraction(1, 1000),
+    "seconds second secs sec s": Fraction(1),
+    "minutes minute mins min m": Fraction(60),
+    "hours hour hrs hr h": Fraction(3600),
+    "days day d": Fraction(86400),
+    "weeks week wks wk w": Fraction(604800),
+    "months month M": Fraction(2630016),
+    "years year yrs yr y": Fraction(31557600),
+}
+SECONDS = {name: seconds for names, seconds in UNITS.items() for name in names.split()}
 PRIME = 2**255 - 19
 ORDER_8_Y = 0x05FC536D880238B13933C6D305ACDFD5F098EFF289F4C345B027B2C28F95E826
 SMALL_ORDER_YS = {0, 1, PRIME - 1, ORDER_8_Y, PRIME - ORDER_8_Y}
@@ -52,11 +65,30 @@ def require_seats(words: list[str], count: int) -> None:
     require(words == [str(seat) for seat in range(count) if str(seat) in words], "bad or repeated seat")
 
 
+def read_length(text: str) -> int:
+    """Whole seconds, from such spellings as "1h", "60 s", "1.5 minutes" and "1m 30s"."""
+    terms = re.findall(r"([0-9.]+)([a-zA-Zµ]+)", plain := "".join(text.split()))
+    require("".join(map("".join, terms)) == plain, "misspelt period")
+    length = sum(Fraction(number) * SECONDS[unit] for number, unit in terms)
+    require(length.denominator == 1 and 1 <= length <= 86400, "period out of range")
+    return int(length)
+
+
+def read_genesis(time: str | datetime) -> int:
+    """TOML has times with quotes and without."""
+    genesis = datetime.fromisoformat(str(time).upper())
+    require(genesis.tzinfo and not genesis.microsecond, "misspelt genesis")
+    return int(genesis.timestamp())
+
+
 def verify(network: dict[str, Any], document: bytes, now: float) -> tuple[int, str]:
     """Returns the document's period and digest, or raises ValueError or LookupError."""
     seats = [(table["name"], table["identity"]) for table in network["authority"]]
-    genesis, quorum = int(datetime.fromisoformat(network["genesis"]).timestamp()), network["quorum"]
-    length = sum(int(n) * SECONDS[unit] for n, unit in re.findall(r"(\d+)([dhms])", network["period"]))
+    genesis, length, quorum = (
+        read_genesis(network["genesis"]),
+        read_length(network["period"]),
+        network["quorum"],
+    )
     test = str(network.get("test_network", False)).lower()
     terms = f"{network['name']} {test} {genesis} {length} {quorum} {network['liars']}"
     founding = "\n".join(["lanternway network v1", terms, *map(" ".join, seats), ""])
@@ -74,6 +106,9 @@ def verify(network: dict[str, Any], document: bytes, now: float) -> tuple[int, s
     start, end = genesis + (period - 1) * length, genesis + period * length
     stamps = [f"{datetime.fromtimestamp(time, UTC):%Y-%m-%dT%H:%M:%SZ}" for time in (start, end)]
     require(header["valid-after"] + header["valid-until"] == stamps, "wrong times")
+    require(
+        all(not run["first"] <= period <= run["last"] for run in network.get("void", [])), "void period"
+    )
 
     last = 0
     for epoch, words in enumerate((line[1:] for line in lines if line[0] == "handover"), 1):
