@@ -11,7 +11,6 @@ use lanternway_format::{Flags, Timestamp};
 use lanternway_herd::link::{Link, LinkReport};
 use lanternway_net::system_time;
 use lanternway_testnet::{Node, Ports};
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use toml::Table;
@@ -130,16 +129,12 @@ impl Host {
             shared.client_link.clone(),
             recorder.clone(),
         ));
-        let (mut terminate, mut interrupt) = (
-            signal(SignalKind::terminate())?,
-            signal(SignalKind::interrupt())?,
-        );
+        let stopped = crate::signals::stopped()?;
         tokio::select! {
             result = supervise(&stage, supervisors) => result?,
             Err(error) = scan(&stage, &authorities) => return Err(error),
             Some(Ok(Err(error))) = chores.join_next() => return Err(error),
-            _ = terminate.recv() => bail!("stopped by a signal"),
-            _ = interrupt.recv() => bail!("stopped by a signal"),
+            () = stopped => bail!("stopped by a signal"),
         }
         chores.shutdown().await;
         if stage.scenario.run.quick {

@@ -33,6 +33,9 @@ mod record;
 mod report;
 mod roles;
 mod scenario;
+#[expect(dead_code, reason = "the lab uses only a part")]
+#[path = "../../../crates/lanternway/src/signals.rs"]
+mod signals;
 mod simulation;
 mod stage;
 mod supervisor;

@@ -102,12 +102,49 @@ fn a_proxy_that_resets_its_connections_does_not_kill_a_c_program() {
     assert!(status.success(), "{status}");
 }
 
+#[test]
+fn a_host_may_use_a_client_in_a_handler_of_atexit() {
+    play("exit");
+}
+
+#[test]
+fn a_client_goes_on_when_its_host_is_refused_a_thread() {
+    play("threads");
+}
+
+#[test]
+fn a_client_in_a_forked_child_leaves_its_hosts_sockets_alone() {
+    play("fork");
+}
+
+#[test]
+fn a_relative_state_folder_stays_when_its_host_changes_directory() {
+    play("move");
+}
+
+/// Runs a scene of `hosts.c`.
+fn play(scene: &str) {
+    let unheard = tokio::net::TcpSocket::new_v4().unwrap();
+    unheard.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let test = TestNetwork::with(system_time(), Duration::from_secs(60), |file| {
+        for authority in &mut file.authorities {
+            authority.url = format!("http://{}", unheard.local_addr().unwrap());
+        }
+    });
+    let folder = tempfile::tempdir().unwrap();
+    let mut host = Command::new(compile("hosts", folder.path()));
+    host.args([scene, &test.network.file().to_toml()]);
+    let status = host.current_dir(&folder).status().unwrap();
+    assert!(status.success(), "{status}");
+}
+
 /// Builds one of the library's test programs in `folder`.
 fn compile(name: &str, folder: &Path) -> PathBuf {
     let compiled = Command::new("cc")
         .args([
             "-Wall",
             "-Werror",
+            "-rdynamic",
             "-o",
             name,
             &format!("-I{BINDING}/include"),

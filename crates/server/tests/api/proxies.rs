@@ -4,7 +4,7 @@ use std::fs;
 use std::net::SocketAddr;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use http::StatusCode;
@@ -15,7 +15,6 @@ use lanternway_net::seal::AnswerKind;
 use lanternway_net::{Clock, wire};
 use lanternway_server::Limits;
 use tempfile::TempDir;
-use tokio::process::Command;
 
 use crate::sealed::over_a_stream;
 use crate::support::*;
@@ -32,11 +31,8 @@ async fn check(configure: impl FnOnce(&Path, SocketAddr, SocketAddr) -> Command)
     let (proxy, folder) = (free_address(), TempDir::new().unwrap());
     fs::set_permissions(folder.path(), fs::Permissions::from_mode(0o777)).unwrap();
     let mut command = configure(folder.path(), proxy, host.address);
-    let _proxy = command
-        .stdout(Stdio::null())
-        .kill_on_drop(true)
-        .spawn()
-        .unwrap();
+    command.stdout(Stdio::null());
+    let _proxy = lanternway_testnet::Process::spawn(command).unwrap();
     eventually("the proxy answers", async || {
         let reply = try_ask(proxy, get("/v1/update/2")).await;
         reply.is_some_and(|reply| reply.status() == StatusCode::NO_CONTENT)

@@ -11,7 +11,6 @@ use lanternway_format::Period;
 use lanternway_herd::{Generator, Medium, Setup, Shard, tor_sizes};
 use lanternway_net::system_time;
 use tokio::runtime::Builder;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
@@ -51,7 +50,7 @@ pub fn run(launch: &Path, role: Role) -> anyhow::Result<()> {
     };
     runtime?.block_on(async {
         // A full disk is a limit on the size of files. With this signal caught, writes just fail.
-        let _too_large = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
+        signal_hook::flag::register(signal_hook::consts::SIGXFSZ, std::sync::Arc::default())?;
         // The host kills its processes, as the end of a run needs nothing saved.
         let never = CancellationToken::new();
         match role {
