@@ -98,6 +98,8 @@ async fn a_captive_portal_is_named() {
         "200 OK",
         "302 Found\r\nlocation: /in",
         "511 Sign in",
+        "401 Sign in",
+        "405 Not Allowed\r\ncontent-type: text/html",
     ] {
         let portal = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let server = portal.local_addr().unwrap();

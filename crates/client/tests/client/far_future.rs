@@ -113,3 +113,39 @@ async fn two_lying_authorities_and_one_that_is_cut_off_do_not_keep_fetch_from_th
         assert!(results.contains(&Some(110)), "{lacking}: {results:?}");
     }
 }
+
+/// The client holds list 100, and its clock is a day slow. Two of the three fallbacks echo that clock.
+#[tokio::test(start_paused = true)]
+async fn two_lying_fallbacks_of_three_do_not_set_a_client_with_a_slow_clock_back() {
+    for is_held in [true, false] {
+        let stage = Stage::new(HOUR, 10..13);
+        let (old, new) = (stage.list(76, &[], 0..9), stage.list(100, &[], 0..9));
+        for servers in [10..13, AUTHORITY..AUTHORITY + 9] {
+            stage.serve(servers, &holding(&[&new]), NO_QUEUE);
+        }
+        let echoed = if is_held { &old } else { &new };
+        stage.serve_behind(10..12, &holding(&[echoed]), NO_QUEUE, 24 * HOUR);
+        let true_time = stage.clone();
+        let client = stage.client().clock(move || true_time.now() - 24 * HOUR);
+        let client = if is_held { client.holding(new) } else { client };
+        let client = client.build().unwrap();
+        assert_eq!(refresh(&client).await.0, None);
+        assert_eq!(client.newest_period(), Some(Period(100)), "{is_held}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_liars_do_not_keep_a_client_with_a_right_clock_on_a_list_of_the_far_future() {
+    for (fallbacks, liars) in [(10..13, 10..11), (0..0, AUTHORITY..AUTHORITY + 2)] {
+        let (stage, state) = (Stage::new(HOUR, fallbacks), tempfile::tempdir().unwrap());
+        prefer(&stage, state.path(), &[AUTHORITY, AUTHORITY + 1], 100).await;
+        let content = holding(&[&stage.list(101, &[], 0..9)]);
+        for servers in [10..13, AUTHORITY..AUTHORITY + 9] {
+            stage.serve(servers, &content, NO_QUEUE);
+        }
+        stage.serve_behind(liars, &content, NO_QUEUE, 24 * HOUR);
+        let client = stage.client().holding(stage.list(200, &[], 0..9));
+        let client = client.state_dir(state.path()).build().unwrap();
+        assert_eq!(refresh(&client).await.0, Some(101));
+    }
+}

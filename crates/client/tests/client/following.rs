@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 use crate::mock::Conduct::{Busy, Dawdling, Honest, Silent, Stalling, Trickling};
 use crate::mock::{Cache, Links, address};
+use crate::scripted::{HOUR, NO_QUEUE, Stage, holding};
 use crate::world::{World, listing};
 
 fn followers(world: &World, links: &Links, count: usize) -> Vec<Client> {
@@ -160,4 +161,20 @@ async fn a_huge_update_that_two_guards_offer_is_fetched_ahead_without_hearing_th
     assert!(all_use(&clients, 101));
     let dialled = links.dialled.lock().unwrap();
     assert!(dialled.iter().all(|server| server.port < address(4).port()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_whose_list_expires_in_a_long_pause_tries_again_within_a_minute() {
+    let stage = Stage::new(HOUR, 10..11);
+    let start = |_| {
+        let client = stage.client().holding(stage.list(100, &[], 0..9));
+        let client = client.build().unwrap();
+        tokio::spawn(client.clone().follow());
+        client
+    };
+    let clients = Vec::from_iter((0..10).map(start));
+    stage.sleep_until(stage.top_of(104)).await;
+    stage.serve(10..11, &holding(&[&stage.list(104, &[], 0..9)]), NO_QUEUE);
+    tokio::time::sleep(Duration::from_secs(62)).await;
+    assert!(all_use(&clients, 104));
 }

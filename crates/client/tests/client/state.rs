@@ -1,11 +1,18 @@
 //! The state folder: what is stored before it is used, and what clients that share it see.
 
-use lanternway_client::{Client, Family, Reach};
+use std::collections::HashSet;
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use lanternway_client::{Client, Family, Fingerprint, Period, Reach};
+use lanternway_files::checked;
 use lanternway_format::testing::entry;
-use lanternway_format::{Entry, Flags};
+use lanternway_format::{Entry, Flags, binary};
 use tokio::time::{Instant, sleep};
 
-use crate::mock::{Cache, Conduct, Links, address};
+use crate::mock::{Cache, Conduct, Content, Links, address};
 use crate::scripted::*;
 use crate::world::World;
 
@@ -38,7 +45,7 @@ async fn a_stale_list_on_one_servers_word_is_not_named_after_a_failed_write() {
         assert_eq!(refresh(&start()).await.0, Some(97));
         // A full disk, or a kill, leaves the same: the short file is written, and the long one isn't.
         if write_fails {
-            std::fs::create_dir(state.path().join("document-100")).unwrap();
+            fs::create_dir(state.path().join("document-100")).unwrap();
         }
         let caches = [0, 1].map(|it| links.put(it, Cache::new(&world.up_to(100), Conduct::Honest)));
         assert_eq!(refresh(&start()).await.0, Some(100));
@@ -63,7 +70,7 @@ async fn guards_are_saved_again_when_the_system_has_emptied_the_state_folder() {
         let client = start().build().unwrap();
         client.refresh().await.unwrap();
         if is_emptied {
-            std::fs::remove_dir_all(state.path().join("state")).unwrap();
+            fs::remove_dir_all(state.path().join("state")).unwrap();
         }
         stage.sleep_until(stage.top_of(101)).await;
         stage.serve(10..11, &holding(&[&first, &second]), NO_QUEUE);
@@ -99,4 +106,232 @@ fn guard(number: u32) -> Entry {
         flags,
         ..entry(number)
     }
+}
+
+fn path_guards(client: &Client) -> Vec<Fingerprint> {
+    let directory = client.directory().unwrap();
+    Vec::from_iter(directory.guards().unwrap().map(|guard| guard.id))
+}
+
+/// The list is stale and most witnesses are silent, so the download goes on long after it has come.
+#[tokio::test(start_paused = true)]
+async fn a_list_and_its_guards_are_stored_before_a_program_gets_them() {
+    let (stage, state) = (Stage::new(HOUR, 10..18), tempfile::tempdir().unwrap());
+    let list = stage.list(99, &Vec::from_iter((0..300).map(guard)), 0..0);
+    stage.serve(10..11, &holding(&[&list]), NO_QUEUE);
+    for number in 11..18 {
+        stage.put(number, |mut call| async move {
+            sleep(HOUR).await;
+            call.write(&[]).await
+        });
+    }
+    let start = || stage.client().state_dir(state.path()).build().unwrap();
+    let first = start();
+    let following = tokio::spawn(
+        first
+            .clone()
+            .follow_with(|_| panic!("the download has ended")),
+    );
+    first.directory_after(None).await;
+    following.abort();
+    let second = start();
+    assert!(following.await.unwrap_err().is_cancelled());
+    assert_eq!(second.newest_period(), Some(Period(99)));
+    assert_eq!(path_guards(&second), path_guards(&first));
+}
+
+#[test]
+fn guards_drawn_from_a_shipped_list_are_stored_without_a_refresh() {
+    let (stage, state) = (Stage::new(HOUR, 0..0), tempfile::tempdir().unwrap());
+    let list = stage.list(100, &Vec::from_iter((0..300).map(guard)), 0..0);
+    let start = || stage.client().state_dir(state.path()).holding(list.clone());
+    let [first, second] = [(); 2].map(|()| path_guards(&start().build().unwrap()));
+    assert_eq!(first, second);
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_clients_that_share_a_folder_are_seen_by_the_same_directory_guards() {
+    let (stage, state) = (Stage::new(HOUR, 0..0), tempfile::tempdir().unwrap());
+    let list = stage.list(
+        99,
+        &Vec::from_iter((0..200).map(|it| cache(it, true))),
+        0..0,
+    );
+    let start = || stage.client().state_dir(state.path()).holding(list.clone());
+    for client in [(); 2].map(|()| start().build().unwrap()) {
+        client.refresh().await.unwrap();
+    }
+    let mut seen = HashSet::<u16>::from_iter(stage.dialled.lock().unwrap().clone());
+    seen.retain(|number| *number < AUTHORITY);
+    assert_eq!(seen.len(), 4, "{seen:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn guards_that_could_not_be_read_at_the_start_are_not_overwritten() {
+    let (stage, state) = (Stage::new(HOUR, 0..0), tempfile::tempdir().unwrap());
+    let list = stage.list(100, &Vec::from_iter((0..300).map(guard)), 0..0);
+    let start = || stage.client().state_dir(state.path()).holding(list.clone());
+    let drawn = path_guards(&start().build().unwrap());
+    let (file, away) = (state.path().join("guards"), state.path().join("away"));
+    // Permissions don't stop root, but a folder in the file's place does.
+    fs::rename(&file, &away).unwrap();
+    fs::create_dir(&file).unwrap();
+    let client = start().build().unwrap();
+    assert!(client.refresh().await.unwrap().unsaved.is_some());
+    fs::remove_dir(&file).unwrap();
+    fs::rename(&away, &file).unwrap();
+    assert!(client.refresh().await.unwrap().unsaved.is_none());
+    assert_eq!(path_guards(&client), drawn);
+}
+
+/// The layout of release 0.3: the directory guards in four fields, the path guards, and the base.
+#[test]
+fn the_guards_of_release_0_3_are_kept_and_stay_readable_to_it() {
+    type Layout = (
+        Vec<()>,
+        Vec<()>,
+        u32,
+        Option<u32>,
+        Vec<(Fingerprint, u64)>,
+        u8,
+    );
+    let (stage, state) = (Stage::new(HOUR, 0..0), tempfile::tempdir().unwrap());
+    let (relays, file) = (
+        Vec::from_iter((0..300).map(guard)),
+        state.path().join("guards"),
+    );
+    let kept = Vec::from_iter(relays[..10].iter().map(|relay| (relay.id(), 3000)));
+    let old: Layout = (vec![], vec![], 0, None, kept.clone(), 0);
+    checked::write(&file, &binary::encode(&old)).unwrap();
+    let client = stage.client().state_dir(state.path());
+    let client = client
+        .holding(stage.list(100, &relays, 0..0))
+        .build()
+        .unwrap();
+    assert_eq!(path_guards(&client), [0, 1, 2].map(|it| kept[it].0));
+    let new: Layout = binary::decode(&checked::read(&file, 1 << 20).unwrap()).unwrap();
+    assert_eq!((&new.4[..10], new.4.len()), (&kept[..], 16));
+}
+
+#[test]
+fn guards_that_were_out_of_reach_take_no_place_when_they_leave() {
+    let on_port = |port| {
+        move |number| {
+            let mut relay = guard(number);
+            relay.profile.ipv4.as_mut().unwrap().set_port(port);
+            relay
+        }
+    };
+    let (old, new) = ((0..16).map(on_port(9001)), (16..22).map(on_port(443)));
+    let (both, left) = (Vec::from_iter(old.chain(new.clone())), Vec::from_iter(new));
+    // Release 0.3 stored no addresses.
+    for (is_drawn_first, are_addresses_stored) in [(true, true), (false, true), (true, false)] {
+        let (stage, state) = (Stage::new(HOUR, 0..0), tempfile::tempdir().unwrap());
+        let guards_on = |port, list| {
+            let client = stage.client().state_dir(state.path()).holding(list);
+            path_guards(
+                &client
+                    .reach(Reach::default().ports([port]))
+                    .build()
+                    .unwrap(),
+            )
+        };
+        guards_on(9001, stage.list(99, &both, 0..0));
+        let before = is_drawn_first.then(|| guards_on(443, stage.list(99, &both, 0..0)));
+        if !are_addresses_stored {
+            fs::remove_file(state.path().join("guard-addresses")).unwrap();
+        }
+        let after = guards_on(443, stage.list(100, &left, 0..0));
+        assert!(after.len() == 3 && before.is_none_or(|before| before == after));
+    }
+}
+
+/// The last quarter of period 100. Servers give list 101 to a client that holds list 100.
+async fn near_the_top() -> Stage {
+    let stage = Stage::new(HOUR, 10..14);
+    let in_use = stage.list(100, &[], 0..9);
+    let next = stage.test.body(Period(101), Some(&in_use), vec![entry(0)]);
+    let (ahead, cold) = (
+        holding(&[&in_use, &stage.test.sign(next)]),
+        holding(&[&in_use]),
+    );
+    let content: Content = Arc::new(move |held| if held < 100 { cold(held) } else { ahead(held) });
+    stage.serve(10..14, &content, NO_QUEUE);
+    stage.sleep_until(stage.top_of(101) - HOUR / 3).await;
+    stage
+}
+
+async fn fetch_ahead(stage: &Stage, state: &Path) {
+    let client = stage.client().state_dir(state).build().unwrap();
+    let following = tokio::spawn(client.clone().follow());
+    while client.newest_period() < Some(Period(101)) {
+        sleep(SECOND).await;
+    }
+    following.abort();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_holds_only_the_next_list_fetches_the_one_in_use() {
+    for follows in [false, true] {
+        let (stage, state) = (near_the_top().await, tempfile::tempdir().unwrap());
+        fetch_ahead(&stage, state.path()).await;
+        fs::write(state.path().join("document-100"), "damaged").unwrap();
+        let client = stage.client().state_dir(state.path()).build().unwrap();
+        let following = follows.then(|| tokio::spawn(client.clone().follow()));
+        if !follows {
+            client.refresh().await.unwrap();
+        }
+        assert_eq!(client.directory_after(None).await.period(), Period(100));
+        assert_eq!(client.newest_period(), Some(Period(101)));
+        following.inspect(|task| task.abort());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_that_had_expired_by_a_fast_clock_does_not_hide_the_one_in_use() {
+    let (stage, state) = (near_the_top().await, tempfile::tempdir().unwrap());
+    let start = |ahead| {
+        let time = stage.clone();
+        let client = stage.client().clock(move || time.now() + ahead);
+        client.state_dir(state.path()).build().unwrap()
+    };
+    for _ in 0..2 {
+        assert_eq!(refresh(&start(24 * HOUR)).await.0, None);
+    }
+    let client = start(Duration::ZERO);
+    assert_eq!(client.newest_period(), Some(Period(101)));
+    assert_eq!(refresh(&client).await.0, Some(100));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_list_before_one_that_has_been_in_use_is_not_fetched_again() {
+    let (stage, state) = (near_the_top().await, tempfile::tempdir().unwrap());
+    fetch_ahead(&stage, state.path()).await;
+    let top = stage.top_of(101);
+    let early = stage.client().state_dir(state.path()).clock(move || top);
+    assert_eq!(
+        early.build().unwrap().directory().unwrap().period(),
+        Period(101)
+    );
+    let client = stage.client().state_dir(state.path()).build().unwrap();
+    let refusal = client.refresh().await.unwrap_err().to_string();
+    // The servers agree with the clock, so it isn't blamed.
+    assert!(
+        refusal.contains("not valid yet") && !refusal.contains("behind"),
+        "{refusal}"
+    );
+}
+
+#[test]
+fn a_list_that_is_kept_as_a_base_does_not_come_back_when_the_clock_is_set_back() {
+    let (stage, state) = (Stage::new(HOUR, 0..0), tempfile::tempdir().unwrap());
+    for period in [97, 99] {
+        let file = state.path().join(format!("document-{period}"));
+        fs::write(file, stage.list(period, &[], 0..9).text()).unwrap();
+    }
+    // No guards, and list 97 as the base.
+    checked::write(&state.path().join("guards"), &[0, 0, 0, 0, 0, 1, 1, 97]).unwrap();
+    let slow = stage.top_of(98);
+    let client = stage.client().state_dir(state.path()).clock(move || slow);
+    assert!(client.build().unwrap().directory().is_err());
 }

@@ -10,9 +10,11 @@ pub(super) fn check_head(status: StatusCode, headers: &HeaderMap) -> Result<(), 
     let is_html = headers
         .get(CONTENT_TYPE)
         .is_some_and(|kind| starts_with(kind.as_bytes(), b"text/html"));
+    let refusals = [StatusCode::FORBIDDEN, StatusCode::METHOD_NOT_ALLOWED];
     let is_portal = status == StatusCode::NETWORK_AUTHENTICATION_REQUIRED
         || status.is_redirection()
-        || is_html && (status.is_success() || status == StatusCode::FORBIDDEN);
+        || status == StatusCode::UNAUTHORIZED
+        || is_html && (status.is_success() || refusals.contains(&status));
     if is_portal {
         Err(Offence::WebPage)
     } else {

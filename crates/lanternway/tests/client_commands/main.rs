@@ -1,6 +1,7 @@
 //! `fetch`, `follow` and `show` as processes, against the real cache server.
 
 mod on_the_path;
+mod out;
 #[path = "../support/mod.rs"]
 mod support;
 mod tap;

@@ -1,0 +1,130 @@
+//! What a reader of `--out` gets.
+
+use std::fs::{self, File};
+use std::io::Read;
+use std::os::unix::fs::{MetadataExt, symlink};
+use std::process::{Command, Stdio};
+use std::thread::sleep;
+use std::time::Duration;
+
+use lanternway_format::{Period, UnverifiedLean};
+use lanternway_net::system_time;
+
+use crate::support::{command, fail, succeed};
+use crate::tap::{OnDatagrams, OnStreams};
+use crate::{FETCH, HOUR, Running, Site};
+
+fn eventually(mut holds: impl FnMut() -> bool) -> bool {
+    (0..1000).any(|_| {
+        sleep(Duration::from_millis(10));
+        holds()
+    })
+}
+
+#[test]
+fn a_late_reader_of_a_pipe_gets_the_list_then_in_use_and_a_signal_ends_the_wait() {
+    let site = Site::new(Duration::from_secs(1));
+    let (dir, pipe) = (site.folder.path(), site.folder.path().join("list.txt"));
+    (1..90).for_each(|period| drop(site.publish(period, 5)));
+    assert!(
+        Command::new("mkfifo")
+            .arg(&pipe)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let mut follow = command(dir, &FETCH.replace("fetch", "follow"));
+    let mut follow = Running(follow.stdout(Stdio::null()).spawn().unwrap());
+    let read = || UnverifiedLean::parse(&site.list()).unwrap().period();
+    let (first, schedule) = (read(), site.test.network.schedule());
+    sleep(
+        schedule
+            .valid_after(Period(first.0 + 7))
+            .since(system_time()),
+    );
+    let asked = system_time();
+    schedule
+        .check_usable(read().min(schedule.period_at(asked)), asked)
+        .unwrap();
+
+    sleep(2 * schedule.length);
+    let signal = format!("kill -TERM {}", follow.0.id());
+    assert!(
+        Command::new("sh")
+            .args(["-c", &signal])
+            .status()
+            .unwrap()
+            .success()
+    );
+    assert!(eventually(|| follow.0.try_wait().unwrap().is_some()));
+    assert!(follow.0.wait().unwrap().success());
+}
+
+#[test]
+fn a_file_behind_a_link_is_replaced_whole_and_the_link_stays() {
+    let site = Site::new(HOUR);
+    let dir = site.folder.path();
+    fs::create_dir(dir.join("lists")).unwrap();
+    symlink("lists/link", dir.join("list.txt")).unwrap();
+    symlink("file", dir.join("lists/link")).unwrap();
+    let old = site.publish(9, 5);
+    succeed(dir, FETCH);
+    let (mut reader, mut read) = (File::open(dir.join("list.txt")).unwrap(), Vec::new());
+    let new = site.publish(10, 5);
+    succeed(dir, FETCH);
+    reader.read_to_end(&mut read).unwrap();
+    assert!(read == old.text()[..] && site.list() == new.text()[..]);
+    assert!(dir.join("list.txt").is_symlink() && dir.join("lists/link").is_symlink());
+}
+
+#[test]
+fn a_list_in_the_file_is_not_replaced_by_an_earlier_one_or_by_itself() {
+    let site = Site::new(HOUR);
+    let (dir, list) = (site.folder.path(), site.folder.path().join("list.txt"));
+    let old = site.publish(9, 5);
+    let body = || site.test.body(Period(10), None, Vec::new());
+    let later = site.test.sign(body());
+    fs::write(&list, later.text()).unwrap();
+    assert_eq!(succeed(dir, FETCH)["period"], 10);
+    assert!(site.list() == later.text()[..]);
+
+    fs::write(&list, site.test.sign_by(body(), 0..5).text()).unwrap();
+    assert_eq!(succeed(dir, FETCH)["period"], 9);
+    let file = list.metadata().unwrap().ino();
+    succeed(dir, FETCH);
+    assert!(site.list() == old.text()[..] && list.metadata().unwrap().ino() == file);
+}
+
+#[test]
+fn another_lists_annex_goes_before_the_new_list_comes() {
+    let site = Site::new(HOUR);
+    let (dir, line) = (site.folder.path(), format!("{FETCH} --annex"));
+    site.publish(9, 5);
+    assert_eq!(succeed(dir, &line)["annex"], true);
+    let new = site.publish(10, 5);
+    site.meddle(OnDatagrams::Pass, OnStreams::Hold);
+    let _fetch = Running(command(dir, &line).spawn().unwrap());
+    assert!(eventually(|| site.list() == new.text()[..]));
+    assert!(!dir.join("list.txt.annex").exists());
+}
+
+#[test]
+fn a_list_sent_to_standard_output_in_a_file_is_all_that_is_there() {
+    let site = Site::new(HOUR);
+    let (dir, list) = (site.folder.path(), site.publish(10, 5));
+    let mut fetch = command(dir, &FETCH.replace("list.txt", "/dev/stdout"));
+    fetch.stdout(File::create(dir.join("list.txt")).unwrap());
+    assert!(fetch.status().unwrap().success() && site.list() == list.text()[..]);
+}
+
+#[test]
+fn a_bad_proxy_is_wrong_usage_and_its_password_is_not_shown() {
+    let site = Site::new(HOUR);
+    let (dir, line) = (
+        site.folder.path(),
+        format!("{FETCH} --socks5 ftp://a:secret@b:1"),
+    );
+    fail(dir, &line, 2, "--socks5");
+    let said = command(dir, &line).output().unwrap().stderr;
+    assert!(!String::from_utf8_lossy(&said).contains("secret"));
+}
