@@ -41,8 +41,8 @@ pub enum Broken {
     ReleasesOfAnyPeriod,
     /// The pledge is on the data disk, and is lost with it.
     PledgeOnDataDisk,
-    /// A pledge may cover a round already entered.
-    PledgeCoversEnteredRound,
+    /// A pledge may cover a round that it has committed in.
+    PledgeCoversCommit,
     /// After a reboot a pledge may cover a round that is being sat out.
     PledgeCoversSatOutRound,
     /// A member releases its epoch for a period in which that epoch has not itself begun.
@@ -59,14 +59,14 @@ pub struct State {
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq, PartialOrd, Ord)]
 struct Node {
     member: [bool; MAX_EPOCHS],
-    /// By epoch, a bit for each period in which it took part.
+    /// By epoch, a bit for each period in which it committed.
     acted: [u8; MAX_EPOCHS],
     /// By epoch, the earliest period that it has sent a release for.
     released: [Option<Period>; MAX_EPOCHS],
     pledged: [Option<Period>; MAX_EPOCHS],
     /// The last round that it entered or sat out.
     closed: Period,
-    /// What it takes that round to be when it pledges.
+    /// The last round that it committed in or sat out.
     closed_for_pledges: Period,
 }
 
@@ -75,7 +75,9 @@ struct Node {
 pub enum Step {
     /// The next round opens.
     Tick,
-    /// A member enters a round, and says all that its committee needs for a document.
+    /// A member enters a round, and says everything but a commit. It may still pledge that round.
+    Vote(usize, Period),
+    /// A member enters a round if it hasn't, and commits. A quorum of those make a document.
     Act(usize, Epoch, Period),
     /// A member pledges to leave an epoch from a period on, or sooner than it had pledged, and sends
     /// its release.
@@ -120,6 +122,7 @@ impl Model for Handover {
             for epoch in (0..self.epochs).filter(|&epoch| node.member[epoch]) {
                 for period in 1..=self.periods {
                     if self.may_act(state, node, epoch, period) {
+                        steps.push(Step::Vote(index, period));
                         steps.push(Step::Act(index, epoch, period));
                     }
                     if self.may_pledge(state, node, epoch, period) {
@@ -134,11 +137,12 @@ impl Model for Handover {
         let mut next = state.clone();
         match step {
             Step::Tick => next.now += 1,
+            Step::Vote(index, period) => next.nodes[index].closed = period,
             Step::Act(index, epoch, period) => {
                 let node = &mut next.nodes[index];
                 node.acted[epoch] |= 1 << period;
                 node.closed = period;
-                if !self.breaks(Broken::PledgeCoversEnteredRound) {
+                if !self.breaks(Broken::PledgeCoversCommit) {
                     node.closed_for_pledges = period;
                 }
             }

@@ -8,7 +8,8 @@
 //!
 //! Honest authorities that confirmed different hand-overs would break no promise, but might never
 //! complete either. The model shows that this doesn't happen either, unless disks are lost. With lost
-//! disks it assumes the worst of the chain: any authority may be brought to confirm either.
+//! disks it assumes the worst of the chain: any authority may be brought to confirm either. One that
+//! has confirmed the loser then confirms the winner too, once that has a quorum without it.
 
 use stateright::{Model, Property};
 
@@ -46,6 +47,8 @@ pub enum Broken {
     Renaming,
     /// What it confirmed and released is on the data disk, and is lost with it.
     ConfirmationOnDataDisk,
+    /// It goes over to a rival that would have a quorum only with its own confirmation.
+    ChangesSidesEarly,
 }
 
 /// One of the two approved hand-overs.
@@ -236,7 +239,12 @@ impl Replacement {
         let has_cause = state.document(node.newest) == Some(settled)
             || state.is_confirmed(rival)
             || self.loses_disks;
-        node.bound_to.is_none() && has_cause || self.breaks(Broken::ReleaseOnApproval)
+        let others = state.nodes.iter().filter(|it| it.confirmed[rival as usize]);
+        let with_own = others.count() + 1;
+        let has_won = self.starts(state, rival)
+            || self.breaks(Broken::ChangesSidesEarly)
+                && with_own >= self.committee.honest_in_quorum();
+        node.bound_to.is_none() && has_cause || has_won || self.breaks(Broken::ReleaseOnApproval)
     }
 
     /// Whether it has a quorum's confirmations, on which any honest authority may release it.
