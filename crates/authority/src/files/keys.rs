@@ -9,7 +9,7 @@ use lanternway_files::{
     config::FileError,
     keyring::{CertificateFile, Keyring},
 };
-use lanternway_format::{KeyCertificate, Period, PublicKey, Signer, Timestamp, Trust};
+use lanternway_format::{KeyCertificate, KeyRecord, Period, PublicKey, Signer, Timestamp, Trust};
 use lanternway_protocol::Input;
 use tracing::info;
 
@@ -22,7 +22,8 @@ pub struct KeyFolder {
     revocations_given: HashSet<KeyCertificate>,
     /// By revocation, the key that the document listed when this run first saw it, if it was news.
     listed_before: HashMap<KeyCertificate, Option<KeyCertificate>>,
-    handovers_given: HashSet<(String, u64)>,
+    /// Each with its rank, and the epoch of the newest document at the time.
+    handovers_given: HashSet<(String, u64, usize)>,
 }
 
 impl KeyFolder {
@@ -108,9 +109,9 @@ impl KeyFolder {
                         certificate,
                         ..
                     } = file;
-                    if trust.committee().seat_of(&identity).is_some()
-                        && self.revocations_given.insert(certificate)
-                    {
+                    // Its owner may be about to leave, or not have a seat yet. The protocol keeps it
+                    // until it is needed.
+                    if self.revocations_given.insert(certificate) {
                         info!(%identity, below = certificate.revokes(), "took up a revocation");
                         give(
                             state,
@@ -132,17 +133,20 @@ impl KeyFolder {
         {
             let others = all.iter().filter(|other| other.identity == *identity);
             let mut known: Vec<_> = others.map(|other| other.certificate).collect();
-            let listed = listed_key(state, trust, identity);
+            // The list may be ahead of `trust`, as it is at a start, so both facts come from its line.
+            let record = key_line(state, trust, identity);
+            let listed = record.map(|record| record.certificate);
+            let recorded = record.map_or(0, |record| record.revoked_below);
             known.extend(listed);
             // A revocation from a clock that was behind is dated before the keys that it missed. Only
             // the order in which we saw them shows that it came later.
-            let is_news = certificate.revokes() > trust.revoked_below(identity);
+            let is_news = certificate.revokes() > recorded;
             let before = *self
                 .listed_before
                 .entry(*certificate)
                 .or_insert(listed.filter(|_| is_news));
-            let revoked_below = (known.iter().map(KeyCertificate::revokes))
-                .fold(trust.revoked_below(identity), u32::max);
+            let revoked_below =
+                (known.iter().map(KeyCertificate::revokes)).fold(recorded, u32::max);
             if let Some(key) = known.iter().find(|key| {
                 key.serial >= revoked_below
                     && misses(certificate, key, before == Some(**key), state.clock.now())
@@ -154,14 +158,15 @@ impl KeyFolder {
     }
 
     fn poll_handovers(&mut self, state: &State) -> Result<(), FileError> {
-        // The protocol takes a hand-over only when it knows the one before.
+        // Without a document, only the whole chain tells who the peers are. The protocol takes a
+        // hand-over only when it knows the one before, so they go in order, and again in each epoch.
         let epoch = (state.list.borrow().as_ref()).map_or(0, |body| body.handovers.len());
         let mut outcome = Ok(());
         for file in Keyring::new(&self.path).handovers(&state.network)? {
             match file {
                 Err(error) => outcome = Err(error),
-                Ok(ranked) if ranked.handover.epoch.index() == epoch + 1 => {
-                    let name = (ranked.handover.to_string(), ranked.rank.number);
+                Ok(ranked) if ranked.handover.epoch.index() > epoch => {
+                    let name = (ranked.handover.to_string(), ranked.rank.number, epoch);
                     if self.handovers_given.insert(name) {
                         give(state, Input::Handover(ranked));
                     }
@@ -191,11 +196,11 @@ fn misses(
         && (came_first || key.from <= revocation.from || key.from > now.as_secs())
 }
 
-fn listed_key(state: &State, trust: &Trust, identity: &PublicKey) -> Option<KeyCertificate> {
+/// What the newest document says of this authority's keys.
+fn key_line(state: &State, trust: &Trust, identity: &PublicKey) -> Option<KeyRecord> {
     let list = state.list.borrow().clone()?;
     let seat = trust.committee_at(list.epoch())?.seat_of(identity)?;
-    let record = list.keys.iter().find(|record| record.seat == seat)?;
-    Some(record.certificate)
+    list.keys.iter().find(|record| record.seat == seat).copied()
 }
 
 fn give(state: &State, input: Input) {

@@ -48,6 +48,20 @@ impl Operator {
         signer.certificate
     }
 
+    fn add_handover(&self, epoch: u32) -> Handover {
+        let handover = Handover {
+            epoch: Epoch(epoch),
+            from: Period(9 * u64::from(epoch)),
+            seat: Seat(2),
+            member: testing::member(9, &testing::key("newcomer", 9)),
+            approvals: Vec::new(),
+        };
+        Keyring::new(self.dir.path())
+            .add_past_handover(&self.net.network, &handover)
+            .unwrap();
+        handover
+    }
+
     /// Gives it a document that lists this key, and revokes the serials below that one.
     fn publish(&self, certificate: KeyCertificate, revoked_below: u32) -> Trust {
         let mut body = self.net.body(Period(1), None, Vec::new());
@@ -110,18 +124,52 @@ fn a_revocation_from_a_clock_that_was_behind_is_reported_though_a_document_recor
 }
 
 #[test]
+fn a_recorded_revocation_is_no_news_at_a_start_though_a_later_key_does_not_repeat_it() {
+    let mut operator = Operator::new();
+    let now = operator.state.clock.now();
+    let revocation = operator.add_key_made_at(now - YEAR / 2, true);
+    let renewed = operator.add_key_made_at(now - YEAR / 4, false);
+    operator.publish(renewed, revocation.serial);
+    // The protocol has yet to say what it has learned from that document.
+    operator.poll_keys(&operator.net.trust()).unwrap();
+}
+
+#[test]
+fn a_revocation_is_given_once_whether_or_not_its_owner_has_a_seat() {
+    let mut operator = Operator::new();
+    let newcomer = testing::signer(&testing::key("newcomer", 9), 2, 2);
+    let file = toml::to_string(&CertificateFile::of(&newcomer)).unwrap();
+    std::fs::write(operator.dir.path().join("revocation-2.toml"), file).unwrap();
+    for _ in 0..2 {
+        (operator.folder)
+            .poll_revocations(&operator.state, &operator.net.trust())
+            .unwrap();
+    }
+    let given = operator.given();
+    assert!(
+        matches!(&given[..], [Input::Revocation { identity, .. }] if *identity == newcomer.identity)
+    );
+}
+
+#[test]
+fn without_a_document_every_handover_is_given_in_order() {
+    let mut operator = Operator::new();
+    let all = Vec::from_iter((1..=11).map(|epoch| operator.add_handover(epoch)));
+    operator.folder.poll_handovers(&operator.state).unwrap();
+    let handover = |input| match input {
+        Input::Handover(ranked) => ranked.handover,
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(
+        Vec::from_iter(operator.given().into_iter().map(handover)),
+        all
+    );
+}
+
+#[test]
 fn a_damaged_handover_is_reported_and_holds_up_no_other() {
     let mut operator = Operator::new();
-    let handover = Handover {
-        epoch: Epoch(1),
-        from: Period(9),
-        seat: Seat(2),
-        member: testing::member(9, &testing::key("newcomer", 9)),
-        approvals: Vec::new(),
-    };
-    Keyring::new(operator.dir.path())
-        .add_past_handover(&operator.net.network, &handover)
-        .unwrap();
+    let handover = operator.add_handover(1);
     std::fs::write(operator.dir.path().join("handover-2.toml"), "form").unwrap();
 
     let error = operator.folder.poll_handovers(&operator.state).unwrap_err();
