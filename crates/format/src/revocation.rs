@@ -27,8 +27,8 @@ pub struct Revocation {
 pub enum Revoked {
     /// All in the newest document. For what its signer says to us now.
     ByNow,
-    /// Those that no later document can pass over. For signatures that a peer gathered, who may
-    /// not have had our newest document when it did.
+    /// Those in final documents, which no later one can pass over. For signatures that others
+    /// gathered, who may not have had our newest document when they did.
     ForGood,
     /// Those in the documents up to this height. For a vote on a parent of that height.
     ByHeight(Height),
@@ -49,19 +49,19 @@ pub(crate) struct Revocations {
 }
 
 impl Revocations {
-    pub fn of<E>(body: &Body<E>, committee: &Committee) -> Self {
+    /// `before` are those of the reader's previous document.
+    pub fn of<E>(body: &Body<E>, committee: &Committee, before: &Self) -> Self {
         let identified = |each: Revocation| Some((committee.member(each.seat)?.identity, each));
-        // A document that few have seen may be passed over. Its parent can't be, unless a period
-        // lies between the two in which a rival could be made. Rival chains last only while liars
-        // keep each from half of the honest authorities, so a few documents are margin enough.
-        let unsure = if body.follows_at_once() {
-            1
-        } else {
-            MAX_BATCH_LEAD
+        // A document of merge version 3 that follows a gap doesn't say what is final. Taking nothing
+        // for final would let every revoked key count again, so we allow a margin of a few documents.
+        let common_height = match body.final_height() {
+            Height::ZERO => (before.common_height)
+                .clamp(body.height.before(MAX_BATCH_LEAD), body.height.before(1)),
+            stated => stated,
         };
         Self {
             all: body.revocations().filter_map(identified).collect(),
-            common_height: body.height.before(unsure),
+            common_height,
         }
     }
 

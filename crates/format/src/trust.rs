@@ -7,8 +7,8 @@ use std::{
 
 use crate::{
     AnyDocument, Committee, Digest, Endorsement, Epoch, Format, Handover, HandoverError, Height,
-    KeyCertificate, Network, Period, PublicKey, Purpose, Revoked, Seat, Signature, Statement,
-    Verified, Word, keys::verify_all_by_zip_215, revocation::Revocations,
+    KeyCertificate, Network, Period, PublicKey, Purpose, Revocation, Revoked, Seat, Signature,
+    Statement, Verified, Word, keys::verify_all_by_zip_215, revocation::Revocations,
 };
 
 /// Signatures remembered as good. A key's certificate comes with all that it signs, and a whole
@@ -105,11 +105,12 @@ impl Trust {
             signatures.iter().map(|signature| (statement, signature)),
         )?;
         // A document that passes over our newest was signed by authorities who didn't know that
-        // one's revocations. We must take it as they did, or we would part ways with them.
-        let passes_over = (body.parent).map_or(body.height == Height::FIRST, |parent| {
-            parent.period < self.newest
+        // one's revocations. We must take it as they did, or we would part ways with them. Only of
+        // our newest's child can we tell that it doesn't.
+        let may_pass_over = (body.parent).map_or(body.height == Height::FIRST, |parent| {
+            parent.period != self.newest
         });
-        let known = match (is_newer, passes_over) {
+        let known = match (is_newer, may_pass_over) {
             (false, _) => Revoked::Ignored,
             (true, true) => Revoked::ForGood,
             (true, false) => Revoked::ByNow,
@@ -135,6 +136,27 @@ impl Trust {
         Ok(())
     }
 
+    /// Checks that a document revokes only keys below one that the seat's identity key has certified.
+    pub fn check_revocations<D: AnyDocument>(
+        &self,
+        document: &Verified<D>,
+    ) -> Result<(), VerifyError> {
+        let body = document.0.unverified_body();
+        let extended = self.extended_as_recorded(&body.handovers)?;
+        let committee = &extended.committees[body.handovers.len()];
+        let is_backed = |revocation: &Revocation| {
+            let listed = body.keys.iter().find(|key| key.seat == revocation.seat);
+            (listed.zip(committee.member(revocation.seat))).is_some_and(|(key, member)| {
+                let key = key.certificate;
+                // Release 0.1 may have listed it under its looser rule for signatures.
+                revocation.below <= key.serial
+                    && verify_all_by_zip_215(&[(member.identity, key.statement(), key.signature)])
+            })
+        };
+        let invented = body.revocations().find(|each| !is_backed(each));
+        invented.map_or(Ok(()), |it| Err(VerifyError::InventedRevocation(it.seat)))
+    }
+
     /// Takes up the hand-overs and revocations of a document, if it is the newest so far.
     pub fn learn<D: AnyDocument>(&mut self, document: &Verified<D>) {
         let body = document.0.unverified_body();
@@ -146,7 +168,7 @@ impl Trust {
         };
         let committee = &extended.committees[body.handovers.len()];
         *self = Self {
-            revocations: Revocations::of(body, committee),
+            revocations: Revocations::of(body, committee, &self.revocations),
             newest: body.period,
             ..extended
         };
@@ -370,6 +392,8 @@ pub enum VerifyError {
     EarlyEpoch { epoch: Epoch, period: Period },
     #[error("a hand-over in it is not valid: {0}")]
     Handover(#[from] HandoverError),
+    #[error("it revokes keys of seat {0} that no certificate of that seat is above")]
+    InventedRevocation(Seat),
     #[error("its signatures repeat an authority or are not in order of seat")]
     Order,
     #[error(transparent)]

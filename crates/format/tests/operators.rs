@@ -120,6 +120,32 @@ fn each_kind_of_signature_is_held_against_the_revocations_that_its_makers_must_h
 }
 
 #[test]
+fn after_a_gap_a_reader_goes_by_the_final_height_that_the_document_states() {
+    let test = network();
+    for (since, counts) in [(10, false), (11, true)] {
+        let mut newest = revoking(&test, 20, Some(18), since);
+        newest.final_before_gap = Some(Height(10));
+        let later = Body {
+            keys: Vec::new(),
+            ..revoking(&test, 23, Some(22), 0)
+        };
+        let verdict = after(&test, &test.sign(newest)).verify(test.sign_by(later, 0..6));
+        assert_eq!(verdict.is_ok(), counts, "{since}");
+    }
+}
+
+#[test]
+fn a_final_revocation_stays_final_after_a_gap_in_documents_that_state_no_final_height() {
+    let test = network();
+    let mut trust = after(&test, &test.sign(revoking(&test, 20, Some(19), 19)));
+    let mut next = revoking(&test, 22, Some(20), 19);
+    next.height = Height(21);
+    trust.learn(&test.sign(next));
+    let (identity, key) = (test.signers[0].identity, test.signers[0].certificate);
+    assert!(trust.is_revoked(&identity, &key, Revoked::ForGood));
+}
+
+#[test]
 fn a_document_counts_the_keys_that_it_and_its_own_parent_do_not_revoke() {
     let mut test = network();
     let trust = after(&test, &test.sign(revoking(&test, 1, None, 1)));

@@ -167,7 +167,7 @@ impl Clocks {
         if due {
             self.last_ping = Some(cx.now.monotonic);
             effects.wake_at(cx.after(interval));
-            self.ping(cx, effects, nonces, &cx.peers());
+            self.ping(cx, effects, nonces, &cx.clock_peers());
             self.report(cx, effects);
         }
         due
@@ -316,7 +316,7 @@ impl Clocks {
     /// One bound for each peer heard from, ascending, if they make a quorum with us.
     fn sorted(&self, cx: &Context, bound: fn(&Offset) -> i128) -> Option<Vec<i128>> {
         let mut bounds: Vec<_> = cx
-            .peers()
+            .clock_peers()
             .iter()
             .filter_map(|peer| self.peers.get(peer))
             .map(|clock| bound(&clock.offset))

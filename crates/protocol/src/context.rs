@@ -11,7 +11,7 @@ use lanternway_format::{
     Trust,
 };
 
-use crate::{Now, Timing, merge_versions::MergeVersions};
+use crate::{Now, Timing, merge_versions::MergeVersions, revocations::Distrusted};
 
 /// Documents kept in memory: the newest, and those that a peer is likely still on.
 const RECENT_DOCUMENTS: usize = 2;
@@ -22,6 +22,7 @@ pub(crate) struct Context {
     pub trust: Trust,
     /// The committee in force.
     pub committee: Arc<Committee>,
+    pub distrusted: Distrusted,
     pub merge_versions: MergeVersions,
     pub timing: Timing,
     /// The time that the authority goes by, which leaves out unconfirmed jumps of the system clock.
@@ -39,6 +40,7 @@ impl Context {
             committee: trust.committee().clone(),
             timing: Timing::new(trust.network().schedule()),
             trust,
+            distrusted: Distrusted::default(),
             merge_versions: MergeVersions::default(),
             now,
             signers: vec![signer],
@@ -67,6 +69,16 @@ impl Context {
             .map(|member| member.identity)
             .filter(|peer| *peer != self.identity)
             .collect()
+    }
+
+    /// Those whom we ask for the time and their newest document: the peers, and the members of the
+    /// newest committee that we have confirmed. Too few of the old committee may be left to open the new
+    /// one's first round, or to tell an authority without a document of any.
+    pub fn clock_peers(&self) -> Vec<PublicKey> {
+        let members = self.trust.committee().members().iter();
+        let is_new = |it: &PublicKey| *it != self.identity && self.committee.seat_of(it).is_none();
+        let newcomers = members.map(|member| member.identity).filter(is_new);
+        self.peers().into_iter().chain(newcomers).collect()
     }
 
     /// The identity in a seat that a checked signature named.

@@ -87,6 +87,10 @@ pub enum Offence {
     ReleaseOfOtherHandover(Seat),
     #[error("another hand-over to epoch {epoch} has a higher rank, or can no longer be replaced")]
     HandoverSuperseded { epoch: Epoch },
+    #[error(
+        "the key folder's `*-{epoch}.pledge` files hold a hand-over of another network, and it is ignored; if that was a rehearsal, delete those that are older than this network"
+    )]
+    ForeignPledge { epoch: Epoch },
     #[error("the revocation is not signed by the identity key {0}")]
     ForgedRevocation(PublicKey),
     #[error("the new signing key is another authority's")]

@@ -6,14 +6,70 @@
 
 use std::collections::BTreeMap;
 
-use lanternway_format::{KeyCertificate, PublicKey, Seat};
+use lanternway_format::{Document, KeyCertificate, PublicKey, Seat};
 
 use crate::{
-    Message,
+    Message, Signed, Stored,
     context::Context,
     effects::Effects,
     offence::{Offence, require},
+    records::{self, REVOKED, StartError},
 };
+
+/// For each authority, the lowest serial that we have never heard to be revoked, whether from a
+/// certificate or from any document, even one that was passed over or lost with the disk.
+///
+/// Peers may know less, so this must never make us refuse a document or what a peer gathered. It only
+/// keeps such a key out of the counts by which we ourselves commit, or take up a hand-over. Six honest
+/// authorities need no such key.
+#[derive(Default)]
+pub(crate) struct Distrusted {
+    heard: BTreeMap<PublicKey, u32>,
+    /// What documents have said. Only this is stored, since a liar can issue certificates without end.
+    recorded: BTreeMap<PublicKey, u32>,
+}
+
+impl Distrusted {
+    pub fn restore(stored: &Stored) -> Result<Self, StartError> {
+        Ok(Self {
+            heard: BTreeMap::new(),
+            recorded: records::read(stored, REVOKED)?.unwrap_or_default(),
+        })
+    }
+
+    pub fn has(&self, identity: &PublicKey, key: &KeyCertificate) -> bool {
+        let below = self.heard.get(identity).max(self.recorded.get(identity));
+        below.is_some_and(|below| key.serial < *below)
+    }
+}
+
+impl Context {
+    /// Whether we have heard that the key of this signature is revoked.
+    pub fn distrusts(&self, signed: &Signed) -> bool {
+        let committee = self.trust.committee_at(signed.claim.epoch);
+        let member = committee.and_then(|committee| committee.member(signed.seat()));
+        let key = &signed.endorsement.certificate;
+        member.is_some_and(|member| self.distrusted.has(&member.identity, key))
+    }
+
+    /// Remembers the revocations of a document whose committee we know.
+    pub fn distrust_revoked(&mut self, effects: &mut Effects, document: &Document) {
+        let (body, recorded) = (document.body(), &mut self.distrusted.recorded);
+        let committee = self.trust.committee_at(body.epoch());
+        let mut has_news = false;
+        for revocation in body.revocations() {
+            if let Some(member) = committee.and_then(|it| it.member(revocation.seat))
+                && recorded.get(&member.identity) < Some(&revocation.below)
+            {
+                recorded.insert(member.identity, revocation.below);
+                has_news = true;
+            }
+        }
+        if has_news {
+            effects.store(REVOKED, recorded);
+        }
+    }
+}
 
 /// For each authority, the certificate that revokes the most. It is kept once a document has it, as
 /// that document may be passed over.
@@ -21,24 +77,37 @@ use crate::{
 pub(crate) struct Revocations(BTreeMap<PublicKey, KeyCertificate>);
 
 impl Revocations {
+    /// Takes a peer's. One certificate for each member bounds what a liar can make us keep.
     pub fn handle(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         identity: PublicKey,
         certificate: KeyCertificate,
     ) -> Result<(), Offence> {
-        let known = self.0.get(&identity).map_or(0, KeyCertificate::revokes);
         let is_member = [&cx.committee, cx.trust.committee()]
             .iter()
             .any(|each| each.seat_of(&identity).is_some());
-        // One certificate for each member bounds what a liar can make us keep. A lower one adds
-        // nothing, since a revocation covers every serial below it.
-        if certificate.revokes() > known && (is_member || identity == cx.identity) {
+        if is_member || identity == cx.identity {
+            self.install(cx, identity, certificate)?;
+        }
+        Ok(())
+    }
+
+    /// Takes our operator's, which may be of an authority that has yet to get its seat.
+    pub fn install(
+        &mut self,
+        cx: &mut Context,
+        identity: PublicKey,
+        certificate: KeyCertificate,
+    ) -> Result<(), Offence> {
+        // A lower one adds nothing, since a revocation covers every serial below it.
+        if certificate.revokes() > self.0.get(&identity).map_or(0, KeyCertificate::revokes) {
             require(
                 certificate.is_from(&identity),
                 Offence::ForgedRevocation(identity),
             )?;
             self.0.insert(identity, certificate);
+            (cx.distrusted.heard).insert(identity, certificate.revokes());
         }
         Ok(())
     }

@@ -2,13 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use lanternway_format::{Epoch, Period, Timestamp};
+use lanternway_format::{Epoch, KeyRecord, Period, Timestamp};
 use lanternway_protocol::{Timing, Waiting};
 
 use super::{
     Alert, Freshness, Level, Outcome, Peer, SittingOut, Span, Status, gather::STALE_PINGS,
 };
-use crate::{record::Record, state::State};
+use crate::{
+    record::{MAX_PERIODS, Record},
+    state::State,
+};
 
 /// The part that [`Record::problems`] names while the disk refuses writes.
 const STORAGE: &str = "storage";
@@ -119,6 +122,7 @@ pub fn raise(state: &State, status: &Status, record: &Record) -> Vec<Alert> {
     for peer in &status.authorities {
         alerts.on_peer(status, peer, skew_ms);
     }
+    alerts.on_revocations(state, status);
     let accused: BTreeSet<_> = status.proofs.iter().map(|proof| &proof.accused).collect();
     for name in accused {
         let is_seated = status.authorities.iter().any(|peer| peer.name == *name);
@@ -273,6 +277,31 @@ impl Alerts {
                         names.join(", ")
                     ),
                 );
+            }
+        }
+    }
+
+    /// An authority that never heard of a revocation still counts the key, as a third liar.
+    fn on_revocations(&mut self, state: &State, status: &Status) {
+        let Some(list) = state.list.borrow().clone() else {
+            return;
+        };
+        for revocation in list.keys.iter().filter_map(KeyRecord::revocation) {
+            // Rounds that are no longer remembered may have been missed too.
+            let documents = list.height.0.saturating_sub(revocation.since.0);
+            let documents = documents.min(MAX_PERIODS as u64 - 2);
+            let peers = status.authorities.iter();
+            let absent = peers.filter(|it| !it.connected && it.missed_rounds as u64 > documents);
+            let names = Vec::from_iter(absent.map(|peer| peer.name.as_str()));
+            if let Some(owner) = status.authorities.get(revocation.seat.index())
+                && !names.is_empty()
+            {
+                let text = format!(
+                    "the revocation of a key of {} may not have reached {}, missing ever since; send its `revocation-SERIAL.toml` to each for the key folder",
+                    owner.name,
+                    names.join(", ")
+                );
+                self.add(Level::Warning, text);
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use lanternway_format::{
-    Digest, Entry, Epoch, Flags, Handover, Period, Seat, Signer, Timestamp, Word,
+    Digest, Entry, Epoch, Flags, Handover, Height, Period, Seat, Signer, Timestamp, Word,
     testing::{self, TestNetwork},
 };
 use lanternway_net::Clock;
@@ -144,6 +144,23 @@ fn a_pending_handover_names_both_authorities_and_is_a_warning_once_it_is_due() {
             level,
             "a hand-over is pending: seat 4, of authority4, to authority9",
         );
+    }
+}
+
+#[test]
+fn whoever_has_been_missing_ever_since_a_revocation_is_named() {
+    for (since, is_named) in [(7, true), (6, false)] {
+        let mut scene = Scene::new();
+        let mut body = scene.net.body(PERIOD, None, Vec::new());
+        (body.height, body.voters) = (Height(7), (0..7).map(Seat).collect());
+        (body.keys[7].revoked_below, body.keys[7].revoked_since) = (2, Height(since));
+        let document = scene.net.trust().verify(scene.net.sign_by(body, 0..7));
+        let (document, cut) = (document.unwrap(), scene.net.network.schedule().cut(PERIOD));
+        scene.state.list.send_replace(Some(document.body().clone()));
+        scene.state.record().add_publication(&document, cut);
+        scene.linked.pop();
+        let text = "the revocation of a key of authority7 may not have reached authority8,";
+        assert_eq!(scene.page().contains(text), is_named);
     }
 }
 

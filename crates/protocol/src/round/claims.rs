@@ -59,10 +59,15 @@ impl Round {
     /// Whether we know every revocation that a peer could hold against a quorum that we gather.
     ///
     /// Peers hold it only against final documents. Four honest authorities voted on each of those,
-    /// and never vote on an older one again. So if six vote on ours or older, none is newer.
+    /// and never vote on an older one again. So if six vote on ours or older, none is newer. A key that
+    /// such a document revokes would be a third liar among them, so we leave out all that we know of.
     pub(super) fn knows_final_revocations(&self, cx: &Context) -> bool {
         let is_known = |vote: &&Signed| matches!(vote.claim.topic, Topic::Vote { parent } if parent <= cx.newest_period());
-        self.claims.of(Step::Vote).filter(is_known).count() >= cx.committee.quorum()
+        let votes = self
+            .claims
+            .of(Step::Vote)
+            .filter(|vote| !cx.distrusts(vote));
+        votes.filter(is_known).count() >= cx.committee.quorum()
     }
 }
 

@@ -165,6 +165,16 @@ impl Round {
         self.vote.is_some()
     }
 
+    /// Whether a commit of ours may help to decide this round, or it is decided.
+    pub fn has_committed(&self) -> bool {
+        self.progress.commit.is_some() || self.progress.decided.is_some()
+    }
+
+    /// The seats whose votes we have heard of.
+    pub fn voters(&self) -> Vec<Seat> {
+        self.claims.of(Step::Vote).map(Signed::seat).collect()
+    }
+
     pub fn is_for(&self, claim: &Claim) -> bool {
         (claim.period, claim.epoch) == (self.period(), self.epoch())
     }

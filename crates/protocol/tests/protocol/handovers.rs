@@ -13,12 +13,12 @@ use lanternway_protocol::{
     Waiting,
 };
 
-use crate::rig::*;
+use crate::{
+    rig::*,
+    rounds::{DEADLINE, ROUND},
+};
 
-/// The next round of [`Rig::new`].
-const ROUND: u64 = START + 1;
-
-fn claims(
+pub fn claims(
     rig: &Rig,
     topic: Topic,
     handover: &Handover,
@@ -32,7 +32,7 @@ fn claims(
     seats.map(|seat| rig.sign(seat, claim)).collect()
 }
 
-fn hear(
+pub fn hear(
     rig: &mut Rig,
     handover: &Handover,
     confirmations: Vec<Signed>,
@@ -49,7 +49,7 @@ fn hear(
     )
 }
 
-fn hear_confirmations(rig: &mut Rig, handover: &Handover, seats: RangeInclusive<u8>) {
+pub fn hear_confirmations(rig: &mut Rig, handover: &Handover, seats: RangeInclusive<u8>) {
     hear(
         rig,
         handover,
@@ -59,7 +59,7 @@ fn hear_confirmations(rig: &mut Rig, handover: &Handover, seats: RangeInclusive<
     .unwrap();
 }
 
-fn hear_releases(rig: &mut Rig, handover: &Handover, seats: RangeInclusive<u8>, period: u64) {
+pub fn hear_releases(rig: &mut Rig, handover: &Handover, seats: RangeInclusive<u8>, period: u64) {
     hear(
         rig,
         handover,
@@ -70,30 +70,30 @@ fn hear_releases(rig: &mut Rig, handover: &Handover, seats: RangeInclusive<u8>, 
 }
 
 /// Its own latest confirmation or release, as its peers heard it.
-fn own(rig: &Rig, topic: Topic) -> Option<Claim> {
+pub fn own(rig: &Rig, topic: Topic) -> Option<Claim> {
     let signed = |message| find!([message], Message::Handover { confirmations, releases, .. } => [confirmations, releases].concat());
     let mut all = rig.sent(1).into_iter().filter_map(signed).flatten();
     let own = all.rfind(|signed| signed.seat() == Seat(0) && signed.claim.topic == topic);
     own.map(|signed| signed.claim)
 }
 
-fn released(rig: &Rig) -> Option<u64> {
+pub fn released(rig: &Rig) -> Option<u64> {
     own(rig, Release).map(|claim| claim.period.0)
 }
 
-fn publish_naming(rig: &mut Rig, handover: &Handover) {
+pub fn publish_naming(rig: &mut Rig, handover: &Handover) {
     rig.publish(|body| {
         let (named_in, handover) = (body.period, handover.clone());
         body.next_handover = Some(NextHandover { named_in, handover });
     });
 }
 
-fn install(rig: &mut Rig, ranked: &RankedHandover) -> Result<(), Offence> {
+pub fn install(rig: &mut Rig, ranked: &RankedHandover) -> Result<(), Offence> {
     rig.give(Input::Handover(ranked.clone()))
 }
 
 /// The epoch of the last committee that it has told its driver to keep links to.
-fn linked(rig: &Rig) -> Option<Epoch> {
+pub fn linked(rig: &Rig) -> Option<Epoch> {
     find!(rig.actions.iter().rev(), Action::Peers { trust, .. } => trust.committee().epoch())
 }
 
@@ -232,9 +232,21 @@ fn it_confirms_at_once_when_it_publishes_that_document_itself() {
 }
 
 #[test]
+fn it_follows_only_five_confirmations_of_a_handover_that_its_document_does_not_name() {
+    let mut rig = Rig::new();
+    let [handover, named] = [0, 1].map(|rank| rig.handover(ROUND + 1, rank).handover);
+    publish_naming(&mut rig, &named);
+    for seat in 1..=5 {
+        hear_confirmations(&mut rig, &handover, seat..=seat);
+        assert_eq!(own(&rig, Confirmation).is_some(), seat == 5);
+    }
+}
+
+#[test]
 fn it_follows_three_confirmations_and_releases_on_six() {
     let mut rig = Rig::new();
     let handover = rig.handover(ROUND + 1, 0).handover;
+    publish_naming(&mut rig, &handover);
     for seat in 1..=5 {
         hear_confirmations(&mut rig, &handover, seat..=seat);
         assert_eq!(own(&rig, Confirmation).is_some(), seat >= 3);
@@ -256,7 +268,7 @@ fn confirmations_do_not_stand_in_for_approvals() {
     let mut rig = Rig::new();
     let mut handover = rig.handover(ROUND, 0).handover;
     handover.approvals.clear();
-    let confirmations = claims(&rig, Confirmation, &handover, 1..=3, ROUND);
+    let confirmations = claims(&rig, Confirmation, &handover, 1..=5, ROUND);
     let too_few = HandoverError::Approvals(ApprovalError::TooFewApprovals { got: 0, quorum: 6 });
     assert_eq!(
         hear(&mut rig, &handover, confirmations, vec![]),
@@ -270,9 +282,11 @@ fn it_confirms_one_handover_an_epoch_even_after_losing_its_disk() {
     let mut rig = Rig::new();
     let [first, rival] = [0, 1].map(|rank| rig.handover(ROUND + 2, rank).handover);
     hear_confirmations(&mut rig, &rival, 1..=2);
+    publish_naming(&mut rig, &first);
     hear_confirmations(&mut rig, &first, 1..=3);
     rig.restart_without(&[Disk, Journal]);
-    hear_confirmations(&mut rig, &rival, 1..=6);
+    let five = claims(&rig, Confirmation, &rival, 1..=5, ROUND);
+    hear(&mut rig, &rival, five.repeat(2), vec![]).unwrap();
     hear_releases(&mut rig, &rival, 1..=6, ROUND);
     publish_naming(&mut rig, &rival);
     rig.pass(1);
@@ -281,6 +295,24 @@ fn it_confirms_one_handover_an_epoch_even_after_losing_its_disk() {
     rig.wait_for_cut();
     rig.wait(2 * SKEW);
     assert_eq!(rig.own_vote().unwrap().signed.claim.epoch, Epoch(0));
+}
+
+#[test]
+fn it_goes_over_to_a_rival_that_six_have_confirmed_unless_it_has_pledged() {
+    for (last, goes_over) in [(3, true), (5, false)] {
+        let mut rig = Rig::new();
+        let [first, rival] = [0, 1].map(|rank| rig.handover(ROUND + 2, rank).handover);
+        publish_naming(&mut rig, &first);
+        hear_confirmations(&mut rig, &first, 1..=last);
+        hear_confirmations(&mut rig, &rival, 1..=6);
+        let expected = if goes_over { &rival } else { &first };
+        for _ in 0..2 {
+            for topic in [Confirmation, Release] {
+                assert_eq!(own(&rig, topic).unwrap().subject, expected.digest());
+            }
+            rig.restart_without(&[Disk, Journal]);
+        }
+    }
 }
 
 #[test]
@@ -323,7 +355,7 @@ pub fn a_confirmation_or_release_counts_only_as_that_and_for_its_own_handover() 
 
 #[test]
 fn one_bad_confirmation_does_not_count_and_does_not_spoil_the_rest() {
-    for (last, is_followed) in [(3, false), (4, true)] {
+    for (last, is_followed) in [(5, false), (6, true)] {
         let mut rig = Rig::new();
         let handover = rig.handover(ROUND, 0).handover;
         let mut confirmations = claims(&rig, Confirmation, &handover, 1..=last, ROUND);
@@ -340,6 +372,7 @@ fn one_bad_confirmation_does_not_count_and_does_not_spoil_the_rest() {
 fn a_confirmation_stops_counting_when_its_key_is_revoked() {
     let mut rig = Rig::new();
     let handover = rig.handover(ROUND + 1, 0).handover;
+    publish_naming(&mut rig, &handover);
     hear_confirmations(&mut rig, &handover, 1..=4);
     rig.publish_revocation(2);
     hear_confirmations(&mut rig, &handover, 5..=5);
@@ -349,7 +382,7 @@ fn a_confirmation_stops_counting_when_its_key_is_revoked() {
 }
 
 /// An authority that has just pledged, this long before the next cut, for a hand-over from [`ROUND`].
-fn pledged(early: std::time::Duration) -> (Rig, Handover) {
+pub fn pledged(early: std::time::Duration) -> (Rig, Handover) {
     let mut rig = Rig::new();
     rig.wait_until(rig.next_cut() - early);
     let handover = rig.handover(ROUND, 0).handover;
@@ -373,7 +406,9 @@ fn each_release_of_a_round_gives_it_a_skew_and_a_grace_longer_to_follow() {
             hear_releases(&mut rig, &handover, 5..=8, ROUND + 1);
             rig.wait(wait);
             hear_releases(&mut rig, &handover, 1..=releases, ROUND - 1);
-            assert_eq!(released(&rig), Some(period), "{releases} after {wait:?}");
+            // Four leave the old committee no quorum, so it follows them even after its vote.
+            let expected = if releases == 4 { ROUND } else { period };
+            assert_eq!(released(&rig), Some(expected), "{releases} after {wait:?}");
             assert_eq!(rig.has_voted(), releases == 4 && period > ROUND);
         }
     }
@@ -388,11 +423,49 @@ fn the_old_committee_votes_two_skews_late_in_a_period_whose_handover_has_not_sta
     rig.assert_after(2 * SKEW, Rig::has_voted);
 }
 
+fn commit(rig: &mut Rig) {
+    rig.hear_votes(1..=5);
+    rig.hear_claims(1..=6, PREPARE, digest(1));
+    assert!(rig.said(COMMIT).is_some());
+}
+
 #[test]
-fn it_never_pledges_a_round_that_it_has_entered() {
+fn it_never_pledges_a_round_that_it_has_committed_in_or_sits_out() {
+    for lost in [None, Some(&[][..]), Some(&[Disk]), Some(&[Journal])] {
+        let (mut rig, handover) = pledged(std::time::Duration::ZERO);
+        commit(&mut rig);
+        lost.inspect(|lost| rig.restart_without(lost));
+        hear_releases(&mut rig, &handover, 1..=5, ROUND);
+        rig.wait(DEADLINE + PING);
+        assert_eq!(released(&rig), Some(ROUND + 1));
+    }
+}
+
+#[test]
+fn it_says_no_more_in_a_round_that_it_has_left_after_its_vote() {
     let (mut rig, handover) = pledged(std::time::Duration::ZERO);
-    hear_releases(&mut rig, &handover, 1..=5, ROUND);
-    assert_eq!((rig.has_voted(), released(&rig)), (true, Some(ROUND + 1)));
+    rig.hear_votes(1..=5);
+    hear_releases(&mut rig, &handover, 1..=4, ROUND);
+    assert_eq!((rig.has_voted(), released(&rig)), (true, Some(ROUND)));
+    rig.hear_claims(1..=6, PREPARE, digest(1));
+    assert_eq!(rig.said(COMMIT), None);
+}
+
+#[test]
+fn after_the_deadline_it_follows_three_releases_or_any_that_leave_too_few_voters() {
+    for (releases, voters, follows) in [(3, 8, true), (2, 7, false), (2, 6, true), (1, 5, true)] {
+        let (mut rig, handover) = pledged(std::time::Duration::ZERO);
+        rig.hear_votes(1..=voters);
+        hear_releases(&mut rig, &handover, 1..=releases, ROUND);
+        rig.wait(DEADLINE - INSTANT);
+        assert_eq!(released(&rig), Some(ROUND + 1));
+        rig.wait(RESEND);
+        assert_eq!(
+            released(&rig) == Some(ROUND),
+            follows,
+            "{releases} {voters}"
+        );
+    }
 }
 
 #[test]
@@ -454,7 +527,7 @@ fn the_new_committee_acts_once_six_have_released_the_period() {
     assert_eq!(
         rig.own_vote(),
         Some(vote),
-        "releases are forgotten, and the round is not"
+        "it stays in the new committee's round"
     );
 }
 
@@ -503,6 +576,7 @@ fn releases_of_one_handover_do_not_start_the_next() {
     hear_releases(&mut rig, &handover, 1..=8, ROUND);
     rig.publish(|body| body.handovers.push(handover));
     let next = rig.handover(ROUND + 1, 1).handover;
+    publish_naming(&mut rig, &next);
     hear_confirmations(&mut rig, &next, 1..=3);
     rig.wait_for_cut();
     rig.wait(2 * SKEW);
@@ -556,8 +630,9 @@ fn a_newcomer_catches_up_once_it_is_seated_and_waits_for_slow_clocks() {
 }
 
 #[test]
-fn its_journal_keeps_it_from_releasing_a_round_that_it_voted_in_before_the_committee_changed() {
+fn its_journal_keeps_it_from_releasing_a_round_that_it_committed_in_before_the_committee_changed() {
     let mut rig = Rig::voting();
+    commit(&mut rig);
     let handover = rig.handover(ROUND, 0).handover;
     // Without catching up it casts no second vote, and the journal's round is the new committee's.
     rig.script(1..=8, |peer| peer.helps_catch_up = false);

@@ -64,6 +64,9 @@ const _: fn(Offence) -> fn() = |offence| match offence {
     Offence::HandoverSuperseded { .. } => {
         handovers::a_higher_rank_replaces_a_handover_until_a_document_names_it
     }
+    Offence::ForeignPledge { .. } => {
+        pledges::a_pledge_from_another_network_binds_nothing_and_is_named
+    }
     Offence::ForgedRevocation(_) => revocations::a_revocation_needs_the_identity_keys_signature,
     Offence::ForeignKey => revocations::it_takes_only_its_own_authoritys_signing_keys,
 };

@@ -1,13 +1,17 @@
 //! Signing keys, and which signatures a revocation takes away.
 
 use lanternway_format::{
-    EndorsementError, Height, KeyCertificate, Period, Seat, Signer, Timestamp, testing,
+    EndorsementError, Handover, Height, KeyCertificate, Period, Seat, Signer, Timestamp, testing,
 };
 use lanternway_protocol::{
     CertificateError, EvidenceError, Input, Message, Offence, StoragePlace, Topic, Waiting,
 };
 
-use crate::{rig::*, votes::verdict};
+use crate::{
+    handovers::{hear_confirmations, hear_releases},
+    rig::*,
+    votes::verdict,
+};
 
 fn revocation(rig: &Rig, seat: u8, serial: u32) -> Message {
     Message::Revocation {
@@ -62,6 +66,32 @@ fn its_operators_revocation_goes_to_peers_at_once() {
             .iter()
             .all(|seat| rig.sent(1).contains(&revocation(&rig, *seat, 2)))
     );
+}
+
+#[test]
+fn its_operators_revocation_of_a_newcomers_key_is_carried_once_that_has_its_seat() {
+    let mut rig = Rig::new();
+    let newcomer = testing::key("newcomer", 0);
+    let (identity, certificate) = (
+        newcomer.public(),
+        testing::signer(&newcomer, 2, 2).certificate,
+    );
+    rig.give(Input::Revocation {
+        identity,
+        certificate,
+    })
+    .unwrap();
+    let handover = Handover {
+        member: testing::member(9, &newcomer),
+        approvals: Vec::new(),
+        ..rig.handover(START + 1, 0).handover
+    };
+    let handover = rig.approved(handover, 0).handover;
+    hear_confirmations(&mut rig, &handover, 1..=5);
+    hear_releases(&mut rig, &handover, 1..=5, START + 1);
+    rig.wait_for_cut();
+    rig.trust = rig.trust.extended(&[handover]).unwrap();
+    assert_eq!(rig.opened_vote().revocations, [(Seat(8), certificate)]);
 }
 
 #[test]
@@ -208,7 +238,9 @@ fn it_drops_a_certificate_that_a_rival_chains_earlier_revocation_voids() {
         let mut rig = Rig::new();
         rig.hold(&rig.certificate_at(Height(START + 3), rig.relay(1)))
             .unwrap();
+        let certificate = rig.revoking_key(6, 2).certificate;
         rig.publish(|body| {
+            body.keys[6].certificate = certificate;
             (body.keys[6].revoked_below, body.keys[6].revoked_since) = (2, Height(since))
         });
         assert_eq!(rig.records(StoragePlace::Disk, "certificate-"), kept);

@@ -48,6 +48,7 @@ fn passed_over(revokes: bool, rounds: u64) {
     assert_eq!(nine.newest_periods(), [21, 21, 21, 20, 20, 20, 20, 20, 21]);
 
     nine.connect(|from, to, _| (from < 3) == (to < 3));
+    nine.host(8).stored.retain(|(_, key), _| key != "revoked");
     nine.start_afresh(8);
     let last = ROUND + rounds;
     nine.wait_until(nine.cut(last) + secs(30));
@@ -58,7 +59,6 @@ fn passed_over(revokes: bool, rounds: u64) {
 }
 
 #[test]
-#[should_panic] // A known issue.
 fn a_revocation_that_two_documents_have_passed_over_divides_nobody() {
     passed_over(true, 2);
 }
@@ -74,7 +74,6 @@ fn control_two_documents_that_pass_over_no_revocation_divide_nobody() {
 }
 
 #[test]
-#[should_panic] // A known issue.
 fn it_takes_the_child_of_a_document_that_passed_over_its_own() {
     let mut rig = Rig::new();
     let (rival, later) = (rig.child(Period(ROUND + 1)), rig.child(Period(ROUND + 2)));
@@ -152,8 +151,12 @@ fn chains_take_turns(length: u64) {
         nine.connect(|_, _, _| false);
         nine.wait(secs(1));
         for liar in [7, 8] {
-            let serial = 1 + u32::from(is_first && liar == 8);
-            let key = testing::signer(&nine.net.identities[usize::from(liar)], serial, serial);
+            let (serial, revokes) = match liar {
+                8 if is_first => (2, 2),
+                8 => (3, 0),
+                _ => (1, 1),
+            };
+            let key = testing::signer(&nine.net.identities[usize::from(liar)], serial, revokes);
             nine.host(liar).stored.clear();
             nine.host(liar).newest = nine.hosts[side].newest.clone();
             nine.start(liar, key);
@@ -175,12 +178,20 @@ fn chains_take_turns(length: u64) {
         START + length
     );
     [7, 8].into_iter().for_each(|liar| nine.stop(liar));
+    // Seat 3 counts no vote by the revoked key, so the liar has voted with a third. It signs the second
+    // chain's newest document with the revoked one all the same.
+    let newest = nine.hosts[4].newest.clone().unwrap();
+    let resigned = nine.net.sign_by(Body::clone(newest.body()), 3..9);
+    for seat in 3..=6 {
+        let held = (nine.host(seat).newest.take()).filter(|it| it.id() != newest.id());
+        nine.host(seat).newest = held.or(nine.net.trust().verify(resigned.clone()).ok());
+        nine.start(seat, nine.net.signers[usize::from(seat)].clone());
+    }
     nine.wait(PERIOD);
     assert_publishes_again(&mut nine, SEVEN);
 }
 
 #[test]
-#[should_panic] // A known issue.
 fn a_revocation_four_deep_in_one_of_two_rival_chains_divides_nobody() {
     chains_take_turns(4);
 }
@@ -215,7 +226,6 @@ fn rival_handovers(liars_confirm: bool) {
 }
 
 #[test]
-#[should_panic] // A known issue.
 fn authorities_that_are_divided_between_two_handovers_go_on_publishing() {
     rival_handovers(true);
 }
@@ -247,16 +257,21 @@ fn handover_cut_off(pledgers: u8, down: &[u8]) {
 }
 
 #[test]
-#[should_panic] // A known issue.
 fn a_handover_that_four_or_five_have_released_loses_no_period() {
     handover_cut_off(5, &[]);
     handover_cut_off(4, &[]);
 }
 
 #[test]
-#[should_panic] // A known issue.
 fn a_handover_that_three_of_eight_have_released_loses_no_period() {
     handover_cut_off(3, &[7]);
+}
+
+#[test]
+fn a_handover_that_one_or_two_of_the_last_six_have_released_loses_no_period() {
+    handover_cut_off(1, &[6, 7, 8]);
+    handover_cut_off(2, &[6, 7, 8]);
+    handover_cut_off(2, &[7, 8]);
 }
 
 #[test]

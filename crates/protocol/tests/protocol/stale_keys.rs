@@ -2,9 +2,11 @@
 
 use lanternway_format::{
     Document, EndorsementError, Handover, Height, KeyCertificate, Period, Receipt, ReceiptError,
-    Seat, Signer, Stamp, Timestamp, UnverifiedDocument,
+    Seat, Signer, Stamp, Timestamp, UnverifiedDocument, VerifyError,
 };
-use lanternway_protocol::{Claim, Input, Message, Offence, Signed, Topic, View, message::Item};
+use lanternway_protocol::{
+    Claim, Input, Message, Offence, Signed, StoragePlace, Topic, View, message::Item,
+};
 
 use crate::rig::*;
 
@@ -82,6 +84,82 @@ fn two_liars_and_an_expired_key_cannot_bring_back_a_replaced_handover() {
         );
     }
     assert_eq!(passed_on(&rig), []);
+}
+
+#[test]
+fn without_a_document_its_clock_tells_that_a_key_has_expired() {
+    let mut rig = Rig::new();
+    let handover = rig.handover(START + 9, 0).handover;
+    rig.newest = None;
+    rig.restart();
+    let outcomes = [START - 1, START]
+        .map(|last| hear_dated(&mut rig, Topic::Confirmation, &handover, 3, last));
+    assert_eq!(outcomes, [expired(3), Ok(())]);
+}
+
+/// Whether it commits once itself and seats 2 to 6 have voted. It commits once seat 1 has voted too.
+fn counts_the_vote_of_seat_6(mut rig: Rig) -> bool {
+    rig.wait_for_cut();
+    rig.hear_votes(2..=6);
+    rig.hear_claims(1..=6, PREPARE, digest(1));
+    let counts = rig.said(COMMIT).is_some();
+    rig.hear_votes(1..=1);
+    assert!(rig.said(COMMIT).is_some());
+    counts
+}
+
+#[test]
+fn a_key_whose_revocation_it_holds_does_not_show_that_it_has_missed_no_document() {
+    assert!(counts_the_vote_of_seat_6(Rig::new()));
+    let mut rig = Rig::new();
+    let (identity, certificate) = (rig.identity(6), rig.revoking_key(6, 2).certificate);
+    rig.give(Input::Revocation {
+        identity,
+        certificate,
+    })
+    .unwrap();
+    assert!(!counts_the_vote_of_seat_6(rig));
+}
+
+#[test]
+fn it_remembers_a_revocation_though_its_disk_comes_back_without_the_document() {
+    let mut rig = Rig::new();
+    let backup = rig.newest.clone();
+    rig.publish_revocation(6);
+    rig.newest = backup;
+    rig.restart_without(&[StoragePlace::Disk, StoragePlace::Journal]);
+    let handover = rig.handover(START + 9, 0).handover;
+    assert_eq!(
+        hear_dated(&mut rig, Topic::Confirmation, &handover, 6, START + 9),
+        Err(EndorsementError::Revoked(name(6)).into())
+    );
+    assert!(!counts_the_vote_of_seat_6(rig));
+}
+
+#[test]
+fn six_expired_keys_cannot_make_an_authority_without_a_document_refuse_the_true_ones() {
+    for is_certified_by_another in [false, true] {
+        let mut rig = Rig::new();
+        let newest = rig.newest.take().unwrap();
+        rig.restart();
+        let mut net = rig.net.clone();
+        net.signers = Vec::from_iter((0..9).map(|seat| key_until(&rig, seat, 5)));
+        let mut body = net.body(Period(5), None, Vec::new());
+        body.height = Height(5);
+        for record in &mut body.keys[6..] {
+            (record.revoked_below, record.revoked_since) = (9, Height(1));
+            if is_certified_by_another {
+                record.certificate = rig.revoking_key(0, 9).certificate;
+            }
+        }
+        assert_eq!(
+            rig.give(Input::Document(net.sign_by(body, 0..6))),
+            Err(VerifyError::InventedRevocation(Seat(6)).into())
+        );
+        let signed = newest.with_signatures(newest.signatures()[3..].to_vec());
+        rig.give(Input::Document(signed)).unwrap();
+        assert_eq!(rig.newest().id(), newest.id());
+    }
 }
 
 #[test]

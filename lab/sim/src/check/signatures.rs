@@ -143,8 +143,12 @@ impl Signatures {
                 );
             }
             _ => {
-                let acted = self.acted.entry((host, epoch)).or_default();
-                *acted = period.max(*acted);
+                // It may release a round in which it has not committed, but then says no more in it.
+                let released = self.released.get(&(host, epoch));
+                if purpose == Purpose::Commit || released.is_some_and(|from| *from <= period) {
+                    let acted = self.acted.entry((host, epoch)).or_default();
+                    *acted = period.max(*acted);
+                }
             }
         }
         if purpose == Purpose::Vote {
