@@ -11,7 +11,6 @@ mod unlisted;
 use std::{
     collections::HashMap,
     fmt,
-    io::{self, ErrorKind},
     net::SocketAddr,
     sync::{Arc, Mutex},
     time::Duration,
@@ -24,19 +23,21 @@ use lanternway_format::{
 use lanternway_net::{probe, wire};
 use lanternway_protocol::Timing;
 use tokio::{
-    net::TcpStream,
     sync::{Semaphore, watch},
     time::timeout,
 };
 
 use crate::inbox::Source;
+use challenge::NoConnection;
 pub use download::Downloads;
-pub use findings::Findings;
+pub use findings::{Findings, MIN_SUSPICIOUS_FAILURES};
 pub use sweep::{Sweep, sweep_time};
 pub use unlisted::Unlisted;
 
 /// The most probes open at once for the sweep, for second tries, and for each origin's newcomers.
 const MAX_OPEN_PROBES: usize = 384;
+
+const MAX_PROBE_TIME: Duration = Duration::from_secs(4);
 
 pub struct Prober {
     network: Arc<Network>,
@@ -88,7 +89,7 @@ impl fmt::Display for Question {
 }
 
 /// Where a key is to be found.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Target {
     pub identity: PublicKey,
     /// The address on which it is admitted, which its answers name wherever they come from.
@@ -175,7 +176,7 @@ impl Prober {
             let signature = challenge::ask(challenge::connect(agent).await?, &request).await;
             // An agent beside a relay proves the key. `Running` also needs the relay's own port.
             if signature.is_some() && agent != at {
-                TcpStream::connect(at).await?;
+                challenge::connect(at).await?;
             }
             Ok(signature)
         };
@@ -184,22 +185,12 @@ impl Prober {
                 let statement = probe::statement(&self.network, target.address, &nonce);
                 Outcome::Answered((target.identity, statement, signature))
             }
-            Ok(Err(error)) if !is_relays_fault(&error) => Outcome::NotAsked,
+            Ok(Err(NoConnection::NotAsked)) => Outcome::NotAsked,
             _ => Outcome::Failed,
         }
     }
 
     fn timeout(&self) -> Duration {
-        (self.network.schedule().length / 4).clamp(Duration::from_secs(1), Duration::from_secs(4))
+        (self.network.schedule().length / 4).clamp(Duration::from_secs(1), MAX_PROBE_TIME)
     }
-}
-
-/// A failed connection counts against the relay, unless the fault is this host's, such as no free
-/// port or file descriptor, or no IPv6 here.
-fn is_relays_fault(error: &io::Error) -> bool {
-    use ErrorKind::{ConnectionRefused, ConnectionReset, HostUnreachable, TimedOut};
-    matches!(
-        error.kind(),
-        ConnectionRefused | ConnectionReset | HostUnreachable | TimedOut
-    )
 }

@@ -77,6 +77,9 @@ pub struct Body<E = Entry> {
     /// Revocations older than those in `keys`, while a batch from their time could still be
     /// merged. In order of seat, then of age.
     pub earlier_revocations: Vec<Revocation>,
+    /// The last record of each authority that left its seat with a key revoked, by identity, so that the
+    /// key doesn't count again if it returns. Merge version 3 keeps none.
+    pub former_keys: BTreeMap<PublicKey, KeyRecord>,
     /// The hand-over that is about to start.
     pub next_handover: Option<NextHandover>,
     /// Header lines of a later release.
@@ -114,6 +117,7 @@ impl Default for Body {
             handovers: Default::default(),
             keys: Default::default(),
             earlier_revocations: Default::default(),
+            former_keys: Default::default(),
             next_handover: Default::default(),
             unknown_lines: Default::default(),
             unknown_annex_lines: Default::default(),
@@ -184,6 +188,7 @@ impl<E> Body<E> {
             handovers: self.handovers.clone(),
             keys: self.keys.clone(),
             earlier_revocations: self.earlier_revocations.clone(),
+            former_keys: self.former_keys.clone(),
             next_handover: self.next_handover.clone(),
             unknown_lines: self.unknown_lines.clone(),
             unknown_annex_lines: Default::default(),

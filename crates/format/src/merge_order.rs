@@ -1,6 +1,6 @@
 //! Which version of the merge's rules makes each document.
 
-use std::fmt;
+use std::{cmp::Reverse, fmt};
 
 use serde::{Deserialize, Serialize};
 
@@ -112,6 +112,11 @@ impl MergeOrder {
     pub fn approve(&mut self, network: Digest, seat: Seat, identity: &SecretKey) {
         let signature = identity.sign(&self.statement(network));
         add_approval(&mut self.approvals, seat, signature);
+    }
+
+    /// Of two orders, that of the higher rank counts.
+    pub fn rank(&self) -> impl Ord + use<> {
+        (self.from, self.until, Reverse(self.version))
     }
 
     /// Whether a vote for this period may carry it.

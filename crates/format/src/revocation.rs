@@ -59,8 +59,11 @@ impl Revocations {
                 .clamp(body.height.before(MAX_BATCH_LEAD), body.height.before(1)),
             stated => stated,
         };
+        let former =
+            (body.former_keys.iter()).filter_map(|(who, it)| Some((*who, it.revocation()?)));
+        let seated = body.revocations().filter_map(identified);
         Self {
-            all: body.revocations().filter_map(identified).collect(),
+            all: seated.chain(former).collect(),
             common_height,
         }
     }

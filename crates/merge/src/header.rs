@@ -7,7 +7,7 @@ use lanternway_format::{
     limits::MAX_PARAMS,
 };
 
-use crate::{Ballot, Settings, Version, tally};
+use crate::{Ballot, Settings, Version, keys::Keys, tally};
 
 pub(crate) fn merge(
     version: Version,
@@ -21,7 +21,11 @@ pub(crate) fn merge(
         .iter()
         .find_map(|ballot| ballot.vote.handover.as_ref());
     let named = old.next_handover.as_ref().filter(|_| handover.is_none());
-    let (keys, earlier_revocations) = crate::keys::merge(network, old, handover, ballots);
+    let Keys {
+        keys,
+        earlier_revocations,
+        former_keys,
+    } = crate::keys::merge(version, network, old, handover, ballots);
     let digests: Vec<Digest> = ballots.iter().map(|ballot| ballot.digest).collect();
     let needed = tally::majority_of_seats(network);
     Body {
@@ -47,6 +51,7 @@ pub(crate) fn merge(
         handovers: old.handovers.iter().chain(handover).cloned().collect(),
         keys,
         earlier_revocations,
+        former_keys,
         sealing_keys: crate::keys::sealing_keys(network, old, handover, ballots),
         next_handover: next_handover(period, named, ballots),
         ..Body::default()

@@ -6,20 +6,40 @@ use lanternway_format::{
     Body, Handover, Height, KeyRecord, MAX_BATCH_LEAD, Network, PublicKey, Revocation, Seat,
 };
 
-use crate::{Ballot, is_expired};
+use crate::{Ballot, Version, is_expired};
 
-/// The `key` lines, and the earlier revocations that still matter.
+/// As in a [`Body`].
+pub(crate) struct Keys {
+    pub keys: Vec<KeyRecord>,
+    pub earlier_revocations: Vec<Revocation>,
+    pub former_keys: BTreeMap<PublicKey, KeyRecord>,
+}
+
 pub(crate) fn merge(
+    version: Version,
     network: &Network,
     old: &Body,
     handover: Option<&Handover>,
     ballots: &[Ballot<'_>],
-) -> (Vec<KeyRecord>, Vec<Revocation>) {
+) -> Keys {
     let height = old.height.next();
     let vacated = handover.filter(|handover| changes_identity(network, old, handover));
     let stays = |seat| vacated.is_none_or(|handover| handover.seat != seat);
     let kept = old.keys.iter().filter(|record| stays(record.seat));
     let mut records: BTreeMap<_, _> = kept.map(|record| (record.seat, *record)).collect();
+
+    // A revocation belongs to the identity, so it leaves the seat with it, and comes back with it.
+    let mut former_keys = BTreeMap::new();
+    if version >= Version::V4 {
+        former_keys.clone_from(&old.former_keys);
+        if let Some(handover @ &Handover { seat, .. }) = vacated {
+            let revoking =
+                (old.keys.iter()).find(|it| it.seat == seat && it.revocation().is_some());
+            former_keys.extend(leaver(network, old, handover).zip(revoking.copied()));
+            let returning = former_keys.remove(&handover.member.identity);
+            records.extend(returning.map(|record| (seat, KeyRecord { seat, ..record })));
+        }
+    }
 
     let own = ballots
         .iter()
@@ -57,7 +77,11 @@ pub(crate) fn merge(
         pair[0].seat == pair[1].seat && !is_expired(pair[1].since.after(MAX_BATCH_LEAD), height)
     };
     let earlier = all.windows(2).filter(matters).map(|pair| pair[0]).collect();
-    (records.into_values().collect(), earlier)
+    Keys {
+        keys: records.into_values().collect(),
+        earlier_revocations: earlier,
+        former_keys,
+    }
 }
 
 /// The `sealing-key` lines. A seat keeps its key while its authority is away, but not for a newcomer.
@@ -78,9 +102,14 @@ pub(crate) fn sealing_keys(
 
 /// Whether the seat goes to another authority, and not just to another address.
 fn changes_identity(network: &Network, old: &Body, handover: &Handover) -> bool {
+    leaver(network, old, handover) != Some(handover.member.identity)
+}
+
+/// The identity that has the seat before this hand-over.
+fn leaver(network: &Network, old: &Body, handover: &Handover) -> Option<PublicKey> {
     let earlier = (old.handovers.iter()).rfind(|earlier| earlier.seat == handover.seat);
     let leaver = earlier
         .map(|earlier| &earlier.member)
         .or(network.founders().member(handover.seat));
-    leaver.is_none_or(|leaver| leaver.identity != handover.member.identity)
+    leaver.map(|leaver| leaver.identity)
 }

@@ -2,10 +2,7 @@
 //!
 //! The choice follows from the parent and the agreed votes alone, and is the same in every version.
 
-use std::{
-    cmp::{Ordering, Reverse},
-    collections::BTreeMap,
-};
+use std::{cmp::Ordering, collections::BTreeMap};
 
 use lanternway_format::{
     Body, MergeOrder, MergePlan, Network, Period, SignedDescriptor, UnverifiedDocument,
@@ -99,7 +96,7 @@ impl Merges {
             .filter_map(|ballot| ballot.vote.settings.merge.order.as_ref());
         let order = orders
             .filter(|order| plan.allows(order, network.founders()).is_ok())
-            .max_by_key(|order| (order.from, order.until, Reverse(order.version)));
+            .max_by_key(|order| order.rank());
         if let Some(order) = order {
             plan.before = match order.version.cmp(&plan.next) {
                 Ordering::Greater => Some(used),

@@ -3,7 +3,7 @@
 mod world;
 
 use lanternway_format::{
-    Body, Epoch, Handover, Height, KeyCertificate, Period, Revocation, Revoked, Seat,
+    Body, Epoch, Handover, Height, KeyCertificate, KeyRecord, Period, Revocation, Revoked, Seat,
     UnverifiedDocument, testing,
 };
 use lanternway_merge::Vote;
@@ -114,4 +114,41 @@ fn a_sealing_key_stays_while_its_authority_is_away_but_not_for_a_newcomer() {
         assert_eq!(body.sealing_keys.contains_key(&Seat(0)), is_kept);
         member.identity = key;
     }
+}
+
+#[test]
+fn a_revocation_leaves_the_seat_with_its_identity_and_comes_back_with_it() {
+    let mut world = World::new([]);
+    let revoked = world.revoke(2).keys[8];
+    let founders = world.test.network.founders().clone();
+    let stand_in = testing::member(9, &testing::key("newcomer", 0));
+    let hand_over = |world: &mut World, epoch: u32, seat, member| {
+        let handover = Handover {
+            epoch: Epoch(epoch),
+            from: Period(epoch.into()),
+            seat: Seat(seat),
+            member,
+            approvals: Vec::new(),
+        };
+        world.step(1, |vote| vote.handover = Some(handover.clone()));
+        let written = UnverifiedDocument::parse(world.parent.text(), &world.parent.annex_text());
+        Body::clone(written.unwrap().unverified_body())
+    };
+    let away = hand_over(&mut world, 1, 8, stand_in);
+    assert!(away.keys.iter().all(|record| record.revoked_below == 0));
+
+    // The vote with which it returns is judged by a document in which it has no seat.
+    let mut trust = world.test.trust();
+    let unseated = Body {
+        handovers: Vec::new(),
+        ..away
+    };
+    trust.learn(&trust.verify(world.test.sign_by(unseated, 0..6)).unwrap());
+    let member = founders.members()[8].clone();
+    assert!(trust.is_revoked(&member.identity, &world.key(1), Revoked::ByNow));
+
+    let back = hand_over(&mut world, 2, 7, member);
+    let seat = Seat(7);
+    assert_eq!(back.keys.last(), Some(&KeyRecord { seat, ..revoked }));
+    assert!(back.former_keys.is_empty());
 }

@@ -126,10 +126,14 @@ impl History {
             .map(|figure| figure.kilobytes_per_second)
     }
 
-    /// As [`own_figure`](Self::own_figure), or what the entry shows if this authority has lost it.
+    /// The figure of this revision. An authority may have missed uploads, so the entry's comes before
+    /// one that it remembers of another revision.
     pub fn own_figure_of(&self, profile: &Profile, listed: Option<&Entry>) -> Option<u32> {
-        let shown = listed.map(|entry| entry.bandwidth);
-        (self.own_figure(&profile.identity)).or(shown.filter(|bandwidth| *bandwidth > 0))
+        let remembered = self.own_figures.get(&profile.identity);
+        let of_it = remembered.filter(|figure| figure.revision == profile.revision);
+        let shown = listed.map(|entry| entry.bandwidth).filter(|it| *it > 0);
+        let figure = |it: &OwnFigure| it.kilobytes_per_second;
+        of_it.map(figure).or(shown).or(remembered.map(figure))
     }
 
     /// How many periods were recorded.
@@ -162,6 +166,11 @@ impl Uptime {
     /// In how many periods it was seen, up or down.
     pub fn known_periods(&self) -> u32 {
         self.known_periods
+    }
+
+    /// Whether it answered whenever this authority could tell.
+    pub fn was_never_down(&self) -> bool {
+        self.run == self.known_periods
     }
 
     /// The weighted mean length of its runs, the present one included, in whole periods.

@@ -1,6 +1,7 @@
 //! The authority's opinions on relays. `docs/authorities.md` states the rules for operators.
 
 mod bandwidth;
+mod case;
 mod history;
 mod knowledge;
 mod policy;
@@ -9,18 +10,18 @@ mod rules;
 mod tests;
 mod weights;
 
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use lanternway_format::{
-    Descriptor, Entry, Flags, Height, Period, Profile, Role,
-    admission::params::{FULL_WEIGHT_AGE, GUARD_AGE, Rules, UNMEASURED_WEIGHT},
+    Descriptor, Entry, Flags, Height, Period, Profile, Role, admission::params::Rules,
 };
-use lanternway_merge::{Opinion, Settings, continues, round_weight};
+use lanternway_merge::{Opinion, Settings, Version, round_weight};
 use lanternway_protocol::{Now, Subject};
 use tracing::{debug, warn};
 
 pub(crate) use bandwidth::Measurement;
 pub use bandwidth::{BandwidthError, BandwidthFile};
+use case::{Case, share_out};
 pub use history::{History, Uptime};
 pub(crate) use knowledge::Knowledge;
 pub use lanternway_merge::is_exit;
@@ -28,36 +29,21 @@ pub(crate) use policy::Policy;
 pub use rules::{MAX_CACHE_CAPACITY, MAX_UNMEASURED_WEIGHT, Merits, Thresholds};
 
 pub(crate) use weights::earned;
-use weights::{Basis, Shares, WeightClaim};
 
-use crate::prober::{Question, sweep_time};
+use crate::prober::{MIN_SUSPICIOUS_FAILURES, Question, sweep_time};
 
 /// With less history than this, an authority leaves `Stable` and `Guard` to the others, unless
 /// the network is so young that they know no more.
 const MIN_HISTORY_PERIODS: u64 = 24;
 
-/// When at least this many running relays fail at once, with most of the weight, the fault may be ours.
-const MIN_SUSPICIOUS_FAILURES: usize = 8;
-
-/// After this many periods the failures are believed, if any relay at all answers.
+/// When many running relays fail at once, with most of the weight, the fault may be ours. The failures
+/// are believed once others have been answering for this many periods.
 const DOUBT_PERIODS: u64 = 3;
 
 pub(crate) struct Judge {
     knowledge: Arc<Knowledge>,
     /// For each question, since when this authority has doubted its own failures.
     doubting_since: BTreeMap<Question, Period>,
-}
-
-/// What this authority has found out about a subject.
-struct Case<'a> {
-    subject: &'a Subject<'a>,
-    running: Option<bool>,
-    /// Whether a cache passed its test download.
-    serves: Option<bool>,
-    own_figure: Option<u32>,
-    measurement: Measurement,
-    is_exit: bool,
-    age: u32,
 }
 
 impl Judge {
@@ -78,7 +64,10 @@ impl Judge {
         let Knowledge {
             findings, network, ..
         } = &*self.knowledge;
-        let asked = subjects.iter().map(|Subject { profile, .. }| {
+        let asked = subjects.iter().map(|Subject { profile, listed }| {
+            // The merge counts this answer for the parent's second address, whatever an upload names.
+            let listed = listed.filter(|_| question == Question::Second);
+            let profile = listed.map_or(*profile, |entry| &entry.profile);
             Some((profile.identity, question.address(profile)?, question))
         });
         let mut answers = findings.fresh(sweep_time(network, subjects.len()), asked);
@@ -103,8 +92,11 @@ impl Judge {
             self.doubting_since.remove(&question);
             return answers;
         }
+        if !answers.contains(&Some(true)) {
+            self.doubting_since.remove(&question);
+        }
         let since = *self.doubting_since.entry(question).or_insert(period);
-        if period.0.abs_diff(since.0) < DOUBT_PERIODS || !answers.contains(&Some(true)) {
+        if period.0.abs_diff(since.0) < DOUBT_PERIODS {
             warn!(%period, "{failures} {question} failed at once, so this authority abstains on them; check its own network");
             for outcome in &mut answers {
                 *outcome = outcome.filter(|answered| *answered);
@@ -135,6 +127,7 @@ impl Judge {
             Flags::FAST
         };
         for (opinion, merits) in candidates {
+            let known = known - thresholds.undecided(&merits);
             opinion.known |= known;
             opinion.set |= known & thresholds.flags(&merits);
         }
@@ -149,20 +142,26 @@ impl lanternway_protocol::Judge for Judge {
             .map(|question| self.answers(subjects, period, question));
         let policy = self.knowledge.policy.borrow().clone();
         let rules = self.knowledge.rules();
+        let shows_measured = (self.knowledge.list.borrow().as_deref())
+            .is_some_and(|it| Version::of(it) >= Version::V4);
         let file = policy.fresh_measurements(now.wall);
 
         let mut history = self.knowledge.history();
-        let seen = subjects.iter().zip(&running);
-        history.record(
-            period,
-            seen.filter_map(|(subject, up)| Some((subject.profile.identity, (*up)?))),
-        );
+        // A key that has moved is two subjects, and is up if it answers at either address.
+        let mut seen = BTreeMap::new();
+        for (subject, up) in subjects.iter().zip(&running) {
+            if let Some(up) = up {
+                *seen.entry(subject.profile.identity).or_default() |= up;
+            }
+        }
+        history.record(period, seen);
         let case = |(index, subject): (usize, &'_ Subject<'_>)| Case {
             subject: &subjects[index],
             running: running[index],
             serves: serving[index],
             own_figure: history.own_figure_of(subject.profile, subject.listed),
             measurement: Measurement::of(&subject.profile.identity, file),
+            was_measured: (subject.listed.filter(|_| shows_measured)).map(Entry::is_measured),
             is_exit: is_exit(&subject.profile.policy),
             age: rules.age(
                 subject
@@ -179,7 +178,7 @@ impl lanternway_protocol::Judge for Judge {
         let held_back = cases.iter().enumerate().filter_map(|(index, case)| {
             let why = match case.serves {
                 Some(false) => "it failed a test download",
-                _ if weights[index] < wanted[index].0 => {
+                _ if weights[index] < wanted[index].weight => {
                     "its range of addresses has its full share"
                 }
                 _ => return None,
@@ -188,17 +187,21 @@ impl lanternway_protocol::Judge for Judge {
         });
         self.knowledge.held_back.send_replace(held_back.collect());
         let mut opinions = Vec::with_capacity(cases.len());
-        for ((case, mut weight), second_answers) in cases.iter().zip(weights).zip(seconds) {
-            let Subject { profile, listed } = case.subject;
+        for (index, case) in cases.iter().enumerate() {
+            let (Subject { profile, listed }, mut weight) = (case.subject, weights[index]);
             if let Measurement::Of(measured) = case.measurement
                 && let (Role::Relay, Some(entry)) = (profile.role, listed)
             {
-                weight =
-                    Some((history.quiet).vote(profile.identity, period, entry.weight, measured));
+                let quiet = (history.quiet).vote(profile.identity, period, entry.weight, measured);
+                // A weight that no scanner gave has taken in no measurement.
+                if case.was_measured != Some(false) {
+                    weight = Some(quiet);
+                }
             }
             opinions.push(Opinion {
                 weight: weight.map(round_weight),
-                second_answers,
+                measured: wanted[index].measured,
+                second_answers: seconds[index],
                 ..policy.verdicts(case)
             });
         }
@@ -241,15 +244,16 @@ impl Policy {
     fn verdicts(&self, case: &Case<'_>) -> Opinion {
         let profile = case.subject.profile;
         let is_relay = profile.role == Role::Relay;
-        // A bad exit that turned into a cache and back would otherwise return unmarked.
-        let is_marked = case.is_listed_as_bad();
+        // A bad exit could otherwise avoid the mark, or lose it, by turning into a cache and back.
+        let was_relay = (case.subject.listed).is_some_and(|it| it.profile.role == Role::Relay);
+        let can_be_bad = is_relay || was_relay || case.is_listed_as_bad();
         let verdicts = [
             (Flags::RUNNING, case.running),
             (Flags::VALID, Some(!self.config.reject.name(profile))),
             (Flags::EXIT, Some(is_relay && case.is_exit)),
             (
                 Flags::BAD_EXIT,
-                Some((is_relay || is_marked) && self.config.bad_exits.name(profile)),
+                Some(can_be_bad && self.config.bad_exits.name(profile)),
             ),
         ];
         let mut opinion = Opinion::default();
@@ -258,115 +262,5 @@ impl Policy {
             opinion.set.set(flag, verdict == Some(true));
         }
         opinion
-    }
-
-    /// What a case would get without its neighbours, and whether that was measured.
-    fn wanted(&self, case: &Case<'_>, rules: &Rules) -> (Option<u32>, bool) {
-        let profile = case.subject.profile;
-        let cap = self.cap(profile.role);
-        let up_to = |figure: Option<u32>, most: u32| figure.map(|figure| figure.min(most));
-        let earned = earned(rules, case.age, cap);
-        let listed = case.listed_weight();
-        let weight = match (profile.role, case.measurement) {
-            (Role::Cache, _) if rules.are_strict() => match case.serves {
-                Some(true) => up_to(case.own_figure, earned),
-                None if case.stays() => None,
-                // Only listed addresses get a test download. A cache that has moved gets no capacity, or it
-                // could avoid the test for ever by moving again.
-                Some(false) | None => Some(0),
-            },
-            (Role::Cache, _) => up_to(case.own_figure, earned),
-            (Role::Relay, Measurement::Of(measured)) => return (Some(measured), true),
-            (Role::Relay, Measurement::Missing) => up_to(
-                case.own_figure.or(listed),
-                earned.min(rules.get(UNMEASURED_WEIGHT)),
-            ),
-            // Only a majority with scanners lifts a weight past the cap. Without this, the loss
-            // of one scanner too many would cut every fast relay down at once.
-            (Role::Relay, Measurement::NoFile) => match listed.filter(|listed| *listed > cap) {
-                Some(measured) => return (up_to(case.own_figure, measured), true),
-                None => up_to(case.own_figure, earned),
-            },
-        };
-        (weight, false)
-    }
-}
-
-/// Each case's weight once its range has no more than its share, or `None` to abstain.
-fn share_out(
-    cases: &[Case<'_>],
-    wanted: &[(Option<u32>, bool)],
-    rules: &Rules,
-) -> Vec<Option<u32>> {
-    let mut weights: Vec<_> = wanted.iter().map(|(weight, _)| *weight).collect();
-    if !rules.are_strict() {
-        return weights;
-    }
-    let relays = (
-        Role::Relay,
-        Shares::RELAYS,
-        weights::relay_totals as weights::Totals,
-    );
-    for (role, shares, totals) in [relays, (Role::Cache, Shares::CACHES, weights::cache_totals)] {
-        let places = (0..cases.len()).filter(|index| cases[*index].subject.profile.role == role);
-        let claim = |index: usize| cases[index].claim(rules, wanted[index]);
-        let claims: Vec<_> = places.clone().map(claim).collect();
-        for (index, weight) in places.zip(weights::share_out(&claims, shares, totals)) {
-            weights[index] = weights[index].and(Some(weight));
-        }
-    }
-    weights
-}
-
-impl Case<'_> {
-    fn is_listed_as_bad(&self) -> bool {
-        let listed = self.subject.listed;
-        listed.is_some_and(|entry| entry.flags.contains(Flags::BAD_EXIT))
-    }
-
-    fn stays(&self) -> bool {
-        let Subject { profile, listed } = self.subject;
-        listed.is_some_and(|entry| continues(&entry.profile, profile))
-    }
-
-    fn listed_weight(&self) -> Option<u32> {
-        let Subject { profile, listed } = self.subject;
-        let same_role = listed.filter(|entry| entry.profile.role == profile.role);
-        same_role.map(|entry| entry.weight)
-    }
-
-    /// All but `wanted` follows from the parent and the uploads, so honest authorities agree on it.
-    fn claim(&self, rules: &Rules, (wanted, is_measured): (Option<u32>, bool)) -> WeightClaim {
-        let Subject { profile, listed } = *self.subject;
-        let listed_weight = self.listed_weight().unwrap_or(0);
-        let is_exit = self.is_exit;
-        // An upload that names another second address has yet to answer there.
-        let has_answered = |second: &_| {
-            listed
-                .is_some_and(|entry| entry.second_confirmed && entry.profile.ipv6 == Some(*second))
-        };
-        let second = profile.second_address().filter(has_answered);
-        let in_use = match listed {
-            Some(entry) => entry.is_usable().then_some(entry.flags),
-            None if is_exit => rules.is_founding().then_some(Flags::EXIT),
-            None => rules.is_founding().then_some(Flags::empty()),
-        };
-        WeightClaim {
-            wanted: wanted.unwrap_or(listed_weight),
-            listed: listed_weight,
-            basis: match self.age >= rules.get(FULL_WEIGHT_AGE) {
-                _ if is_measured => Basis::Measured,
-                true => Basis::Old,
-                false => Basis::Young,
-            },
-            addresses: [profile.address(), second.map(SocketAddr::V6)],
-            in_use,
-            // Clients exit wherever a policy allows their port, with or without the flag.
-            positions: [
-                self.age >= rules.get(GUARD_AGE),
-                true,
-                profile.policy.allows_any(),
-            ],
-        }
     }
 }

@@ -26,6 +26,8 @@ pub struct Merits {
     pub uptime: Uptime,
     /// Whether it has been listed for as long as `Guard` needs.
     pub is_of_age: bool,
+    /// Whether it has run for longer than this authority has watched it, without being seen down.
+    pub has_unwatched_past: bool,
     /// Whether this authority's scanner has yet to measure it.
     pub is_unmeasured: bool,
 }
@@ -42,6 +44,7 @@ impl Merits {
             weight,
             uptime,
             is_of_age: age >= rules.get(GUARD_AGE),
+            has_unwatched_past: uptime.was_never_down() && uptime.known_periods() <= age,
             is_unmeasured: rules.are_strict() && measurement == Measurement::Missing,
         }
     }
@@ -107,6 +110,21 @@ impl Thresholds {
         unmet.fold(Flags::FAST | Flags::STABLE | Flags::GUARD, |flags, it| {
             flags - it.flags
         })
+    }
+
+    /// Those that it misses only because this authority hasn't watched it for long enough. The medians
+    /// leave no slack, so one period without a probe would otherwise cost it them for a week.
+    pub fn undecided(&self, relay: &Merits) -> Flags {
+        let (mut unwatched, mut missed) = (Flags::empty(), Flags::empty());
+        for demand in self.demands(relay).iter().filter(|it| !it.is_met()) {
+            match demand.measure {
+                Measure::MeanRun | Measure::Known if relay.has_unwatched_past => {
+                    unwatched |= demand.flags
+                }
+                _ => missed |= demand.flags,
+            }
+        }
+        unwatched - missed
     }
 
     /// All that those flags ask of it.

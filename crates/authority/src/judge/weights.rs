@@ -67,12 +67,21 @@ pub struct WeightClaim {
     /// Its weight in the parent.
     pub listed: u32,
     pub basis: Basis,
-    /// Its first address, and its second if clients know it.
-    pub addresses: [Option<SocketAddr>; 2],
+    /// Its first address, its second if clients know it, and one that it is moving to.
+    pub addresses: [Option<SocketAddr>; 3],
     /// Its flags, if it is in use. Only then does it add to what the shares are of.
     pub in_use: Option<Flags>,
     /// Whether it may be a guard, a middle and an exit in the next document, running or not.
     pub positions: [bool; 3],
+}
+
+impl WeightClaim {
+    /// Adds the claim of the same key at the address that it is moving to.
+    pub fn join(&mut self, moved: Self) {
+        self.wanted = self.wanted.max(moved.wanted);
+        self.addresses[2] = moved.addresses[0];
+        self.positions = std::array::from_fn(|it| self.positions[it] || moved.positions[it]);
+    }
 }
 
 /// What a claim rests on.
@@ -86,8 +95,10 @@ pub enum Basis {
 
 /// The weight for each claim. `totals` gives the weight in each position of a path.
 pub fn share_out(claims: &[WeightClaim], limits: &[Shares], totals: Totals) -> Vec<u32> {
+    let without_young = Vec::from_iter(claims.iter().map(|it| f64::from(it.basis != Basis::Young)));
+    let has_only_young = totals(claims, &without_young).map(|total| total == 0.0);
     let groupings: Vec<_> = (limits.iter())
-        .map(|shares| Grouping::new(claims, *shares))
+        .map(|shares| Grouping::new(claims, *shares, has_only_young))
         .collect();
     let mut scales = vec![1.0; claims.len()];
     for _ in 0..PASSES {
@@ -142,10 +153,12 @@ struct Grouping {
     /// much. With few prefixes, all would otherwise be over their shares, and every weight would shrink to
     /// nothing.
     ordinary: f64,
+    /// The same for young entries, in each position that no others fill.
+    ordinary_young: [Option<f64>; 3],
 }
 
 impl Grouping {
-    fn new(claims: &[WeightClaim], shares: Shares) -> Self {
+    fn new(claims: &[WeightClaim], shares: Shares, has_only_young: [bool; 3]) -> Self {
         let mut groups = BTreeMap::<Prefix, Vec<usize>>::new();
         for (index, claim) in claims.iter().enumerate() {
             if claim.basis == Basis::Measured {
@@ -153,13 +166,20 @@ impl Grouping {
             }
             for address in claim.addresses.iter().flatten() {
                 let prefix = Prefix::of(address.ip(), shares.width);
-                groups.entry(prefix).or_default().push(index);
+                let group = groups.entry(prefix).or_default();
+                if group.last() != Some(&index) {
+                    group.push(index);
+                }
             }
         }
         let groups: Vec<_> = groups.into_values().collect();
         Self {
             shares,
-            ordinary: median(claims, &groups),
+            ordinary: median(claims, &groups, |claim| claim.basis == Basis::Old),
+            ordinary_young: std::array::from_fn(|position| {
+                let counts = |it: &WeightClaim| it.basis == Basis::Young && it.positions[position];
+                has_only_young[position].then(|| median(claims, &groups, counts))
+            }),
             groups,
         }
     }
@@ -169,14 +189,16 @@ impl Grouping {
     fn limit(&self, claims: &[WeightClaim], totals: [f64; 3], scales: &mut [f64]) {
         for group in &self.groups {
             for (position, total) in totals.into_iter().enumerate() {
-                // A position that nobody fills has no shares to keep.
-                if total == 0.0 {
-                    continue;
-                }
-                let mut room = (self.shares.all * total).max(self.ordinary);
+                let mut room = match total {
+                    // A position that nobody fills has no shares to keep.
+                    0.0 => f64::INFINITY,
+                    _ => (self.shares.all * total).max(self.ordinary),
+                };
                 for basis in [Basis::Old, Basis::Young] {
                     if basis == Basis::Young {
-                        room = room.min(self.shares.young * total);
+                        let share = self.shares.young * total;
+                        let floor = self.ordinary_young[position];
+                        room = floor.map_or(room.min(share), |floor| floor.max(share));
                     }
                     let is_in = |index: &&usize| {
                         claims[**index].basis == basis && claims[**index].positions[position]
@@ -195,13 +217,18 @@ impl Grouping {
     }
 }
 
-fn median(claims: &[WeightClaim], groups: &[Vec<usize>]) -> f64 {
-    let old = |group: &Vec<usize>| {
+/// The median, over the prefixes, of what those of their claims that count ask for.
+fn median(
+    claims: &[WeightClaim],
+    groups: &[Vec<usize>],
+    counts: impl Fn(&WeightClaim) -> bool,
+) -> f64 {
+    let sum = |group: &Vec<usize>| {
         let claims = group.iter().map(|index| &claims[*index]);
-        let old = claims.filter(|claim| claim.basis == Basis::Old);
-        old.map(|claim| u64::from(claim.wanted)).sum::<u64>()
+        let counted = claims.filter(|claim| counts(claim));
+        counted.map(|claim| u64::from(claim.wanted)).sum::<u64>()
     };
-    let mut sums: Vec<_> = groups.iter().map(old).filter(|sum| *sum > 0).collect();
+    let mut sums: Vec<_> = groups.iter().map(sum).filter(|sum| *sum > 0).collect();
     sums.sort_unstable();
     let middle = sums.len().saturating_sub(1) / 2;
     sums.get(middle).map_or(0.0, |sum| *sum as f64)

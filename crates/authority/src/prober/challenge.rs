@@ -3,13 +3,17 @@
 //! An authority makes one for every relay in each sweep, so it sends as few packets as it can. It
 //! uses only the HTTP library's parser, since its client's buffers and channels cost a third of a probe.
 
-use std::{io, net::SocketAddr};
+use std::{io, net::SocketAddr, time::Duration};
 
 use httparse::{EMPTY_HEADER, Header, Response, Status::Complete, parse_chunk_size};
 use lanternway_format::Signature;
+use rustix::{
+    io::Errno,
+    net::{self, AddressFamily, SocketFlags, SocketType, sockopt},
+};
 use tokio::{
     io::{AsyncReadExt as _, AsyncWriteExt as _},
-    net::{TcpSocket, TcpStream},
+    net::TcpStream,
 };
 
 /// A relay may answer from a web server of its own, which adds any headers that it likes.
@@ -19,16 +23,39 @@ const MAX_HEADERS: usize = 100;
 /// Each parse starts from the beginning, so a reply that came a byte at a time would be costly.
 const MAX_READS: usize = 64;
 
+/// Why there is no connection.
+#[derive(Debug, PartialEq, Eq)]
+pub enum NoConnection {
+    /// This host sent nothing, for want of a port, a file descriptor or a route.
+    NotAsked,
+    /// The error came from the network, where the far side can choose any that it likes.
+    Failed,
+}
+
 /// The request will go in the handshake's last packet. The connection ends with one reset when it is
 /// dropped, after which neither host has anything to remember.
-pub async fn connect(agent: SocketAddr) -> io::Result<TcpStream> {
-    let socket = match agent {
-        SocketAddr::V4(_) => TcpSocket::new_v4()?,
-        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+pub async fn connect(to: SocketAddr) -> Result<TcpStream, NoConnection> {
+    let stream = start_connecting(to).map_err(|_| NoConnection::NotAsked)?;
+    match stream.writable().await.and_then(|()| stream.take_error()) {
+        Ok(None) => Ok(stream),
+        _ => Err(NoConnection::Failed),
+    }
+}
+
+/// Tokio's `connect` gives one error for both steps, and its number doesn't say whose fault it is.
+fn start_connecting(to: SocketAddr) -> io::Result<TcpStream> {
+    let family = match to {
+        SocketAddr::V4(_) => AddressFamily::INET,
+        SocketAddr::V6(_) => AddressFamily::INET6,
     };
-    socket.set_zero_linger()?;
-    rustix::net::sockopt::set_tcp_quickack(&socket, false)?;
-    socket.connect(agent).await
+    let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+    let socket = net::socket_with(family, SocketType::STREAM, flags, None)?;
+    sockopt::set_socket_linger(&socket, Some(Duration::ZERO))?;
+    sockopt::set_tcp_quickack(&socket, false)?;
+    match net::connect(&socket, &to) {
+        Ok(()) | Err(Errno::INPROGRESS) => TcpStream::from_std(socket.into()),
+        Err(error) => Err(error.into()),
+    }
 }
 
 /// Sends the request, and gives the signature with which the reply's body begins.

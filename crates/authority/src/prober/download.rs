@@ -2,17 +2,19 @@
 
 use std::{
     collections::HashSet,
+    net::SocketAddr,
     sync::{Arc, Mutex, PoisonError},
     time::Duration,
 };
 
 use lanternway_format::{Digest, DocumentId, LeanDocument, Network, Trust};
 use lanternway_net::{
-    Endpoint, Tcp,
     http::{self, StatusCode},
     wire,
 };
 use lanternway_server::Archive;
+
+use super::{NoConnection, challenge};
 
 /// Room for the signatures and the head of a reply, on top of the document's own length.
 const SPARE_BYTES: usize = 16 << 10;
@@ -27,7 +29,7 @@ pub struct Downloads {
 struct Expected {
     base: Option<LeanDocument>,
     document: DocumentId,
-    text_bytes: usize,
+    limit_bytes: usize,
     /// Replies that were right. Caches send much the same bytes, so few need decoding.
     right: Mutex<HashSet<Digest>>,
 }
@@ -41,16 +43,25 @@ impl Downloads {
         }
     }
 
-    /// Whether a cache gives the document in use, or `None` if this authority has none itself.
-    pub async fn test(&self, cache: &Endpoint, timeout: Duration) -> Option<bool> {
+    /// Whether a cache gives the document in use, or `None` if this authority has none itself, or
+    /// can't ask.
+    pub async fn test(&self, cache: SocketAddr, timeout: Duration) -> Option<bool> {
         let expected = self.expected()?;
         let held = expected.base.as_ref().map_or(0, |base| base.period().0);
         let request = http::get(&wire::update_path(held));
-        let limit = expected.text_bytes + SPARE_BYTES;
-        let reply = http::exchange(&Tcp, cache, request, limit, timeout).await;
-        Some(reply.is_ok_and(|reply| {
-            reply.status() == StatusCode::OK && expected.is_met(&self.network, reply.body())
-        }))
+        let download = async {
+            let stream = challenge::connect(cache).await?;
+            let reply = http::send_on(Box::new(stream), &cache.into(), request).await;
+            let Some(reply) = reply.ok().filter(|it| it.status() == StatusCode::OK) else {
+                return Ok(None);
+            };
+            Ok(reply.into_body().collect(expected.limit_bytes).await.ok())
+        };
+        match tokio::time::timeout(timeout, download).await {
+            Ok(Ok(Some(reply))) => Some(expected.is_met(&self.network, &reply)),
+            Ok(Err(NoConnection::NotAsked)) => None,
+            _ => Some(false),
+        }
     }
 
     fn expected(&self) -> Option<Arc<Expected>> {
@@ -71,7 +82,7 @@ impl Downloads {
                 base: parent
                     .and_then(|parent| Some(self.archive.load(parent.period).ok()??.lean())),
                 document: document.id(),
-                text_bytes: document.body_bytes(),
+                limit_bytes: document.body_bytes() + SPARE_BYTES,
                 right: Mutex::default(),
             }));
         }
@@ -86,11 +97,13 @@ impl Expected {
         if right.contains(&digest) {
             return true;
         }
-        let base = self.base.as_deref();
-        let is_right = lanternway_codec::decode_lean(base, reply).is_ok_and(|rebuilt| {
-            rebuilt.digest() == self.document.digest
-                && Trust::new(network.clone()).verify(rebuilt).is_ok()
-        });
+        // The decoder reckons with lines of a usual length, and ours may be shorter.
+        let (base, most_rebuilt) = (self.base.as_deref(), 2 * self.limit_bytes);
+        let is_right =
+            lanternway_codec::decode_lean_within(base, reply, most_rebuilt).is_ok_and(|rebuilt| {
+                rebuilt.digest() == self.document.digest
+                    && Trust::new(network.clone()).verify(rebuilt).is_ok()
+            });
         is_right && right.insert(digest)
     }
 }

@@ -10,8 +10,15 @@ use std::{
 
 use lanternway_format::PublicKey;
 use tokio::time::Instant;
+use tracing::warn;
 
-use super::Question;
+use super::{MAX_PROBE_TIME, Question};
+
+/// When at least this many fail at once, the fault may be ours.
+pub const MIN_SUSPICIOUS_FAILURES: usize = 8;
+
+/// Neighbours in the sweep can be refused together, before any other has had time to answer.
+const MIN_OUTAGE: Duration = Duration::from_secs(1);
 
 pub type Asked = (PublicKey, SocketAddr, Question);
 
@@ -20,16 +27,72 @@ pub type Asked = (PublicKey, SocketAddr, Question);
 #[derive(Default)]
 pub struct Findings {
     hasher: RandomState,
-    latest: Mutex<HashMap<u64, Finding>>,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    latest: HashMap<u64, Finding>,
+    /// By question.
+    silences: [Silence; 3],
+}
+
+/// The time since anybody passed a question. If many begin to fail in it, this authority was probably
+/// cut off, and those failures say nothing of a relay.
+#[derive(Clone, Copy, Default)]
+struct Silence {
+    first_failure: Option<Instant>,
+    /// Those that were failing already are neither counted nor excused, or the dead could excuse each
+    /// other for ever.
+    new_failures: usize,
+    /// When the last outage began and ended.
+    last_outage: Option<(Instant, Instant)>,
+}
+
+impl Silence {
+    fn outage_since(&self, now: Instant) -> Option<Instant> {
+        let is_wide = self.new_failures >= MIN_SUSPICIOUS_FAILURES;
+        (self.first_failure).filter(|since| is_wide && now - *since >= MIN_OUTAGE)
+    }
+}
+
+impl State {
+    fn end_silence(&mut self, question: Question, now: Instant) {
+        let silence = &mut self.silences[question as usize];
+        if let Some(since) = silence.outage_since(now) {
+            warn!(
+                "all {question} failed for {:.0?}, so this authority disregards them; check its own network",
+                now - since
+            );
+            let during = |it: &&mut Finding| it.question == question && it.began_failing(since);
+            for finding in self.latest.values_mut().filter(during) {
+                finding.is_excused = true;
+            }
+            silence.last_outage = Some((since, now));
+        }
+        (silence.first_failure, silence.new_failures) = (None, 0);
+    }
 }
 
 #[derive(Clone, Copy)]
 struct Finding {
-    answered: bool,
+    question: Question,
+    /// The first of its present run of failures.
+    failing_since: Option<Instant>,
+    /// It failed in an outage that has ended.
+    is_excused: bool,
     at: Instant,
 }
 
 impl Finding {
+    fn answered(&self) -> bool {
+        self.failing_since.is_none()
+    }
+
+    fn began_failing(&self, since: Instant) -> bool {
+        self.failing_since.is_some_and(|first| first >= since)
+    }
+
     fn is_fresh(&self, now: Instant, sweep: Duration) -> bool {
         now - self.at <= sweep * 5 / 2
     }
@@ -38,16 +101,42 @@ impl Finding {
 impl Findings {
     pub fn record(&self, asked: Asked, answered: bool) {
         let (key, at) = (self.hasher.hash_one(asked), Instant::now());
-        self.lock().insert(key, Finding { answered, at });
+        let (question, state) = (asked.2, &mut *self.lock());
+        let was_failing_since = state.latest.get(&key).and_then(|it| it.failing_since);
+        let failing_since = (!answered).then(|| was_failing_since.unwrap_or(at));
+        let mut finding = Finding {
+            question,
+            failing_since,
+            is_excused: false,
+            at,
+        };
+        if answered {
+            state.end_silence(question, at);
+        } else {
+            let silence = &mut state.silences[question as usize];
+            silence.first_failure.get_or_insert(at);
+            silence.new_failures += usize::from(was_failing_since.is_none());
+            // Probes that were open when an outage ended may still run out of time.
+            finding.is_excused = (silence.last_outage).is_some_and(|(since, end)| {
+                finding.began_failing(since) && at - end <= MAX_PROBE_TIME
+            });
+        }
+        state.latest.insert(key, finding);
+    }
+
+    /// Notes an answer whose signature is yet to be checked. It shows that our own network works.
+    pub fn heard(&self, question: Question) {
+        self.lock().end_silence(question, Instant::now());
     }
 
     /// Whether the key answered, and how long ago.
     pub fn latest(&self, asked: Asked) -> Option<(bool, Duration)> {
-        let finding = *self.lock().get(&self.hasher.hash_one(asked))?;
-        Some((finding.answered, finding.at.elapsed()))
+        let finding = *self.lock().latest.get(&self.hasher.hash_one(asked))?;
+        Some((finding.answered(), finding.at.elapsed()))
     }
 
-    /// The outcome of each of these questions, where there is one of the last two and a half sweeps.
+    /// The outcome of each of these questions, where there is one of the last two and a half sweeps,
+    /// and it is not a failure in an outage of our own.
     pub fn fresh(
         &self,
         sweep: Duration,
@@ -55,10 +144,15 @@ impl Findings {
     ) -> Vec<Option<bool>> {
         // With the hashing done first, the lookups' waits for memory overlap.
         let keys = Vec::from_iter(questions.map(|asked| Some(self.hasher.hash_one(asked?))));
-        let (latest, now) = (self.lock(), Instant::now());
+        let (state, now) = (self.lock(), Instant::now());
         let outcome = |key: Option<u64>| {
-            let finding = latest.get(&key?).filter(|it| it.is_fresh(now, sweep))?;
-            Some(finding.answered)
+            let finding = state
+                .latest
+                .get(&key?)
+                .filter(|it| it.is_fresh(now, sweep))?;
+            let outage = state.silences[finding.question as usize].outage_since(now);
+            let is_ours = finding.is_excused || outage.is_some_and(|it| finding.began_failing(it));
+            (!is_ours).then_some(finding.answered())
         };
         keys.into_iter().map(outcome).collect()
     }
@@ -66,10 +160,11 @@ impl Findings {
     pub fn forget_old(&self, sweep: Duration) {
         let now = Instant::now();
         self.lock()
+            .latest
             .retain(|_, finding| finding.is_fresh(now, sweep));
     }
 
-    fn lock(&self) -> MutexGuard<'_, HashMap<u64, Finding>> {
-        self.latest.lock().expect("no holder panics")
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder panics")
     }
 }

@@ -108,7 +108,8 @@ impl Sweep {
                 for question in questions {
                     let at = question.address(&entry.profile);
                     if let Some((target, at)) = Target::of(&entry.profile).zip(at) {
-                        self.start(target, (target.identity, at, *question)).await;
+                        let asked = (target.identity, at, *question);
+                        self.start(unlisted.newest(target), asked).await;
                     }
                 }
             }
@@ -158,7 +159,10 @@ impl Sweep {
             Outcome::Passed => findings.record(asked, true),
             // A false answer spoils a whole batch, so a key has to pass by itself first.
             Outcome::Answered(answer) if !passed_before => findings.record(asked, is_true(&answer)),
-            Outcome::Answered(answer) => self.unchecked().push((asked, answer)),
+            Outcome::Answered(answer) => {
+                findings.heard(asked.2);
+                self.unchecked().push((asked, answer));
+            }
         }
     }
 
@@ -170,7 +174,7 @@ impl Sweep {
             return Outcome::Failed;
         }
         // In a box, or every probe's task would have room for a download.
-        match Box::pin(self.downloads.test(&at.into(), self.prober.timeout())).await {
+        match Box::pin(self.downloads.test(at, self.prober.timeout())).await {
             Some(true) => Outcome::Passed,
             Some(false) => Outcome::Failed,
             None => Outcome::NotAsked,

@@ -1,4 +1,4 @@
-//! Relays and caches whose uploads are certified, at an address that no list shows yet.
+//! Relays and caches whose uploads are certified, at an address or a probe port that no list shows yet.
 //!
 //! The next vote judges them, and it may be far off: before genesis, or during an outage. By then
 //! the probe that admitted them is too old, or was lost in a restart, so the sweep takes them too.
@@ -10,7 +10,6 @@ use std::{
 };
 
 use lanternway_format::{Body, Entry, Profile, PublicKey};
-use lanternway_merge::continues;
 
 use super::Target;
 
@@ -27,15 +26,13 @@ struct Waiting {
 impl Unlisted {
     pub fn add(&self, profile: &Profile, list: Option<&Body>) {
         let listed = list.and_then(|list| list.entry(&profile.identity));
-        let is_swept = listed.is_some_and(|entry| continues(&entry.profile, profile));
-        let Some(target) = Target::of(profile).filter(|_| !is_swept) else {
+        let Some(target) = Target::of(profile) else {
             return;
         };
+        let is_swept = listed.and_then(|entry| Target::of(&entry.profile)) == Some(target);
         let (revision, mut all) = (profile.revision, self.lock());
-        if all
-            .get(&target.identity)
-            .is_none_or(|known| known.revision <= revision)
-        {
+        // Beside an earlier upload it must be kept in any case, since that one may be listed first.
+        if (all.get(&target.identity)).map_or(!is_swept, |known| known.revision <= revision) {
             let waiting = Waiting {
                 target,
                 revision,
@@ -52,6 +49,13 @@ impl Unlisted {
             let listed = list.entry(identity).map(|entry| entry.profile.revision);
             listed < Some(waiting.revision) && waiting.lists <= Entry::IDLE_DOCUMENTS
         });
+    }
+
+    /// Where a listed key answers now. The next vote judges its upload, and its agent has left the old
+    /// probe port.
+    pub fn newest(&self, listed: Target) -> Target {
+        let waiting = self.lock().get(&listed.identity).map(|it| it.target);
+        (waiting.filter(|it| it.address == listed.address)).unwrap_or(listed)
     }
 
     pub fn count(&self) -> usize {

@@ -77,17 +77,11 @@ pub(crate) fn render_header<E>(body: &Body<E>, annex: Option<Digest>) -> Vec<u8>
     for (seat, key) in &body.sealing_keys {
         line!(out, "sealing-key {seat} {key}");
     }
-    for KeyRecord {
-        seat,
-        revoked_below,
-        revoked_since,
-        certificate,
-    } in &body.keys
-    {
-        line!(
-            out,
-            "key {seat} {revoked_below} {revoked_since} {certificate}"
-        );
+    for record in &body.keys {
+        line!(out, "key {}", spell_key(record));
+    }
+    for (identity, record) in &body.former_keys {
+        line!(out, "former-key {identity} {}", spell_key(record));
     }
     for Revocation { seat, below, since } in &body.earlier_revocations {
         line!(out, "revoked {seat} {below} {since}");
@@ -96,6 +90,25 @@ pub(crate) fn render_header<E>(body: &Body<E>, annex: Option<Digest>) -> Vec<u8>
         line!(out, "next-handover {named_in} {handover}");
     }
     with_unknown_lines(out, &body.unknown_lines)
+}
+
+fn spell_key(record: &KeyRecord) -> String {
+    let KeyRecord {
+        seat,
+        revoked_below,
+        revoked_since,
+        certificate,
+    } = record;
+    format!("{seat} {revoked_below} {revoked_since} {certificate}")
+}
+
+fn read_key(fields: &mut Fields<'_>) -> Result<KeyRecord, FieldError> {
+    Ok(KeyRecord {
+        seat: Seat(fields.next("a seat")?),
+        revoked_below: fields.next("a serial number")?,
+        revoked_since: fields.next("a height")?,
+        certificate: KeyCertificate::read(fields)?,
+    })
 }
 
 fn with_unknown_lines(known: Vec<u8>, unknown: &[UnknownLine]) -> Vec<u8> {
@@ -179,12 +192,10 @@ pub(super) fn read_header_line<E>(
             body.sealing_keys
                 .insert(Seat(fields.next("a seat")?), fields.next("a key")?);
         }
-        "key" => body.keys.push(KeyRecord {
-            seat: Seat(fields.next("a seat")?),
-            revoked_below: fields.next("a serial number")?,
-            revoked_since: fields.next("a height")?,
-            certificate: KeyCertificate::read(fields)?,
-        }),
+        "key" => body.keys.push(read_key(fields)?),
+        "former-key" => {
+            (body.former_keys).insert(fields.next("an identity key")?, read_key(fields)?);
+        }
         "revoked" => body.earlier_revocations.push(Revocation {
             seat: Seat(fields.next("a seat")?),
             below: fields.next("a serial number")?,

@@ -23,6 +23,9 @@ use crate::output::Output;
 /// Long enough for the operators to reach their offline keys.
 const LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
 
+/// How far the clock of the machine that drafts an order may be ahead of one that approves it.
+const CLOCK_SLACK: Duration = Duration::from_secs(3600);
+
 pub const EXAMPLE: &str = "Example:
   lanternway merge-order draft --network network.toml --document current.txt \\
       --merge 3 --out draft.toml";
@@ -95,6 +98,7 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         } => {
             check_absent(&out)?;
             let order = approve(&trust, &identity, &draft)?;
+            check_lifetime(&trust, &order)?;
             consent.ask(&terms(&trust, &order))?;
             (order, out)
         }
@@ -104,7 +108,10 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             // A folder without a signing key is no authority's.
             Keyring::new(&keys).signer()?;
             let order = combine(&trust, &approvals)?;
-            (order, merge_order::installed_path(&keys))
+            check_lifetime(&trust, &order)?;
+            let path = merge_order::installed_path(&keys);
+            check_outranks_installed(&trust, &document, &order, &path)?;
+            (order, path)
         }
     };
     let needed = check_usable(&trust, &document, &order, is_final)?;
@@ -151,6 +158,43 @@ fn combine(trust: &Trust, paths: &[PathBuf]) -> anyhow::Result<MergeOrder> {
         .check(trust.committee(), trust.network().id())
         .context("the order is not finished")?;
     Ok(combined)
+}
+
+/// A liar could keep an order that lasts longer for a worse day.
+fn check_lifetime(trust: &Trust, order: &MergeOrder) -> anyhow::Result<()> {
+    let last = (trust.network().schedule()).period_at(system_time() + LIFETIME + CLOCK_SLACK);
+    ensure!(
+        order.until <= last,
+        "the order lasts until period {}, and none may last more than seven days, which is period {last} by this machine's clock; check the clocks, or draft it again",
+        order.until
+    );
+    Ok(())
+}
+
+/// An authority carries one order, so installing an earlier one would erase the one that counts.
+fn check_outranks_installed(
+    trust: &Trust,
+    document: &LeanDocument,
+    order: &MergeOrder,
+    path: &Path,
+) -> anyhow::Result<()> {
+    // One that the authority can't read, or would pass over, counts for nothing.
+    let counting = merge_order::read(path, trust.network())
+        .ok()
+        .filter(|installed| {
+            (installed.check(trust.committee(), trust.network().id())).is_ok()
+                && check_usable(trust, document, installed, true).is_ok()
+        });
+    if let Some(installed) = counting {
+        ensure!(
+            order.rank() >= installed.rank(),
+            "{} holds a later order, for merge version {} from period {}, and that one counts; to replace it, draft a new one on the current document",
+            path.display(),
+            installed.version,
+            installed.from
+        );
+    }
+    Ok(())
 }
 
 /// Refuses an order that an authority would pass over, and returns how many approvals it needs.

@@ -11,7 +11,7 @@ use tempfile::{TempDir, tempdir};
 use crate::founding::{NAMES, found, init};
 use crate::support::{fail, run, succeed};
 
-const CURRENT: &str = "--network network.toml --document document";
+pub const CURRENT: &str = "--network network.toml --document document";
 
 /// A founded network with a document, a newcomer `j`, and a draft that gives it `c`'s seat.
 fn drafted() -> TempDir {
@@ -29,7 +29,7 @@ fn drafted() -> TempDir {
     folder
 }
 
-fn write_document(dir: &Path, edit: impl FnOnce(&mut Body)) {
+pub fn write_document(dir: &Path, edit: impl FnOnce(&mut Body)) {
     let network = TestNetwork {
         network: lanternway_files::read_network(&dir.join("network.toml"))
             .unwrap()

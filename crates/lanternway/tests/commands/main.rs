@@ -5,6 +5,7 @@ mod explain;
 mod fixtures;
 mod founding;
 mod handover;
+mod merge_order;
 mod saved;
 #[path = "../support/mod.rs"]
 mod support;

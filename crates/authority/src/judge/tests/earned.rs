@@ -325,3 +325,21 @@ fn a_bad_exit_is_voted_no_guard_whether_it_runs_or_not() {
         );
     }
 }
+
+#[test]
+fn where_all_exits_are_young_a_crowded_range_gets_no_more_than_the_others() {
+    let mut court = Court::new(0);
+    for wide in 0..4 {
+        court.add(1, wide, 1000, |entry| entry.listed_since = Height(0));
+    }
+    let young_exit = |entry: &mut Entry| {
+        aged(1)(entry);
+        exit(entry);
+    };
+    let lone = [10, 11, 12, 13].map(|wide| court.add(1, wide, 1000, young_exit));
+    let crowd = court.add(16, 20, 1000, young_exit);
+    (0..5).for_each(|_| drop(court.round()));
+    let weight = |range: Range| court.entries[range].iter().map(|it| it.weight).sum::<u32>();
+    assert_eq!(lone.map(weight), [20; 4]);
+    assert!(weight(crowd) <= 20);
+}

@@ -1,0 +1,75 @@
+//! Which merge orders the commands approve and install.
+
+use std::fs;
+use std::path::Path;
+
+use lanternway_files::merge_order;
+use tempfile::{TempDir, tempdir};
+
+use crate::founding::{NAMES, found};
+use crate::handover::{CURRENT, write_document};
+use crate::support::{fail, succeed};
+
+fn founded() -> TempDir {
+    let folder = tempdir().unwrap();
+    found(folder.path());
+    write_document(folder.path(), |_| {});
+    folder
+}
+
+/// Drafts an order, and moves its first and last periods.
+fn draft(dir: &Path, file: &str, later: u64, longer: u64) {
+    succeed(
+        dir,
+        &format!("merge-order draft {CURRENT} --merge 3 --out {file}"),
+    );
+    let network = lanternway_files::read_network(&dir.join("network.toml")).unwrap();
+    let mut order = merge_order::read(&dir.join(file), &network).unwrap();
+    (order.from.0, order.until.0) = (order.from.0 + later, order.until.0 + longer);
+    merge_order::write(&dir.join(file), &network, &order).unwrap();
+}
+
+fn approve(name: &str, file: &str) -> String {
+    format!(
+        "merge-order approve {CURRENT} --identity {name}/offline/identity.key --out {name}-{file} {file}"
+    )
+}
+
+/// Has six operators approve a draft, and returns the command that installs it.
+fn approved(dir: &Path, file: &str) -> String {
+    let mut command = format!("merge-order install {CURRENT} --keys a/keys");
+    for name in &NAMES[..6] {
+        succeed(dir, &approve(name, file));
+        command += &format!(" {name}-{file}");
+    }
+    command
+}
+
+#[test]
+fn an_earlier_order_does_not_replace_a_later_one() {
+    let folder = founded();
+    let dir = folder.path();
+    let [earlier, later] = [("earlier", 0), ("later", 1)].map(|(file, periods)| {
+        draft(dir, file, periods, 0);
+        approved(dir, file)
+    });
+    for install in [&earlier, &later, &later] {
+        succeed(dir, install);
+    }
+    let installed = || fs::read(merge_order::installed_path(&dir.join("a/keys"))).unwrap();
+    let before = installed();
+    fail(dir, &earlier, 1, "holds a later order");
+    assert_eq!(installed(), before);
+}
+
+#[test]
+fn an_order_that_lasts_more_than_seven_days_is_not_approved() {
+    let folder = founded();
+    draft(folder.path(), "lasting", 0, 100);
+    fail(
+        folder.path(),
+        &approve("a", "lasting"),
+        1,
+        "more than seven days",
+    );
+}
