@@ -94,6 +94,9 @@ impl Judge {
         }
         if !answers.contains(&Some(true)) {
             self.doubting_since.remove(&question);
+        } else if question == Question::Download {
+            // Clients can't wait while we doubt, and the caches that pass are the ones to send them to.
+            return answers;
         }
         let since = *self.doubting_since.entry(question).or_insert(period);
         if period.0.abs_diff(since.0) < DOUBT_PERIODS {

@@ -285,6 +285,15 @@ fn a_crowd_of_caches_that_stop_serving_together_is_not_taken_for_our_own_failure
 }
 
 #[test]
+fn caches_with_most_of_the_capacity_lose_it_at_once_unless_none_serves() {
+    let mut court = serving_caches(100);
+    court.downloads(&(0..100), false);
+    assert_eq!(court.round()[0].weight, None);
+    court.downloads(&(90..100), true);
+    assert_eq!(court.round()[0].weight, Some(0));
+}
+
+#[test]
 fn a_sanction_on_a_key_holds_for_another_key_with_its_id() {
     let mut court = Court::new(1);
     let mut twin = court.entries[0].profile.identity;
