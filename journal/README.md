@@ -151,6 +151,28 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 ### The merge and the votes
 
+- [Merge version 4](merge-version-4.md), which several of these share.
+- [A dead relay stayed `Running` behind a router's error](a-router-kept-a-dead-relay-running.md).
+- [Two liars chose a parameter while three operators were raising it](two-liars-chose-a-parameter.md).
+- [A relay that kept moving escaped `BadExit` and its scanners](a-moving-relay-escaped-its-judges.md).
+- [An opinion on one revision was applied to another](an-opinion-on-another-revision.md).
+- [Authorities that came back voted their own outage as the relays'](an-authority-voted-its-own-outage.md).
+- [An authority that missed an upload voted the old bandwidth for good](an-old-bandwidth-was-voted-for-good.md).
+- [One abstention cost a healthy relay `Stable` and `Guard` for a week](one-abstention-cost-a-guard-a-week.md).
+- [A relay that moved was counted twice](a-moving-relay-was-counted-twice.md).
+- [Lowering the cap on weights freed relays from their range's share](a-lower-cap-freed-relays-from-their-share.md).
+- [Lowering the cap on weights did nothing](a-lower-cap-did-nothing.md).
+- [The founding window opened again](the-founding-opened-again.md).
+- [A latecomer became a guard when a test relay was dropped](a-latecomer-became-a-founder.md).
+- [A retirement was forgotten by the merge that added it](a-retirement-was-forgotten-at-once.md).
+- [A relay that changed its probe port lost `Running`](a-new-probe-port-cost-running.md).
+- [A first measurement near a relay's own figure was never voted](a-first-measurement-was-never-voted.md).
+- [With no old exit, one address took 80% of the exits' weight](young-exits-had-no-share.md).
+- [Caches that served nothing kept their clients for three periods](idle-caches-kept-their-clients.md).
+- [A test download was expanded to the format's limit](a-test-download-expanded-without-limit.md).
+- [An earlier merge order erased a later one, and one could last for centuries](an-earlier-merge-order-erased-a-later.md).
+- [A revoked key counted again when its authority got a seat back](a-revoked-key-came-back-with-its-seat.md).
+
 ### Clients
 
 ### Downloads
