@@ -177,6 +177,24 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 ### Downloads
 
+- [Behind a proxy, 80 silent fallbacks hid the authorities](silent-fallbacks-hid-the-authorities.md).
+- [A running client never got past two lagging and two dead fallbacks](polls-never-reached-the-authorities.md).
+- [One lying fallback took a cold client to 1.5 GiB](abandoned-offers-filled-the-memory.md).
+- [One lying guard cost a client its place in every honest queue](a-promise-cost-a-place-in-a-queue.md).
+- [Liars hid the usable list in a missed period](an-endless-story-hid-the-usable-list.md).
+- [One prompt denial cut slow honest sources off](one-denial-cut-honest-sources-off.md).
+- [A client over 660 ms away was seen by all four guards](a-far-client-was-seen-by-all-its-guards.md).
+- [Fetching ahead showed a far client to witnesses and authorities](fetching-ahead-showed-a-far-client.md).
+- [A hinted cache was told the period held](a-hinted-cache-was-told-the-period-held.md).
+- [A guard could plant a prefix, and read it back](a-guard-planted-a-prefix.md).
+- [A second entry at a guard's address unsealed its requests](a-second-entry-unsealed-a-guard.md).
+- [An expired list's keys overruled a newer network file](an-expired-lists-keys-locked-a-client-out.md).
+- [A lone witness wasn't believed about a long text in a short snapshot](a-lone-witness-and-a-long-text.md).
+- [With `--from`, or as a lone witness, one server lifted the size limit](one-server-lifted-the-size-limit.md).
+- [A client read 2 MB for a delta of 2 kB](two-megabytes-for-a-short-delta.md).
+- [A fallback with a host name was its own second source](a-named-fallback-was-its-own-second-source.md).
+- [A fallback with a host name lifted the size limit by itself](a-named-fallback-lifted-the-size-limit.md).
+
 ### Following and serving
 
 - [Lost disks restarted the list while a silent fallback had it](a-silent-fallback-is-not-an-empty-one.md).

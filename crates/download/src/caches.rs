@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use lanternway_format::{LeanBody, Network, PublicKey, Seat, admission};
+use lanternway_format::{LeanBody, LeanEntry, Network, PublicKey, Seat, admission};
 use lanternway_net::Endpoint;
 use lanternway_net::seal::Hint;
 use rand::RngExt;
@@ -30,6 +30,10 @@ pub struct Caches {
     pub(super) listed: Table,
     pub(super) fallbacks: Table,
     pub(super) authorities: Table,
+    /// The witness that a listed address belongs to, where the network file spells it otherwise.
+    aliases: HashMap<Endpoint, Endpoint>,
+    /// The network file's key for each witness, which the list may have replaced.
+    file_keys: HashMap<Endpoint, PublicKey>,
     /// Decides which hinted addresses may be dialled. Without it, none.
     network: Option<Arc<Network>>,
 }
@@ -37,28 +41,34 @@ pub struct Caches {
 impl Caches {
     /// What a client knows from the network file and, unless it is cold, its newest document.
     pub fn new(network: &Arc<Network>, newest: Option<&LeanBody>) -> Self {
-        let entries = newest.iter().flat_map(|body| body.caches());
-        let listed = entries
-            .filter(|entry| entry.is_usable())
-            .filter_map(|entry| {
-                let mut addresses = entry.addresses();
-                let hint = Hint {
-                    address: addresses.next()?,
-                    second: addresses.next(),
-                    key: Some(entry.onion_key).filter(|key| key.0 != [0; 32]),
-                };
-                Some((hint, entry.weight))
-            });
+        let entries = Vec::from_iter(newest.iter().flat_map(|body| body.caches()));
         let fallbacks = network.fallbacks().iter();
-        Self {
-            listed: Table::default(),
-            fallbacks: Table::of_urls(
-                fallbacks.map(|url| (url, fallback_key(network, newest, url))),
-            ),
+        let fallbacks = fallbacks.map(|url| (url, fallback_key(network, newest, url)));
+        let witnesses = || fallbacks.clone().chain(authorities(network, newest));
+        let mut caches = Self {
+            fallbacks: Table::of_urls(fallbacks.clone()),
             authorities: Table::of_urls(authorities(network, newest)),
             network: Some(network.clone()),
+            ..Self::default()
+        };
+        for (url, key) in witnesses() {
+            let Ok(witness) = url.parse::<Endpoint>() else {
+                continue;
+            };
+            let id = network.fallback_identity(url).map(|it| it.id());
+            let is_its_own = |entry: &&&LeanEntry| {
+                Some(entry.id) == id
+                    || key.is_some() && key_of(entry) == key
+                    || entry.addresses().any(|it| witness == it.into())
+            };
+            let addresses = entries
+                .iter()
+                .filter(is_its_own)
+                .filter_map(|it| it.address());
+            (caches.aliases).extend(addresses.map(|it| (it.into(), witness.clone())));
+            (caches.file_keys).extend(network.sealing_key(url).map(|key| (witness, key)));
         }
-        .with_listed(listed)
+        caches.with_listed(unambiguous(&entries))
     }
 
     /// The same, with these caches and capacities in place of a document's.
@@ -75,6 +85,7 @@ impl Caches {
     pub fn only(&self, endpoint: &Endpoint) -> Self {
         Self {
             fallbacks: Table::new([(self.describe(endpoint), 1)]),
+            file_keys: self.file_keys.clone(),
             ..Self::default()
         }
     }
@@ -100,6 +111,16 @@ impl Caches {
         }
     }
 
+    /// One name for all of a server's addresses, so that it is never its own second source.
+    pub(super) fn name_of<'a>(&'a self, server: &'a Endpoint) -> &'a Endpoint {
+        let alias = self.aliases.get(server);
+        alias.filter(|_| !self.is_witness(server)).unwrap_or(server)
+    }
+
+    pub(super) fn file_key(&self, server: &Endpoint) -> Option<PublicKey> {
+        self.file_keys.get(server).copied()
+    }
+
     /// Whether the network file names this server.
     pub(super) fn is_witness(&self, server: &Endpoint) -> bool {
         self.fallbacks.get(server).is_some() || self.authorities.get(server).is_some()
@@ -121,13 +142,41 @@ impl Caches {
     }
 }
 
+fn key_of(entry: &LeanEntry) -> Option<PublicKey> {
+    Some(entry.onion_key).filter(|key| *key != PublicKey::default())
+}
+
+/// The usable caches and their capacities. Whoever shares a cache's host can list a second entry at
+/// its address, and must not unseal its requests or have them sealed to another key. So an entry
+/// without a key yields to any that has one, and an address that runs under two keys isn't used.
+fn unambiguous(entries: &[&LeanEntry]) -> Vec<(Hint, u32)> {
+    let mut sharers = HashMap::<_, Vec<&LeanEntry>>::new();
+    for entry in entries.iter().filter(|it| key_of(it).is_some()) {
+        sharers.entry(entry.address()).or_default().push(entry);
+    }
+    let is_contested = |entry: &LeanEntry| {
+        let mut others = sharers.get(&entry.address()).into_iter().flatten();
+        others.any(|it| key_of(entry).is_none_or(|key| it.is_usable() && it.onion_key != key))
+    };
+    let usable = (entries.iter()).filter(|it| it.is_usable() && !is_contested(it));
+    let listed = usable.filter_map(|entry| {
+        let mut addresses = entry.addresses();
+        let hint = Hint {
+            address: addresses.next()?,
+            second: addresses.next(),
+            key: key_of(entry),
+        };
+        Some((hint, entry.weight))
+    });
+    listed.collect()
+}
+
 /// The list's key for a fallback replaces the file's only if the file names its entry. An address is
 /// no such proof: whoever shares the host, or is on the path to it, could list an entry there.
 fn fallback_key(network: &Network, newest: Option<&LeanBody>, url: &str) -> Option<PublicKey> {
     let listed = || {
         let id = network.fallback_identity(url)?.id();
-        let entry = newest?.caches().find(|entry| entry.id == id)?;
-        Some(entry.onion_key).filter(|key| *key != PublicKey::default())
+        key_of(newest?.caches().find(|entry| entry.id == id)?)
     };
     listed().or_else(|| network.sealing_key(url))
 }

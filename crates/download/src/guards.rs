@@ -158,6 +158,11 @@ impl Guards {
         }
     }
 
+    /// Takes a witness out of the stored order, so that those never tried may come before it.
+    pub(super) fn forget_witness(&mut self, server: &Endpoint) {
+        self.witnesses.retain(|other| other != server);
+    }
+
     /// Every guard withheld a list that a witness had. A new one is tried first, while there is room.
     pub(super) fn handle_betrayal(
         &mut self,

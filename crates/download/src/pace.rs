@@ -42,6 +42,8 @@ pub struct Retries {
     unanswered: u32,
     /// When the witnesses were first asked, and how many have been since.
     check: Option<(Timestamp, usize)>,
+    /// Whether a witness has failed since then.
+    is_doubted: bool,
 }
 
 /// One download to make.
@@ -62,6 +64,8 @@ pub enum Miss {
     Unanswered,
     /// A cache said that there is none.
     Denied,
+    /// A cache said so, and a witness failed.
+    Doubted,
     /// It brought an older list that may now be named. A cache whose clock is just short of the
     /// top gives the wanted one only to a client that holds that.
     Advanced,
@@ -73,7 +77,7 @@ impl Miss {
         match report.stale_answers() {
             0 => Self::Unanswered,
             _ if report.corroborated && report.source.is_some() => Self::Advanced,
-
+            _ if report.failed_witnesses > 0 => Self::Doubted,
             _ => Self::Denied,
         }
     }
@@ -84,12 +88,16 @@ impl Retries {
     ///
     /// A list that isn't due yet is likely to be missing everywhere. About one that is due, the
     /// witnesses are asked a few at a time, and each once a period, or an outage would swamp them.
+    /// But no such poll knows who failed in the last, so none may find that the authorities are
+    /// needed. So after a failure all are asked in one try: in the next period, or at once by a client
+    /// that has no usable list.
     pub fn next_try(&self, schedule: &Schedule, newest: Option<Period>, now: Timestamp) -> Try {
         let wanted = schedule
             .period_at(now)
             .max(newest.map_or(Period(0), Period::next));
         let is_due = now >= schedule.deadline(wanted) || wanted <= schedule.period_at(now);
         let skip = self.witnesses_asked(schedule, now);
+        let has_usable = newest.is_some_and(|newest| now <= schedule.usable_until(newest));
         let step = if now < schedule.valid_after(wanted) {
             WITNESSES_BEFORE_THE_TOP
         } else {
@@ -99,10 +107,12 @@ impl Retries {
         Try {
             wanted,
             time_to_top: time_to_top(schedule, wanted, now),
-            witnesses: if is_due && count > 0 {
-                Witnesses { skip, count }
-            } else {
+            witnesses: if !is_due || count == 0 {
                 Witnesses::NONE
+            } else if self.is_doubted && (skip == 0 || !has_usable) {
+                Witnesses::ALL
+            } else {
+                Witnesses { skip, count }
             },
         }
     }
@@ -124,6 +134,7 @@ impl Retries {
                 .filter(|_| last.witnesses.skip > 0)
                 .map_or(now, |(began, _)| began);
             self.check = Some((began, asked));
+            self.is_doubted = miss == Miss::Doubted || self.is_doubted && last.witnesses.skip > 0;
         }
         if miss == Miss::Advanced {
             return now;

@@ -36,6 +36,8 @@ pub struct Report {
     pub arrivals: Vec<(Duration, u64)>,
     /// What went wrong on the way, in order.
     pub faults: Vec<Fault>,
+    /// How many witnesses failed or stayed silent.
+    pub failed_witnesses: usize,
     /// What each server that was not hinted at said the time was.
     pub times: Vec<ServerTime>,
 }

@@ -14,6 +14,8 @@ const GROWTH: usize = 4;
 const LEAST_HELD_BYTES: usize = 3 << 19;
 /// A snapshot is two fifths of its text, so a quarter of the limit is well over the list held.
 const TEXT_PER_WIRE_BYTE: usize = 4;
+/// The most that a server is believed about when there is no other to ask: over 100,000 relays.
+const LONE_TEXT_BYTES: usize = 32 << 20;
 
 /// What one download may read and expand, given what servers have claimed so far.
 #[derive(Clone, Debug)]
@@ -30,12 +32,13 @@ pub struct Outsized;
 
 impl SizeLimit {
     /// For a client whose list has `held_bytes` of text. A client that was told to ask one server
-    /// has nobody to compare with, and only the format's own limits hold.
+    /// has nobody to compare with, and believes it as far as a lone witness.
     pub fn new(caches: &Caches, held_bytes: usize) -> Self {
+        let text_bytes = held_bytes.max(LEAST_HELD_BYTES) * GROWTH;
         Self {
             text_bytes: match caches.is_one_server() {
-                true => usize::MAX,
-                false => held_bytes.max(LEAST_HELD_BYTES) * GROWTH,
+                true => text_bytes.max(LONE_TEXT_BYTES),
+                false => text_bytes,
             },
             claims: Vec::new(),
         }
@@ -62,6 +65,7 @@ impl SizeLimit {
         }
         // Twice as much, since the two updates may differ in their signatures and their padding.
         let claimed = wire_bytes.saturating_mul(2 * TEXT_PER_WIRE_BYTE);
+        let server = caches.name_of(server);
         let is_witness = caches.is_witness(server);
         for (other, other_is_witness, other_claimed) in &self.claims {
             if other != server && (is_witness || *other_is_witness) {
@@ -71,9 +75,17 @@ impl SizeLimit {
         self.claims.push((server.clone(), is_witness, claimed));
     }
 
-    /// Takes a lone witness's word, for a client that has no list and has found nobody else.
-    pub(crate) fn believe_any_witness(&mut self) {
-        let witnessed = self.claims.iter().filter(|(_, is_witness, _)| *is_witness);
-        self.text_bytes = witnessed.fold(self.text_bytes, |most, (.., bytes)| most.max(*bytes));
+    /// Takes a lone witness's word, for a client that has no list, unless one of those who `answered`
+    /// is another server. Returns that witness if the limit has risen.
+    pub(crate) fn believe_lone_witness<'a>(
+        &mut self,
+        mut answered: impl Iterator<Item = &'a Endpoint>,
+    ) -> Option<&Endpoint> {
+        let (witness, ..) = self.claims.iter().rfind(|(_, is_witness, _)| *is_witness)?;
+        let is_believed = self.text_bytes < LONE_TEXT_BYTES && answered.all(|it| it == witness);
+        is_believed.then(|| {
+            self.text_bytes = LONE_TEXT_BYTES;
+            witness
+        })
     }
 }

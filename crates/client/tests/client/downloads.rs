@@ -115,7 +115,6 @@ fn each_kind_of_bad_guard_is_left_within_about_a_second_and_asked_second_from_th
                 Net::of(&[conduct, Honest]),
                 streams_only(Net::of(&[conduct, Honest])),
             ] {
-                net.held_bytes = 1_200_000;
                 let run = net.warm(0);
                 assert_eq!(run.report.source, Some(address(1).into()), "{conduct:?}");
                 assert!(run.took < SECOND, "{conduct:?} took {:?}", run.took);
@@ -259,9 +258,13 @@ fn a_client_two_seconds_away_is_seen_by_no_witness() {
 }
 
 #[test]
-fn the_last_guard_is_asked_within_a_second_when_the_others_are_silent() {
+fn the_last_guard_is_asked_after_two_seconds_when_the_others_are_silent() {
     let run = Net::of(&[Silent, Silent, Silent, Honest, Silent]).warm(0);
-    assert_eq!(run.took, 2 * Policy::DIRECT.patience + ROUND_TRIP);
+    let wait = 6 * Policy::DIRECT.patience;
+    assert_eq!(run.took, wait + ROUND_TRIP);
+    // Until then the client may merely be far away.
+    let mut early = run.requests.iter().filter(|(time, ..)| *time < wait);
+    assert!(early.all(|(_, to, _)| *to < 2));
 }
 
 #[test]
@@ -334,9 +337,7 @@ fn while_every_cache_is_full_a_witness_is_asked_again_far_less_often_than_a_guar
 #[test]
 fn an_endless_delta_is_not_read_while_another_cache_may_do_better() {
     on_both_releases(|| {
-        let mut net = Net::of(&[Endless, Endless, Endless, Honest]);
-        net.held_bytes = 1_200_000;
-        let run = net.warm(0);
+        let run = Net::of(&[Endless, Endless, Endless, Honest]).warm(0);
         assert_eq!(
             (run.report.outcome, run.report.wire_bytes),
             (Outcome::Current, DELTA_BYTES as u64)

@@ -13,7 +13,6 @@ use crate::sim::{self, Net};
 use crate::world::PERIOD;
 
 #[test]
-#[should_panic] // A known issue.
 fn a_far_client_is_seen_by_two_guards_at_most_once_it_has_been_answered() {
     for round_trip_ms in [600, 700] {
         let mut net = Net::of(&[sim::Conduct::Honest; 5]);
@@ -28,7 +27,6 @@ fn a_far_client_is_seen_by_two_guards_at_most_once_it_has_been_answered() {
 
 /// With periods of a minute, a client may fetch ahead as late as 4 s before the top.
 #[tokio::test(start_paused = true)]
-#[should_panic] // A known issue.
 async fn a_far_client_that_fetches_ahead_is_seen_by_no_witness_while_nothing_fails() {
     for round_trip_ms in [300, 800] {
         let mut stage = Stage::new(PERIOD, 10..14);
@@ -63,7 +61,6 @@ async fn a_far_client_that_fetches_ahead_is_seen_by_no_witness_while_nothing_fai
 
 /// Someone on a cache's host lists a second cache at its address, and answers probes at another port.
 #[tokio::test(start_paused = true)]
-#[should_panic] // A known issue.
 async fn a_keyless_entry_at_a_guards_address_does_not_unseal_its_requests() {
     for is_shadowed in [false, true] {
         let stage = Stage::new(HOUR, 0..0);
@@ -83,9 +80,23 @@ async fn a_keyless_entry_at_a_guards_address_does_not_unseal_its_requests() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn nothing_is_sealed_to_a_second_key_at_a_caches_address() {
+    let stage = Stage::new(HOUR, 10..11);
+    let mut shadow = cache(1, true);
+    (shadow.profile.ipv4, shadow.profile.probe_port) = (cache(0, true).profile.ipv4, Some(7));
+    let caches = [cache(0, true), shadow];
+    let [old, new] = [98, 100].map(|period| stage.list(period, &caches, 0..9));
+    for servers in [0..1, 10..11] {
+        stage.serve(servers, &holding(&[&old, &new]), NO_QUEUE);
+    }
+    let client = stage.client().holding(old).build().unwrap();
+    assert_eq!(refresh(&client).await.0, Some(100));
+    assert!(!stage.dialled.lock().unwrap().contains(&0));
+}
+
 /// The client's list is too old for deltas. Its fallback is busy, and hints at a cache that lies.
 #[tokio::test(start_paused = true)]
-#[should_panic] // A known issue.
 async fn a_hinted_cache_that_offers_a_delta_is_not_told_the_period_held() {
     for offers_delta in [false, true] {
         let stage = Stage::new(HOUR, 10..11);
@@ -141,7 +152,6 @@ fn false_blocks(opened: &Opened, period: u64) -> Vec<u8> {
 /// Through a proxy, the first guard of a client that is up to date sends half of an update of its own
 /// making. It then hangs up, or goes silent. The second guard says that there is nothing new.
 #[tokio::test(start_paused = true)]
-#[should_panic] // A known issue.
 async fn a_guard_that_hangs_up_leaves_no_prefix_of_its_own_to_read_back() {
     for pause in [Duration::ZERO, 5 * SECOND / 2] {
         let (stage, state) = (Stage::new(HOUR, 10..18), tempfile::tempdir().unwrap());

@@ -12,7 +12,6 @@ use crate::scripted::*;
 use crate::world::{World, listing};
 
 #[tokio::test(start_paused = true)]
-#[should_panic] // A known issue.
 async fn one_lying_guard_does_not_cost_a_client_its_place_in_an_honest_queue() {
     for lies in [false, true] {
         let stage = Stage::new(HOUR, 10..18);
@@ -46,7 +45,6 @@ async fn one_lying_guard_does_not_cost_a_client_its_place_in_an_honest_queue() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic] // A known issue.
 async fn two_lying_fallbacks_do_not_hide_the_usable_list_in_a_missed_period() {
     for liars in 0..=2 {
         let stage = Stage::new(HOUR, 10..18);
@@ -61,7 +59,6 @@ async fn two_lying_fallbacks_do_not_hide_the_usable_list_in_a_missed_period() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic] // A known issue.
 async fn one_lying_fallback_that_starts_quickly_does_not_hide_the_usable_list_for_minutes() {
     for at_once in [0, 1_390_000] {
         let stage = Stage::new(HOUR, 10..18);
@@ -77,7 +74,6 @@ async fn one_lying_fallback_that_starts_quickly_does_not_hide_the_usable_list_fo
 
 /// The download takes 32 kbit/s for the slowest link, and 16 KiB for a short delta.
 #[tokio::test(start_paused = true)]
-#[should_panic] // A known issue.
 async fn one_guard_that_denies_the_list_does_not_cut_every_short_delta_off_on_a_slow_link() {
     for first in [Conduct::Busy, Conduct::Honest] {
         let world = World::new((10..18).map(address));
@@ -110,7 +106,6 @@ async fn one_guard_that_denies_the_list_does_not_cut_every_short_delta_off_on_a_
 
 /// The honest servers are loaded, and take 3 s to answer. The limit on silence is 10 s.
 #[tokio::test(start_paused = true)]
-#[should_panic] // A known issue.
 async fn one_prompt_denial_does_not_cut_slow_honest_answers_off() {
     for liars in [0, 1] {
         let stage = Stage::new(HOUR, 10..14);
@@ -131,7 +126,6 @@ async fn one_prompt_denial_does_not_cut_slow_honest_answers_off() {
 
 /// Every server has another key than it had in period 5, and the network file has the new ones.
 #[tokio::test(start_paused = true)]
-#[should_panic] // A known issue.
 async fn the_keys_of_a_long_expired_list_do_not_overrule_a_newer_network_file() {
     for holds_old_list in [false, true] {
         let mut caches = Vec::from_iter((10..13).map(|number| cache(number, true)));
@@ -161,7 +155,6 @@ async fn the_keys_of_a_long_expired_list_do_not_overrule_a_newer_network_file() 
 
 /// The list has 8,000 relays with one long policy: 9 MB of text, in a snapshot of 400 kB.
 #[tokio::test(start_paused = true)]
-#[should_panic] // A known issue.
 async fn a_client_with_no_list_believes_a_lone_witness_about_a_long_text() {
     let ports = Vec::from_iter((1..160).map(|number| (10_000 + 2 * number).to_string()));
     let policy = format!("accept:{}", ports.join(","));
@@ -175,4 +168,29 @@ async fn a_client_with_no_list_believes_a_lone_witness_about_a_long_text() {
         let refresh = refresh.map(|it| it.directory.period().0);
         assert_eq!(refresh.map_err(|it| it.to_string()), Ok(100), "{witnesses}");
     }
+}
+
+/// Two guards deny the list at once, and every honest server takes 3 s to answer.
+#[tokio::test(start_paused = true)]
+async fn two_prompt_denials_do_not_cost_a_client_a_second_period() {
+    let stage = Stage::new(HOUR, 10..14);
+    let caches = [0, 1, 2, 3].map(|number| cache(number, true));
+    let [old, new] = [98, 100].map(|period| stage.list(period, &caches, 0..9));
+    stage.serve(0..2, &holding(&[&old]), NO_QUEUE);
+    for servers in [2..4, 10..14] {
+        stage.serve(servers.clone(), &holding(&[&old, &new]), NO_QUEUE);
+        stage.delay(servers, 3 * SECOND);
+    }
+    let client = stage.client().holding(old).build().unwrap();
+    assert_eq!(refresh(&client).await.0, Some(100));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_usable_list_is_fetched_beside_an_endless_story() {
+    let stage = Stage::new(HOUR, 10..18);
+    stage.serve(10..18, &holding(&[&stage.list(99, &[], 0..600)]), NO_QUEUE);
+    (10..12).for_each(|number| tell_endless_story(&stage, number, 100, 0));
+    let client = stage.client().build().unwrap();
+    let _still_reading = tokio::time::timeout(10 * SECOND, client.refresh()).await;
+    assert_eq!(client.directory().unwrap().period().0, 99);
 }

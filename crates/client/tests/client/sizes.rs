@@ -1,10 +1,15 @@
 //! One source can't make a client read or expand far more than the list that it holds.
 
+use std::time::Duration;
+
+use bytes::Bytes;
 use lanternway_client::AnnexError;
-use lanternway_client::download::Offence;
 use lanternway_codec::DecodeError;
+use lanternway_download::machine::{Action, Answer, Download, Event, Head, Request};
+use lanternway_download::{Guards, Job, Offence, Policy};
 use lanternway_format::testing::entry;
 use lanternway_format::{Document, Period};
+use lanternway_net::seal::Outline;
 
 use crate::mock::{Cache, Conduct::Honest, Links, address};
 use crate::sim::{self, HUGE_BASE, Net};
@@ -124,5 +129,106 @@ fn a_huge_outline_from_one_fallback_is_not_fetched_while_another_has_a_usual_one
         net.held_bytes = 0;
         let wire_bytes = net.cold(seed).report.wire_bytes;
         assert_eq!(wire_bytes, sim::SNAPSHOT_BYTES as u64, "seed {seed}");
+    }
+}
+
+/// One download from fallbacks that answer at once. `describe` gives the first one's outline each
+/// time that it is asked. It sends the first block of each, and then says that it has a newer one.
+/// The others have no list. Returns where each range that was asked for starts.
+fn ranges_asked_for(
+    fallbacks: usize,
+    is_only: bool,
+    describe: impl Fn(usize) -> Outline,
+) -> Vec<u64> {
+    let mut net = Net::without_guards(&vec![sim::Conduct::Honest; fallbacks]);
+    (net.fallbacks, net.keyed) = ((0..fallbacks).collect(), false);
+    let (caches, first) = (net.caches(false), address(0).into());
+    let caches = if is_only { caches.only(&first) } else { caches };
+    let job = Job {
+        policy: &Policy::TUNNELLED,
+        ..Job::new(&caches, None, Period(sim::WANTED))
+    };
+    let mut guards = Guards::default();
+    let mut download = Download::new(job, &mut guards);
+    let (mut now, mut servers) = (Duration::ZERO, std::collections::HashMap::new());
+    let (mut told, mut starts) = (0, Vec::new());
+    while let Some(timeout) = download.poll_timeout() {
+        let (id, request) = match download.poll_action() {
+            Some(Action::Ask { id, request }) => (id, request),
+            Some(Action::Connect { id, server }) => {
+                servers.insert(id, server.endpoint);
+                continue;
+            }
+            Some(_) => continue,
+            None => {
+                now = timeout;
+                download.handle_timeout(now);
+                continue;
+            }
+        };
+        let mut tell = |event| download.handle_event(now, id, event, &mut sim::Comparer(0));
+        match request {
+            _ if is_authority(&servers[&id]) => tell(Event::Failed(Offence::Status(500))),
+            _ if servers[&id] != first => tell(Event::Answer(Answer::Unchanged(None))),
+            Request::Range(range) => {
+                starts.push(range.start);
+                let head = |period| Head {
+                    period: Some(Period(period)),
+                    length: None,
+                    wait: Duration::ZERO,
+                };
+                if range.start > 0 {
+                    tell(Event::Answer(Answer::Range(head(sim::WANTED + 1), range)));
+                    continue;
+                }
+                let body = Bytes::from(vec![0; range.end as usize]);
+                let wire_bytes = body.len();
+                tell(Event::Answer(Answer::Range(head(sim::WANTED), range)));
+                tell(Event::Bytes { body, wire_bytes });
+            }
+            _ => {
+                tell(Event::Answer(Answer::Outline(describe(told))));
+                told += 1;
+            }
+        }
+    }
+    starts
+}
+
+fn is_authority(server: &lanternway_net::Endpoint) -> bool {
+    server.port >= address(5000).port()
+}
+
+fn zeros(length: usize) -> Outline {
+    Outline::of_parts(sim::WANTED, &vec![0; length], 0, &[])
+}
+
+#[test]
+fn the_blocks_of_a_story_are_dropped_when_its_source_tells_another() {
+    let first_blocks = |lengths: [usize; 2]| {
+        let starts = ranges_asked_for(1, false, |told| zeros(lengths[told % 2]));
+        starts.iter().filter(|start| **start == 0).count()
+    };
+    assert_eq!(first_blocks([500_000, 500_000]), 1);
+    // Were both kept, neither would be read from its start again.
+    assert!(first_blocks([500_000, 600_000]) > 2);
+}
+
+#[test]
+fn a_lone_server_is_believed_up_to_eight_mebibytes_and_only_if_no_other_answers() {
+    for (fallbacks, is_only, length, is_read) in [
+        (1, false, 8 << 20, true),
+        (1, false, (8 << 20) + 1, false),
+        (2, false, 8 << 20, false),
+        (1, true, 8 << 20, true),
+        (1, true, (8 << 20) + 1, false),
+    ] {
+        let outline = zeros(length);
+        let starts = ranges_asked_for(fallbacks, is_only, |_| outline.clone());
+        assert_eq!(
+            !starts.is_empty(),
+            is_read,
+            "{fallbacks}, {is_only}, {length}"
+        );
     }
 }

@@ -12,7 +12,7 @@ const AT_FIRST: f64 = 2.0;
 pub(super) struct Budget {
     /// About the policy's patience. It differs from client to client, so that they don't ask in step.
     step: Duration,
-    /// In requests, less what has been earned.
+    /// In requests.
     spent: f64,
 }
 
@@ -29,11 +29,5 @@ impl Budget {
 
     pub fn spend(&mut self, requests: u32) {
         self.spent += f64::from(requests);
-    }
-
-    /// A request that brought a checked block pays for the next. So a path that breaks every
-    /// connection after one block is still followed to the end.
-    pub fn earn(&mut self) {
-        self.spent -= 1.0;
     }
 }

@@ -8,13 +8,16 @@
 //! | `roster` | Who may see the client, and who is asked next |
 //! | `questions`, `opinions` | When and how sources are asked what they have |
 //! | `offers` | Which of the updates that they describe is fetched |
+//! | `doubts` | What the others' words count for against one of those |
 //! | `schedule` | Which holder is asked for which blocks |
 //! | `replies`, `blocks` | What the replies come to |
 //! | `forecast`, `fetch`, `inflow` | What to expect of an update, of a request and of the client's link |
+//! | `resumption` | What is kept for the next download |
 //! | `budget` | How many extra requests may be made |
 
 mod blocks;
 mod budget;
+mod doubts;
 mod fetch;
 mod forecast;
 mod inflow;
@@ -25,6 +28,7 @@ mod offers;
 mod opinions;
 mod questions;
 mod replies;
+mod resumption;
 mod roster;
 mod schedule;
 mod session;
@@ -35,12 +39,12 @@ use lanternway_net::wire::SMALL_BYTES;
 
 pub use self::blocks::Prefix;
 pub use self::message::{Action, Answer, Event, Head, LinkId, Request, Subject};
-use self::offer::Offer;
 use self::offers::Offers;
 use self::questions::{Finding, Questions};
+use self::resumption::Resumption;
 pub use self::roster::MAX_SEEN_BY;
 use self::roster::{Source, SourceId, SourceState};
-use self::session::{Delivery, SLOW, Session};
+use self::session::{Delivery, Session};
 use super::{Guards, Job, Offence, Outcome, Outsized, Receiver, Report, ServerTime};
 
 /// One download. Every time is counted from its start.
@@ -52,8 +56,7 @@ pub struct Download<'a> {
     session: Session<'a>,
     questions: Questions,
     offers: Offers,
-    /// What a later download could build on.
-    prefix: Option<Prefix>,
+    resumption: Resumption,
     outcome: Option<Outcome>,
     /// Who gave the newest update.
     deliverer: Option<SourceId>,
@@ -66,7 +69,7 @@ impl<'a> Download<'a> {
             session: Session::new(job, guards),
             questions: Questions::default(),
             offers: Offers::default(),
-            prefix: job.prefix.cloned(),
+            resumption: Resumption::new(job.prefix.cloned()),
             outcome: None,
             deliverer: None,
         };
@@ -147,7 +150,8 @@ impl<'a> Download<'a> {
             && self.questions.owns(id)
             && session.roster.guide(source).is_none()
         {
-            let server = session.roster[source].server.endpoint.clone();
+            let server = &session.roster[source].server.endpoint;
+            let server = session.job.caches.name_of(server).clone();
             let times = &mut session.report.times;
             times.retain(|other| other.server != server);
             times.push(ServerTime {
@@ -166,13 +170,18 @@ impl<'a> Download<'a> {
         if session.is_past(session.job.policy.time_limit) {
             self.outcome.get_or_insert(Outcome::TimedOut);
         }
-        if self.outcome.is_some() {
-            return;
+        if self.outcome.is_none() {
+            self.advance();
         }
+        self.resumption.update(&self.offers, &self.session);
+    }
+
+    fn advance(&mut self) {
+        let session = &mut self.session;
         // Much is decided anew once the link has room.
         session.is_past(session.inflow.busy_until);
         self.questions.handle_time(session);
-        if is_last_call(session) {
+        if is_last_call(&self.questions, &self.offers, session) {
             while let Some(source) = session.roster.next_unasked(session.now) {
                 self.questions.ask(source, session);
             }
@@ -181,8 +190,10 @@ impl<'a> Download<'a> {
         if let Some((leader, outlook)) = self.offers.leader(session) {
             opinions::ask(&mut self.questions, leader, outlook, session);
         } else if !self.questions.advance(session) {
-            if session.job.newest.is_none() {
-                session.limit.believe_any_witness();
+            if let Some(source) = believe_lone_witness(session) {
+                session.roster.mark_asked(source, session.now);
+                self.questions.ask(source, session);
+                return;
             }
             self.offers.advance(true, session);
             if self.offers.leader(session).is_none() {
@@ -193,7 +204,6 @@ impl<'a> Download<'a> {
                 });
             }
         }
-        self.keep_prefix();
     }
 
     /// The bytes that have come of the long update being fetched, and its length if known.
@@ -205,7 +215,7 @@ impl<'a> Download<'a> {
 
     /// What to give the next download as its [`Job::prefix`], should this one be cut short.
     pub fn prefix(&self) -> Option<&Prefix> {
-        self.prefix.as_ref()
+        self.resumption.prefix.as_ref()
     }
 
     /// Gives the account of the download, and leaves in the guards what was learnt.
@@ -219,12 +229,11 @@ impl<'a> Download<'a> {
         let is_witnessed = roster
             .independent()
             .any(|source| source.is_witness() && source.is_absent());
-        let agreeing = roster
-            .independent()
-            .filter(|source| source.state == SourceState::Absent(report.held));
+        let agreeing = roster.count(|source| source.state == SourceState::Absent(report.held));
+        report.failed_witnesses = roster.count(|it| it.is_witness() && it.has_failed());
         report.corroborated = report.held >= Some(job.wanted)
             || job.caches.is_one_server()
-            || is_witnessed && agreeing.count() >= 2;
+            || is_witnessed && agreeing >= 2;
         report
     }
 
@@ -256,52 +265,20 @@ impl<'a> Download<'a> {
         }
         if Some(period) > report.held {
             (self.deliverer, report.held) = (Some(source), Some(period));
-            self.prefix = None;
+            self.resumption.prefix = None;
         }
         let sender = &session.roster[source];
         if period >= session.job.wanted {
             self.outcome = Some(Outcome::Current);
-        } else if sender.state == SourceState::Offered && sender.server.key.is_some() {
-            // The server's sealed reply offered the wanted list. This older one came in plain text, so
-            // someone on the path may have sent it, and it doesn't show that the server is stale.
+        } else if delivery.period > Some(period)
+            || sender.state == SourceState::Offered && sender.server.key.is_some()
+        {
+            // The server offered a later list. Either it lied, or someone on the path sent this one in
+            // plain text. Neither shows that the server is stale, and it isn't asked again.
             session.blame(source, Offence::WrongRange);
         } else if session.roster[source].state != SourceState::Absent(Some(period)) {
             let newest = Some(period);
             session.blame(source, Offence::Stale { newest });
-        }
-    }
-
-    fn keep_prefix(&mut self) {
-        let session = &self.session;
-        // A server could give an outline of its own making, and see later who resumes it. So a second
-        // source must have given the same, unless no other has answered at all.
-        let has_answered = |it: &&Source| it.is_absent() || it.state == SourceState::Offered;
-        let needed = session
-            .roster
-            .independent()
-            .filter(has_answered)
-            .count()
-            .min(2);
-        let is_vouched = |offer: &Offer| {
-            let vouchers = offer
-                .vouchers()
-                .filter(|it| session.roster.guide(*it).is_none());
-            vouchers.count() >= needed
-        };
-        for offer in &self.offers.0 {
-            // If all of an update has come and it hasn't been accepted, it was false.
-            if let Some((_, blocks)) = &offer.blocks
-                && (blocks.missing == 0 || offer.is_alive() && !is_vouched(offer))
-            {
-                self.prefix.take_if(|prefix| blocks.is_source_of(prefix));
-            }
-        }
-        // A quick download has little to lose, and shouldn't wait for the disk.
-        if session.now > SLOW / 3
-            && let Some((leader, _)) = self.offers.leader(session)
-            && let Some((_, blocks)) = leader.blocks.as_ref().filter(|_| is_vouched(leader))
-        {
-            blocks.update_prefix(&mut self.prefix);
         }
     }
 
@@ -312,6 +289,9 @@ impl<'a> Download<'a> {
         let connected = links.only_connected.iter();
         let connected = connected.filter(|source| roster.guide(**source).is_none());
         (roster.guards).handle_datagrams(links.datagram_answered, connected.count());
+        if self.outcome == Some(Outcome::TimedOut) && roster.denials() == 0 {
+            roster.forget_failed_witnesses();
+        }
         let Some(source) = self.deliverer.filter(|_| report.held >= Some(job.wanted)) else {
             if report.stale_answers() > 0 {
                 roster.guards.handle_absence(job.caches);
@@ -332,10 +312,27 @@ impl<'a> Download<'a> {
     }
 }
 
+/// Lifts the size limit of a client that has no list, if it has found one witness and nobody else.
+/// Returns that witness if its update was refused as too large, and so must be asked for again.
+fn believe_lone_witness(session: &mut Session) -> Option<SourceId> {
+    session.job.newest.is_none().then_some(())?;
+    let roster = &session.roster;
+    let answered = roster.independent().filter(|it| it.has_answered());
+    let answered = answered.map(|it| &it.server.endpoint);
+    let witness = session.limit.believe_lone_witness(answered)?;
+    (roster.ids()).find(|it| roster[*it].server.endpoint == *witness && roster[*it].has_failed())
+}
+
 /// Whether to ask all remaining sources at once. In turn, bad ones could use up the time that a
-/// running client has left. Few downloads are still under way then, so it seldom costs anything.
-fn is_last_call(session: &mut Session) -> bool {
+/// running client has left. While none has done wrong, a client that is merely far away asks no more.
+fn is_last_call(questions: &Questions, offers: &Offers, session: &mut Session) -> bool {
     let patience = session.patience();
-    let top = session.job.time_to_top.filter(|top| session.now < *top);
-    top.is_some_and(|top| session.is_past(top.saturating_sub(patience * 5).max(patience)))
+    let Some(top) = session.job.time_to_top.filter(|top| session.now < *top) else {
+        return false;
+    };
+    let is_no_help = |it: &Source| it.has_failed() || it.is_absent() || it.is_busy();
+    session.is_past(top.saturating_sub(patience * 5).max(patience))
+        && (session.roster.count(is_no_help) > 0
+            || questions.is_any_late(session)
+            || (offers.leader(session)).is_some_and(|(_, it)| it.is_late() || it.finish > top))
 }

@@ -28,6 +28,8 @@ pub(super) struct Offer {
     pub length: Option<u64>,
     /// Without an outline, the update counts as one block that only the receiver can check.
     pub blocks: Option<(Subject, Blocks)>,
+    /// The sources whose word it rests on, whether or not they still hold it.
+    pub describers: Vec<SourceId>,
     /// The sources that gave the outline, with the signatures that each would end it with.
     pub tails: Vec<(SourceId, Way, Bytes)>,
     /// Their hints, which aren't followed until the offer is taken up.
@@ -40,6 +42,10 @@ pub(super) struct Offer {
     pub started: Option<Duration>,
     /// Whether it has been set aside, and no source has described it since.
     pub has_lost: bool,
+    /// Requests that have brought a checked block, and not yet paid for another. So a path that breaks
+    /// every connection after one block is followed to the end. They pay only for this update, since
+    /// anyone can make blocks that match an outline of their own.
+    pub earned: u32,
     /// When a block was last checked.
     pub progressed: Duration,
     /// When the first bytes came since it was taken up, and how many have.
@@ -201,6 +207,7 @@ impl Offer {
         Some(Delivery {
             source,
             way,
+            period: self.period,
             parts: blocks.parts().map(|(part, _)| part).chain([tail]).collect(),
             arrivals: arrivals.collect(),
             suspects: self.suspects.clone(),
@@ -249,6 +256,17 @@ impl Offer {
         self.close_fetches(session, |fetch| fetch.source == source);
         for holder in self.holders.extract_if(.., |it| it.source == source) {
             holder.link.inspect(|link| session.links.close(*link));
+        }
+    }
+
+    /// Takes back all that `source` said of this update.
+    pub fn retract(&mut self, source: SourceId, session: &mut Session) {
+        self.describers.retain(|it| *it != source);
+        self.tails.retain(|(from, ..)| *from != source);
+        self.hints.retain(|(_, from)| *from != source);
+        self.dismiss(source, session);
+        while let Some(holder) = self.holders.first().filter(|_| self.describers.is_empty()) {
+            self.dismiss(holder.source, session);
         }
     }
 

@@ -2,17 +2,19 @@
 //!
 //! The rule is the one for blocks: another offer is taken up when it would beat those under way by
 //! a margin, and one that is outdone is set aside. So a cache gains nothing by keeping a reply alive.
+//! A source has one story at a time, so it gains nothing by telling many.
 
 use lanternway_net::datagram;
 use lanternway_net::seal::Outline;
 use lanternway_net::wire::SMALL_BYTES;
 
 use super::blocks::Blocks;
-use super::fetch::{Carrier, Fetch, Outlook};
+use super::doubts;
+use super::fetch::{Carrier, Fetch, Outlook, Stage};
 use super::message::{Event, Head, LinkId, Subject};
 use super::offer::{LEEWAY_BYTES, Offer};
-use super::roster::{AUTHORITY_WITNESSES, Source, SourceId, SourceState};
-use super::session::{MARGIN, SLOW, Session, VERY_SLOW};
+use super::roster::SourceId;
+use super::session::{MARGIN, SLOW, Session};
 use crate::{Offence, Way};
 
 /// A source's description of an update.
@@ -35,8 +37,14 @@ impl Offers {
         let own = (told.outline.as_mut())
             .map(|(_, it)| (std::mem::take(&mut it.tail), std::mem::take(&mut it.hints)));
         let index = self.find_or_add(&head, told.outline, session);
+        let index = self.retract_all_but(index, source, session);
         let offer = &mut self.0[index];
         offer.has_lost = false;
+        if !offer.describers.contains(&source) {
+            offer.describers.push(source);
+        }
+        offer.tails.retain(|(from, ..)| *from != source);
+        offer.hints.retain(|(_, from)| *from != source);
         let subject = offer.blocks.as_ref().map(|(subject, _)| *subject);
         let holder = offer.add_holder(source);
         (holder.vouches, holder.is_silent) = (true, false);
@@ -98,7 +106,7 @@ impl Offers {
         }
     }
 
-    /// Runs the offers that are worth it. One that is stale, or states no length, is begun only
+    /// Runs the offers that are worth it. One that is stale, or of a doubtful length, is begun only
     /// `as_last_resort`.
     pub fn advance(&mut self, as_last_resort: bool, session: &mut Session) {
         loop {
@@ -110,7 +118,7 @@ impl Offers {
             }
             let mut running = self.0.iter_mut().filter(|it| it.started.is_some());
             let all_live = running.all(|offer| {
-                dismiss_if_denied(offer, session);
+                doubts::dismiss_if_denied(offer, session);
                 offer.advance(session);
                 offer.is_alive()
             });
@@ -122,9 +130,7 @@ impl Offers {
 
     /// The offer under way that should finish first, unless it is stale and another isn't.
     pub fn leader(&self, session: &Session) -> Option<(&Offer, Outlook)> {
-        let running = self.0.iter().filter(|offer| offer.started.is_some());
-        let outlooks = running.map(|offer| (offer, offer.outlook(session)));
-        outlooks.min_by_key(|(offer, outlook)| (session.is_stale(offer.period), *outlook))
+        self.leader_among(|_| true, session)
     }
 
     /// Blames the caches that are late or offered too much, as the download ends.
@@ -138,6 +144,51 @@ impl Offers {
                 }
             }
         }
+    }
+
+    fn leader_among(
+        &self,
+        allowed: impl Fn(&Offer) -> bool,
+        session: &Session,
+    ) -> Option<(&Offer, Outlook)> {
+        let running = self
+            .0
+            .iter()
+            .filter(|it| it.started.is_some() && allowed(it));
+        let outlooks = running.map(|offer| (offer, offer.outlook(session)));
+        outlooks.min_by_key(|(offer, outlook)| (session.is_stale(offer.period), *outlook))
+    }
+
+    /// Whether `offer` is worth having beside a leader that may be false, and so competes only with
+    /// other stale ones.
+    fn is_reserve(&self, offer: &Offer, session: &Session) -> bool {
+        session.is_stale(offer.period)
+            && session.is_usable(offer.period)
+            && !session.is_usable(session.report.held)
+            && (self.leader(session)).is_some_and(|(leader, outlook)| {
+                !session.is_stale(leader.period) && doubts::is_doubted(leader, outlook, session)
+            })
+    }
+
+    /// Takes back what `source` described before, and frees each offer that nobody stands by. The
+    /// leader is spared, as a period may have begun while others still hold it. Returns the new index.
+    fn retract_all_but(&mut self, index: usize, source: SourceId, session: &mut Session) -> usize {
+        let leader = self.leader(session).map(|(it, _)| std::ptr::from_ref(it));
+        let leader = self
+            .0
+            .iter()
+            .position(|it| Some(std::ptr::from_ref(it)) == leader);
+        let mut new_index = index;
+        for old in (0..self.0.len()).rev() {
+            if old != index && Some(old) != leader && self.0[old].describers.contains(&source) {
+                self.0[old].retract(source, session);
+                if self.0[old].describers.is_empty() {
+                    self.0.remove(old);
+                    new_index -= usize::from(old < index);
+                }
+            }
+        }
+        new_index
     }
 
     fn find_or_add(
@@ -204,9 +255,14 @@ impl Offers {
             return;
         };
         let is_outdone = |offer: &Offer| {
+            let is_beaten = |outlook: Outlook| {
+                // A place in a queue costs nothing to keep, and the leader's word may be false.
+                outlook.stage != Stage::Queued && best.outdoes(outlook)
+            };
             offer.started.is_some()
                 && !std::ptr::eq(offer, leader)
-                && best.outdoes(offer.outlook(session))
+                && is_beaten(offer.outlook(session))
+                && !self.is_reserve(offer, session)
         };
         if let Some(index) = self.0.iter().position(is_outdone) {
             self.0[index].stop(session);
@@ -227,11 +283,13 @@ impl Offers {
 
     fn is_worth_starting(&self, offer: &Offer, as_last_resort: bool, session: &Session) -> bool {
         let is_stale = session.is_stale(offer.period);
-        if !is_useful(offer, session) || offer.length.is_none() && !as_last_resort {
+        if !is_useful(offer, session) || doubts::must_wait(offer, session) && !as_last_resort {
             return false;
         }
-        let Some((leader, best)) = self.leader(session) else {
-            return as_last_resort || !is_stale;
+        let is_reserve = self.is_reserve(offer, session);
+        let is_rival = |other: &Offer| !is_reserve || session.is_stale(other.period);
+        let Some((leader, best)) = self.leader_among(is_rival, session) else {
+            return as_last_resort || !is_stale || is_reserve;
         };
         if is_stale != session.is_stale(leader.period) {
             return !is_stale;
@@ -255,27 +313,4 @@ fn is_useful(offer: &Offer, session: &Session) -> bool {
     offer.is_alive()
         && offer.length <= Some(session.limit.wire_bytes() as u64)
         && offer.period.is_none_or(is_new)
-}
-
-/// In an outage, one cache with an endless story mustn't keep the client until the time limit.
-fn dismiss_if_denied(offer: &mut Offer, session: &mut Session) {
-    let denies = |source: &&Source| match source.state {
-        SourceState::Absent(newest) => offer.period.is_none() || newest < offer.period,
-        _ => false,
-    };
-    let denials = || session.roster.independent().filter(denies);
-    let waited = session.now - offer.started.unwrap_or(session.now);
-    let is_hopeless = if offer.length.is_some_and(|it| it <= SMALL_BYTES as u64) {
-        // That is enough for a short body on the slowest link.
-        denials().count() > 0 && waited > 8 * session.patience()
-    } else {
-        denials().filter(|source| source.is_witness()).count() >= AUTHORITY_WITNESSES
-            && waited > VERY_SLOW
-            && offer.outlook(session).finish > session.now + VERY_SLOW
-    };
-    if is_hopeless && offer.vouchers().count() <= 1 {
-        while let Some(source) = offer.holders.first().map(|holder| holder.source) {
-            offer.blame(source, Offence::Slow(waited), session);
-        }
-    }
 }

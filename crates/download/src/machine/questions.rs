@@ -7,17 +7,13 @@ use std::time::Duration;
 
 use lanternway_format::Period;
 use lanternway_net::http::HttpError;
-use lanternway_net::seal::lags;
+use lanternway_net::seal::SealError;
 
 use super::message::{Action, Answer, Event, Head, LinkId, Request, Subject};
 use super::offers::Description;
 use super::roster::{SourceId, SourceState};
 use super::session::{SLOW, Session, check_length};
 use crate::{Offence, Way, Witnesses};
-
-/// A period's changes in a time of much churn. A delta is expected to have this much for each period
-/// that it spans, and twice more. Too little padding costs a round trip, and too much a datagram or two.
-const PERIOD_BYTES: usize = 1750;
 
 #[derive(Default)]
 pub(super) struct Questions {
@@ -34,7 +30,7 @@ struct Question {
     source: SourceId,
     way: Way,
     wants_outline: bool,
-    /// Whether two sources had been silent when it was asked.
+    /// Whether another source had been silent when it was asked.
     follows_silence: bool,
     asked: Duration,
     /// When another source is asked too.
@@ -46,6 +42,8 @@ struct Question {
 enum State {
     OnTime,
     Late,
+    /// So late that its source has been replaced. An answer is still taken.
+    Overdue,
     /// Refused by datagram. That may be forged, so the true reply is still listened for.
     Refused,
 }
@@ -57,6 +55,12 @@ pub(super) enum Finding {
     Unchanged,
 }
 
+impl Question {
+    fn is_late(&self) -> bool {
+        matches!(self.state, State::Late | State::Overdue)
+    }
+}
+
 impl Questions {
     pub fn owns(&self, id: LinkId) -> bool {
         self.open.iter().any(|question| question.id == id)
@@ -66,13 +70,15 @@ impl Questions {
     pub fn handle_time(&mut self, session: &mut Session) {
         for index in (0..self.open.len()).rev() {
             let question = self.open[index];
-            // While nothing at all has been heard, the client's own path may be a long one. The last
-            // guards get long enough that no witness sees a client merely because it is far away.
+            // While nothing at all has been heard, the client's own path may be a long one. All but
+            // the first get long enough that no more servers see a client merely because it is far away.
             let is_far = question.follows_silence && !session.links.has_heard;
             let slack = session.inflow.queue_time() + session.patience() * 4 * u32::from(is_far);
+            // The round trip may have been measured since it was asked.
+            let due = question.due.max(question.asked + session.patience());
             if session.is_past(question.asked + session.job.policy.silence_limit) {
                 self.abandon(index, session);
-            } else if question.state == State::OnTime && session.is_past(question.due + slack) {
+            } else if question.state == State::OnTime && session.is_past(due + slack) {
                 self.open[index].state = State::Late;
                 session.roster[question.source].state = SourceState::Late;
                 // In an outage the witnesses are swamped, and a stream would cost them far more.
@@ -102,14 +108,18 @@ impl Questions {
                 self.ask(source, session);
                 continue;
             }
-            // Once some source has said that it lacks the list, a long-silent one is dropped to make room for
-            // another.
+            // Once some source has said that it lacks the list, a long-silent one makes room for another.
+            // It is still listened to, unless enough have said so.
             let (is_denied, patience) = (session.roster.denials() > 0, session.patience());
-            let is_hopeless = |it: &Question| {
-                is_denied && it.state == State::Late && session.is_past(it.due + patience)
+            let may_give_up = session.may_give_up();
+            let is_hopeless = |it: &Question| match it.state {
+                State::Late => is_denied && session.is_past(it.due + patience),
+                State::Overdue => may_give_up,
+                State::OnTime | State::Refused => false,
             };
             match self.open.iter().position(is_hopeless) {
-                Some(index) => self.abandon(index, session),
+                Some(index) if may_give_up => self.abandon(index, session),
+                Some(index) => self.replace(index, session),
                 None => return self.open.len() > self.count(State::Refused),
             }
         }
@@ -171,6 +181,9 @@ impl Questions {
                     Duration::ZERO
                 };
                 question.state = State::OnTime;
+                if session.roster[source].state == SourceState::Late {
+                    session.roster[source].state = SourceState::Asked;
+                }
                 question.due = session.now + wait * 5 / 4 + session.patience();
                 Ok(None)
             }
@@ -187,7 +200,7 @@ impl Questions {
 
     /// Blames the sources that are late, as the download ends.
     pub fn finish(&mut self, session: &mut Session) {
-        while let Some(late) = self.open.iter().find(|it| it.state == State::Late) {
+        while let Some(late) = self.open.iter().find(|it| it.is_late()) {
             let (source, waited) = (late.source, session.now - late.asked);
             self.leave(source, session);
             session.blame(source, Offence::Slow(waited));
@@ -196,9 +209,7 @@ impl Questions {
 
     fn send_datagram(&mut self, source: SourceId, session: &mut Session) {
         let held = session.period_to_name(source);
-        // The path can count the datagrams, so their number follows only the lag's bucket.
-        let lag = *lags(session.job.wanted.0.saturating_sub(held).min(1000)).end() as usize;
-        let expected_bytes = PERIOD_BYTES * if held > 0 { lag + 2 } else { 1 };
+        let expected_bytes = session.expected_bytes(held);
         let server = session.roster[source].server.clone();
         let action = |id| Action::Datagram {
             id,
@@ -252,7 +263,7 @@ impl Questions {
             source,
             way,
             wants_outline,
-            follows_silence: session.roster.silent() > 1,
+            follows_silence: session.roster.silent() > 0,
             asked,
             due,
             state,
@@ -267,12 +278,23 @@ impl Questions {
     ) -> Result<(), Offence> {
         let question = self.open[index];
         let was_reached = !matches!(offence, Offence::Http(HttpError::Connect(_)));
+        // The network file may be newer than a list that has expired.
+        let has_other_key = matches!(offence, Offence::Seal(SealError::Unreadable))
+            && !session.is_usable(session.report.held)
+            && session.roster.take_file_key(question.source);
         // A stock web server has no outline.
-        if question.way != Way::Datagram && !(question.wants_outline && was_reached) {
+        if question.way != Way::Datagram
+            && !(question.wants_outline && was_reached)
+            && !has_other_key
+        {
             return Err(offence);
         }
-        self.open.remove(index);
-        session.links.close(question.id);
+        if has_other_key {
+            self.leave(question.source, session);
+        } else {
+            self.open.remove(index);
+            session.links.close(question.id);
+        }
         self.repeat_on_stream(question.source, State::OnTime, session);
         Ok(())
     }
@@ -312,7 +334,8 @@ impl Questions {
                 (head, Some((Subject::Snapshot { period }, outline)), None)
             }
             Answer::Blocks(mut outline, wait) => {
-                let held = session.job.base.ok_or(Offence::WrongRange)?.0;
+                let held = Some(session.period_to_name(source)).filter(|held| *held > 0);
+                let held = held.ok_or(Offence::WrongRange)?;
                 let period = outline.period;
                 // A delta's blocks tell the period held, so no hinted cache may be asked for them.
                 outline.hints.clear();
@@ -366,7 +389,9 @@ impl Questions {
         if session.report.held < Some(session.job.wanted) {
             return Err(Offence::Stale { newest });
         }
-        self.leave(self.open[index].source, session);
+        let source = self.open[index].source;
+        session.roster[source].state = SourceState::Absent(session.report.held);
+        self.leave(source, session);
         Ok(Some(Finding::Unchanged))
     }
 
@@ -391,6 +416,20 @@ impl Questions {
 
     fn count(&self, state: State) -> usize {
         self.open.iter().filter(|it| it.state == state).count()
+    }
+
+    /// Whether some source has let its time pass, by more than a long path could explain.
+    pub fn is_any_late(&self, session: &Session) -> bool {
+        let is_telling = |it: &Question| it.follows_silence || session.links.has_heard;
+        self.open.iter().any(|it| it.is_late() && is_telling(it))
+    }
+
+    fn replace(&mut self, index: usize, session: &mut Session) {
+        self.open[index].state = State::Overdue;
+        let source = self.open[index].source;
+        if (self.open.iter()).all(|it| it.source != source || it.state == State::Overdue) {
+            session.roster[source].state = SourceState::Failed;
+        }
     }
 
     fn abandon(&mut self, index: usize, session: &mut Session) {

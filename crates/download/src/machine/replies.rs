@@ -172,6 +172,7 @@ impl Offer {
                 self.whole = Some(Delivery {
                     source,
                     way: session.way_of(fetch.link),
+                    period: self.period,
                     arrivals: vec![(session.now, fetch.offset)],
                     parts: vec![std::mem::take(&mut fetch.whole).into()],
                     suspects: Vec::new(),
@@ -293,7 +294,7 @@ impl Offer {
                 }
             }
             if !std::mem::replace(&mut fetch.has_delivered, true) {
-                session.budget.earn();
+                self.earned += 1;
             }
         }
         // Whoever sends the last block is the one that delivered.

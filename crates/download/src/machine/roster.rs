@@ -5,6 +5,7 @@
 //! also follow hints. What a hinted cache says counts for nothing as evidence, since whoever gave
 //! the hint chose it.
 
+use std::collections::HashSet;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
@@ -45,6 +46,10 @@ pub(super) struct Source {
     pub server: Server,
     pub state: SourceState,
     pub is_guard: bool,
+    /// Whether it is asked under the network file's key, having failed to read the list's.
+    pub uses_file_key: bool,
+    /// Whether it is a witness that was asked out of its turn, as no guard had answered.
+    stands_in: bool,
     role: Role,
     asked_at: Option<Duration>,
 }
@@ -149,11 +154,12 @@ impl<'a> Roster<'a> {
     }
 
     /// The next guard or witness that hasn't been asked, as far as a client ever goes for one list.
+    /// That is no authority unless the fallbacks have failed.
     pub fn next_unasked(&mut self, now: Duration) -> Option<SourceId> {
         let id = self.next_guard().or_else(|| {
             let asked = |source: &&Source| source.is_witness() && source.asked_at.is_some();
             let has_more = self.sources.iter().filter(asked).count() < Witnesses::ALL.count;
-            has_more.then(|| self.next_witness(Witnesses::ALL, false))?
+            has_more.then(|| self.next_witness(Witnesses::ALL, true))?
         })?;
         Some(self.mark_asked(id, now))
     }
@@ -224,9 +230,42 @@ impl<'a> Roster<'a> {
 
     /// How many sources of the client's own choice lack the wanted list.
     pub fn denials(&self) -> usize {
-        self.independent()
-            .filter(|source| source.is_absent())
-            .count()
+        self.count(Source::is_absent)
+    }
+
+    /// How many servers of the client's own choice are such, each once whatever its addresses.
+    pub fn count(&self, is_such: impl Fn(&Source) -> bool) -> usize {
+        let such = self.independent().filter(|it| is_such(it));
+        let names = such.map(|it| self.caches.name_of(&it.server.endpoint));
+        HashSet::<_>::from_iter(names).len()
+    }
+
+    /// The same, of these sources.
+    pub fn count_among(&self, sources: impl Iterator<Item = SourceId>) -> usize {
+        let own = sources.filter(|it| self.guide(*it).is_none());
+        let names = own.map(|it| self.caches.name_of(&self[it].server.endpoint));
+        HashSet::<_>::from_iter(names).len()
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = SourceId> + use<> {
+        (0..self.sources.len()).map(SourceId)
+    }
+
+    /// Moves a source to the network file's key, if it has been asked under another.
+    pub fn take_file_key(&mut self, id: SourceId) -> bool {
+        let key = self.caches.file_key(&self[id].server.endpoint);
+        let is_other = key.is_some() && key != self[id].server.key;
+        if is_other {
+            (self[id].server.key, self[id].uses_file_key) = (key, true);
+        }
+        is_other
+    }
+
+    /// After a download that ran out of time, the next must not begin with the same dead witnesses.
+    pub fn forget_failed_witnesses(&mut self) {
+        for source in self.sources.iter().filter(|it| it.has_failed()) {
+            self.guards.forget_witness(&source.server.endpoint);
+        }
     }
 
     /// How many sources of the client's own choice have let their time pass, or have failed.
@@ -294,7 +333,7 @@ impl<'a> Roster<'a> {
             let is_overdue = it.state == SourceState::Late && it.is_authority() && !is_poll;
             let has_failed = it.state == SourceState::Failed || is_overdue;
             let is_replaced = has_failed && !(is_poll && has_fallbacks_enough);
-            it.is_witness() && !(is_poll && it.is_guard) && !is_replaced
+            it.is_witness() && !(is_poll && (it.is_guard || it.stands_in)) && !is_replaced
         });
         if in_outage && heard.clone().count() >= witnesses.count {
             return None;
@@ -307,8 +346,20 @@ impl<'a> Roster<'a> {
         };
         let spares_authorities = has_fallbacks_enough && (in_outage || is_overloaded || is_served)
             || authorities.count() >= authorities_enough;
-        let tables = [&self.caches.fallbacks, &self.caches.authorities];
+        let mut tables = [&self.caches.fallbacks, &self.caches.authorities];
+        // Once several fallbacks are dead the two kinds take turns, as there may be any number more.
+        let authorities_asked = self.count(|it| it.is_authority() && it.asked_at.is_some());
+        if !has_fallbacks_enough
+            && !spares_authorities
+            && !is_poll
+            && dead > FALLBACKS_ENOUGH + authorities_asked
+        {
+            tables.reverse();
+        }
         let tables = &tables[..if spares_authorities { 1 } else { 2 }];
+        // Until someone denies the list, any witness will do, but the first is one whose turn it is.
+        let is_first = self.count(|it| it.is_witness() && it.asked_at.is_some()) == 0;
+        let keeps_turn = in_outage || is_first && witnesses.skip < self.caches.fallbacks.len();
         let mut passed = Vec::new();
         loop {
             let is_new = |server: &Endpoint| !passed.contains(server);
@@ -318,8 +369,10 @@ impl<'a> Roster<'a> {
             let was_asked = self.find(|source| {
                 source.server.endpoint == witness && source.state != SourceState::Unasked
             });
-            if was_asked.is_none() && (!in_outage || passed.len() >= witnesses.skip) {
-                return Some(self.add_known(&witness, false));
+            if was_asked.is_none() && (!keeps_turn || passed.len() >= witnesses.skip) {
+                let id = self.add_known(&witness, false);
+                self[id].stands_in = passed.len() < witnesses.skip;
+                return Some(id);
             }
             passed.push(witness);
         }
@@ -368,7 +421,7 @@ impl<'a> Roster<'a> {
             .map(SourceId)
     }
 
-    fn mark_asked(&mut self, id: SourceId, now: Duration) -> SourceId {
+    pub fn mark_asked(&mut self, id: SourceId, now: Duration) -> SourceId {
         (self[id].state, self[id].asked_at) = (SourceState::Asked, Some(now));
         id
     }
@@ -401,6 +454,8 @@ impl<'a> Roster<'a> {
             server,
             state,
             is_guard,
+            uses_file_key: false,
+            stands_in: false,
             role,
             asked_at,
         });
@@ -411,6 +466,15 @@ impl<'a> Roster<'a> {
 impl Source {
     pub fn is_absent(&self) -> bool {
         matches!(self.state, SourceState::Absent(_))
+    }
+
+    /// Whether it has said what it has, and not been found out since.
+    pub fn has_answered(&self) -> bool {
+        self.is_absent() || self.state == SourceState::Offered
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.state == SourceState::Failed
     }
 
     pub fn is_busy(&self) -> bool {

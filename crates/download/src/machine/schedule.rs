@@ -163,7 +163,7 @@ impl Offer {
             }
             // A second try at a holder that has failed must leave enough for one more request, or such
             // tries could keep the client from ever asking a new source.
-            let affords = [1, 2].map(|cost| session.affords(cost));
+            let affords = [1_u32, 2].map(|cost| session.affords(cost.saturating_sub(self.earned)));
             let fetch = &self.fetches[index];
             let may_ask = |holder: &Holder| {
                 let is_second_try = holder.has_failed() && !fetch.has_delivered;
@@ -190,7 +190,9 @@ impl Offer {
             let margin =
                 MARGIN + (outlook.finish - session.now) / 3 * u32::from(!outlook.is_late());
             if finish + margin < outlook.finish + overdue {
-                session.budget.spend(u32::from(!holder.has_credit(session)));
+                let cost = u32::from(!holder.has_credit(session));
+                session.budget.spend(cost.saturating_sub(self.earned));
+                self.earned = self.earned.saturating_sub(cost);
                 self.ask(best, holder.carrier, set, session);
                 if moves {
                     self.abandon(index, set, session);

@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lanternway_format::Period;
+use lanternway_format::{Period, STALE_PERIODS};
 use lanternway_net::http::HttpError;
+use lanternway_net::seal::lags;
 use lanternway_net::wire::MAX_UPDATE_BYTES;
 use rand::RngExt;
 
@@ -13,8 +14,8 @@ use super::budget::Budget;
 use super::inflow::Inflow;
 use super::links::Links;
 use super::message::{Action, Head, LinkId, Request, Subject};
-use super::roster::{Roster, SourceId, SourceState};
-use crate::{Fault, Guards, Job, Offence, Report, SizeLimit, Way};
+use super::roster::{AUTHORITY_WITNESSES, Roster, SourceId, SourceState};
+use crate::{Fault, Guards, Job, Offence, Report, SizeLimit, Way, Witnesses};
 
 /// How much sooner a second request must be expected to finish, to be worth making.
 pub(super) const MARGIN: Duration = Duration::from_millis(200);
@@ -22,6 +23,10 @@ pub(super) const MARGIN: Duration = Duration::from_millis(200);
 pub(super) const SLOW: Duration = Duration::from_secs(6);
 /// An update that needs longer than this is doubted, however many sources agree on it.
 pub(super) const VERY_SLOW: Duration = Duration::from_secs(30);
+
+/// A period's changes in a time of much churn. A delta is expected to have this much for each period
+/// that it spans, and twice more. Too little padding costs a round trip, and too much a datagram or two.
+const PERIOD_BYTES: usize = 1750;
 
 pub(super) struct Session<'a> {
     pub job: Job<'a>,
@@ -44,6 +49,8 @@ pub(super) struct Delivery {
     /// Who answers for it.
     pub source: SourceId,
     pub way: Way,
+    /// The period that it was said to lead to.
+    pub period: Option<Period>,
     pub parts: Vec<Bytes>,
     pub arrivals: Vec<(Duration, u64)>,
     /// Who sent other bytes. They lied if this proves true.
@@ -105,13 +112,43 @@ impl<'a> Session<'a> {
         period.is_some_and(|period| period < self.job.wanted)
     }
 
-    /// A hinted cache is another server's choice, and may have no key. It is only asked for a snapshot.
+    /// Whether a client could use the list of this period while it lacks the wanted one.
+    pub fn is_usable(&self, period: Option<Period>) -> bool {
+        let is_ahead = self.job.time_to_top.is_some();
+        let most = u64::from(STALE_PERIODS) + u64::from(is_ahead);
+        period.is_some_and(|period| self.job.wanted.0.saturating_sub(period.0) <= most)
+    }
+
+    /// Whether enough sources deny the wanted list that slow ones needn't be waited for. They may
+    /// be lying, so the fewer they are, the less must be at stake.
+    pub fn may_give_up(&self) -> bool {
+        let held = self.report.held;
+        let needed = if self.job.witnesses != Witnesses::ALL && self.is_usable(held) {
+            // The next poll is soon.
+            1
+        } else if held.map(Period::next) >= Some(self.job.wanted) {
+            2
+        } else {
+            AUTHORITY_WITNESSES
+        };
+        self.roster.denials() >= needed
+    }
+
+    /// A hinted cache is another server's choice, and may have no key. A key that a list has
+    /// replaced may be stolen. Either is only asked for a snapshot.
     pub fn period_to_name(&self, source: SourceId) -> u64 {
         let base = self
             .job
             .base
-            .filter(|_| self.roster.guide(source).is_none());
+            .filter(|_| self.roster.guide(source).is_none() && !self.roster[source].uses_file_key);
         base.unwrap_or_default().0
+    }
+
+    /// How long an answer should be, to a question that names `held`. The path can count the datagrams
+    /// that pad the question, so this follows only the lag's bucket.
+    pub fn expected_bytes(&self, held: u64) -> usize {
+        let lag = *lags(self.job.wanted.0.saturating_sub(held).min(1000)).end() as usize;
+        PERIOD_BYTES * if held > 0 { lag + 2 } else { 1 }
     }
 
     /// How to ask `source` for the update on a stream. A known key is never done without.
