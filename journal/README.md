@@ -128,6 +128,18 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 ### Lost disks
 
+- [Three lost disks lost receipts and undid final documents](three-lost-disks-undid-final-documents.md).
+- [A wiped origin left its own receipts out of its next document](a-wiped-origin-missed-its-own-receipts.md).
+- [One lost disk brought a retired key back](one-lost-disk-revived-a-retired-key.md).
+- [A wiped authority recovered only a share of its own stamps](a-share-of-its-own-stamps.md).
+- [A hand-over undid final documents](a-newcomer-undid-final-documents.md).
+- [A final document went with the disk of a voter that never saw its child](a-voter-that-never-saw-the-child.md).
+- [Three standby hosts signed a second document](three-standbys-signed-a-second-document.md).
+- [Going back to the old host signed a second vote](going-back-to-the-old-host.md).
+- [A stale journal was believed once the data folder was lost](a-stale-journal-on-one-host.md).
+- [A move by the manual convicted the mover of lying](a-move-by-the-manual-convicted-the-mover.md).
+- [An unwritable key folder went unnoticed until a hand-over](an-unwritable-key-folder.md).
+
 ### Uploads and relays
 
 ### Keys and committees

@@ -162,7 +162,7 @@ def test_the_two_releases_refuse_each_other_by_name(bare: Testnet) -> None:
     upgraded.command[0] = testnet.PRODUCT
     for node in net.authorities:
         net.restart(node)
-    wait_for("the cause", lambda: "before 0.3" in (net.folder / f"{upgraded.name}.log").read_text(), 20)
+    wait_for("the cause", lambda: "before 0.4" in (net.folder / f"{upgraded.name}.log").read_text(), 20)
     period = net.next_round() + 1
     file = wait_for("the others to go on", lambda: net.authorities[1].document(period))
     assert len(lines(file, "signature")) == 8

@@ -49,6 +49,7 @@ impl Committer {
             if let damaged @ [_, ..] = &self.store.set_aside()[..] {
                 self.state.record().damaged_files = damaged.to_vec();
             }
+            (self.state.record()).note("key folder", self.store.check_key_folder());
             if actions.is_empty() {
                 actions.extend(turns.recv().map_err(|_| Closed)?);
                 actions.extend(turns.try_iter().take(MAX_WAITING_TURNS).flatten());
@@ -88,11 +89,11 @@ impl Committer {
             Action::Send { to, lane, bytes } => self.links.send(to, lane, bytes),
             Action::Reply { ticket, result } => self.uploads.answer(ticket, result),
             Action::Publish(document) => self.publish(&document)?,
-            Action::Event(caught_up) => {
-                self.caught_up.cancel();
-                self.state
-                    .record()
-                    .add_event(caught_up, self.state.clock.now());
+            Action::Event(event) => {
+                if matches!(event, Event::CaughtUp) {
+                    self.caught_up.cancel();
+                }
+                self.state.record().add_event(event, self.state.clock.now());
             }
             Action::Store { .. } | Action::Probe { .. } | Action::Peers { .. } => {
                 unreachable!("taken by the driver or the store")

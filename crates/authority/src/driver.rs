@@ -146,7 +146,12 @@ impl Driver {
                 }
                 Action::Peers { trust, epoch } => self.set_members(trust, epoch),
                 // Clients are let in only once the documents before this event are served.
-                Action::Event(Event::CaughtUp) => ordered.push(action),
+                Action::Event(Event::CaughtUp | Event::Awaits { .. }) => ordered.push(action),
+                // These must keep their order with those.
+                Action::Event(ref event @ (Event::Lost(_) | Event::Displaced)) => {
+                    self.links.set_closed(matches!(event, Event::Displaced));
+                    ordered.push(action);
+                }
                 Action::Event(event) => self.take_event(event),
                 Action::Store { .. }
                 | Action::Send { .. }

@@ -7,12 +7,13 @@ mod scanner;
 mod version;
 
 use std::{
+    fs,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
 
-use lanternway_files::{config::FileError, merge_order};
+use lanternway_files::{config::FileError, go_on, merge_order};
 use lanternway_format::{Body, MergeOrder};
 use lanternway_merge::plan_after;
 use lanternway_protocol::Input;
@@ -71,6 +72,8 @@ impl Files {
 
             order_given: None,
         };
+        // An order that an earlier run left was not meant for this one.
+        let _ = fs::remove_file(go_on::path(&files.started_with.keys));
         files.poll();
         files
     }
@@ -92,6 +95,10 @@ impl Files {
         let names = self.check_peer_names(&self.state.policy.borrow().config);
         self.state.record().note("peer addresses", names);
         self.keys.poll(&self.state);
+        if fs::remove_file(go_on::path(&self.started_with.keys)).is_ok() {
+            warn!("its operator has told it to go on without any peers that it waits for");
+            (self.state.inbox).push(Source::Local, vec![Input::GoOnWithoutPeers], None);
+        }
         let order = self.poll_merge_order();
         self.state.record().note("merge order", order);
     }

@@ -26,6 +26,7 @@ mod overdue;
 mod prober;
 mod public;
 pub mod record;
+mod recovery;
 mod start;
 mod state;
 mod store;

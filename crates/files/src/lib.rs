@@ -7,6 +7,7 @@ pub mod config;
 #[cfg(feature = "operator")]
 pub mod founding;
 #[cfg(feature = "operator")]
+pub mod go_on;
 pub mod keyring;
 #[cfg(feature = "operator")]
 pub mod merge_order;

@@ -88,6 +88,8 @@ pub enum Purpose {
     Confirmation,
     /// An authority has made a proposal's merge itself.
     Vouch,
+    /// A host takes an authority's seat over from any other host.
+    Tenure,
 }
 
 impl Purpose {
@@ -113,6 +115,7 @@ impl Purpose {
             Self::HandoverRank => "handover-rank",
             Self::Confirmation => "confirmation",
             Self::Vouch => "vouch",
+            Self::Tenure => "tenure",
         }
     }
 }

@@ -7,8 +7,8 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use lanternway_format::{
-    Body, Committee, Digest, Document, Height, Network, Period, PublicKey, Revoked, Seat, Signer,
-    Trust,
+    Body, Committee, Digest, Document, Epoch, Height, Network, Period, PublicKey, Revoked, Seat,
+    Signer, Trust,
 };
 
 use crate::{Now, Timing, merge_versions::MergeVersions, revocations::Distrusted};
@@ -61,6 +61,17 @@ impl Context {
         self.committee.seat_of(&self.identity)
     }
 
+    /// Since which epoch it has had its seat, and who had it before.
+    pub fn seated(&self) -> Option<(Epoch, Option<PublicKey>)> {
+        let seat = self.seat()?;
+        let other_holder = |epoch| {
+            let holder = self.trust.committee_at(epoch)?.member(seat)?.identity;
+            (holder != self.identity).then_some((epoch.next(), Some(holder)))
+        };
+        let mut earlier = (0..self.committee.epoch().0).rev().map(Epoch);
+        Some((earlier.find_map(other_holder)).unwrap_or((Epoch::FOUNDING, None)))
+    }
+
     /// The other members of the committee in force.
     pub fn peers(&self) -> Vec<PublicKey> {
         self.committee
@@ -96,6 +107,11 @@ impl Context {
             .retain(|older| older.certificate != signer.certificate);
         self.signers.push(signer);
         self.signers.sort_by_key(|signer| signer.certificate.serial);
+    }
+
+    /// Its key with the highest serial, whether or not that is good yet.
+    pub fn newest_key(&self) -> &Signer {
+        self.signers.last().expect("it starts with one")
     }
 
     /// This authority's seat, and its newest key that is good for the period.

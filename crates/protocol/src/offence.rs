@@ -71,6 +71,10 @@ pub enum Offence {
     TooManySignatures(usize),
     #[error("it claims {0} certificates, more than there can be")]
     TooManyCertificates(usize),
+    #[error("it shows the numbers of {0} hosts, more than there are seats")]
+    TooManyTenures(usize),
+    #[error("a host's number is not signed by a good key of {0}")]
+    Tenure(PublicKey),
 
     // Uploads.
     #[error("its batch names seat {0} as the origin")]

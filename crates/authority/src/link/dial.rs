@@ -242,7 +242,7 @@ fn name_other_release(error: io::Error) -> io::Error {
     match error.get_ref().and_then(|cause| cause.downcast_ref()) {
         Some(rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol)) => {
             io::Error::other(
-                "it speaks another version of the peer protocol, as releases before 0.3 do; all authorities must move to 0.3 together",
+                "it speaks another version of the peer protocol, as releases before 0.4 do; all authorities must move to 0.4 together",
             )
         }
         _ => error,

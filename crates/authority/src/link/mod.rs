@@ -94,6 +94,11 @@ impl Links {
         self.change_roster(|roster| roster.addresses = addresses);
     }
 
+    /// Closes every link and refuses new ones, or ends that.
+    pub fn set_closed(&self, is_closed: bool) {
+        self.change_roster(|roster| roster.is_closed = is_closed);
+    }
+
     fn change_roster(&self, change: impl FnOnce(&mut Roster)) {
         let mut diallers = self.diallers.lock().expect("no holder panics");
         self.roster.send_modify(change);

@@ -14,6 +14,8 @@ pub struct Roster {
     pub epoch: Epoch,
     /// The operator's choice of address, by name.
     pub addresses: BTreeMap<Word, Endpoint>,
+    /// Whether another host has the seat, so that peers should reach that one.
+    pub is_closed: bool,
     own_identity: PublicKey,
 }
 
@@ -29,6 +31,7 @@ impl Roster {
             trust,
             epoch: Epoch(0),
             addresses: BTreeMap::new(),
+            is_closed: false,
             own_identity,
         }
     }
@@ -69,6 +72,6 @@ impl Roster {
             .chain(self.trust.committee_at(self.epoch));
         committees
             .flat_map(|committee| committee.members())
-            .filter(|member| member.identity != self.own_identity)
+            .filter(|member| member.identity != self.own_identity && !self.is_closed)
     }
 }

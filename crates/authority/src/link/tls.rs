@@ -32,7 +32,7 @@ use super::{
 };
 
 /// Names the peer protocol. Release 0.1 has version 1, whose votes this release would misread.
-const ALPN: &[u8] = b"lanternway-peer/3";
+const ALPN: &[u8] = b"lanternway-peer/4";
 
 /// A record is readable only when all of it has come, so short ones show a slow link's progress.
 const RECORD_BYTES: usize = 4096;

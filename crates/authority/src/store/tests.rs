@@ -134,6 +134,48 @@ fn a_journal_that_missed_a_run_is_discarded() {
 }
 
 #[test]
+fn a_journal_that_missed_a_run_is_discarded_though_the_disk_is_lost() {
+    let folders = Folders::new();
+    folders.run();
+    let copy = fs::read(folders.journal()).unwrap();
+    let count_file = folders.journal().with_file_name(COUNT_FILE);
+    let count = fs::read(&count_file).unwrap();
+    folders.run();
+    fs::write(folders.journal(), copy).unwrap();
+    fs::write(count_file, count).unwrap();
+    fs::remove_dir_all(&folders.config.data_dir).unwrap();
+    assert_eq!(folders.surviving_places(), [StoragePlace::Keys]);
+}
+
+#[test]
+fn the_marker_outlives_a_lost_disk_and_a_damaged_one_is_none() {
+    let folders = Folders::new();
+    let (name, changes) = (
+        (StoragePlace::Keys, MARKER_KEY.to_owned()),
+        ["longer", "new"].map(|value| change(StoragePlace::Keys, MARKER_KEY, Some(value))),
+    );
+    for change in changes {
+        folders.open().unwrap().0.apply(&[change]).unwrap();
+    }
+    fs::remove_dir_all(&folders.config.data_dir).unwrap();
+    assert_eq!(folders.open().unwrap().1[&name], "new");
+    fs::write(folders.config.keys.join(MARKER_KEY), "damaged").unwrap();
+    assert!(!folders.open().unwrap().1.contains_key(&name));
+}
+
+#[test]
+fn a_key_folder_that_takes_no_writes_is_reported_at_the_start() {
+    let folders = Folders::new();
+    assert_eq!(folders.open().unwrap().0.check_key_folder(), Ok(()));
+    // Permissions wouldn't stop a test that runs as root.
+    let file = folders.config.keys.join(LAST_RUN_FILE);
+    fs::remove_file(&file).unwrap();
+    fs::create_dir(&file).unwrap();
+    let cause = folders.open().unwrap().0.check_key_folder().unwrap_err();
+    assert!(cause.contains("make it writable"), "{cause}");
+}
+
+#[test]
 fn a_journal_dated_in_the_future_is_discarded_unless_the_disk_agrees() {
     let folders = Folders::new();
     folders.run();

@@ -1,6 +1,7 @@
 //! What an authority's operator does away from the server: keys, founding and hand-overs.
 
 mod consent;
+mod go_on;
 mod handover;
 mod keys;
 mod merge_order;
@@ -27,6 +28,9 @@ pub enum Command {
     /// Set the version of the merge's rules, past an absent authority or back from a faulty one
     #[command(subcommand, after_help = merge_order::EXAMPLE)]
     MergeOrder(merge_order::Command),
+    /// Tell an authority that has lost its data to go on without the peers that it waits for
+    #[command(after_help = go_on::EXAMPLE)]
+    GoOn(go_on::Options),
 }
 
 pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
@@ -35,6 +39,7 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         Command::Network(command) => network::run(command, output),
         Command::Handover(command) => handover::run(command, output),
         Command::MergeOrder(command) => merge_order::run(command, output),
+        Command::GoOn(options) => go_on::run(options, output),
     }
 }
 

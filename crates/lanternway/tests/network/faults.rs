@@ -3,8 +3,10 @@ use std::path::Path;
 use std::process::Command;
 
 use lanternway_format::{Document, Period};
+use lanternway_net::http;
+use lanternway_testnet::Node;
 
-use crate::net::{Net, relay_command, sleep_until};
+use crate::net::{Net, await_some, relay_command, request, sleep_until};
 use crate::support::{fail, succeed};
 
 fn signers(document: &Document) -> Vec<usize> {
@@ -104,10 +106,23 @@ fn nodes_with_old_and_empty_disks_catch_up() {
         .for_each(|node| fs::remove_dir_all(node.data_dir()).unwrap());
     copy_dir(&backup, &old.data_dir());
     empty.clear_runtime_dir();
-    net.cluster.start(&lost).unwrap();
-    // Only six are left, so both must vote again.
     net.cluster.kill(&all[6..9]);
+    net.cluster.start(&lost).unwrap();
+    // Four peers can't vouch for all that the two have lost.
+    for node in [old, empty] {
+        await_health(node, "it waits for 2 of");
+    }
+    assert!(health(old).contains("authority2, authority7, authority8, authority9"));
+    let missed = net.next_round();
+    sleep_until(net.schedule().valid_until(missed));
+    assert!(all.iter().all(|node| net.document(node, missed).is_none()));
 
+    net.cluster.start(&all[6..8]).unwrap();
+    for node in [old, empty] {
+        await_health(node, "serving period");
+    }
+    // Only six are left, so both must vote again.
+    net.cluster.kill(&all[6..8]);
     let after = net.await_document(cache, "a document that needs both", |_| true);
     assert_eq!(signers(&after), [0, 1, 2, 3, 4, 5]);
     assert!(after.body().entry(&relay).is_some() && after.body().height > before.body().height);
@@ -119,6 +134,44 @@ fn nodes_with_old_and_empty_disks_catch_up() {
         digests.dedup();
         assert!(digests.len() <= 1, "period {period} has {digests:?}");
     }
+}
+
+#[test]
+fn an_operator_can_have_a_lost_authority_go_on_without_a_sixth_peer() {
+    let mut net = Net::start(0);
+    let all = net.authorities.clone();
+    net.await_everyone(&all[0]);
+    net.cluster.kill(&all[..1]);
+    net.cluster.kill(&all[6..]);
+    fs::remove_dir_all(all[0].data_dir()).unwrap();
+    let go_on = format!(
+        "go-on --keys {}",
+        all[0].data_dir().with_file_name("keys").display()
+    );
+    let accepting = format!("{go_on} --accept-loss");
+    fail(net.dir(), &accepting, 1, "no running authority");
+
+    net.cluster.start(&all[..1]).unwrap();
+    await_health(
+        &all[0],
+        "it waits for 1 of authority7, authority8, authority9",
+    );
+    fail(net.dir(), &go_on, 1, "may lose uploads that have a receipt");
+    succeed(net.dir(), &accepting);
+    let after = net.await_document(&all[0], "a document that needs it", |_| true);
+    assert_eq!(signers(&after), [0, 1, 2, 3, 4, 5]);
+}
+
+fn health(node: &Node) -> String {
+    let reply = request(&node.url, http::get("/health"));
+    reply.map_or(String::new(), |it| {
+        String::from_utf8_lossy(it.body()).into()
+    })
+}
+
+#[track_caller]
+fn await_health(node: &Node, words: &str) {
+    await_some(words, || health(node).contains(words).then_some(()));
 }
 
 #[test]

@@ -383,6 +383,11 @@ impl Round {
         (self.votes, self.bodies) = Default::default();
     }
 
+    /// Each seat's latest, which is checked.
+    pub fn vote_claims(&self) -> impl Iterator<Item = &Signed> {
+        self.claims.of(Step::Vote)
+    }
+
     pub fn vote(&self, digest: &Digest) -> Option<&SignedVote> {
         self.votes.signed(digest)
     }

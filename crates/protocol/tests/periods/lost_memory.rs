@@ -1,6 +1,9 @@
 //! Final documents outlast a lost disk and a hand-over.
 
-use crate::{check::Fault, play::*};
+use crate::{
+    check::{Fault, play},
+    play::*,
+};
 
 // A newcomer knows nothing of what its leaver voted on.
 
@@ -16,7 +19,6 @@ fn newcomer_among_three(more: &str) -> String {
 }
 
 #[test]
-#[should_panic] // A known issue.
 fn a_handover_undoes_no_final_document_though_the_leaver_is_cut_off() {
     let script = newcomer_among_three("0 0 brisk -");
     assert_free_of(&[Fault::FinalUndone, Fault::Receipt], &script);
@@ -40,7 +42,6 @@ fn voter_loses(what: &str) -> String {
 }
 
 #[test]
-#[should_panic] // A known issue.
 fn a_final_document_outlasts_the_disk_of_a_voter_that_never_saw_its_child() {
     assert_free_of(&[Fault::FinalUndone], &voter_loses("wipe"));
 }
@@ -50,12 +51,21 @@ fn control_it_outlasts_that_voters_reboot() {
     assert_free_of(&[Fault::FinalUndone], &voter_loses("reboot"));
 }
 
-/// Only seat 3 is shown a document, and it votes on that and loses its disk. It is then one of six.
+/// Only seat 3 is shown a document, and it votes on that and loses its disk.
 ///
-/// It passes today. It fails if the period of each vote's parent is kept in the key folder.
+/// With a sixth peer it must vote again. It would not if the period of each vote's parent were kept in the key folder.
 #[test]
-fn control_a_voter_that_has_lost_the_only_copy_of_its_parent_votes_again() {
-    let script = "1 -20000 cut 456; 1 -20000 first 0123; 1 -20000 hide 0123 64
-        2 0 alone 346; 2 0 first -; 2 0 show 3; 2 20000 wipe 3; 3 -20000 heal 0";
-    assert_free_of(&[Fault::Stopped], script);
+fn a_voter_that_has_lost_the_only_copy_of_its_parent_waits_for_a_sixth_peer_and_votes_again() {
+    let faults = |ending| {
+        let script = format!(
+            "1 -20000 cut 456; 1 -20000 first 0123; 1 -20000 hide 0123 64
+            2 0 alone 346; 2 0 first -; 2 0 show 3; 2 20000 wipe 3; {ending}"
+        );
+        Vec::from_iter(play(&script.parse().unwrap()).into_keys())
+    };
+    assert_eq!(faults("3 -20000 heal 0"), [Fault::AwaitsPeers]);
+    assert_eq!(
+        faults("3 -20000 down 0; 6 -20000 down -; 7 -20000 heal 0"),
+        []
+    );
 }

@@ -610,7 +610,7 @@ fn a_newcomer_catches_up_once_it_is_seated_and_waits_for_slow_clocks() {
         assert_eq!(count!(rig.sent(1), Message::CatchUp { .. }), 0);
         rig.wait_for_cut();
         if is_one_partial {
-            let nonce = find!(rig.sent(7), Message::CatchUp { nonce } => nonce).unwrap();
+            let nonce = find!(rig.sent(7), Message::CatchUp { nonce, .. } => nonce).unwrap();
             let (newest, uploads) = (None, vec![crate::catch_up::invented(1)]);
             rig.hear(
                 7,
@@ -618,6 +618,7 @@ fn a_newcomer_catches_up_once_it_is_seated_and_waits_for_slow_clocks() {
                     nonce,
                     newest,
                     uploads,
+                    past: Default::default(),
                 },
             )
             .unwrap();

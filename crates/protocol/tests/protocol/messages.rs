@@ -39,6 +39,7 @@ pub fn each_kind_of_message_has_a_limit_on_its_size() {
         nonce: 0,
         newest: None,
         uploads: Vec::new(),
+        past: Default::default(),
     };
     for (message, limit) in [
         (Message::Ping { nonce: 0 }, small),

@@ -47,6 +47,8 @@ const _: fn(Offence) -> fn() = |offence| match offence {
     Offence::FetchTooLarge(_) => fetching::a_peer_asks_for_at_most_512_things,
     Offence::OtherBody { .. } => fetching::a_fetched_document_is_the_one_asked_for,
     Offence::TooManySignatures(_) => signing::a_signature_block_has_six_signatures_and_at_most_nine,
+    Offence::TooManyTenures(_) => hosts::an_answer_has_at_most_one_number_for_each_member,
+    Offence::Tenure(_) => hosts::a_number_that_its_authority_has_not_signed_is_refused,
     Offence::TooManyCertificates(_) => {
         catch_up::a_peer_names_at_most_two_certificates_for_each_entry_that_a_list_can_have
     }

@@ -63,7 +63,8 @@ fn restarts_among_the_last_six(seats: &[usize], keeps_journal: bool) {
     nine.wait(2 * PERIOD - PERIOD / 4);
     assert_eq!(nine.hosts[0].documents.len(), 3);
 
-    nine.split(&[&[0, 1, 2, 3, 4, newcomer]]);
+    // The newcomer needs a sixth peer to catch up from, which helps nobody else.
+    nine.split(&[&[0, 1, 2, 3, 4, newcomer], &[5, newcomer]]);
     for seat in seats {
         (nine.hosts[*seat].stored).retain(|(place, _), _| keeps_journal || *place != Journal);
         nine.restart(*seat);

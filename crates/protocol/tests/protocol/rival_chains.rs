@@ -49,6 +49,7 @@ fn passed_over(revokes: bool, rounds: u64) {
 
     nine.connect(|from, to, _| (from < 3) == (to < 3));
     nine.host(8).stored.retain(|(_, key), _| key != "revoked");
+    nine.host(8).lies = true;
     nine.start_afresh(8);
     let last = ROUND + rounds;
     nine.wait_until(nine.cut(last) + secs(30));
@@ -107,7 +108,10 @@ fn final_document_passed_over(nine: &mut Nine, between: impl FnOnce(&mut Nine), 
         (from < 3) == (to < 3) && !(from >= 7 && matches!(message, Message::Handover { .. }))
     });
     nine.stop(3);
+    // The marker comes back with the old disk, so nothing shows the loss.
+    nine.host(3).stored.retain(|(_, key), _| key != "marker");
     for liar in [7, 8] {
+        nine.host(liar).lies = true;
         nine.host(liar).stored.clear();
         nine.stop(liar);
     }
@@ -158,6 +162,7 @@ fn chains_take_turns(length: u64) {
             };
             let key = testing::signer(&nine.net.identities[usize::from(liar)], serial, revokes);
             nine.host(liar).stored.clear();
+            nine.host(liar).lies = true;
             nine.host(liar).newest = nine.hosts[side].newest.clone();
             nine.start(liar, key);
         }

@@ -119,13 +119,14 @@ fn it_tells_of_no_recovered_upload_whose_certificate_has_expired() {
     let mut rig = Rig::stopped(START, |_| {});
     rig.script([1], |peer| peer.helps_catch_up = false);
     rig.restart();
-    let nonce = find!(rig.sent(1), Message::CatchUp { nonce } => nonce).unwrap();
+    let nonce = find!(rig.sent(1), Message::CatchUp { nonce, .. } => nonce).unwrap();
     let expired = rig.certificate_at(Height(START - 13), rig.relay(1));
     let (newest, uploads) = (None, vec![dated(&expired)]);
     let holdings = Message::Holdings {
         nonce,
         newest,
         uploads,
+        past: Default::default(),
     };
     rig.hear(1, holdings).unwrap();
     rig.hear(1, Message::Certificate(expired.clone())).unwrap();

@@ -24,7 +24,10 @@ impl Behaviour for Flood {
         items.push(Item::Vote(subject));
         let mut messages = vec![
             Message::Fetch { items, base: None },
-            Message::CatchUp { nonce },
+            Message::CatchUp {
+                nonce,
+                tenure: None,
+            },
             Message::Ping { nonce },
         ];
         let (parent, view) = (Period(nonce >> 8), View(nonce >> 8));

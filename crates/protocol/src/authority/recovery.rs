@@ -1,0 +1,252 @@
+//! Catching up, finding out that it is lost, and giving way to another host of its seat.
+
+use lanternway_format::{Committee, Digest, DocumentId, Epoch, Period, PublicKey, Trust};
+
+use super::{Authority, messages::may_answer};
+use crate::{
+    Event, Loss, Message,
+    catch_up::CatchUp,
+    message::{Dated, Past, Recall},
+    offence::{Offence, require},
+    tenure::{Number, Tenure},
+    uploads::Rate,
+    witness,
+};
+
+impl Authority {
+    pub(super) fn recover(&mut self) {
+        // A new member catches up only once it is seated. Until then the old committee goes on
+        // stamping uploads, and it would miss those.
+        let Some((seated, leaver)) = self.cx.seated() else {
+            return;
+        };
+        if self.memory.is_unready_for(seated) {
+            self.lose(Loss::NewSeat);
+        }
+        self.hear_witnesses();
+        let is_joining = self.seating.learned().committee().epoch() < seated;
+        let (cx, effects) = (&self.cx, &mut self.effects);
+        let has_caught_up = |catch_up: &mut CatchUp| {
+            let knowledge = (&self.held, &self.witness);
+            catch_up.tick(
+                cx,
+                effects,
+                knowledge,
+                &mut self.fetcher,
+                leaver,
+                is_joining,
+            )
+        };
+        if self.catch_up.take_if(has_caught_up).is_some() {
+            effects.emit(Event::CaughtUp);
+            self.spreader.start_again(cx, effects, &self.held);
+        }
+        // One with an empty folder is a founder only if no fallback has a document either.
+        let is_founder = self.memory.recall() == Recall::Blank;
+        if !self.memory.is_settled()
+            && self.catch_up.is_none()
+            && (!is_founder || self.is_current().is_ok())
+            && let Some(first_round) = self.first_round
+        {
+            (self.memory).settle(&self.cx, &mut self.effects, first_round, seated);
+        }
+    }
+
+    /// The committee to keep links to beside the newest, in place of the one that signs.
+    ///
+    /// A leaver stays in reach for one more document, so that it gets the one that unseats it. Its newcomer
+    /// keeps it until it has caught up.
+    pub(super) fn epoch_to_reach(&self, trust: &Trust, signing: Epoch) -> Epoch {
+        let has_seat = |epoch| {
+            (trust.committee_at(epoch)).is_some_and(|it| it.seat_of(&self.cx.identity).is_some())
+        };
+        let before = signing.previous();
+        let is_taking_over =
+            self.memory.recall() == Recall::New && has_seat(signing) && !has_seat(before);
+        let has_just_begun = self.cx.documents().any(|it| it.body().epoch() == before);
+        match is_taking_over || has_just_begun {
+            true => before,
+            false => signing,
+        }
+    }
+
+    /// Takes what the answers to its catch-up say of each seat, its own among them.
+    fn hear_witnesses(&mut self) {
+        while let Some((from, past)) =
+            (self.catch_up.as_mut()).and_then(|it| it.next_past(&self.cx))
+        {
+            for tenure in past.tenures {
+                // The peer may not know of a revocation yet.
+                if tenure.is_current(&self.cx)
+                    && let Err(offence) = self.take_tenure(tenure)
+                {
+                    self.effects.refuse(Some(from), offence);
+                }
+            }
+            let vote = (past.vote).filter(|it| self.memory.has_forgotten(it.claim.period));
+            if vote
+                .and_then(|it| witness::period_of_own(&self.cx, it))
+                .is_some()
+            {
+                self.lose(Loss::Forgotten);
+            }
+        }
+    }
+
+    pub(super) fn handle_tenure(&mut self, from: PublicKey, tenure: Tenure) -> Result<(), Offence> {
+        // Each costs a sync, and a liar can sign any number of its own.
+        let next = &mut self.peers.entry(from).or_default().next_tenure;
+        let is_due = tenure.identity == self.cx.identity
+            || tenure.identity == from && may_answer(&self.cx, next);
+        match is_due && tenure.is_current(&self.cx) {
+            true => self.take_tenure(tenure),
+            false => Ok(()),
+        }
+    }
+
+    fn take_tenure(&mut self, tenure: Tenure) -> Result<(), Offence> {
+        let cx = &self.cx;
+        if tenure.identity != cx.identity {
+            return self.witness.handle_tenure(cx, &mut self.effects, tenure);
+        }
+        if !self.memory.is_outranked_by(tenure.number) {
+            return Ok(());
+        }
+        require(tenure.is_good(cx), Offence::Tenure(cx.identity))?;
+        // A host that started later is the operator's choice. If we took the seat back, the two would
+        // take turns for ever.
+        if self.memory.is_settled() && tenure.number.taken > self.started {
+            self.give_way(tenure);
+        } else {
+            self.take_seat(Some(tenure.number), Loss::OtherHost);
+        }
+        Ok(())
+    }
+
+    fn give_way(&mut self, rival: Tenure) {
+        self.rival = Some(rival);
+        // Six peers may not have its number yet, so they can't be relied on to tell our next run.
+        self.take_seat(Some(rival.number), Loss::OtherHost);
+        self.effects.emit(Event::Displaced);
+    }
+
+    /// Signs its number anew, since peers forget one whose key is revoked or has expired.
+    pub(super) fn handle_new_key(&mut self) {
+        if self.rival.is_some_and(|rival| !rival.is_current(&self.cx)) {
+            self.rival = None;
+            self.take_seat(None, Loss::OtherHost);
+        }
+        self.sign_tenure();
+        if let Some(tenure) = self.tenure.filter(|_| self.memory.is_settled()) {
+            (self.effects).send_to(&self.cx.peers(), Message::Tenure(tenure));
+        }
+    }
+
+    fn sign_tenure(&mut self) {
+        self.tenure = (self.memory.number()).map(|number| Tenure::sign(&self.cx, number));
+        if let Some(catch_up) = &mut self.catch_up {
+            catch_up.register(self.tenure);
+        }
+    }
+
+    /// Tells a peer our number, and the highest of its own seat.
+    pub(super) fn tell_tenures(&mut self, peer: PublicKey) {
+        let theirs = self.witness.tenure_of(&self.cx, &peer).copied();
+        let ours = self.tenure.filter(|_| self.memory.is_settled());
+        for tenure in [ours, theirs].into_iter().flatten() {
+            self.effects.send(peer, Message::Tenure(tenure));
+        }
+    }
+
+    pub(super) fn lose(&mut self, loss: Loss) {
+        match loss {
+            Loss::Forgotten => self.take_seat(None, loss),
+            _ => self.begin_recovery(loss),
+        }
+    }
+
+    fn take_seat(&mut self, rival: Option<Number>, loss: Loss) {
+        let draw = self.nonces.next();
+        (self.memory).take_seat(&self.cx, &mut self.effects, rival, draw);
+        (self.first_round, self.has_told_first_round) = (None, false);
+        self.begin_recovery(loss);
+    }
+
+    fn begin_recovery(&mut self, loss: Loss) {
+        self.memory.lose(&self.cx, &mut self.effects, loss);
+        self.begin_catch_up();
+    }
+
+    pub(super) fn begin_catch_up(&mut self) {
+        self.catch_up = Some(CatchUp::new(self.nonces.next(), self.memory.recall()));
+        self.sign_tenure();
+    }
+
+    /// Tells a member what it must hold to have caught up with us.
+    pub(super) fn handle_catch_up(
+        &mut self,
+        from: PublicKey,
+        nonce: u64,
+        tenure: Option<Tenure>,
+    ) -> Result<(), Offence> {
+        let (cx, effects) = (&self.cx, &mut self.effects);
+        let next = &mut self.peers.entry(from).or_default().next_holdings;
+        let Some(seat) = (cx.committee.seat_of(&from)).filter(|_| *next <= cx.now.monotonic) else {
+            return Ok(());
+        };
+        *next = cx.after(cx.timing.grace);
+        if let Some(tenure) = tenure {
+            require(tenure.identity == from, Offence::Tenure(tenure.identity))?;
+            self.witness.handle_tenure(cx, effects, tenure)?;
+        }
+        let uploads = self.held.for_catch_up(cx, seat);
+        // The peer asks each second until it has the answer, which can be megabytes. Copies would only
+        // hold up the certificates, so none goes while this one may be on its way.
+        let bytes = uploads.len() * size_of::<Digest>();
+        *next = (*next).max(cx.after(Rate::of_a_connection(cx).time_for(bytes)));
+        self.witness.note_votes(cx, self.round.vote_claims());
+        let mut tenures = self.witness.tenures(cx);
+        tenures.extend(self.tenure.filter(|_| self.memory.is_settled()));
+        let past = Past {
+            recall: self.memory.recall(),
+            number: self.memory.number(),
+            tenures,
+            vote: self.witness.vote_of(&from),
+        };
+        let newest = cx.newest().map(|document| document.id());
+        let answer = Message::Holdings {
+            nonce,
+            newest,
+            uploads,
+            past,
+        };
+        effects.send(from, answer);
+        Ok(())
+    }
+
+    pub(super) fn handle_holdings(
+        &mut self,
+        from: PublicKey,
+        (nonce, newest): (u64, Option<DocumentId>),
+        uploads: Vec<Dated>,
+        past: Past,
+    ) -> Result<(), Offence> {
+        let count = past.tenures.len();
+        // During a hand-over there is one member more.
+        require(
+            count <= Committee::MAX_MEMBERS + 1,
+            Offence::TooManyTenures(count),
+        )?;
+        let Some(catch_up) = &mut self.catch_up else {
+            // The question may have been that of another host, whose answers peers still send here.
+            let own = past
+                .tenures
+                .into_iter()
+                .find(|it| it.identity == self.cx.identity);
+            return own.map_or(Ok(()), |tenure| self.handle_tenure(from, tenure));
+        };
+        self.peers.entry(from).or_default().newest = newest;
+        let newest = newest.map_or(Period(0), |id| id.period);
+        catch_up.handle_holdings(&self.cx, &self.held, from, (nonce, newest), uploads, past)
+    }
+}

@@ -1,0 +1,95 @@
+//! What this authority can tell a peer of that peer's own past: which host last took its seat, and its
+//! last vote. Both are signed, so one honest witness is enough, and no liar can invent either.
+
+use std::collections::BTreeMap;
+
+use lanternway_format::{Period, PublicKey, Revoked};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Signed, Stored, Topic,
+    context::Context,
+    effects::Effects,
+    offence::{Offence, require},
+    records::{self, StartError, WITNESSED},
+    tenure::{Number, Tenure},
+};
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Witness {
+    tenures: BTreeMap<PublicKey, Tenure>,
+    votes: BTreeMap<PublicKey, Signed>,
+}
+
+impl Witness {
+    pub fn restore(stored: &Stored) -> Result<Self, StartError> {
+        Ok(records::read(stored, WITNESSED)?.unwrap_or_default())
+    }
+
+    /// Stores a member's number, if it is the highest, or the same under a newer key.
+    pub fn handle_tenure(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        tenure: Tenure,
+    ) -> Result<(), Offence> {
+        let rank = |it: &Tenure| (it.number, it.certificate.serial);
+        let is_news =
+            (self.tenure_of(cx, &tenure.identity)).is_none_or(|it| rank(it) < rank(&tenure));
+        if is_news && is_member(cx, &tenure.identity) {
+            require(tenure.is_good(cx), Offence::Tenure(tenure.identity))?;
+            self.tenures.insert(tenure.identity, tenure);
+            self.store(cx, effects);
+        }
+        Ok(())
+    }
+
+    /// Takes the checked votes of a round. They are stored later, since a sync would hold the round up.
+    pub fn note_votes<'a>(&mut self, cx: &Context, votes: impl Iterator<Item = &'a Signed>) {
+        for vote in votes {
+            let committee = cx.trust.committee_at(vote.claim.epoch);
+            if let Some(voter) = committee.and_then(|it| it.member(vote.seat())) {
+                self.votes.insert(voter.identity, *vote);
+            }
+        }
+    }
+
+    pub fn store(&mut self, cx: &Context, effects: &mut Effects) {
+        self.tenures.retain(|identity, _| is_member(cx, identity));
+        self.votes.retain(|identity, _| is_member(cx, identity));
+        effects.store(WITNESSED, self);
+    }
+
+    pub fn tenure_of(&self, cx: &Context, identity: &PublicKey) -> Option<&Tenure> {
+        self.tenures.get(identity).filter(|it| it.is_current(cx))
+    }
+
+    /// What shows that another host has taken the seat of a peer with this number.
+    pub fn above(&self, cx: &Context, peer: &PublicKey, number: Option<Number>) -> Option<&Tenure> {
+        (self.tenure_of(cx, peer)).filter(|it| Some(it.number) > number)
+    }
+
+    pub fn tenures(&self, cx: &Context) -> Vec<Tenure> {
+        let current = self.tenures.values().filter(|it| it.is_current(cx));
+        current.copied().collect()
+    }
+
+    pub fn vote_of(&self, peer: &PublicKey) -> Option<Signed> {
+        self.votes.get(peer).copied()
+    }
+}
+
+/// The period of a vote that a witness has shown, if it is our own.
+pub(crate) fn period_of_own(cx: &Context, vote: Signed) -> Option<Period> {
+    let committee = cx.trust.committee_at(vote.claim.epoch)?;
+    let is_own = committee.seat_of(&cx.identity) == Some(vote.seat())
+        && matches!(vote.claim.topic, Topic::Vote { .. })
+        && !cx.network().is_void(vote.claim.period)
+        && (vote.check(&cx.trust, Revoked::ByNow)).is_ok();
+    is_own.then_some(vote.claim.period)
+}
+
+fn is_member(cx: &Context, identity: &PublicKey) -> bool {
+    let committees = [&cx.committee, cx.trust.committee()];
+    committees.iter().any(|it| it.seat_of(identity).is_some())
+}

@@ -1,0 +1,236 @@
+//! One seat on several hosts: a standby, a move, and a way back.
+
+use lanternway_format::{Committee, Digest, Period, Purpose, Signer, Timestamp, testing};
+use lanternway_protocol::{
+    Event, Input, Loss, Message, Offence, StoragePlace, Waiting,
+    message::{Number, Past, Tenure},
+};
+
+use crate::{
+    memory::{nine, publish},
+    relays::*,
+    rig::{twins::Nine, *},
+};
+
+/// Starts a host with empty folders and a key of its own.
+fn add_host(nine: &mut Nine, seat: usize) -> usize {
+    nine.add(testing::signer(&nine.net.identities[seat], 2, 0), None)
+}
+
+/// Seats 0 to 2 move to new hosts, and publish with seats 3 to 5. In the same round they go back to the
+/// old ones, which are with seats 6 to 8. Returns whether each side has a document of that period.
+fn three_fail_over(do_the_last_hear: bool) -> [bool; 2] {
+    let mut nine = nine();
+    let new = [0, 1, 2].map(|seat| add_host(&mut nine, seat));
+    let first = [&new[..], &[3, 4, 5]].concat();
+    (0..3).for_each(|host| nine.stop(host));
+    if do_the_last_hear {
+        nine.split(&[&[&first[..], &[6, 7, 8]].concat()]);
+        nine.pass(1);
+    }
+    nine.split(&[&first]);
+    nine.pass(1);
+    nine.receipt(3, &retirement(&nine, 1));
+    let schedule = *nine.net.network.schedule();
+    let period = schedule.round_at(nine.time()).next();
+    nine.wait_until(schedule.cut(period) + millis(15_000));
+    nine.split(&[&[0, 1, 2, 6, 7, 8]]);
+    (0..3).for_each(|host| nine.restart(host));
+    nine.wait_until(schedule.cut(period.next()));
+    [3, 6].map(|host| nine.newest(host).period() == period)
+}
+
+#[test]
+fn three_that_go_back_to_their_old_hosts_in_a_round_sign_no_second_document() {
+    assert_eq!(three_fail_over(true), [true, false]);
+}
+
+#[test]
+fn new_hosts_that_only_five_peers_hear_sign_nothing() {
+    assert_eq!(three_fail_over(false), [false, true]);
+}
+
+/// The new host never votes, so only its number shows that it may have stamped.
+#[test]
+fn a_host_that_returns_is_lost_though_the_other_never_voted() {
+    let mut nine = nine();
+    nine.stop(0);
+    let new = add_host(&mut nine, 0);
+    nine.split(&[&[new, 1, 2, 3, 4, 5, 6]]);
+    nine.wait(millis(12_000));
+    nine.stop(new);
+    nine.restart(0);
+    assert!(!publish(&mut nine, &[0, 4, 5, 6, 7, 8]));
+    assert!(publish(&mut nine, &ALL[..7]));
+    assert!(publish(&mut nine, &[0, 4, 5, 6, 7, 8]));
+}
+
+#[test]
+fn a_peer_that_lost_its_disk_learns_the_numbers_again() {
+    let mut nine = nine();
+    nine.stop(0);
+    let new = add_host(&mut nine, 0);
+    nine.split(&[&[new, 1, 2, 3, 4, 5, 6]]);
+    nine.wait(millis(12_000));
+    nine.stop(new);
+    nine.split(&[&ALL[1..]]);
+    nine.wipe(1);
+    nine.wait(millis(12_000));
+    nine.split(&[&[0, 1]]);
+    nine.restart(0);
+    nine.wait(RESEND);
+    let is_sat_out = !(nine.hosts[0].stored).contains_key(&(StoragePlace::Journal, "floor".into()));
+    assert!(is_sat_out, "it still believes its journal");
+}
+
+fn tenure(rig: &Rig, signer: &Signer, taken: Timestamp) -> Tenure {
+    let (identity, number) = (signer.identity, Number { taken, draw: 0 });
+    let subject = Digest::of_value(&(identity, number));
+    let statement = (rig.net.network).statement(Purpose::Tenure, Period(0), subject);
+    Tenure {
+        identity,
+        number,
+        certificate: signer.certificate,
+        signature: signer.key.sign(&statement),
+    }
+}
+
+/// Tells it of a host of its own seat that has just started.
+fn displace(rig: &mut Rig) {
+    rig.wait(RESEND);
+    let rival = tenure(rig, &rig.net.signers[0], rig.time());
+    rig.hear(1, Message::Tenure(rival)).unwrap();
+}
+
+#[test]
+fn a_running_host_gives_way_to_one_that_started_later_until_it_is_restarted() {
+    let mut rig = Rig::new();
+    displace(&mut rig);
+    assert_eq!(count!(rig.events(), Event::Displaced), 1);
+    rig.wait_for_cut();
+    rig.hear(1, Message::Ping { nonce: 1 }).unwrap();
+    assert!(rig.upload(&rig.relay(1)).is_err());
+    rig.wait(PING);
+    assert_eq!(
+        (rig.sent(1), rig.waiting()),
+        (vec![], vec![Waiting::Displaced])
+    );
+    rig.restart();
+    rig.wait(PING);
+    assert!(!rig.has_voted(), "the other host may have voted");
+    rig.wait_for_cut();
+    assert!(rig.has_voted());
+}
+
+#[test]
+fn it_takes_its_seat_back_from_a_thief_with_a_key_that_revokes_the_stolen_one() {
+    let mut rig = Rig::new();
+    displace(&mut rig);
+    rig.give(Input::NewKey(testing::signer(&rig.net.identities[0], 2, 2)))
+        .unwrap();
+    displace(&mut rig);
+    rig.wait_for_cut();
+    assert!(rig.has_voted());
+}
+
+#[test]
+fn a_number_that_could_not_be_beaten_is_ignored() {
+    let mut rig = Rig::new();
+    let highest = tenure(&rig, &rig.net.signers[0], Timestamp(u64::MAX));
+    rig.hear(1, Message::Tenure(highest)).unwrap();
+    rig.wait_for_cut();
+    assert!(rig.has_voted());
+}
+
+#[test]
+fn a_host_that_started_earlier_only_makes_it_catch_up_again() {
+    let mut rig = Rig::new();
+    rig.forget();
+    let earlier = tenure(&rig, &rig.net.signers[0], rig.time() - PERIOD);
+    rig.hear(1, Message::Tenure(earlier)).unwrap();
+    assert_eq!(count!(rig.events(), Event::Lost(Loss::OtherHost)), 1);
+    let own = find!(rig.sent(1), Message::CatchUp { tenure, .. } => tenure).flatten();
+    assert!(own.unwrap().number > earlier.number);
+    rig.wait_for_cut();
+    assert!(rig.has_voted());
+}
+
+fn answer(rig: &Rig, past: Past) -> Message {
+    Message::Holdings {
+        nonce: find!(rig.sent(8), Message::CatchUp { nonce, .. } => nonce).unwrap(),
+        newest: None,
+        uploads: Vec::new(),
+        past,
+    }
+}
+
+/// An authority that has just started, and whose catch-up seats 1 to 4 have answered.
+fn answered_by_four() -> Rig {
+    let mut rig = Rig::stopped(START, |_| {});
+    rig.script(5..=8, |peer| peer.helps_catch_up = false);
+    rig.started()
+}
+
+#[test]
+fn a_peer_whose_seat_another_host_has_taken_does_not_count_and_is_told() {
+    let mut rig = answered_by_four();
+    let tenures = vec![tenure(&rig, &rig.net.signers[1], rig.time())];
+    let proof = Message::Tenure(tenures[0]);
+    rig.hear(
+        5,
+        answer(
+            &rig,
+            Past {
+                tenures,
+                ..Past::default()
+            },
+        ),
+    )
+    .unwrap();
+    rig.wait(PING);
+    assert_eq!(count!(rig.events(), Event::CaughtUp), 0);
+    assert!(rig.sent(1).contains(&proof));
+    rig.hear(6, answer(&rig, Past::default())).unwrap();
+    rig.wait(GRACE);
+    assert_eq!(count!(rig.events(), Event::CaughtUp), 1);
+}
+
+#[test]
+pub fn a_number_that_its_authority_has_not_signed_is_refused() {
+    let mut rig = Rig::new();
+    let identity = rig.identity(0);
+    let forged = Tenure {
+        identity,
+        ..tenure(&rig, &rig.net.signers[1], rig.time())
+    };
+    assert_eq!(
+        rig.hear(1, Message::Tenure(forged)),
+        Err(Offence::Tenure(identity))
+    );
+    rig.wait_for_cut();
+    assert!(rig.has_voted());
+}
+
+#[test]
+pub fn an_answer_has_at_most_one_number_for_each_member() {
+    let (mut rig, most) = (answered_by_four(), Committee::MAX_MEMBERS + 1);
+    for (count, outcome) in [
+        (most, Ok(())),
+        (most + 1, Err(Offence::TooManyTenures(most + 1))),
+    ] {
+        let tenures = vec![tenure(&rig, &rig.net.signers[1], rig.time()); count];
+        assert_eq!(
+            rig.hear(
+                5,
+                answer(
+                    &rig,
+                    Past {
+                        tenures,
+                        ..Past::default()
+                    }
+                )
+            ),
+            outcome
+        );
+    }
+}

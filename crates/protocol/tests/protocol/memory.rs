@@ -1,0 +1,235 @@
+//! How an authority finds out that it is lost, and what it then waits for.
+
+use lanternway_format::{Document, testing};
+use lanternway_protocol::{Input, Message, StoragePlace, Stored};
+
+use crate::{
+    relays::*,
+    rig::{twins::Nine, *},
+};
+
+const RECORDS_OF_0_4: [&str; 4] = ["memory", "marker", "witnessed", "registered"];
+
+pub fn nine() -> Nine {
+    let mut nine = Nine::with(in_production);
+    nine.wait_for_document();
+    nine
+}
+
+fn shows_it(document: &Document) -> bool {
+    (document.body().retired).contains_key(&testing::entry(1).id())
+}
+
+/// Whether these publish within two periods.
+pub fn publish(nine: &mut Nine, hosts: &[usize]) -> bool {
+    let before = nine.newest(hosts[hosts.len() - 1]).period();
+    nine.split(&[hosts]);
+    nine.pass(2);
+    nine.newest(hosts[hosts.len() - 1]).period() > before
+}
+
+type Backup = (Stored, Vec<Document>);
+
+fn back_up(nine: &Nine, host: usize) -> Backup {
+    (
+        nine.hosts[host].stored.clone(),
+        nine.hosts[host].documents.clone(),
+    )
+}
+
+fn restore(nine: &mut Nine, host: usize, (mut old, documents): Backup, keeps_keys: bool) {
+    let own = &mut nine.hosts[host];
+    old.retain(|(place, _), _| *place != StoragePlace::Journal);
+    own.stored
+        .retain(|(place, _), _| keeps_keys && *place == StoragePlace::Keys);
+    old.append(&mut own.stored);
+    (own.stored, own.documents) = (old, documents);
+    nine.restart(host);
+}
+
+/// Seats 7 and 8 lie. Returns whether a document lacks the upload after the stamper is restored.
+fn restored_beside_liars(keeps_keys: bool) -> bool {
+    let mut nine = nine();
+    let (old, backup) = (nine.newest(0), back_up(&nine, 0));
+    nine.split(&[&[0, 4, 5, 6, 7, 8]]);
+    nine.receipt(4, &retirement(&nine, 1)).unwrap();
+    let [seven, eight] = [7, 8].map(|seat| nine.twin(seat, &old));
+    nine.split(&[&[0, 1, 2, 3, seven, eight]]);
+    restore(&mut nine, 0, backup, keeps_keys);
+    nine.pass(2);
+    nine.newest(1).period() > old.period() && !shows_it(&nine.newest(1))
+}
+
+#[test]
+fn the_marker_exposes_a_backup_of_the_same_period() {
+    assert!(!restored_beside_liars(true));
+}
+
+/// A known issue: if both folders go back to after its last vote, the authority has signed nothing since
+/// that these peers hold. It can't tell the restore from a reboot.
+#[test]
+#[should_panic(expected = "a document lacks the upload")]
+fn a_whole_disk_restore_of_the_same_period_beside_two_liars_breaks_no_receipt() {
+    assert!(!restored_beside_liars(false), "a document lacks the upload");
+}
+
+#[test]
+fn peers_expose_a_whole_disk_restore_however_long_it_was_away() {
+    for away in [0, 1, 5] {
+        let mut nine = nine();
+        let backup = back_up(&nine, 0);
+        nine.pass(3);
+        nine.split(&[&ALL[1..]]);
+        nine.pass(away);
+        nine.wait(millis(5000));
+        nine.split(&[&ALL[..6]]);
+        // What they have witnessed outlasts their restarts.
+        (1..6).for_each(|host| nine.restart(host));
+        restore(&mut nine, 0, backup, false);
+        assert_waits_for_a_sixth_peer(&mut nine);
+    }
+}
+
+/// Seat 0 is lost, and seats 1 to 5 are its only peers.
+#[track_caller]
+fn assert_waits_for_a_sixth_peer(nine: &mut Nine) {
+    assert!(!publish(nine, &ALL[..6]));
+    nine.split(&[&ALL[..7]]);
+    nine.wait(millis(1500));
+    assert!(publish(nine, &ALL[..6]));
+}
+
+#[test]
+fn the_operator_can_have_it_go_on_with_five_peers_but_only_once() {
+    let mut nine = nine();
+    for _ in 0..2 {
+        nine.split(&[&ALL[..6]]);
+        nine.give(0, Input::GoOnWithoutPeers);
+        nine.wait(RESEND);
+        nine.wipe(0);
+        assert!(!publish(&mut nine, &ALL[..6]));
+        nine.give(0, Input::GoOnWithoutPeers);
+        assert!(publish(&mut nine, &ALL[..6]));
+    }
+}
+
+#[test]
+fn once_it_has_caught_up_a_restart_needs_five_peers_again() {
+    let mut nine = nine();
+    nine.wipe(0);
+    nine.wait(millis(2000));
+    nine.split(&[&ALL[..6]]);
+    nine.restart(0);
+    assert!(publish(&mut nine, &ALL[..6]));
+}
+
+/// Release 0.3 votes, and leaves the records and the marker of this release as they are.
+#[test]
+fn going_back_a_release_and_forward_again_is_no_loss() {
+    let mut nine = nine();
+    let mut before = nine.hosts[0].stored.clone();
+    before.retain(|(_, key), _| RECORDS_OF_0_4.contains(&&key[..]));
+    nine.pass(3);
+    nine.split(&[&ALL[..6]]);
+    nine.hosts[0].stored.extend(before);
+    nine.restart(0);
+    assert!(publish(&mut nine, &ALL[..6]));
+}
+
+#[test]
+fn an_empty_folder_without_a_marker_is_lost_and_stays_so_until_a_sixth_peer_returns() {
+    let mut nine = nine();
+    nine.split(&[&ALL[..6]]);
+    nine.hosts[0].stored.clear();
+    nine.wipe(0);
+    assert!(!publish(&mut nine, &ALL[..6]));
+    nine.restart(0);
+    assert_waits_for_a_sixth_peer(&mut nine);
+}
+
+#[test]
+fn a_lost_archive_is_a_loss() {
+    let mut nine = nine();
+    nine.split(&[&ALL[..6]]);
+    nine.hosts[0].documents.clear();
+    nine.restart(0);
+    assert_waits_for_a_sixth_peer(&mut nine);
+}
+
+#[test]
+fn folders_of_release_0_3_have_kept_their_memory() {
+    let mut nine = nine();
+    nine.split(&[&ALL[..6]]);
+    for host in 0..6 {
+        (nine.hosts[host].stored).retain(|(_, key), _| !RECORDS_OF_0_4.contains(&&key[..]));
+        nine.restart(host);
+    }
+    assert!(publish(&mut nine, &ALL[..6]));
+}
+
+fn founded_by_six() -> Nine {
+    let mut nine = nine();
+    nine.split(&[&ALL[..6]]);
+    for host in 0..9 {
+        nine.hosts[host].stored.clear();
+        nine.wipe(host);
+    }
+    nine.pass(2);
+    nine
+}
+
+#[test]
+fn six_found_a_network() {
+    assert!(!founded_by_six().hosts[5].documents.is_empty());
+}
+
+#[test]
+fn late_founders_are_lost_until_they_have_heard_six_peers() {
+    let mut nine = founded_by_six();
+    assert!(!publish(&mut nine, &[6, 7, 8, 1, 2, 3, 4, 5]));
+    assert!(publish(&mut nine, ALL));
+    assert!(publish(&mut nine, &[6, 7, 8, 3, 4, 5]));
+}
+
+#[test]
+fn five_that_are_lost_recover_once_all_nine_are_up() {
+    let mut nine = nine();
+    nine.split(&[&ALL[..8]]);
+    (0..5).for_each(|host| nine.wipe(host));
+    assert!(!publish(&mut nine, &ALL[..8]));
+    assert!(publish(&mut nine, ALL));
+}
+
+#[test]
+fn two_lost_disks_beside_two_silent_peers_wait_until_one_operator_goes_on() {
+    let mut nine = nine();
+    nine.split(&[&ALL[..7]]);
+    (0..2).for_each(|host| nine.wipe(host));
+    nine.pass(20);
+    assert!(!publish(&mut nine, &ALL[..7]));
+    nine.give(0, Input::GoOnWithoutPeers);
+    assert!(publish(&mut nine, &ALL[..7]));
+    assert!(publish(&mut nine, &ALL[1..7]));
+}
+
+/// Seats 7 and 8 lie. Seat 0 stamps and is wiped, and seats 5 and 6 get their `Hold` only at the origin's
+/// last repetition, 4.5 s after the upload. Seat 0 has asked them by then.
+#[test]
+fn a_stamp_from_just_before_a_loss_breaks_no_receipt() {
+    let mut nine = nine();
+    let old = nine.newest(0);
+    let [seven, eight] = [7, 8].map(|seat| nine.twin(seat, &old));
+    nine.is_lost = |_, to, message| matches!(message, Message::Hold(_)) && [5, 6].contains(&to);
+    nine.split(&[&[0, 4, 5, 6, 7, 8], &[1, 2, 3, seven, eight]]);
+    let ticket = nine.post(4, &retirement(&nine, 1));
+    nine.wait(millis(500));
+    nine.split(&[&[0, 1, 2, 3, 5, 6, seven, eight]]);
+    nine.wipe(0);
+    nine.wait(millis(3000));
+    nine.is_lost = |_, _, _| false;
+    nine.split(&[&[4, 5, 6, 7, 8], &[0, 1, 2, 3, seven, eight]]);
+    nine.wait(millis(3000));
+    assert!(nine.replies[&ticket].is_ok());
+    nine.pass(2);
+    assert!(nine.newest(1).period() == old.period() || shows_it(&nine.newest(1)));
+}
