@@ -83,7 +83,8 @@ impl Receiver for Assembler<'_> {
         }
         self.trust.learn(&document);
         (self.newest, self.via) = (Some(period), via);
-        if period < self.wanted && self.parent.is_none() {
+        let is_stale = period < self.wanted || self.client.is_overtaken(period, self.wanted);
+        if is_stale && self.parent.is_none() {
             self.client.held().keep_base();
         }
         self.client.adopt(document);

@@ -11,7 +11,9 @@ use crate::client::Held;
 use crate::{Client, Directory, NoList, RefreshError, Unusable, WrongClock};
 use lanternway_download::machine::Download;
 use lanternway_download::pace::{Miss, Try};
-use lanternway_download::{self as download, Guards, Job, Offence, Prefix, Report, Witnesses};
+use lanternway_download::{
+    self as download, Guards, Job, Offence, Outcome, Prefix, Report, Witnesses,
+};
 
 /// What a refresh that left a usable list did.
 #[derive(Debug)]
@@ -43,14 +45,27 @@ impl Client {
     /// It succeeds whenever a usable list is held afterwards, even a stale one.
     pub async fn refresh(&self) -> Result<Refresh, RefreshError> {
         self.reconsider_newest().await;
-        let wanted = self.schedule().period_at(self.now());
-        self.download(Try {
-            wanted,
+        let _downloading = self.0.downloading.lock().await;
+        let present = || Try {
+            wanted: self.schedule().period_at(self.now()),
             witnesses: Witnesses::ALL,
             time_to_top: None,
-        })
-        .await
-        .0
+        };
+        let (began, first) = (Instant::now(), present());
+        let (mut via, mut report) = self.run_download(first).await;
+        // What servers said before the top says nothing of the new period. Once is enough, or a link
+        // that takes a period for a list would never be done.
+        let second = present();
+        let was_answered = match report.outcome {
+            Outcome::Current => true,
+            Outcome::Exhausted => report.stale_answers() > 0,
+            Outcome::TimedOut => false,
+        };
+        if was_answered && second.wanted > first.wanted && report.held < Some(second.wanted) {
+            let (later_via, later) = self.run_download(second).await;
+            (via, report) = (via.max(later_via), joined(report, later));
+        }
+        self.conclude(via, report, began).await
     }
 
     /// Also returns what the download found out about the wanted list.
@@ -60,6 +75,12 @@ impl Client {
         let (via, report) = self.run_download(attempt).await;
         let miss = Miss::of(&report);
         (self.conclude(via, report, began).await, miss)
+    }
+
+    /// Whether a list would have done for a download, but is so old by now that a cache had several to
+    /// choose from. The machine has slept meanwhile.
+    pub(crate) fn is_overtaken(&self, period: Period, wanted: Period) -> bool {
+        period >= wanted && period.next() < self.schedule().period_at(self.now())
     }
 
     /// The period that the next download goes on from.
@@ -176,7 +197,9 @@ impl Client {
             .unwrap_or(assembler.via);
         report.source.take_if(|_| via == Via::Unchanged);
         let mut held = self.held();
-        if report.corroborated {
+        let is_overtaken =
+            (report.held).is_some_and(|held| self.is_overtaken(held, attempt.wanted));
+        if report.corroborated && !is_overtaken {
             held.name_newest();
         }
         if was_answered && (parent.is_some() || via != Via::Unchanged) {
@@ -236,5 +259,19 @@ impl Client {
             saved = self.save().await;
         }
         (self.directory(), saved.err())
+    }
+}
+
+/// The account of two downloads in a row.
+fn joined(first: Report, second: Report) -> Report {
+    let source = second.source.or(first.source);
+    Report {
+        source,
+        way: second.way.or(first.way),
+        requests: first.requests + second.requests,
+        hedges: first.hedges + second.hedges,
+        wire_bytes: first.wire_bytes + second.wire_bytes,
+        faults: first.faults.into_iter().chain(second.faults).collect(),
+        ..second
     }
 }

@@ -148,8 +148,13 @@ impl Store {
 
     /// Empty in a new folder.
     pub fn load_memory(&self) -> Result<Memory, FileError> {
-        let mut memory: Memory = self.load_record(MEMORY_FILE)?;
-        (memory.path_guards).recall(self.load_record(ADDRESSES_FILE).unwrap_or_default());
+        let mut memory = self.load_record(MEMORY_FILE)?.unwrap_or_else(|| Memory {
+            // The damaged file may have said that the newest list must not be named.
+            base: Base::Earlier(None),
+            ..Memory::default()
+        });
+        let addresses = self.load_record(ADDRESSES_FILE).ok().flatten();
+        memory.path_guards.recall(addresses.unwrap_or_default());
         Ok(memory)
     }
 
@@ -165,17 +170,20 @@ impl Store {
         Ok(())
     }
 
-    /// A damaged file costs the client its guards, so that is said. One that can't be read is an
+    /// `None` for a damaged file, which costs the client its guards. One that can't be read is an
     /// error, since it may be whole.
-    fn load_record<T: DeserializeOwned + Default>(&self, name: &str) -> Result<T, FileError> {
+    fn load_record<T: DeserializeOwned + Default>(
+        &self,
+        name: &str,
+    ) -> Result<Option<T>, FileError> {
         let path = self.folder.join(name);
         if !path.exists() {
-            return Ok(T::default());
+            return Ok(Some(T::default()));
         }
         let is_too_long = |it: fs::Metadata| it.len() > MAX_MEMORY_BYTES;
         let damage = match checked::read(&path, MAX_MEMORY_BYTES) {
             Ok(bytes) => match binary::decode(&bytes) {
-                Ok(record) => return Ok(record),
+                Ok(record) => return Ok(Some(record)),
                 Err(error) => FileError::new(&path, error),
             },
             Err(error) if path.metadata().is_ok_and(|it| !is_too_long(it)) => return Err(error),
@@ -183,7 +191,7 @@ impl Store {
         };
         let _ = checked::set_aside(&path);
         tracing::warn!("doing without stored guards: {damage}");
-        Ok(T::default())
+        Ok(None)
     }
 
     fn save_record(&self, name: &str, content: &[u8]) -> Result<(), FileError> {

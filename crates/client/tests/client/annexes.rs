@@ -117,3 +117,23 @@ async fn the_search_for_an_annex_ends_when_two_servers_have_moved_on() {
         assert_eq!(stage.dialled.lock().unwrap().len(), asked);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_annex_comes_from_a_caches_second_address_when_the_first_fails() {
+    let (world, links) = (World::new([]), Links::default());
+    let mut listed = cache(0, false);
+    (listed.profile.ipv6, listed.second_confirmed) = ("[::1]:9030".parse().ok(), true);
+    let list = (world.test).sign(world.test.body(Period(100), None, vec![listed]));
+    let annex = Some(lanternway_codec::encode_annex(None, &list).into());
+    let cache = Cache::new(&world.only(&list), Conduct::Honest);
+    let second = "[::1]:9030".parse().unwrap();
+    (links.caches.lock().unwrap()).insert(second, Cache { annex, ..cache });
+    let client = world
+        .client()
+        .holding(list)
+        .transport(links)
+        .build()
+        .unwrap();
+    let directory = client.directory().unwrap();
+    client.with_annex(&directory, None).await.unwrap();
+}

@@ -8,7 +8,7 @@ use lanternway_client::{ChoiceError, Hop, Unusable, WrongClock};
 use lanternway_format::{AgeError, Period, Timestamp};
 use lanternway_net::system_time;
 
-use crate::mock::{Cache, Conduct::Honest, Content, Links, address};
+use crate::mock::{Cache, Conduct::Honest, Content, Links, ROUND_TRIP, address};
 use crate::world::{PERIOD, World};
 
 /// What a cold client says when its clock is `seconds` ahead.
@@ -244,4 +244,35 @@ async fn a_list_from_the_far_future_is_not_held_when_the_server_agrees_on_the_ti
         refresh(world.up_to(100)).await.directory.period(),
         Period(100)
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refresh_that_runs_across_the_top_gets_the_new_list() {
+    for held in [99, 100] {
+        let (world, links) = (World::new([address(0)]), Links::default());
+        links.put(0, Cache::new(&world.up_to(101), Honest));
+        let (time, top) = (world.clone(), world.top_of(101));
+        // The server answers before the top, and the reply comes after it.
+        let clock = move || time.now() + ROUND_TRIP;
+        world.sleep_until(top - ROUND_TRIP * 5 / 2).await;
+        let client = world.client().clock(clock).holding(world.document(held));
+        let refresh = client.transport(links).build().unwrap().refresh().await;
+        assert_eq!(refresh.unwrap().directory.period(), Period(101));
+    }
+}
+
+/// The machine sleeps from period 97 to 100 just after it has begun a download, and the first server
+/// then gives it list 98.
+#[tokio::test(start_paused = true)]
+async fn a_list_that_a_sleep_has_made_stale_is_not_named_on_one_servers_word() {
+    let (world, links) = (World::new([address(1)]), Links::default());
+    links.put(0, Cache::new(&world.up_to(98), Honest));
+    let witness = links.put(1, Cache::new(&world.up_to(100), Honest));
+    let (time, wakes) = (world.clone(), world.now() + ROUND_TRIP);
+    let clock = move || time.now() - PERIOD * 3 * u32::from(time.now() < wakes);
+    let client = world.client().clock(clock).holding(world.document(96));
+    let client = client.transport(links).first_choice(address(0).into());
+    let refresh = client.build().unwrap().refresh().await.unwrap();
+    assert_eq!(refresh.directory.period(), Period(100));
+    assert!(!witness.periods_named().contains(&98));
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lanternway_client::{Client, Family, Fingerprint, Period, Reach};
+use lanternway_client::{Builder, Client, Family, Fingerprint, Period, Reach};
 use lanternway_files::checked;
 use lanternway_format::testing::entry;
 use lanternway_format::{Entry, Flags, binary};
@@ -334,4 +334,37 @@ fn a_list_that_is_kept_as_a_base_does_not_come_back_when_the_clock_is_set_back()
     let slow = stage.top_of(98);
     let client = stage.client().state_dir(state.path()).clock(move || slow);
     assert!(client.build().unwrap().directory().is_err());
+}
+
+/// Cache 0 gives the stale list 97 to a client that reaches no other. Returns whether the next run,
+/// after `meanwhile`, names that period.
+async fn names_the_stale_list(meanwhile: impl AsyncFnOnce(&Path, Builder)) -> bool {
+    let (world, links) = (World::new((0..2).map(address)), Links::default());
+    let state = tempfile::tempdir().unwrap();
+    let start = || (world.client().transport(links.clone())).state_dir(state.path());
+    links.put(0, Cache::new(&world.up_to(97), Conduct::Honest));
+    assert_eq!(refresh(&start().build().unwrap()).await.0, Some(97));
+    meanwhile(state.path(), start()).await;
+    let caches = [0, 1].map(|it| links.put(it, Cache::new(&world.up_to(100), Conduct::Honest)));
+    assert_eq!(refresh(&start().build().unwrap()).await.0, Some(100));
+    (caches.iter()).any(|cache| cache.periods_named().contains(&97))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_named_server_confirms_a_stale_list_only_if_it_answers() {
+    for (server, confirms) in [(9, false), (0, true)] {
+        let ask = async |_: &Path, client: Builder| {
+            refresh(&client.only(address(server).into()).build().unwrap()).await;
+        };
+        assert_eq!(names_the_stale_list(ask).await, confirms);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_guards_do_not_confirm_a_stale_list() {
+    let damage = async |state: &Path, client: Builder| {
+        fs::write(state.join("guards"), "damaged").unwrap();
+        client.build().unwrap();
+    };
+    assert!(!names_the_stale_list(damage).await);
 }

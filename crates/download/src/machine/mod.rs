@@ -231,9 +231,9 @@ impl<'a> Download<'a> {
             .any(|source| source.is_witness() && source.is_absent());
         let agreeing = roster.count(|source| source.state == SourceState::Absent(report.held));
         report.failed_witnesses = roster.count(|it| it.is_witness() && it.has_failed());
-        report.corroborated = report.held >= Some(job.wanted)
-            || job.caches.is_one_server()
-            || is_witnessed && agreeing >= 2;
+        // A server that the user has named is taken at its word, but it must have given one.
+        let needed = if job.caches.is_one_server() { 1 } else { 2 };
+        report.corroborated = report.held >= Some(job.wanted) || is_witnessed && agreeing >= needed;
         report
     }
 

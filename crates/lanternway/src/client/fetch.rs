@@ -19,6 +19,8 @@ use crate::output::Output;
 
 /// Timers stand still while a machine sleeps, and ignore a clock that is set.
 const MAX_SLEEP: Duration = Duration::from_secs(1);
+/// Before an annex is asked for again. It doubles from there.
+const MAX_FIRST_PAUSE: Duration = Duration::from_secs(60);
 
 #[derive(Args)]
 pub struct Options {
@@ -171,7 +173,10 @@ async fn deliver_each(
         period = Some(document.period().min(own));
         expiry = Some(client.network().schedule().usable_until(document.period()));
         let summary = summarize(client, &document);
-        report_beside(out, output, &summary, &summary)?;
+        // The list matters more than the line about it.
+        if let Err(error) = report_beside(out, output, &summary, &summary) {
+            tracing::warn!("{error:#}");
+        }
         delivered.send_replace(Some(document));
     }
 }
@@ -190,7 +195,12 @@ async fn deliver_annexes(
                     // Let the refresh start first. If it finds a later list, nobody has this one's annex.
                     tokio::time::sleep(MAX_SLEEP).await;
                 }
-                deliver_annex(out, document, &mut whole).await?;
+                // A stale list's annex can be asked for only once a second source has confirmed the list.
+                let mut pause = (out.client.network().schedule().length / 8).min(MAX_FIRST_PAUSE);
+                while !deliver_annex(out, document, &mut whole).await? {
+                    tokio::time::sleep(pause).await;
+                    pause = pause.saturating_mul(2);
+                }
             }
             std::future::pending::<anyhow::Result<Infallible>>().await
         };

@@ -128,3 +128,28 @@ fn a_bad_proxy_is_wrong_usage_and_its_password_is_not_shown() {
     let said = command(dir, &line).output().unwrap().stderr;
     assert!(!String::from_utf8_lossy(&said).contains("secret"));
 }
+
+#[test]
+fn follow_goes_on_when_its_standard_output_is_full() {
+    let site = Site::new(Duration::from_secs(1));
+    let dir = site.folder.path();
+    (1..90).for_each(|period| drop(site.publish(period, 5)));
+    let full = File::options().write(true).open("/dev/full").unwrap();
+    let mut follow = command(dir, &FETCH.replace("fetch", "follow"));
+    let _follow = Running(follow.stdout(full).spawn().unwrap());
+    assert!(eventually(|| dir.join("list.txt").exists()));
+    let first = site.list();
+    assert!(eventually(|| site.list() != first));
+}
+
+#[test]
+fn follow_gets_the_annex_of_a_stale_list_once_the_sources_agree_on_it() {
+    let site = Site::new(HOUR);
+    let (dir, stale) = (site.folder.path(), site.publish(9, 5));
+    let mut follow = command(dir, &(FETCH.replace("fetch", "follow") + " --annex"));
+    let _follow = Running(follow.stdout(Stdio::null()).spawn().unwrap());
+    let annex = || fs::read(dir.join("list.txt.annex"));
+    assert!(eventually(
+        || annex().is_ok_and(|it| it == stale.annex_text())
+    ));
+}
