@@ -147,3 +147,27 @@ impl fmt::Display for WrongClock {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_client_that_was_paused_before_it_heard_the_time_does_not_blame_its_clock() {
+        let (pause, now) = (Duration::from_secs(20), lanternway_net::system_time());
+        let schedule = Schedule {
+            genesis: Timestamp::from_secs(60),
+            length: Duration::from_secs(60),
+        };
+        let heard = Instant::now();
+        let said = ServerTime {
+            server: "127.0.0.1:1".parse().unwrap(),
+            time: std::time::SystemTime::now() - pause,
+            heard,
+        };
+        let (clock, said) = (Clock::new(Arc::new(move || now)), [said.clone(), said]);
+        let verdict = |asked| clock.diagnose(&said, asked, &schedule, None);
+        assert!(matches!(verdict(heard), Some(WrongClock::Ahead(_))));
+        assert_eq!(verdict(heard - pause), None);
+    }
+}

@@ -1,6 +1,6 @@
 //! The file that `--out` names. A program that reads it gets a whole, usable list, or none.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
@@ -37,6 +37,7 @@ impl Out<'_> {
     pub async fn deliver(&self) -> anyhow::Result<Option<LeanDocument>> {
         // A reader may be long in coming, so the list is chosen afterwards.
         let pipe = open_if_pipe(self.path).await?;
+        let _turn = pipe.is_none().then(|| self.take_turn());
         let Ok(directory) = self.client.directory() else {
             return Ok(None);
         };
@@ -74,6 +75,7 @@ impl Out<'_> {
     pub async fn deliver_annex(&self, whole: &Document) -> anyhow::Result<bool> {
         let path = annex_beside(self.path);
         let pipe = open_if_pipe(&path).await?;
+        let _turn = pipe.is_none().then(|| self.take_turn());
         let is_file = self.path.is_file() || !self.path.exists();
         if is_file && self.read().is_none_or(|list| list.id() != whole.id()) {
             return Ok(false);
@@ -95,6 +97,7 @@ impl Out<'_> {
 
     /// Removes the file and its annex, if the list that is in it now has expired.
     pub fn withdraw_if_expired(&self) -> anyhow::Result<()> {
+        let _turn = self.take_turn();
         if self.expiry().is_some_and(|end| self.client.now() > end) {
             remove(self.path)?;
             remove(&annex_beside(self.path))?;
@@ -109,6 +112,16 @@ impl Out<'_> {
         let stdout = stdout.and_then(|stdout| File::from(stdout).metadata());
         matches!((stdout, self.path.metadata()), (Ok(one), Ok(other))
             if one.is_file() && (one.dev(), one.ino()) == (other.dev(), other.ino()))
+    }
+
+    /// Keeps other clients from the file between a look at it and a change, until the result is dropped.
+    /// The file itself gets replaced, so the lock is on its folder. A paused holder isn't waited for long.
+    fn take_turn(&self) -> Option<File> {
+        let file = Path::new(".").join(plain_file_behind(self.path).ok()??);
+        let folder = File::open(file.parent()?).ok()?;
+        let is_taken = |error: &TryLockError| matches!(error, TryLockError::WouldBlock);
+        lanternway_files::take_over(|| folder.try_lock(), is_taken).ok()?;
+        Some(folder)
     }
 
     /// The list in the file. A file with anything but this network's list isn't ours.

@@ -144,12 +144,34 @@ fn follow_goes_on_when_its_standard_output_is_full() {
 
 #[test]
 fn follow_gets_the_annex_of_a_stale_list_once_the_sources_agree_on_it() {
-    let site = Site::new(HOUR);
+    let site = Site::new(Duration::from_secs(4));
     let (dir, stale) = (site.folder.path(), site.publish(9, 5));
+    (site.taps[1..].iter()).for_each(|tap| tap.set(OnDatagrams::Drop, OnStreams::Hold));
     let mut follow = command(dir, &(FETCH.replace("fetch", "follow") + " --annex"));
     let _follow = Running(follow.stdout(Stdio::null()).spawn().unwrap());
+    assert!(eventually(|| dir.join("list.txt").exists()));
+    site.meddle(OnDatagrams::Pass, OnStreams::Pass);
     let annex = || fs::read(dir.join("list.txt.annex"));
     assert!(eventually(
         || annex().is_ok_and(|it| it == stale.annex_text())
     ));
+}
+
+/// The test is the other client, and writes a later list while it has the turn.
+#[test]
+fn a_client_looks_at_the_file_only_when_another_has_finished_with_it() {
+    let site = Site::new(HOUR);
+    let dir = site.folder.path();
+    site.publish(9, 5);
+    succeed(dir, FETCH);
+    let later = site.test.sign(site.test.body(Period(10), None, Vec::new()));
+    fs::remove_file(dir.join("list.txt")).unwrap();
+    let turn = File::open(dir).unwrap();
+    turn.lock().unwrap();
+    let mut fetch = Running(command(dir, FETCH).stdout(Stdio::null()).spawn().unwrap());
+    sleep(Duration::from_secs(1));
+    assert!(!dir.join("list.txt").exists());
+    fs::write(dir.join("list.txt"), later.text()).unwrap();
+    turn.unlock().unwrap();
+    assert!(fetch.0.wait().unwrap().success() && site.list() == later.text()[..]);
 }
