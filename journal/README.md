@@ -187,6 +187,36 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 ### Clients
 
+- [Guards were used before they were stored](guards-used-before-they-were-stored.md).
+- [A clean stop went back a period](a-clean-stop-went-back-a-period.md).
+- [The state folder was trusted to match memory](the-folder-was-trusted-to-match-memory.md).
+- [A save that was cut short named a stale list](a-cut-short-save-named-a-stale-list.md).
+- [A stale list was confirmed by nobody](a-stale-list-confirmed-by-nobody.md).
+- [The state folder moved with its host](the-state-folder-moved-with-the-host.md).
+- [A client that held only the next list never fetched the one in use](holding-only-the-next-list.md).
+- [Departed guards pushed out the working ones](departed-guards-pushed-out-working-ones.md).
+- [Setting the reach waited for a download](setting-the-reach-waited-for-a-download.md).
+- [A path could start at a `BadExit`](a-path-from-a-bad-exit.md).
+- [Two liars set a client with a slow clock back](two-liars-set-a-slow-clock-back.md).
+- [The current list was taken for one of the far future](the-current-list-taken-for-the-far-future.md).
+- [A `fetch` across the top of a period settled for the old list](a-fetch-across-the-top.md).
+- [A client stayed silent after its list had expired](no-retry-when-the-list-expired.md).
+- [A pipe at `--out` gave an expired list](a-pipe-gave-an-expired-list.md).
+- [Readers got half a list through a link](half-a-list-behind-a-link.md).
+- [`--out` went back a period](out-went-back-a-period.md).
+- [`follow` ended when its standard output was full](follow-ended-when-its-log-was-full.md).
+- [`with_annex` gave an expired list](an-expired-list-with-its-annex.md).
+- [Another list's annex lay beside `--out`](another-lists-annex-beside-out.md).
+- [The annex never came on a slow link](the-annex-on-a-slow-link.md).
+- [The search for an annex showed a client to everybody](the-annex-showed-a-client-to-all.md).
+- [A client with only IPv6 got no annex](no-annex-over-ipv6.md).
+- [`follow` got no annex in an outage](no-annex-in-an-outage.md).
+- [A refused thread stopped the C library's client](a-refused-thread-stopped-the-c-client.md).
+- [A wait in an `atexit` handler aborted the host](a-wait-at-exit-aborted-the-host.md).
+- [A client in a forked child ate its host's data](a-forked-client-ate-its-hosts-data.md).
+- [The Python verifier accepted a void period](the-verifier-took-a-void-period.md).
+- [Five small faults of `fetch`](small-faults-of-fetch.md).
+
 ### Downloads
 
 - [Behind a proxy, 80 silent fallbacks hid the authorities](silent-fallbacks-hid-the-authorities.md).
