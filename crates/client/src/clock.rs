@@ -162,7 +162,7 @@ mod tests {
         let heard = Instant::now();
         let said = ServerTime {
             server: "127.0.0.1:1".parse().unwrap(),
-            time: std::time::SystemTime::now() - pause,
+            time: std::time::UNIX_EPOCH + (now - pause).since(Timestamp(0)),
             heard,
         };
         let (clock, said) = (Clock::new(Arc::new(move || now)), [said.clone(), said]);
