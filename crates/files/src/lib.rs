@@ -8,6 +8,7 @@ pub mod config;
 pub mod founding;
 #[cfg(feature = "operator")]
 pub mod go_on;
+#[cfg(feature = "operator")]
 pub mod keyring;
 #[cfg(feature = "operator")]
 pub mod merge_order;
