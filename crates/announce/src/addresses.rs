@@ -65,7 +65,7 @@ impl Addresses {
     async fn follow_with<F: Future<Output = Found>>(
         mut self,
         description: &Description,
-        lookup: impl Fn(String) -> F,
+        lookup: impl Fn(Endpoint) -> F,
     ) -> Infallible {
         let mut is_failing = false;
         loop {
@@ -87,12 +87,12 @@ impl Addresses {
 
     async fn look_up<F: Future<Output = Found>>(
         &self,
-        lookup: &impl Fn(String) -> F,
+        lookup: &impl Fn(Endpoint) -> F,
     ) -> Result<Vec<SocketAddr>, AddressError> {
         let may_dial = |address: &SocketAddr| admission::may_dial(*address, &self.network);
         let mut chosen = Vec::new();
         for endpoint in &self.endpoints {
-            let mut found = lookup(endpoint.to_string()).await.map_err(|cause| {
+            let mut found = lookup(endpoint.clone()).await.map_err(|cause| {
                 let endpoint = endpoint.clone();
                 AddressError::Resolve { endpoint, cause }
             })?;
@@ -122,8 +122,8 @@ impl Addresses {
 
 type Found = io::Result<Vec<SocketAddr>>;
 
-async fn system_lookup(name: String) -> Found {
-    Ok(tokio::net::lookup_host(name).await?.collect())
+async fn system_lookup(endpoint: Endpoint) -> Found {
+    endpoint.look_up().await
 }
 
 #[cfg(test)]

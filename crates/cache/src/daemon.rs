@@ -20,6 +20,7 @@ use lanternway_net::{Clock, Endpoint, wire};
 use lanternway_server::{
     Archive, ArchiveError, Checkup, Finding, Follower, Limits, Metrics, Server, text_reply,
 };
+use tokio::task::JoinSet;
 
 use crate::Config;
 use crate::status::Status;
@@ -141,12 +142,16 @@ pub async fn run(config: Config) -> Result<Infallible, CacheError> {
 /// Checks its listed addresses, and the key that the network file gives for it if it is a fallback.
 async fn check_up(network: &Network, status: &Status) -> Infallible {
     let own: Vec<_> = status.description.get().profile.addresses().collect();
-    let mut as_fallback = Vec::new();
+    // All at once, since each name that gets no answer takes many seconds.
+    let mut lookups = JoinSet::new();
     for url in network.fallbacks() {
-        if let (Ok(endpoint), Some(key)) = (url.parse::<Endpoint>(), network.sealing_key(url))
-            && let Ok(mut found) = tokio::net::lookup_host(endpoint.to_string()).await
-            && found.any(|address| own.contains(&address))
-        {
+        if let (Ok(endpoint), Some(key)) = (url.parse::<Endpoint>(), network.sealing_key(url)) {
+            lookups.spawn(async move { (endpoint.look_up().await, endpoint, key) });
+        }
+    }
+    let mut as_fallback = Vec::new();
+    for (found, endpoint, key) in lookups.join_all().await {
+        if found.is_ok_and(|found| found.iter().any(|address| own.contains(address))) {
             as_fallback.push((endpoint, key));
         }
     }

@@ -12,6 +12,7 @@ mod clock;
 pub mod datagram;
 mod endpoint;
 pub mod http;
+mod names;
 pub mod probe;
 pub mod pull;
 pub mod race;

@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use lanternway_format::PublicKey;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpSocket, UdpSocket, lookup_host};
+use tokio::net::{TcpSocket, UdpSocket};
 
 use crate::seal::{Agreement, SealError};
-use crate::{Endpoint, Host, race};
+use crate::{Endpoint, race};
 
 /// What each of a name's addresses gets before the next is tried too.
 const HEAD_START: Duration = Duration::from_millis(200);
@@ -159,10 +159,7 @@ impl Transport for Tcp {
 }
 
 async fn resolve(server: &Endpoint) -> io::Result<Vec<SocketAddr>> {
-    Ok(match &server.host {
-        Host::Ip(ip) => vec![SocketAddr::new(*ip, server.port)],
-        Host::Name(name) => alternate(lookup_host((&**name, server.port)).await?.collect()),
-    })
+    server.addresses().await.map(alternate)
 }
 
 /// The system's order, but with IPv4 and IPv6 in turn, since all of one version tend to fail together.

@@ -20,7 +20,6 @@ use lanternway_net::http::{exchange, post};
 use lanternway_net::seal::{Ask, Question};
 use lanternway_net::{Endpoint, Tcp, wire};
 use serde::{Deserialize, Serialize};
-use tokio::net::lookup_host;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Metrics;
@@ -176,7 +175,7 @@ impl Checkup {
     }
 
     async fn check(&self, (endpoint, key): (Endpoint, PublicKey)) -> Vec<Finding> {
-        let addresses = match lookup_host(endpoint.to_string()).await {
+        let addresses = match endpoint.look_up().await {
             Ok(addresses) => addresses,
             Err(error) => return vec![Finding::bad(format!("{endpoint} has no address: {error}"))],
         };

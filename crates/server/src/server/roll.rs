@@ -1,8 +1,8 @@
 //! Knows the addresses of the network's other servers, which have places of their own.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::convert::Infallible;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -10,7 +10,6 @@ use futures_util::future::join_all;
 use lanternway_format::Document;
 use lanternway_format::admission::{Prefix, Width};
 use lanternway_net::Endpoint;
-use tokio::net::lookup_host;
 use tokio::time::timeout;
 
 use super::scheduler::Party;
@@ -42,7 +41,6 @@ impl Roll {
     /// Reads the addresses again whenever there is a new document.
     pub(super) async fn keep(&self, archive: &Archive) -> Infallible {
         let (mut newest, mut trust) = (archive.subscribe(), archive.trust().clone());
-        let mut found = BTreeMap::<Endpoint, Vec<SocketAddr>>::new();
         loop {
             if let Some(document) = archive.newest() {
                 trust.learn(&document);
@@ -50,17 +48,11 @@ impl Roll {
             }
             let members = trust.committee().members().iter().map(|member| &member.url);
             let urls = trust.network().fallbacks().iter().chain(members);
-            let look_up = async |name: Endpoint| {
-                let addresses = match timeout(LOOKUP_TIMEOUT, lookup_host(name.to_string())).await {
-                    Ok(Ok(addresses)) => addresses.collect(),
-                    // A name that can't be looked up just now keeps the addresses that it had.
-                    _ => found.get(&name).cloned().unwrap_or_default(),
-                };
-                (name, addresses)
-            };
-            let names = urls.filter_map(|url| url.parse().ok());
-            found = join_all(names.map(look_up)).await.into_iter().collect();
-            let hosts = found.values().flatten().map(|address| host(address.ip()));
+            let names: Vec<Endpoint> = urls.filter_map(|url| url.parse().ok()).collect();
+            let look_up = |name| timeout(LOOKUP_TIMEOUT, Endpoint::addresses(name));
+            let found = join_all(names.iter().map(look_up)).await;
+            let addresses = found.into_iter().flatten().flatten().flatten();
+            let hosts = addresses.map(|address| host(address.ip()));
             *self.fallbacks.lock().expect("no panic under the lock") = hosts.collect();
             let _never_closed = newest.changed().await;
         }

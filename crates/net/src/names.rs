@@ -1,0 +1,196 @@
+//! Turns host names into addresses, so that a name that gets no answer delays no other.
+//!
+//! The system's resolver blocks a thread, can't be cancelled, and takes many seconds to give up on a
+//! silent name server. Callers that tried again meanwhile would fill any pool of threads. So a name has
+//! at most one lookup under way in a process, on a thread of its own, and all who ask share it.
+
+use std::collections::BTreeMap;
+use std::net::{SocketAddr, ToSocketAddrs as _};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+use std::{io, process, thread};
+
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use crate::{Endpoint, Host};
+
+/// How long a lookup may take before the addresses that the name last had are used.
+const PATIENCE: Duration = Duration::from_millis(500);
+
+static SYSTEM: Names = Names::new(|name| Ok((name, 0).to_socket_addrs()?.collect()));
+
+impl Endpoint {
+    /// The addresses that the name has now, in the system's order.
+    pub async fn look_up(&self) -> io::Result<Vec<SocketAddr>> {
+        self.find(async |name| SYSTEM.join(name)?.0.end().await)
+            .await
+    }
+
+    /// Where to reach the server. While its name fails or is slow, that is where it last was, since a
+    /// server may well outlast its name server or ours.
+    pub async fn addresses(&self) -> io::Result<Vec<SocketAddr>> {
+        self.find(async |name| SYSTEM.addresses(name).await).await
+    }
+
+    async fn find<'a, F: Future<Output = Found>>(
+        &'a self,
+        by_name: impl FnOnce(&'a Arc<str>) -> F,
+    ) -> Found {
+        let mut found = match &self.host {
+            Host::Ip(ip) => vec![SocketAddr::new(*ip, 0)],
+            Host::Name(name) => by_name(name).await?,
+        };
+        found.iter_mut().for_each(|each| each.set_port(self.port));
+        Ok(found)
+    }
+}
+
+type Found = io::Result<Vec<SocketAddr>>;
+
+struct Names {
+    resolver: fn(&str) -> Found,
+    /// Only a program's own files and signed hand-overs name hosts, so this stays small.
+    known: Mutex<BTreeMap<Arc<str>, Name>>,
+}
+
+#[derive(Default)]
+struct Name {
+    last: Option<Vec<SocketAddr>>,
+    under_way: Option<Lookup>,
+}
+
+#[derive(Clone)]
+struct Lookup {
+    /// The child of a fork has none of its parent's threads, and must not wait for one.
+    process: u32,
+    started: Instant,
+    found: watch::Receiver<Option<Found>>,
+}
+
+impl Names {
+    const fn new(resolver: fn(&str) -> Found) -> Self {
+        Self {
+            resolver,
+            known: Mutex::new(BTreeMap::new()),
+        }
+    }
+
+    async fn addresses(&'static self, name: &Arc<str>) -> Found {
+        let (lookup, last) = self.join(name)?;
+        let Some(last) = last else {
+            return lookup.end().await;
+        };
+        let patience = PATIENCE.saturating_sub(lookup.started.elapsed());
+        let found = timeout(patience, lookup.end()).await;
+        Ok(found.ok().and_then(Result::ok).unwrap_or(last))
+    }
+
+    /// The name's lookup, which starts now if none is under way, and the last addresses that it had.
+    fn join(&'static self, name: &Arc<str>) -> io::Result<(Lookup, Option<Vec<SocketAddr>>)> {
+        let mut known = self.known();
+        let entry = known.entry(name.clone()).or_default();
+        let lookup = match &entry.under_way {
+            Some(lookup) if lookup.process == process::id() => lookup.clone(),
+            _ => entry.under_way.insert(self.start(name.clone())?).clone(),
+        };
+        Ok((lookup, entry.last.clone()))
+    }
+
+    fn start(&'static self, name: Arc<str>) -> io::Result<Lookup> {
+        let (tell, found) = watch::channel(None);
+        thread::Builder::new().name("lookup".into()).spawn(move || {
+            let found = (self.resolver)(&name);
+            let mut known = self.known();
+            let entry = known.entry(name).or_default();
+            entry.under_way = None;
+            if let Ok(addresses) = &found {
+                entry.last = Some(addresses.clone());
+            }
+            tell.send_replace(Some(found));
+        })?;
+        Ok(Lookup {
+            process: process::id(),
+            started: Instant::now(),
+            found,
+        })
+    }
+
+    fn known(&self) -> MutexGuard<'_, BTreeMap<Arc<str>, Name>> {
+        self.known.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Lookup {
+    async fn end(mut self) -> Found {
+        let found = self.found.wait_for(Option::is_some).await;
+        match found.as_deref().ok().and_then(Option::as_ref) {
+            Some(Ok(addresses)) => Ok(addresses.clone()),
+            Some(Err(error)) => Err(io::Error::new(error.kind(), error.to_string())),
+            None => Err(io::Error::other("the lookup ended with no result")),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU8, AtomicUsize, Ordering::SeqCst};
+
+    use super::*;
+
+    fn at(host: u8) -> Vec<SocketAddr> {
+        vec![SocketAddr::from(([127, 0, 0, host], 0))]
+    }
+
+    fn never() -> Found {
+        loop {
+            thread::park();
+        }
+    }
+
+    #[tokio::test]
+    async fn a_silent_name_is_looked_up_once_however_many_ask_and_delays_no_other() {
+        static SILENT_LOOKUPS: AtomicUsize = AtomicUsize::new(0);
+        static NAMES: Names = Names::new(|name| match name {
+            "silent" => {
+                SILENT_LOOKUPS.fetch_add(1, SeqCst);
+                never()
+            }
+            _ => Ok(at(1)),
+        });
+        let (silent, sound) = ("silent".into(), "sound".into());
+        // More than the threads of a runtime's blocking pool.
+        for _ in 0..600 {
+            let attempt = timeout(Duration::ZERO, NAMES.addresses(&silent));
+            assert!(attempt.await.is_err());
+        }
+        assert_eq!(NAMES.addresses(&sound).await.unwrap(), at(1));
+        while SILENT_LOOKUPS.load(SeqCst) == 0 {
+            thread::yield_now();
+        }
+        assert_eq!(SILENT_LOOKUPS.load(SeqCst), 1);
+    }
+
+    #[tokio::test]
+    async fn a_name_is_followed_when_it_moves_and_keeps_its_addresses_when_it_fails_or_is_silent() {
+        const FAILS: u8 = 0;
+        const SILENT: u8 = 255;
+        static ANSWER: AtomicU8 = AtomicU8::new(FAILS);
+        static NAMES: Names = Names::new(|_| match ANSWER.load(SeqCst) {
+            FAILS => Err(io::Error::other("no such name")),
+            SILENT => never(),
+            host => Ok(at(host)),
+        });
+        let name = "peer".into();
+        let error = NAMES.addresses(&name).await.unwrap_err();
+        assert_eq!(error.to_string(), "no such name");
+        for host in [1, 2] {
+            ANSWER.store(host, SeqCst);
+            assert_eq!(NAMES.join(&name).unwrap().0.end().await.unwrap(), at(host));
+        }
+        for answer in [FAILS, SILENT] {
+            ANSWER.store(answer, SeqCst);
+            assert_eq!(NAMES.addresses(&name).await.unwrap(), at(2));
+        }
+    }
+}
