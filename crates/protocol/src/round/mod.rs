@@ -69,6 +69,8 @@ pub(crate) struct Round {
     votes_shared_since: Option<Duration>,
     votes_held_since: Option<Duration>,
     view_since: Option<Duration>,
+    /// The view that we have asked for and that doesn't begin, and when we give it up.
+    stalled: Option<(View, Duration)>,
     signatures_since: Option<Duration>,
     signature: Option<Signed>,
     resend: Duration,
@@ -115,6 +117,7 @@ impl Round {
             votes_shared_since: None,
             votes_held_since: None,
             view_since: None,
+            stalled: None,
             signatures_since: None,
             signature: None,
             resend: Duration::ZERO,

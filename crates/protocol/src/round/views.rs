@@ -1,5 +1,8 @@
 //! Leaving a leader for the next: ask on a timeout, join when more ask than can lie, and enter
 //! only on a quorum's requests.
+//!
+//! Each seat's latest request replaces its earlier one, so six can be divided between views. Two rules
+//! bring them together: nobody skips a view to join a few, and whoever waits in vain asks again.
 
 use std::time::Duration;
 
@@ -128,15 +131,22 @@ impl Round {
             .filter(|view| self.awaits_new_view(*view))
             .collect();
         views.sort_unstable_by(|a, b| b.cmp(a));
+        let asked_by = |least| (views.chunk_by(|a, b| a == b)).find(|same| same.len() >= least);
         // If three ask for a later view, one of them is honest, and we join them: they have stopped
         // acting in this one. Two liars alone move nobody.
-        if let Some(view) = views.get(cx.committee.liars()) {
-            self.request_view(cx, effects, *view);
+        if let Some(&third) = views.get(cx.committee.liars()) {
+            // That one may be cut off, and a request that skipped a view could leave both views without
+            // six. So we ask only for the next, unless our request is the last that a view lacks.
+            let joined = asked_by(cx.enough_peers()).map(|same| same[0]);
+            let next = self.progress.view.next().min(third);
+            self.request_view(cx, effects, joined.unwrap_or(next));
+            if asked_by(cx.committee.quorum()).is_none()
+                && self.has_waited_in_vain(cx, effects, &views)
+            {
+                self.request_view(cx, effects, self.requested_view().next().max(third));
+            }
         }
-        if let Some(same) = views
-            .chunk_by(|a, b| a == b)
-            .find(|same| same.len() >= cx.committee.quorum())
-        {
+        if let Some(same) = asked_by(cx.committee.quorum()) {
             let changes = || {
                 self.requests
                     .values()
@@ -154,6 +164,19 @@ impl Round {
                 Checked::without_checking(NewView { requests, prepared }),
             );
         }
+    }
+
+    /// Whether six have long asked for the view that we want or for later ones, and none has begun.
+    /// Fewer than six start no timer, so views can't run away in a partition.
+    fn has_waited_in_vain(&mut self, cx: &Context, effects: &mut Effects, asked: &[View]) -> bool {
+        let view = self.requested_view();
+        let gone_on = asked.iter().filter(|other| **other >= view).count();
+        let is_stalled = self.is_leaving_view() && gone_on >= cx.committee.quorum();
+        self.stalled
+            .take_if(|(other, _)| *other != view || !is_stalled);
+        // The first view's time is over a skew, in which slow clocks reach the cut and join.
+        let wait = timeout(&cx.timing, view).max(cx.timing.view);
+        is_stalled && effects.wait_until(self.stalled.get_or_insert((view, cx.after(wait))).1)
     }
 
     pub(super) fn enter_view(

@@ -72,7 +72,7 @@ fn it_joins_three_requests_and_not_two() {
     rig.hear_requests(7..=8, u64::MAX);
     assert_eq!(count!(rig.sent(1), Message::ViewChange(_)), 0);
     rig.hear_requests(1..=1, 2);
-    assert!(rig.has_asked_for_view(2));
+    assert!(rig.has_asked_for_view(1));
     assert_eq!(count!(rig.sent(1), Message::ViewChange(_)), 1);
 }
 
