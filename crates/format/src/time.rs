@@ -14,7 +14,7 @@ use crate::FieldError;
 /// How many periods past `valid-until` a document may still be used.
 pub const STALE_PERIODS: u32 = 3;
 
-/// Clocks are no worse for a period being long, and an authority that reboots within two skews of
+/// Clocks are no worse for a period being long, and an authority that reboots within about a skew of
 /// a cut must sit that round out.
 const MAX_SKEW: Duration = Duration::from_secs(10);
 

@@ -99,16 +99,18 @@ impl Names {
 
     fn start(&'static self, name: Arc<str>) -> io::Result<Lookup> {
         let (tell, found) = watch::channel(None);
-        thread::Builder::new().name("lookup".into()).spawn(move || {
-            let found = (self.resolver)(&name);
-            let mut known = self.known();
-            let entry = known.entry(name).or_default();
-            entry.under_way = None;
-            if let Ok(addresses) = &found {
-                entry.last = Some(addresses.clone());
-            }
-            tell.send_replace(Some(found));
-        })?;
+        thread::Builder::new()
+            .name("lookup".into())
+            .spawn(move || {
+                let found = (self.resolver)(&name);
+                let mut known = self.known();
+                let entry = known.entry(name).or_default();
+                entry.under_way = None;
+                if let Ok(addresses) = &found {
+                    entry.last = Some(addresses.clone());
+                }
+                tell.send_replace(Some(found));
+            })?;
         Ok(Lookup {
             process: process::id(),
             started: Instant::now(),

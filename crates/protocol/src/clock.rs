@@ -1,14 +1,15 @@
 //! Peers' clocks, and the three rules that rest on them. The *skew* is the most that honest clocks
 //! may differ, and a round's *cut* is the time at which it opens.
 //!
-//! 1. A round opens only when a quorum's clocks are within one skew of its cut. Otherwise a few
+//! 1. A round opens only when a quorum's clocks are within a grace of its cut. Otherwise a few
 //!    clocks that are ahead could sign future periods, and those documents would outrank the real
 //!    ones.
-//! 2. An authority that has lost its journal sits out every round whose cut is not more than two
-//!    skews after its start. When it voted, an honest clock was within one skew of the cut (rule
-//!    1), and every other was within one skew of that. So it can't have voted in any later round.
+//! 2. An authority that has lost its journal sits out every round whose cut is not more than a skew
+//!    and a grace after its start. When it voted, an honest clock was within a grace of the cut (rule
+//!    1), and every other was within a skew of that. So it can't have voted in any later round.
 //! 3. A jump of the system clock is believed only when peers whose clocks didn't jump confirm it,
-//!    or when it is a short step forward just after a restart.
+//!    when a quorum has signed a document at the new time, or when it is a short step forward just
+//!    after a restart.
 //!
 //! Clocks are compared as *offsets*: a time of day less our monotonic clock, in milliseconds. An
 //! offset stays the same as time passes, so an old reading is as good as a new one.
@@ -38,21 +39,38 @@ pub(crate) struct Clocks {
     steady: SteadyClock,
     /// The jump that was last reported.
     reported_jump: Option<i128>,
+    /// The period of our newest document when we last went by the system clock.
+    newest_before_jump: Option<Period>,
     started: Duration,
-    /// After a restart, the system clock's offset at that moment.
+    /// After a restart, the earliest offset that it has gone by since.
     restarted_on: Option<i128>,
     pings: VecDeque<(u64, Duration)>,
     last_ping: Option<Duration>,
     peers: BTreeMap<PublicKey, PeerClock>,
+    /// Whether three peers have agreed with our time since it was last set.
+    is_shared: bool,
     wrong: bool,
 }
 
 struct PeerClock {
     offset: Offset,
+    /// See [`Message::Pong`].
     setting: u64,
-    /// Whether it was seen to be set to another time, and hasn't agreed with ours since. A peer
-    /// that restarts under a bad time server knows of no jump, so we keep track for it.
-    has_jumped: bool,
+    /// When we sent the last ping that it answered with that setting.
+    asked: Duration,
+    past: Past,
+}
+
+/// How a peer came by a time that isn't ours. A peer that starts under a bad time server knows of no
+/// jump, so we keep track for it.
+#[derive(Clone, Copy, PartialEq)]
+enum Past {
+    /// It had that time before our clock was set, or has run on since it last agreed with us.
+    Steady,
+    /// It had that time when we first heard it, but its clock was set after ours.
+    Unknown,
+    /// It was seen to be set to that time.
+    Jumped,
 }
 
 /// Bounds on a peer's clock less our monotonic one, in milliseconds. They hold whatever the delay,
@@ -70,15 +88,17 @@ impl Offset {
 }
 
 impl Clocks {
-    pub fn new(now: Now, setting: u64, is_restart: bool) -> Self {
+    pub fn new(now: Now, is_restart: bool) -> Self {
         Self {
-            steady: SteadyClock::new(now, setting),
+            steady: SteadyClock::new(now),
             reported_jump: None,
+            newest_before_jump: None,
             started: now.monotonic,
             restarted_on: is_restart.then(|| offset(now)),
             pings: VecDeque::new(),
             last_ping: None,
             peers: BTreeMap::new(),
+            is_shared: false,
             wrong: false,
         }
     }
@@ -88,11 +108,18 @@ impl Clocks {
         let skew = millis(cx.network().schedule().skew());
         let mut now = self.steady.read(machine);
         let is_confirmed = self.steady.jump().abs() > skew / LEAST_JUMPS_IN_A_SKEW
-            && (self.corrects_restart(cx, machine) || self.is_confirmed(cx, now));
+            && (self.is_left_behind(cx, now, machine)
+                || self.corrects_restart(cx, machine)
+                || self.is_confirmed(cx, now));
         if is_confirmed {
             now = self.steady.confirm(machine.monotonic);
+            self.restarted_on = self.restarted_on.map(|first| first.min(offset(now)));
+            self.is_shared = false;
         }
         let jump = Some(self.steady.jump()).filter(|jump| jump.abs() > skew);
+        if jump.is_none() {
+            self.newest_before_jump = Some(cx.newest_period());
+        }
         let is_news = match (jump, self.reported_jump) {
             (Some(jump), Some(reported)) => (jump - reported).abs() > skew,
             (jump, reported) => jump != reported || is_confirmed,
@@ -114,6 +141,16 @@ impl Clocks {
         self.steady.setting()
     }
 
+    /// Whether a document has come since the jump, of the round that the system clock is in, and we are
+    /// far from that round. The network goes by the new time then, whatever we made of our peers' clocks.
+    fn is_left_behind(&self, cx: &Context, now: Now, machine: Now) -> bool {
+        let (schedule, newest) = (cx.network().schedule(), cx.newest_period());
+        self.newest_before_jump
+            .is_some_and(|before| before < newest)
+            && schedule.round_at(machine.wall) == newest
+            && schedule.round_at(now.wall + schedule.skew() + cx.timing.grace) < newest
+    }
+
     /// Whether the system clock has stepped forward within a period of a restart, by less than a
     /// period in all. A machine often boots on a slow clock, and if most did, no three peers could
     /// confirm the correction, and every later list would be late. If the step is wrong, rounds come
@@ -130,8 +167,9 @@ impl Clocks {
     /// Whether three peers agree with the system clock's new time. Two may lie, so one is honest.
     ///
     /// A peer whose own clock was seen to jump doesn't count, as it may follow the same bad time
-    /// server. Nor does one that agrees with the old time too: otherwise clocks that creep ahead
-    /// together would confirm each other, one skew at a time.
+    /// server. One that started after us may have started under that server, so it counts only against
+    /// a time that no honest peer is known to have shared. Nor does one count that agrees with the old
+    /// time too: otherwise clocks that creep ahead together would confirm each other, a skew at a time.
     fn is_confirmed(&self, cx: &Context, now: Now) -> bool {
         let (skew, members) = (millis(cx.network().schedule().skew()), cx.peers());
         let (old, new) = (offset(now), offset(now) + self.steady.jump());
@@ -141,7 +179,12 @@ impl Clocks {
         // time that we went by before, any three peers will do.
         let is_return = self.steady.has_returned(skew);
         let witnesses = clocks.filter(|clock| {
-            (is_return || !clock.has_jumped)
+            let is_credible = match clock.past {
+                Past::Steady => true,
+                Past::Unknown => !self.is_shared,
+                Past::Jumped => false,
+            };
+            (is_return || is_credible)
                 && clock.offset.is_near(new, skew)
                 && !clock.offset.is_near(old, skew)
         });
@@ -218,22 +261,42 @@ impl Clocks {
             .filter(|offset| offset.least <= offset.most)
             .unwrap_or(fresh);
         let skew = millis(cx.network().schedule().skew());
-        // A peer has jumped only if its clock moved and it says that it was set. If it seems to
-        // have moved without that, our own monotonic clock stood still, as in a paused virtual
-        // machine.
         let has_moved =
             narrowed.is_some_and(|both| both.least - both.most > skew / LEAST_JUMPS_IN_A_SKEW);
-        let has_jumped = known
-            .is_some_and(|old| old.has_jumped || has_moved && old.setting != setting)
-            && !offset.is_near(own(cx), skew);
-        self.peers.insert(
-            peer,
-            PeerClock {
-                offset,
-                setting,
-                has_jumped,
-            },
-        );
+        let is_sharp = fresh.most - fresh.least <= skew;
+        let age = clock - i128::from(setting);
+        let past = match known {
+            _ if offset.is_near(own(cx), skew) && is_sharp => Past::Steady,
+            None if age < own(cx) + millis(*sent) - i128::from(self.setting()) => Past::Unknown,
+            None => Past::Steady,
+            // A peer also seems to move when our own monotonic clock stands still, as in a paused
+            // virtual machine. That shows if its clock has run unset for longer than we have counted
+            // since it had another setting.
+            Some(old)
+                if has_moved
+                    && old.setting != setting
+                    && age <= millis(cx.now.monotonic - old.asked) + skew =>
+            {
+                Past::Jumped
+            }
+            Some(old) => old.past,
+        };
+        // A slow answer can hide a move, so the new setting stays news until we have a sharp one.
+        let (setting, asked) = match known {
+            Some(old) if old.setting != setting && !has_moved && !is_sharp => {
+                (old.setting, old.asked)
+            }
+            _ => (setting, *sent),
+        };
+        let clock = PeerClock {
+            offset,
+            setting,
+            asked,
+            past,
+        };
+        self.peers.insert(peer, clock);
+        let agreeing = (self.peers.values()).filter(|clock| clock.offset.is_near(own(cx), skew));
+        self.is_shared |= agreeing.count() > cx.committee.liars();
         let offset_ms = saturate((offset.least + offset.most) / 2 - own(cx));
         effects.emit(Event::Clock {
             peer,
@@ -245,13 +308,13 @@ impl Clocks {
     /// The time by which rounds open. `None` until five peers have been heard from.
     ///
     /// It is our own time, unless that is ahead of the peers. We take the fifth latest of their
-    /// clocks, each at the earliest that it can be, and go at most one skew past it. So two liars
+    /// clocks, each at the earliest that it can be, and go at most a grace past it. So two liars
     /// can't pull us ahead. Nor can they hold us back while five honest peers answer.
     pub fn agreed(&self, cx: &Context) -> Option<Timestamp> {
         let least = self.sorted(cx, |offset| offset.least)?;
         let reached = least
             .get(least.len() - cx.enough_peers())
-            .map(|least| least + millis(cx.network().schedule().skew()));
+            .map(|least| least + millis(cx.timing.grace));
         Some(timestamp(
             reached.map_or(own(cx), |reached| reached.min(own(cx))) + millis(cx.now.monotonic),
         ))
@@ -266,12 +329,15 @@ impl Clocks {
     pub fn first_unused_round(&self, cx: &Context) -> Option<Period> {
         let schedule = cx.network().schedule();
         let (skew, own, median) = (millis(schedule.skew()), own(cx), self.median(cx)?);
-        let after = |offset: i128| {
-            schedule
-                .round_at(timestamp(offset + millis(self.started) + 2 * skew))
-                .next()
-        };
+        let margin = skew + millis(cx.timing.grace);
+        let past_margin = |time: i128| schedule.round_at(timestamp(time + margin)).next();
+        let after = |offset: i128| past_margin(offset + millis(self.started));
         let unused = after(own.max(median.most));
+        // Two liars and one wrong clock are the median of five answers. So five peers must be near the
+        // time that the answer rests on, as they must to open a round.
+        if unused > past_margin(i128::from(self.agreed(cx)?.0) + skew) {
+            return None;
+        }
         // There is no doubt if both clocks give the same round.
         let is_undisputed = after(own.min(median.most)) == unused;
         // Waiting won't help if the readings are already sharp and agree as well as clocks must.

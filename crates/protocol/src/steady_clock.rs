@@ -22,18 +22,18 @@ pub(crate) struct SteadyClock {
     system: i128,
     /// Newest first.
     former_anchors: VecDeque<i128>,
-    /// Changes with the anchor, so that peers can tell when this clock was set.
+    /// The time of day at which the anchor was set, so that peers can tell how long it has run since.
     setting: u64,
 }
 
 impl SteadyClock {
-    pub fn new(now: Now, setting: u64) -> Self {
+    pub fn new(now: Now) -> Self {
         let system = offset(now);
         Self {
             anchor: system,
             system,
             former_anchors: VecDeque::new(),
-            setting,
+            setting: now.wall.0,
         }
     }
 
@@ -60,8 +60,9 @@ impl SteadyClock {
         self.former_anchors.push_front(self.anchor);
         self.former_anchors.truncate(FORMER_ANCHORS);
         self.anchor = self.system;
-        self.setting = self.setting.wrapping_add(1);
-        self.at(monotonic)
+        let now = self.at(monotonic);
+        self.setting = now.wall.0;
+        now
     }
 
     pub fn setting(&self) -> u64 {

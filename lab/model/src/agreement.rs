@@ -15,8 +15,10 @@ const VALUES: [Value; 2] = [0, 1];
 
 /// An honest clock shows the true time or up to this much more.
 const SKEW: u8 = 1;
-/// The cut, so that time 0 is clearly before it and at time 1 only a fast clock has reached it.
-const CUT: u8 = 2;
+/// A round opens once an honest clock is within this much of the cut.
+const GRACE: u8 = 1;
+/// The cut, so that time 0 is clearly before it and at time 1 only a fast clock opens the round.
+const CUT: u8 = 1 + SKEW + GRACE;
 
 type View = u8;
 type Value = u8;
@@ -64,8 +66,10 @@ pub enum Broken {
     SendsBeforeJournal,
     /// After a reboot only the authority's own clock and disk say whether to sit out.
     OwnClockOnly,
-    /// "After its start" in place of "clearly after its start".
+    /// The margin after a start leaves out the skew.
     NoSkewMargin,
+    /// The margin after a start leaves out the grace by which a round may open early.
+    NoGraceMargin,
     /// An authority votes without checking its clock against its peers'.
     NoClockCheck,
     /// The disk doesn't record the rounds entered.
@@ -167,7 +171,7 @@ impl Model for Agreement {
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         // Nothing tells the cut from the last instant before it, when fast clocks have reached it.
-        if state.time + SKEW < CUT {
+        if state.time + SKEW + GRACE < CUT {
             steps.push(Step::Tick);
         }
         for (index, node) in state.nodes.iter().enumerate() {
@@ -223,7 +227,7 @@ impl Agreement {
             prepared,
             ..
         } = node.journal;
-        let reached_cut = state.time + SKEW >= CUT || self.breaks(Broken::NoClockCheck);
+        let reached_cut = state.time + SKEW + GRACE >= CUT || self.breaks(Broken::NoClockCheck);
         if sits_out || !reached_cut {
             return Vec::new();
         }
@@ -302,10 +306,10 @@ impl Agreement {
     fn cut_is_after_start(&self, time: u8) -> bool {
         let misled = self.restarts == Restarts::AnyClocks || self.breaks(Broken::OwnClockOnly);
         let start = if misled { 0 } else { time };
-        let margin = if self.breaks(Broken::NoSkewMargin) {
-            0
-        } else {
-            SKEW
+        let margin = match self.broken {
+            Some(Broken::NoSkewMargin) => GRACE,
+            Some(Broken::NoGraceMargin) => SKEW,
+            _ => SKEW + GRACE,
         };
         CUT > start + margin
     }

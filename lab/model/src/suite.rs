@@ -100,6 +100,7 @@ pub fn broken() -> Vec<Case> {
         four(1, Restarts::AnyDisk, Round::SendsBeforeJournal),
         four(1, Restarts::AnyDisk, Round::OwnClockOnly),
         four(1, Restarts::AnyDisk, Round::NoSkewMargin),
+        four(1, Restarts::AnyDisk, Round::NoGraceMargin),
         four(1, Restarts::AnyDisk, Round::NoClockCheck),
         four(1, Restarts::AnyClocks, Round::NoDiskRecord),
         change(Committee::NINE, 2, 1, Some(Change::NoReleases)),

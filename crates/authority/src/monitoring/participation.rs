@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::record::Record;
 
-/// An authority that starts within two skews of a cut sits that round out. The third is a margin.
+/// An authority that starts within a skew and a grace of a cut sits that round out. The rest is a margin.
 const SKEWS_BEFORE_CUT: u32 = 3;
 
 /// Rounds that an authority may have voted in before it lost its journal, and so stays out of.

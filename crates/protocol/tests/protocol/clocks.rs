@@ -1,7 +1,7 @@
 //! Whose clock opens a round, and which jumps of the system clock are believed.
 
 use lanternway_format::{Period, Timestamp};
-use lanternway_protocol::{Event, Message, StoragePlace::Journal, Waiting};
+use lanternway_protocol::{Event, Input, Message, StoragePlace::Journal, Waiting};
 
 use crate::{restarts::first_round, rig::*};
 
@@ -44,9 +44,9 @@ fn it_votes_only_once_five_peers_have_told_the_time() {
 }
 
 #[test]
-fn a_clock_that_is_ahead_is_held_until_five_peers_are_within_a_skew_of_the_cut() {
+fn a_clock_that_is_ahead_is_held_until_five_peers_are_within_a_grace_of_the_cut() {
     // A peer's clock is known to the millisecond, and is taken at its earliest.
-    for (fellows, early) in [(4, SKEW - INSTANT), (5, millis(10_000))] {
+    for (fellows, early) in [(4, GRACE - INSTANT), (5, millis(10_000))] {
         let mut rig = restarted(10_000, |rig| {
             rig.script(1..=fellows, |peer| peer.clock_ahead_ms = 10_000)
         });
@@ -257,9 +257,10 @@ fn peers_that_were_set_to_the_new_time_are_no_witnesses_but_those_that_ran_on_ar
         let mut rig = restarted(0, |rig| {
             rig.script(1..=8, |peer| peer.clock_ahead_ms = 5000)
         });
-        rig.script(1..=8, |peer| {
-            (peer.clock_ahead_ms, peer.clock_setting) = (5000 + step_ms, is_set.into())
-        });
+        match is_set {
+            true => rig.set_peers_clocks(1..=8, 5000 + step_ms),
+            false => rig.script(1..=8, |peer| peer.clock_ahead_ms += step_ms),
+        }
         rig.wait(PERIOD);
         rig.clock_ahead_ms = 5000 + step_ms;
         assert_eq!(told(&mut rig).0 != 0, is_followed, "{step_ms} {is_set}");
@@ -267,14 +268,92 @@ fn peers_that_were_set_to_the_new_time_are_no_witnesses_but_those_that_ran_on_ar
 }
 
 #[test]
+fn peers_that_started_after_it_are_no_witnesses_against_a_time_that_three_have_shared() {
+    for steps_first in [true, false] {
+        for (fellows, is_later, is_followed) in
+            [(3, true, false), (2, true, true), (5, false, true)]
+        {
+            let mut rig = Rig::new();
+            rig.set_peers_clocks(6..=8, DAY_MS);
+            rig.stop_for(PING);
+            rig.script(fellows + 1..=8, |peer| peer.tells_time = false);
+            rig.restart();
+            rig.wait(PERIOD);
+            if steps_first {
+                rig.clock_ahead_ms = DAY_MS;
+            }
+            if is_later {
+                rig.set_peers_clocks(6..=8, DAY_MS);
+            }
+            rig.script(6..=8, |peer| peer.tells_time = true);
+            rig.wait(PERIOD);
+            rig.clock_ahead_ms = DAY_MS;
+            assert_eq!(told(&mut rig).0 != 0, is_followed, "{fellows} {is_later}");
+        }
+    }
+}
+
+#[test]
+fn after_a_pause_it_follows_its_system_clock_though_its_peers_restarted_meanwhile() {
+    const PAUSE_MS: i64 = 120_000;
+    for (age_ms, is_followed) in [(60_000, true), (7001, true), (7000, false)] {
+        let mut rig = Rig::new();
+        rig.wait(PING - INSTANT);
+        // To one whose monotonic clock stood still, every other clock seems to have jumped.
+        rig.set_peers_clocks(1..=8, PAUSE_MS);
+        rig.script(1..=8, |peer| peer.clock_setting -= age_ms - 1);
+        rig.wait(INSTANT);
+        rig.clock_ahead_ms = PAUSE_MS;
+        assert_eq!(told(&mut rig).0 == PAUSE_MS, is_followed, "{age_ms}");
+    }
+}
+
+#[test]
+fn a_step_that_no_peer_can_confirm_is_followed_once_a_document_of_the_new_time_comes() {
+    for (period, is_followed) in [(START + 2, false), (START + 10, true), (START + 11, false)] {
+        let mut rig = Rig::new();
+        rig.set_all_clocks(600_000);
+        rig.wait(PING);
+        let document = rig.net.sign(rig.child(Period(period)));
+        rig.give(Input::Document((*document).clone())).unwrap();
+        assert_eq!(told(&mut rig).0 != 0, is_followed, "{period}");
+    }
+}
+
+#[test]
+fn a_slow_first_answer_does_not_hide_that_a_peer_was_set() {
+    let mut rig = Rig::new();
+    rig.script(1..=8, |peer| peer.tells_time = false);
+    rig.wait(PERIOD);
+    rig.set_peers_clocks(1..=8, 4000);
+    let nonce = pings(&rig).pop().unwrap();
+    let answers = Vec::from_iter((1..=8).map(|seat| rig.message(seat, &rig.pong(seat, nonce))));
+    rig.wait(PING);
+    rig.give_all(answers);
+    rig.script(1..=8, |peer| peer.tells_time = true);
+    rig.wait(PING);
+    rig.clock_ahead_ms = 4000;
+    assert_eq!(told(&mut rig).0, 0);
+}
+
+#[test]
+fn a_start_far_ahead_that_was_corrected_excuses_no_long_step_forward() {
+    let mut rig = restarted(DAY_MS, |_| {});
+    for ahead_ms in [0, DAY_MS / 2] {
+        rig.clock_ahead_ms = ahead_ms;
+        assert_eq!(told(&mut rig).0, 0);
+    }
+}
+
+#[test]
 fn a_peer_that_was_set_is_a_witness_again_once_it_has_agreed_with_us() {
     let mut rig = Rig::new();
-    for (ahead_ms, setting) in [(DAY_MS, 1), (0, 2), (DAY_MS, 2)] {
-        rig.script(1..=8, |peer| {
-            (peer.clock_ahead_ms, peer.clock_setting) = (ahead_ms, setting)
-        });
+    for ahead_ms in [DAY_MS, 0] {
+        rig.set_peers_clocks(1..=8, ahead_ms);
         rig.wait(PING);
     }
+    rig.script(1..=8, |peer| peer.clock_ahead_ms = DAY_MS);
+    rig.wait(PING);
     rig.clock_ahead_ms = DAY_MS;
     assert_eq!(told(&mut rig).0, DAY_MS);
 }
@@ -288,9 +367,7 @@ fn having_followed_a_wrong_jump_it_returns_with_any_three_peers() {
         rig.clock_ahead_ms = -DAY_MS;
         assert_eq!(told(&mut rig).0, -DAY_MS);
         rig.wait(PING);
-        rig.script(1..=peers, |peer| {
-            (peer.clock_ahead_ms, peer.clock_setting) = (back_ms, 1)
-        });
+        rig.set_peers_clocks(1..=peers, back_ms);
         rig.wait(PING);
         rig.clock_ahead_ms = back_ms;
         assert_eq!(told(&mut rig).0, told_ms, "{back_ms} {peers}");
@@ -312,7 +389,7 @@ fn a_reboot_counts_from_the_later_of_its_own_clock_and_the_median_of_its_peers()
     for (own_ms, peers_ahead, first) in
         [(0, 3, ROUND), (0, 4, ROUND.next()), (1500, 0, ROUND.next())]
     {
-        let mut rig = rebooted(5000, own_ms, |rig| {
+        let mut rig = rebooted(3500, own_ms, |rig| {
             rig.script(1..=peers_ahead, |peer| peer.clock_ahead_ms = 1500)
         });
         if first != ROUND {
@@ -338,7 +415,7 @@ fn after_a_reboot_with_a_wrong_clock_it_waits_until_the_round_in_dispute_is_over
 #[test]
 fn after_a_reboot_it_gives_up_no_round_on_answers_that_took_over_half_a_skew() {
     for (delay_ms, first) in [(998, Some(ROUND.next())), (999, None)] {
-        let mut rig = rebooted(4500, 0, |rig| {
+        let mut rig = rebooted(3000, 0, |rig| {
             rig.script(1..=8, |peer| peer.tells_time = false)
         });
         let nonce = pings(&rig)[0];
@@ -380,11 +457,38 @@ fn a_return_is_to_within_a_skew_of_one_of_the_last_eight_times_that_it_left() {
             rig.clock_ahead_ms = ahead_ms;
             assert_eq!(told(&mut rig).0, ahead_ms);
         }
-        rig.script(1..=8, |peer| {
-            (peer.clock_ahead_ms, peer.clock_setting) = (back_ms, 1)
-        });
+        rig.set_peers_clocks(1..=8, back_ms);
         rig.wait(PING);
         rig.clock_ahead_ms = back_ms;
         assert_eq!(told(&mut rig).0 == back_ms, is_return);
     }
+}
+
+/// It reboots on a clock that is a day ahead, and so does seat 1. Seats 2 and 3 lie, and tell the same time.
+/// The other five tell the true time, and these of them answer at once. Then its clock is set right.
+fn rebooted_a_day_ahead(prompt: std::ops::RangeInclusive<u8>) {
+    let mut rig = Rig::new();
+    rig.clock_ahead_ms = DAY_MS;
+    rig.script(1..=3, |peer| peer.clock_ahead_ms = DAY_MS);
+    rig.script(4..=8, |peer| peer.tells_time = false);
+    rig.script(prompt, |peer| peer.tells_time = true);
+    rig.restart_without(&[Journal]);
+    rig.script(4..=8, |peer| peer.tells_time = true);
+    rig.wait(2 * PING);
+
+    rig.set_all_clocks(0);
+    rig.restart_without(&[Journal]);
+    rig.wait(10 * PERIOD);
+    rig.wait_for_cut();
+    assert!(rig.has_voted(), "ten periods later: {:?}", rig.waiting());
+}
+
+#[test]
+fn it_votes_again_once_the_clock_that_it_rebooted_on_is_set_right() {
+    rebooted_a_day_ahead(4..=5);
+}
+
+#[test]
+fn it_votes_again_if_most_of_the_first_answers_were_right() {
+    rebooted_a_day_ahead(4..=7);
 }
