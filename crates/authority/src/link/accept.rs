@@ -83,7 +83,7 @@ async fn admit(socket: TcpStream, shared: Arc<Shared>) -> io::Result<()> {
             error = shared.disowned(credential) => error,
             () = replaced.cancelled() => return,
         };
-        debug!(peer = %channel.name, lane = ?channel.lane, "its connection ended: {error}");
+        debug!(peer = %channel.name(), lane = ?channel.lane, "its connection ended: {error}");
     });
     Ok(())
 }

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use lanternway_format::{KeyCertificate, PublicKey, Timestamp, binary};
-use rustls::{CommonState, OtherError, pki_types::CertificateDer};
+use lanternway_format::{KeyCertificate, PublicKey, binary};
+use rustls::{CertificateError, CommonState, OtherError, pki_types::CertificateDer};
 use serde::{Deserialize, Serialize};
 
 /// Who is at the other end of a link.
@@ -36,14 +36,19 @@ pub enum Refusal {
     Uncertified,
     #[error("its signing key, serial {0}, is revoked")]
     Revoked(u32),
-    #[error("its signing key expired at {0}, by this authority's clock")]
-    Expired(Timestamp),
+    #[error("its signing key has expired, by this authority's clock")]
+    Expired,
     #[error("it does not hold its signing key, or belongs to another network")]
     Signature,
 }
 
 impl From<Refusal> for rustls::Error {
     fn from(refusal: Refusal) -> Self {
-        Self::Other(OtherError(Arc::new(refusal)))
+        match refusal {
+            // TLS has alerts for these two, so their owner learns the cause.
+            Refusal::Revoked(_) => CertificateError::Revoked.into(),
+            Refusal::Expired => CertificateError::Expired.into(),
+            _ => Self::Other(OtherError(Arc::new(refusal))),
+        }
     }
 }

@@ -20,7 +20,11 @@ use bytes::Bytes;
 use futures_util::{StreamExt as _, stream::FuturesUnordered};
 use lanternway_net::{Backoff, Endpoint, Stream, Tcp, Transport as _};
 use lanternway_protocol::{Input, Lane};
-use rustls::pki_types::ServerName;
+use rustls::{
+    AlertDescription, CertificateError,
+    Error::{AlertReceived, InvalidCertificate},
+    pki_types::ServerName,
+};
 use tokio::{
     io::{AsyncRead, AsyncReadExt as _, AsyncWrite, AsyncWriteExt as _, BufWriter},
     sync::watch,
@@ -29,7 +33,7 @@ use tokio::{
 use tracing::{info, warn};
 
 use super::{
-    credential::Credential,
+    credential::{Credential, Refusal},
     frame::{FRAME_HEADER_BYTES, LANES},
     shared::{Channel, Shared},
 };
@@ -48,6 +52,9 @@ const DIALS_PER_LONG_DIAL: u64 = 16;
 
 /// The time that a TLS handshake has to itself. It doubles with each that is left unfinished.
 const HANDSHAKE_TIME: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(16));
+
+/// How long we go on reading after a write has failed.
+const LAST_WORDS_TIME: Duration = Duration::from_millis(50);
 
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
 
@@ -126,7 +133,7 @@ impl Dialler<'_> {
             };
             self.channel.traffic.up.store(true, Relaxed);
             if delivered && std::mem::take(&mut self.complained) {
-                info!(peer = %self.channel.name, "the link is up again");
+                info!(peer = %self.channel.name(), "the link is up again");
             }
             let stalled = async {
                 match waiting_since {
@@ -215,7 +222,7 @@ impl Dialler<'_> {
             self.next_complaint = Instant::now() + COMPLAINT_INTERVAL;
             self.complained = true;
             let addresses: Vec<_> = self.addresses.iter().map(Endpoint::to_string).collect();
-            warn!(peer = %self.channel.name, "no link to {}: {error}", addresses.join(" or "));
+            warn!(peer = %self.channel.name(), "no link to {}: {}", addresses.join(" or "), explain(error));
         }
     }
 }
@@ -227,25 +234,32 @@ async fn authenticate(
 ) -> io::Result<Connection> {
     // Keys name the peers. An address in place of a host name keeps the name out of the handshake.
     let no_name = ServerName::from(std::net::Ipv4Addr::UNSPECIFIED);
-    let connection = shared
-        .connector
-        .connect(no_name, socket)
-        .await
-        .map_err(name_other_release)?;
+    let connection = shared.connector.connect(no_name, socket).await?;
     match Credential::of_peer(connection.get_ref().1).identity {
         identity if identity == channel.peer => Ok(connection),
         other => Err(io::Error::other(format!("authority {other} answers there"))),
     }
 }
 
-fn name_other_release(error: io::Error) -> io::Error {
-    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
-        Some(rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol)) => {
-            io::Error::other(
-                "it speaks another version of the peer protocol, as releases before 0.4 do; all authorities must move to 0.4 together",
-            )
+fn tls_cause(error: &io::Error) -> Option<&rustls::Error> {
+    error.get_ref()?.downcast_ref()
+}
+
+/// The cause in an operator's words, where TLS has its own.
+fn explain(error: &io::Error) -> String {
+    match tls_cause(error) {
+        Some(AlertReceived(AlertDescription::NoApplicationProtocol)) => {
+            "it speaks another version of the peer protocol, as releases before 0.4 do; all authorities must move to 0.4 together".into()
         }
-        _ => error,
+        Some(AlertReceived(AlertDescription::CertificateRevoked)) => {
+            "it says that this authority's signing key is revoked".into()
+        }
+        Some(AlertReceived(AlertDescription::CertificateExpired)) => {
+            "it says that this authority's signing key has expired".into()
+        }
+        Some(InvalidCertificate(CertificateError::Revoked)) => "its signing key is revoked".into(),
+        Some(InvalidCertificate(CertificateError::Expired)) => Refusal::Expired.to_string(),
+        _ => error.to_string(),
     }
 }
 
@@ -265,11 +279,21 @@ async fn send_on(
         shared.inbox.push(source, vec![connected], None);
     }
     let (reader, writer) = tokio::io::split(connection);
-    tokio::select! {
-        Err(error) = write_frames(writer, channel, progress) => error,
-        Err(error) = read_acknowledgements(reader, channel, progress) => error,
+    let mut reading = pin!(read_acknowledgements(reader, channel, progress));
+    let error = tokio::select! {
+        Err(error) = write_frames(writer, channel, progress) => {
+            // A peer that refuses our key says why and hangs up, and a write may be the first to notice.
+            let said = timeout(LAST_WORDS_TIME, reading).await.ok().and_then(Result::err);
+            said.filter(|said| tls_cause(said).is_some()).unwrap_or(error)
+        }
+        Err(error) = &mut reading => error,
         error = shared.disowned(credential) => error,
+    };
+    // The peer has proved its key, so this is its own word.
+    if tls_cause(&error) == Some(&AlertReceived(AlertDescription::CertificateRevoked)) {
+        channel.calls_us_revoked.store(true, Relaxed);
     }
+    error
 }
 
 async fn write_frames(
@@ -312,6 +336,7 @@ async fn read_acknowledgements(
     let mut reader = pin!(reader);
     loop {
         let stream_bytes = reader.read_u64().await?;
+        channel.calls_us_revoked.store(false, Relaxed);
         {
             let mut outbox = channel.outbox();
             let delivered = outbox.acknowledge(stream_bytes);

@@ -108,6 +108,9 @@ impl Links {
         diallers.retain(|identity, (addresses, _)| {
             (peers.get(identity)).is_some_and(|peer| peer.addresses == *addresses)
         });
+        for ((identity, _), channel) in &*channels {
+            channel.name().clone_from(&peers[identity].name);
+        }
         for (identity, peer) in peers {
             let mut dial = |lane| {
                 let channel = channels.entry((identity, lane));
@@ -138,11 +141,35 @@ impl Links {
             .sum()
     }
 
+    /// The peers that the round's messages reach.
+    pub fn linked(&self) -> Vec<PublicKey> {
+        self.peers_where(|channel| channel.traffic.up.load(Relaxed))
+    }
+
+    /// Whether more peers than can lie refuse our signing key as revoked. After a restore from a backup
+    /// nothing else tells us, since documents come over these links.
+    pub fn is_refused_as_revoked(&self) -> bool {
+        let liars = self.roster.borrow().trust.committee().liars();
+        let refusing = self.peers_where(|channel| channel.calls_us_revoked.load(Relaxed));
+        refusing.len() > liars
+    }
+
+    fn peers_where(&self, holds: impl Fn(&Channel) -> bool) -> Vec<PublicKey> {
+        let channels = self.shared.channels();
+        let of_round = channels.values().filter(|it| it.lane == Lane::Round);
+        of_round.filter(|it| holds(it)).map(|it| it.peer).collect()
+    }
+
     /// The counters of each peer's lanes.
     pub fn traffic(&self) -> Vec<(Word, Lane, Arc<Traffic>)> {
         let channels = self.shared.channels();
-        let row =
-            |channel: &Arc<Channel>| (channel.name.clone(), channel.lane, channel.traffic.clone());
+        let row = |channel: &Arc<Channel>| {
+            (
+                channel.name().clone(),
+                channel.lane,
+                channel.traffic.clone(),
+            )
+        };
         channels.values().map(row).collect()
     }
 }

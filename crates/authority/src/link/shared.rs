@@ -44,7 +44,8 @@ pub struct Shared {
 /// One lane to and from one peer. It outlives the connections.
 pub struct Channel {
     pub peer: PublicKey,
-    pub name: Word,
+    /// A hand-over can change it.
+    name: Mutex<Word>,
     pub lane: Lane,
     pub outbox: Mutex<Outbox>,
     pub outbox_changed: Notify,
@@ -53,6 +54,8 @@ pub struct Channel {
     pub inbound: Mutex<Option<DropGuard>>,
     /// The serial below which the peer's own credentials have revoked its keys.
     pub revoked_below: std::sync::atomic::AtomicU32,
+    /// Whether the peer has refused our signing key as revoked, and has taken nothing from us since.
+    pub calls_us_revoked: AtomicBool,
     pub traffic: Arc<Traffic>,
 }
 
@@ -79,15 +82,20 @@ impl Channel {
     pub fn new(peer: PublicKey, name: &Word, lane: Lane) -> Arc<Self> {
         Arc::new(Self {
             peer,
-            name: name.clone(),
+            name: Mutex::new(name.clone()),
             lane,
             outbox: Mutex::default(),
             outbox_changed: Notify::new(),
             inbound_budget: Arc::new(Semaphore::new(INBOUND_BUDGET_BYTES)),
             inbound: Mutex::default(),
             revoked_below: 0.into(),
+            calls_us_revoked: false.into(),
             traffic: Arc::default(),
         })
+    }
+
+    pub fn name(&self) -> std::sync::MutexGuard<'_, Word> {
+        self.name.lock().expect("no holder panics")
     }
 
     pub fn outbox(&self) -> std::sync::MutexGuard<'_, Outbox> {

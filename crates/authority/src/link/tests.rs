@@ -208,14 +208,8 @@ async fn only_a_members_certified_and_current_key_is_heard() {
     }
 }
 
-#[tokio::test]
-async fn a_revocation_closes_the_keys_links_and_lets_its_successor_in() {
-    let net = network();
-    let (a, b) = pair(&net);
-    let mut open = a.raw_connection(&b, 0).await;
-    open.write_u32(0).await.unwrap();
-    assert_eq!(open.read_u64().await.unwrap(), 4);
-
+/// Seat 0's next key, and what a document says that revokes its first.
+fn revoke_first_key(net: &TestNetwork) -> (Signer, Trust) {
     let successor = testing::signer(&net.identities[0], 2, 2);
     let mut body = net.body(Period(1), None, Vec::new());
     (
@@ -225,6 +219,64 @@ async fn a_revocation_closes_the_keys_links_and_lets_its_successor_in() {
     ) = (2, Height::FIRST, successor.certificate);
     let mut trust = net.trust();
     trust.learn(&trust.verify(net.sign_by(body, 1..9)).unwrap());
+    (successor, trust)
+}
+
+#[tokio::test]
+async fn an_authority_learns_from_three_peers_that_its_key_is_revoked_and_not_from_two() {
+    let net = network();
+    let (restored, (_, trust)) = (End::start(&net, &net.signers[0]), revoke_first_key(&net));
+    let peers = [1, 2, 3].map(|seat| End::start(&net, &net.signers[seat]));
+    let mut addresses = BTreeMap::new();
+    for (seat, peer) in (1..).zip(&peers) {
+        assert!(!restored.links.is_refused_as_revoked());
+        peer.links.set_members(trust.clone(), Epoch(0));
+        addresses.insert(
+            format!("authority{seat}").parse().unwrap(),
+            peer.address.into(),
+        );
+        restored.links.set_addresses(addresses.clone());
+        let refusing = || (restored.links).peers_where(|it| it.calls_us_revoked.load(Relaxed));
+        until(|| (refusing().len() == seat).then_some(())).await;
+    }
+    assert!(restored.links.is_refused_as_revoked());
+    peers[0].links.set_members(net.trust(), Epoch(0));
+    (restored.links).send(peers[0].identity, Lane::Round, Bytes::from_static(b"ping"));
+    until(|| (!restored.links.is_refused_as_revoked()).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_peer_that_is_renamed_keeps_its_link_under_its_new_name() {
+    let net = network();
+    let (a, b) = pair(&net);
+    a.dial(1, b.address);
+    until(|| (a.links.linked() == [b.identity]).then_some(())).await;
+    let renamed = TestNetwork::with(
+        Timestamp::from_secs(1_000_000),
+        Duration::from_secs(60),
+        |file| file.authorities[1].name = "kappa".parse().unwrap(),
+    );
+    a.links.change_roster(|roster| {
+        roster.trust = renamed.trust();
+        roster.addresses = [("kappa".parse().unwrap(), b.address.into())].into();
+    });
+    let rows = a.links.traffic();
+    assert_eq!(
+        rows.iter().filter(|row| row.0.as_str() == "kappa").count(),
+        LANES.len()
+    );
+    assert_eq!(a.links.linked(), [b.identity]);
+}
+
+#[tokio::test]
+async fn a_revocation_closes_the_keys_links_and_lets_its_successor_in() {
+    let net = network();
+    let (a, b) = pair(&net);
+    let mut open = a.raw_connection(&b, 0).await;
+    open.write_u32(0).await.unwrap();
+    assert_eq!(open.read_u64().await.unwrap(), 4);
+
+    let (successor, trust) = revoke_first_key(&net);
     b.links.set_members(trust, Epoch(0));
 
     assert!(timeout(PATIENCE, open.read_u64()).await.unwrap().is_err());

@@ -113,7 +113,7 @@ impl Keys {
         #[allow(clippy::disallowed_methods, reason = "both times are wanted")]
         let now = self.clock.now().min(lanternway_net::system_time());
         if now > until + self.network.schedule().length {
-            return Err(Refusal::Expired(until));
+            return Err(Refusal::Expired);
         }
         Ok(())
     }

@@ -26,7 +26,9 @@ pub fn health(state: &State, now: Timestamp) -> Result<String, String> {
     let record = state.record();
     let sitting_out = SittingOut::of(&record, now);
     let used = newest.max(record.entered_before_start);
-    if let Some(recovery) = &record.recovery {
+    if record.is_refused_as_revoked {
+        Err("its peers refuse its signing key as revoked; restore newer `keys`, or run `keys rotate`".into())
+    } else if let Some(recovery) = &record.recovery {
         Err(recovery.describe(&record.trust))
     } else if !record.caught_up {
         Err("catching up".into())

@@ -23,7 +23,7 @@ const KEY_NOTICE: Duration = Duration::from_secs(30 * 86_400);
 pub const STALE_PINGS: u32 = 4;
 
 /// `linked` names the peers to which this authority has a link.
-pub fn status(state: &State, linked: &[Word], now: Timestamp) -> Status {
+pub fn status(state: &State, linked: &[PublicKey], now: Timestamp) -> Status {
     let record = state.record().clone();
     let list = state.list.borrow().clone();
     let schedule = state.network.schedule();
@@ -50,7 +50,7 @@ pub fn status(state: &State, linked: &[Word], now: Timestamp) -> Status {
         Peer {
             name: member.name.clone(),
             identity: member.identity,
-            connected: is_self || linked.contains(&member.name),
+            connected: is_self || linked.contains(&member.identity),
             clock_offset_ms: clock.map(|clock| clock.offset_ms),
             round_trip_ms: clock.map(|clock| clock.round_trip.as_millis() as u64),
             key_until: key.map(|key| Timestamp::from_secs(key.until)),

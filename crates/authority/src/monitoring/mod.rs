@@ -26,7 +26,7 @@ mod tests;
 pub(crate) mod vigil;
 
 use std::net::IpAddr;
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use http::{HeaderValue, Response, StatusCode, Uri, header};
@@ -35,7 +35,6 @@ use lanternway_net::wire::{
     ASSESSMENT_PREFIX, EVIDENCE_PREFIX, HEALTH_PATH, METRICS_PATH, PROOF_PREFIX, STATUS_PATH,
     STYLE_PATH,
 };
-use lanternway_protocol::Lane;
 use lanternway_server::{Archive, Finding, Metrics, text_reply};
 use serde::Serialize;
 use tokio::{runtime::Handle, sync::watch};
@@ -161,11 +160,8 @@ impl Monitor {
     }
 
     fn status(&self) -> Status {
-        let lanes = self.links.traffic().into_iter();
-        let up =
-            lanes.filter(|(_, lane, traffic)| *lane == Lane::Round && traffic.up.load(Relaxed));
-        let linked: Vec<_> = up.map(|(name, ..)| name).collect();
-        gather::status(&self.state, &linked, self.state.clock.now())
+        self.state.record().is_refused_as_revoked = self.links.is_refused_as_revoked();
+        gather::status(&self.state, &self.links.linked(), self.state.clock.now())
     }
 
     fn results(&self, query: &str) -> maud::Markup {

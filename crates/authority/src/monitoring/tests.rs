@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use lanternway_format::{
-    Digest, Entry, Epoch, Flags, Handover, Height, Period, Seat, Signer, Timestamp, Word,
+    Digest, Entry, Epoch, Flags, Handover, Height, Period, Seat, Signer, Timestamp,
     testing::{self, TestNetwork},
 };
 use lanternway_net::Clock;
@@ -19,7 +19,7 @@ const WELL: &str = "Nothing needs attention";
 struct Scene {
     net: TestNetwork,
     state: Arc<State>,
-    linked: Vec<Word>,
+    linked: Vec<lanternway_format::PublicKey>,
     now: Timestamp,
 }
 
@@ -51,7 +51,7 @@ impl Scene {
         }
         let members = net.network.founders().members();
         Self {
-            linked: members.iter().map(|member| member.name.clone()).collect(),
+            linked: members.iter().map(|member| member.identity).collect(),
             now: schedule.valid_after(PERIOD) + Duration::from_secs(60),
             net,
             state,
