@@ -8,13 +8,18 @@
 //! A merge is the costliest step of a round, so it is done as soon as the votes are in, and not again
 //! for a later view.
 
-use lanternway_format::{Digest, PublicKey};
+use std::time::Duration;
+
+use lanternway_format::{Digest, PublicKey, Seat};
 use lanternway_merge::plan_after;
 
 use super::{Round, tally::Set};
 use crate::{
-    Claim, EvidenceError, Message, Signed, Step, View, Work, bodies, context::Context,
-    effects::Effects, message::Ready, records::BODY,
+    Claim, EvidenceError, Message, Signed, Step, View, Work, bodies,
+    context::Context,
+    effects::Effects,
+    message::{Ready, SignedVote},
+    records::BODY,
 };
 
 impl Round {
@@ -43,16 +48,43 @@ impl Round {
     /// whether that was news. Each leader is told afresh, so none counts on a peer that has gone down.
     pub(super) fn send_ready(&mut self, cx: &Context, effects: &mut Effects) -> bool {
         let view = self.progress.view.max(self.requested_view());
-        let ready = self.mergeable(cx).map(|votes| Ready {
+        self.own_ready = self.mergeable(cx).map(|votes| Ready {
             view,
             votes: votes.iter().map(|vote| vote.claim).collect(),
         });
-        let is_news = ready != self.own_ready;
-        self.own_ready = ready;
-        if let Some(ready) = self.own_ready.clone().filter(|_| is_news) {
-            effects.send(cx.identity_of(self.leader(cx, view)), Message::Ready(ready));
+        let leader = cx.identity_of(self.leader(cx, view));
+        let ready = self.ready_for(cx, &leader).cloned();
+        let is_news = ready != self.told_ready;
+        self.told_ready = ready.clone();
+        if let Some(ready) = ready.filter(|_| is_news) {
+            effects.send(leader, Message::Ready(ready));
         }
         is_news
+    }
+
+    /// What we hold, unless this is the leader and we don't hear it. It would count on our vouch, which
+    /// we can give only if its proposal reaches us. Liars can bring us every vote while we hear nobody else.
+    pub(super) fn ready_for(&self, cx: &Context, peer: &PublicKey) -> Option<&Ready> {
+        self.own_ready.as_ref().filter(|ready| {
+            let leader = self.leader(cx, ready.view);
+            cx.identity_of(leader) != *peer || self.hears(cx, leader)
+        })
+    }
+
+    /// Whether this seat's own messages arrive. It repeats them each second once it has voted.
+    fn hears(&self, cx: &Context, seat: Seat) -> bool {
+        let is_recent = |at: &Duration| cx.now.monotonic <= *at + 2 * cx.timing.resend;
+        cx.seat() == Some(seat) || self.heard.get(&seat).is_some_and(is_recent)
+    }
+
+    /// Whether a peer has said that it holds our vote and all that it names, in a round that isn't late.
+    pub fn is_vote_held_by(&self, cx: &Context, peer: &PublicKey) -> bool {
+        let ready = cx
+            .committee
+            .seat_of(peer)
+            .and_then(|it| self.ready.get(&it));
+        let holds = |(ready, own): (&Ready, &SignedVote)| ready.votes.contains(&own.signed.claim);
+        cx.is_round_running() && ready.zip(self.vote.as_ref()).is_some_and(holds)
     }
 
     pub(super) fn handle_ready(&mut self, cx: &Context, from: PublicKey, ready: Ready) {

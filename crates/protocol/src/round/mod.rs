@@ -21,9 +21,14 @@ mod views;
 mod votes;
 mod vouches;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
+use lanternway_codec::DecodeError;
 use lanternway_format::{
     Committee, Digest, Document, DocumentId, Epoch, Period, PublicKey, Seat, UnverifiedDocument,
 };
@@ -62,9 +67,14 @@ pub(crate) struct Round {
     has_merged: bool,
     /// The votes on our newest document that we hold with all that they name.
     usable: BTreeMap<Seat, Signed>,
-    /// What we last told a leader that we hold, and what each seat has told us.
+    /// What we hold, what we last told a leader of that, and what each seat has told us.
     own_ready: Option<Ready>,
+    told_ready: Option<Ready>,
     ready: BTreeMap<Seat, Ready>,
+    /// When each seat last sent us a message of this round itself.
+    heard: BTreeMap<Seat, Duration>,
+    /// The peers whose answer for the decided or locked document was too long to read.
+    answered_at_length: BTreeSet<PublicKey>,
     vouches: BTreeMap<Seat, Checked<Signed>>,
     votes_shared_since: Option<Duration>,
     votes_held_since: Option<Duration>,
@@ -112,7 +122,10 @@ impl Round {
             has_merged: false,
             usable: BTreeMap::new(),
             own_ready: None,
+            told_ready: None,
             ready: BTreeMap::new(),
+            heard: BTreeMap::new(),
+            answered_at_length: BTreeSet::new(),
             vouches: BTreeMap::new(),
             votes_shared_since: None,
             votes_held_since: None,
@@ -194,6 +207,7 @@ impl Round {
         from: PublicKey,
         message: Message,
     ) -> Result<(), Offence> {
+        (self.heard).extend(cx.committee.seat_of(&from).zip(Some(cx.now.monotonic)));
         match message {
             Message::Claim(vouch) if matches!(vouch.claim.topic, Topic::Vouch(_)) => {
                 self.handle_vouch(cx, vouch)?
@@ -307,7 +321,6 @@ impl Round {
                     Message::Claim(vote.signed)
                 }),
                 progress.new_view.clone().map(Message::NewView),
-                self.own_ready.clone().map(Message::Ready),
                 progress
                     .proposal
                     .clone()
@@ -325,39 +338,66 @@ impl Round {
         let passed_on = self.vouches_to_repeat(cx).map(Message::Claim);
         (messages.into_iter().flatten().chain(passed_on))
             .for_each(|message| effects.send_to(receivers, message));
+        for receiver in receivers.iter().filter(|_| progress.decided.is_none()) {
+            if let Some(ready) = self.ready_for(cx, receiver) {
+                effects.send(*receiver, Message::Ready(ready.clone()));
+            }
+        }
     }
 
     /// Whether a certificate or the proposal's votes name this body. Keeping only those bounds
     /// what a liar can make us hold.
     pub fn awaits_body(&self, digest: Digest) -> bool {
-        let decided = self
-            .progress
-            .decided
-            .as_ref()
-            .map(|decided| decided.claim.subject);
         let first_vote = self
             .proposal
             .as_ref()
             .and_then(|proposal| proposal.votes.first());
         let proposed = first_vote
             .and_then(|vote| Some(self.votes.signed(&vote.claim.subject)?.parent?.digest));
-        [decided, self.locked(), proposed].contains(&Some(digest))
+        self.is_agreed(digest) || proposed == Some(digest)
+    }
+
+    /// Reads a peer's answer for a body.
+    pub fn read_body(
+        &mut self,
+        cx: &Context,
+        (digest, from): (Digest, PublicKey),
+        encoded: &[u8],
+    ) -> Result<UnverifiedDocument, DecodeError> {
+        if let Some(body) = self.body(&digest) {
+            return Ok(body.clone());
+        }
+        let body = bodies::decode(cx, encoded, self.most_body_bytes(cx, digest, from));
+        if matches!(body, Err(DecodeError::DocumentTooLarge)) && self.is_agreed(digest) {
+            self.answered_at_length.insert(from);
+        }
+        body
     }
 
     /// How much new text we expand for a fetched body. A short delta can describe the longest list, and
     /// reading that takes much of a view. So until our document's successor is overdue, and while the round
-    /// can finish on our document, only a quorum's word makes us read more than that document's length.
-    pub fn most_body_bytes(&self, cx: &Context, digest: Digest) -> usize {
-        let decided = (self.progress.decided.as_ref()).map(|decided| decided.claim.subject);
-        let is_current =
-            cx.now.wall < (cx.network().schedule()).deadline(cx.newest_period().next());
-        let can_finish = cx.is_round_running() && self.usable.len() >= cx.committee.quorum();
-        let is_needless =
-            (is_current || can_finish) && ![decided, self.locked()].contains(&Some(digest));
+    /// can finish on our document, we read no more than that document's length.
+    ///
+    /// A quorum's word is for a digest, and not for a length. We read its document whole only once three
+    /// peers have given long answers, so that one is honest, or once the deadline has passed.
+    fn most_body_bytes(&self, cx: &Context, digest: Digest, from: PublicKey) -> usize {
+        let is_needless = if self.is_agreed(digest) {
+            let others = self.answered_at_length.iter().filter(|it| **it != from);
+            cx.is_round_running() && others.count() < cx.committee.liars()
+        } else {
+            cx.now.wall < (cx.network().schedule()).deadline(cx.newest_period().next())
+                || cx.is_round_running() && self.usable.len() >= cx.committee.quorum()
+        };
         match cx.newest().filter(|_| is_needless) {
             Some(newest) => newest.body_bytes().max(LEAST_BODY_LIMIT_BYTES),
             None => usize::MAX,
         }
+    }
+
+    /// Whether six have committed on this document, or prepared it for the view that we are in.
+    fn is_agreed(&self, digest: Digest) -> bool {
+        let decided = (self.progress.decided.as_ref()).map(|decided| decided.claim.subject);
+        [decided, self.locked()].contains(&Some(digest))
     }
 
     pub fn handle_body(&mut self, body: UnverifiedDocument) {

@@ -104,3 +104,20 @@ fn a_long_document_is_offered_in_parts_and_each_is_sent_once_a_grace() {
         assert_eq!(sent, vec![Message::Part(parts[3].clone()); copies]);
     }
 }
+
+#[test]
+fn those_that_fetch_from_one_holder_take_parts_from_each_other_and_give_theirs() {
+    let (mut rig, document, parts) = lacking();
+    for part in &parts[1..] {
+        rig.hear(2, Message::HasPart(Digest::of(part))).unwrap();
+    }
+    rig.hear(1, offer(&document, &parts)).unwrap();
+    let rarest = Digest::of(&parts[0]);
+    assert!(rig.fetched(1).contains(&Item::Part(rarest)));
+    assert_eq!(give(&mut rig, &[1, 2], &parts), 4);
+    assert!(rig.sent(3).contains(&Message::HasPart(rarest)));
+    let given = [(); 3].map(|()| give(&mut rig, &[1, 2], &parts));
+    assert_eq!((given, rig.newest().id()), ([4; 3], document.id()));
+    let sent = rig.fetch([Item::Part(rarest)]);
+    assert_eq!(sent, Ok(vec![Message::Part(parts[0].clone())]));
+}

@@ -1,10 +1,10 @@
 //! No view waits for a liar's vote: a leader proposes what six hold, and the rest take their word.
 
-use std::slice;
+use std::{slice, time::Duration};
 
 use lanternway_format::{Digest, Period, Seat};
 use lanternway_protocol::{
-    Message, Topic, View,
+    Input, Message, Topic, View,
     message::{Item, Ready, SignedVote},
 };
 
@@ -184,4 +184,38 @@ fn liars_cannot_push_out_the_leaders_own_vote_or_one_that_the_last_document_left
         rig.wait(GRACE);
         assert_eq!(proposed(&rig).unwrap().contains(&(victim as u8)), is_merged);
     }
+}
+
+#[test]
+fn it_tells_only_a_leader_that_it_has_just_heard_what_it_holds() {
+    let mut rig = Rig::voting();
+    let leader = rig.leader(0);
+    for seat in 1..=6 {
+        rig.hear(8, Message::Vote(rig.vote(seat, |_| {}))).unwrap();
+    }
+    assert_eq!(readies(&rig, leader), []);
+    let own = Message::Claim(rig.vote(leader, |_| {}).signed);
+    rig.hear(leader, own).unwrap();
+    assert_eq!(readies(&rig, leader), [(0, 7)]);
+    rig.wait(2 * RESEND + INSTANT);
+    rig.forget();
+    rig.hear(8, Message::Vote(rig.vote(7, |_| {}))).unwrap();
+    assert_eq!(readies(&rig, leader), []);
+}
+
+#[test]
+fn a_new_link_to_one_that_holds_its_vote_gets_only_the_votes_name_and_its_roll_after_the_deadline()
+{
+    let mut rig = Rig::new();
+    rig.hold(&rig.certificate(rig.relay(1))).unwrap();
+    rig.wait_for_cut();
+    let own = rig.own_vote().unwrap();
+    let (view, votes) = (View::FIRST, vec![own.signed.claim]);
+    rig.hear(1, Message::Ready(Ready { view, votes })).unwrap();
+    rig.forget();
+    rig.give_all([1, 2].map(|seat| Input::Connected(rig.identity(seat))));
+    let bulk = |rig: &Rig, seat| count!(rig.sent(seat), Message::Vote(_) | Message::Told(_));
+    assert_eq!([1, 2].map(|seat| bulk(&rig, seat)), [0, 2]);
+    assert!(rig.sent(1).contains(&Message::Claim(own.signed)));
+    rig.assert_after(Duration::from_secs(15), |rig| bulk(rig, 1) == 1);
 }

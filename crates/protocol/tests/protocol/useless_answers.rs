@@ -136,3 +136,65 @@ fn it_tells_of_no_recovered_upload_whose_certificate_has_expired() {
     assert_eq!(rig.fetch([rig.item(upload_of(&expired))]), Ok(vec![]));
     assert_eq!(told, None);
 }
+
+/// The bytes that it hashes when a liar answers with the longest text that a short delta can describe.
+fn cost_of_a_swollen_answer(is_decided: bool) -> u64 {
+    let mut rig = Rig::voting();
+    rig.script(1..=8, |peer| peer.tells_time = false);
+    let ports = Vec::from_iter((0..160).map(|at| (10_000 + 2 * at).to_string()));
+    let mut entry = testing::entry(0);
+    entry.profile.policy = format!("accept:{}", ports.join(",")).parse().unwrap();
+    let mut body = rig.child(Period(START + 1));
+    body.entries = vec![entry; 45_000];
+    for (number, entry) in body.entries.iter_mut().enumerate() {
+        entry.profile.identity.0 = digest(number).0;
+    }
+    body.entries.sort_by_key(Entry::id);
+    let encoded = lanternway_codec::encode(None, &UnverifiedDocument::new(body, Vec::new()));
+    let (period, digest) = (Period(START + 1), digest(0));
+    let wanted = match is_decided {
+        true => rig.decided(digest),
+        false => Message::Published {
+            id: DocumentId { period, digest },
+            signatures: Vec::new(),
+        },
+    };
+    rig.hear(1, wanted).unwrap();
+    let answer = Message::Body {
+        digest,
+        signatures: Vec::new(),
+        encoded: Encoded::Whole(encoded.into()),
+    };
+    let before = Work::HashedByte.done();
+    assert!(rig.hear(1, answer).is_err());
+    Work::HashedByte.done() - before
+}
+
+#[test]
+fn a_liars_answer_for_the_decided_document_is_not_expanded_without_limit() {
+    let hashed = cost_of_a_swollen_answer(true);
+    assert!(hashed < 10_000_000, "{hashed} bytes");
+}
+
+#[test]
+fn a_liars_answer_for_a_document_that_only_it_names_is_not_either() {
+    assert!(cost_of_a_swollen_answer(false) < 10_000_000);
+}
+
+#[test]
+fn a_decided_document_that_is_truly_huge_is_read_on_three_answers_or_after_the_deadline() {
+    for is_late in [false, true] {
+        let mut rig = Rig::voting();
+        let document = swollen(&rig);
+        rig.hear(1, rig.decided(document.digest())).unwrap();
+        for seat in [1, 2] {
+            assert!(rig.hear(seat, body_message(&document)).is_err());
+        }
+        if is_late {
+            rig.wait(PERIOD / 4);
+        }
+        let seat = if is_late { 1 } else { 3 };
+        assert_eq!(rig.hear(seat, body_message(&document)), Ok(()));
+        assert!(rig.fetch([Item::Body(document.digest())]).unwrap().len() == 1);
+    }
+}

@@ -1,5 +1,5 @@
-//! Rounds that miss their deadlines with six honest authorities connected, at 8,000 relays, 10 Mbit/s and
-//! round trips of up to 280 ms. Each test named `control_…` passes. Seat 3 leads the second round.
+//! Rounds that six connected honest authorities must finish on time, at 8,000 relays, 10 Mbit/s and round
+//! trips of up to 280 ms. Each `control_…` leaves one fault out. Seat 3 leads the second round.
 
 use std::time::Duration;
 
@@ -91,7 +91,6 @@ fn deaf_seventh(is_heard: bool) -> Plan {
 }
 
 #[test]
-#[should_panic] // A known issue.
 fn a_seventh_that_is_heard_and_hears_nothing_costs_no_deadline() {
     play(&deaf_seventh(true));
 }
@@ -130,7 +129,6 @@ fn reset(peers: &[usize]) -> Plan {
 }
 
 #[test]
-#[should_panic] // A known issue.
 fn one_authority_whose_connections_are_reset_costs_no_deadline() {
     play(&reset(&[0, 1, 2, 6, 8]));
 }
@@ -168,7 +166,6 @@ fn lone_holder(holders: &[u8]) -> Plan {
 }
 
 #[test]
-#[should_panic] // A known issue.
 fn a_document_that_one_connected_authority_holds_is_served_by_all_on_time() {
     play(&lone_holder(&[4, 6]));
 }

@@ -1,8 +1,6 @@
-//! Liars and clocks that could stop or delay a round.
+//! Documents that liars have hidden, and show one after another.
 
-use lanternway_format::{
-    Document, DocumentId, Entry, Period, UnverifiedDocument, testing, work::Work,
-};
+use lanternway_format::{Document, UnverifiedDocument};
 use lanternway_protocol::{
     Message, Signed, Topic,
     message::{Encoded, Item},
@@ -13,8 +11,6 @@ use crate::{rig::*, rounds::*};
 /// They lie.
 const LIARS: [u8; 2] = [3, 4];
 const SIX: &[u8] = &[0, 1, 2, 5, 6, 7];
-
-// Hidden documents that are shown one after another.
 
 /// The document that five honest authorities have just signed, with the signature of seat 3 too.
 fn complete_in_secret(nine: &mut Nine, period: u64) -> Document {
@@ -76,8 +72,9 @@ fn shown_one_by_one(outage: u64) {
     );
 }
 
+/// A known issue: each newer document makes all vote again, which takes about 0.4 s.
 #[test]
-#[should_panic] // A known issue.
+#[should_panic(expected = "served after Some(")]
 fn thirty_five_hidden_documents_that_are_shown_one_by_one_cost_no_deadline() {
     shown_one_by_one(35);
 }
@@ -85,51 +82,4 @@ fn thirty_five_hidden_documents_that_are_shown_one_by_one_cost_no_deadline() {
 #[test]
 fn control_eight_of_them_cost_none() {
     shown_one_by_one(8);
-}
-
-// A liar's answer for the decided document.
-
-/// The bytes that it hashes when a liar answers with the longest text that a short delta can describe.
-fn cost_of_a_swollen_answer(is_decided: bool) -> u64 {
-    let mut rig = Rig::voting();
-    rig.script(1..=8, |peer| peer.tells_time = false);
-    let ports = Vec::from_iter((0..160).map(|at| (10_000 + 2 * at).to_string()));
-    let mut entry = testing::entry(0);
-    entry.profile.policy = format!("accept:{}", ports.join(",")).parse().unwrap();
-    let mut body = rig.child(Period(ROUND));
-    body.entries = vec![entry; 45_000];
-    for (number, entry) in body.entries.iter_mut().enumerate() {
-        entry.profile.identity.0 = digest(number).0;
-    }
-    body.entries.sort_by_key(Entry::id);
-    let encoded = lanternway_codec::encode(None, &UnverifiedDocument::new(body, Vec::new()));
-    let (period, digest) = (Period(ROUND), digest(0));
-    let wanted = match is_decided {
-        true => rig.decided(digest),
-        false => Message::Published {
-            id: DocumentId { period, digest },
-            signatures: Vec::new(),
-        },
-    };
-    rig.hear(1, wanted).unwrap();
-    let answer = Message::Body {
-        digest,
-        signatures: Vec::new(),
-        encoded: Encoded::Whole(encoded.into()),
-    };
-    let before = Work::HashedByte.done();
-    assert!(rig.hear(1, answer).is_err());
-    Work::HashedByte.done() - before
-}
-
-#[test]
-#[should_panic] // A known issue.
-fn a_liars_answer_for_the_decided_document_is_not_expanded_without_limit() {
-    let hashed = cost_of_a_swollen_answer(true);
-    assert!(hashed < 10_000_000, "{hashed} bytes");
-}
-
-#[test]
-fn control_its_answer_for_a_document_that_only_it_names_is_not() {
-    assert!(cost_of_a_swollen_answer(false) < 10_000_000);
 }
