@@ -161,6 +161,20 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 ### Rounds, clocks and links
 
+- [Three names that got no answer stopped all dialling](dead-names-stopped-all-dialling.md)
+- [Three late starters confirmed a bad step of every clock](late-starters-confirmed-a-bad-step.md)
+- [A paused machine stayed in the past](a-paused-machine-stayed-in-the-past.md)
+- [A reboot on a wrong clock retired an authority until that date](a-reboot-on-a-wrong-clock-retired-an-authority.md)
+- [One request for a later view deadlocked a round](divided-requests-deadlocked-a-round.md)
+- [Reboots just before the cut lost the period](reboots-before-the-cut-lost-a-period.md)
+- [A seventh authority that heard nothing spoilt honest views](a-deaf-seventh-spoilt-honest-views.md)
+- [A reset connection missed the deadline](a-reset-connection-missed-the-deadline.md)
+- [A document that one authority held missed the deadline](one-holder-missed-the-deadline.md)
+- [A liar's answer for the decided document was expanded without limit](a-liars-answer-was-expanded-without-limit.md)
+- [Hidden documents, shown one by one, delay a round](hidden-documents-delay-a-round.md)
+- [A renamed peer was reported as down](a-renamed-peer-was-reported-down.md)
+- [A restored authority was never told that its key was revoked](a-restored-revoked-key-blamed-the-port.md)
+
 ### The merge and the votes
 
 - [Merge version 4](merge-version-4.md), which several of these share.
