@@ -21,7 +21,7 @@ use lanternway_format::{
     admission::{self, params::Rules},
 };
 use lanternway_net::{probe, wire};
-use lanternway_protocol::Timing;
+use lanternway_protocol::{MAX_PROBES_OF_AN_ORIGIN, Timing};
 use tokio::{
     sync::{Semaphore, watch},
     time::timeout,
@@ -34,7 +34,7 @@ pub use findings::{Findings, MIN_SUSPICIOUS_FAILURES};
 pub use sweep::{Sweep, sweep_time};
 pub use unlisted::Unlisted;
 
-/// The most probes open at once for the sweep, for second tries, and for each origin's newcomers.
+/// The most probes open at once for the sweep, and for second tries.
 const MAX_OPEN_PROBES: usize = 384;
 
 const MAX_PROBE_TIME: Duration = Duration::from_secs(4);
@@ -137,7 +137,7 @@ impl Prober {
 
     /// Whether a relay that asks to be listed answers. The protocol bounds how many wait here.
     pub async fn admit(&self, origin: Source, target: Target) -> bool {
-        let fresh = || Arc::new(Semaphore::new(MAX_OPEN_PROBES));
+        let fresh = || Arc::new(Semaphore::new(MAX_PROBES_OF_AN_ORIGIN));
         let share = self
             .newcomers
             .lock()

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Digest, MAX_DESCRIPTOR_BYTES, Network, Period, Profile, PublicKey, Purpose, SecretKey,
-    Signature, Statement, Timestamp,
+    Digest, Entry, Height, MAX_DESCRIPTOR_BYTES, Network, Period, Profile, PublicKey, Purpose,
+    SecretKey, Signature, Statement, Timestamp,
     binary::{self, BinaryError},
     descriptor_v1::DescriptorV1,
     keys::verify_all_by_zip_215,
@@ -173,6 +173,13 @@ impl SignedDescriptor {
     /// The SHA-256 of all but the signature.
     pub fn digest(&self) -> Digest {
         self.digest
+    }
+
+    /// Whether an entry has all that the merge would take from it. One of format 1 showed no bandwidth.
+    pub fn is_shown_by(&self, entry: &Entry) -> bool {
+        let is_from_format_1 = (entry.listed_since, entry.bandwidth) == (Height::ZERO, 0);
+        entry.profile == *self.profile()
+            && (entry.bandwidth == self.descriptor.bandwidth || is_from_format_1)
     }
 
     /// Of one key's descriptors, the merge lists the greatest by this: the highest

@@ -4,17 +4,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Digest, Endorsement, EndorsementError, Epoch, Height, MAX_BATCH_LEAD, Network, Period, Purpose,
-    Revoked, Seat, Statement, Trust,
+    Revoked, Seat, SignedDescriptor, Statement, Trust,
+    admission::MAX_DATE_ERROR,
     binary::{self, BinaryError},
 };
 
 /// The most descriptors in a batch, so that a `u64` can select among them.
 pub const MAX_BATCH_DESCRIPTORS: usize = 64;
 
-/// How many periods before its batch a stamp may be dated. A signing key is judged by the period that
-/// it signs for, so without a limit a key that expired years ago would still count. An honest
-/// authority takes a batch only within [`MAX_BATCH_LEAD`] periods of its own, and so stays inside this.
-const MAX_BACKDATING: u64 = 2 * MAX_BATCH_LEAD;
+/// How many periods from its batch a stamp may be dated, either way. A signing key is judged by the period
+/// that it signs for, so without a limit a key that expired years ago would still count, and one liar could put
+/// the promise off for years. An honest authority stamps only a batch that is this near its own period.
+const MAX_STAMP_DRIFT: u64 = 2 * MAX_BATCH_LEAD;
 
 /// Names the uploads that one authority passes to the others together.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,7 +57,7 @@ pub struct Stamp {
 impl Stamp {
     /// Whether it is for a period long before its batch.
     pub fn is_backdated(&self, batch: &BatchHeader) -> bool {
-        self.from.0.saturating_add(MAX_BACKDATING) < batch.period.0
+        self.from.0.saturating_add(MAX_STAMP_DRIFT) < batch.period.0
     }
 
     /// What a stamp for this [`BatchHeader::selection`] signs.
@@ -93,7 +94,28 @@ impl Receipt {
         Ok(binary::open(bytes)?)
     }
 
+    /// As [`verify`](Self::verify), for one who can't trust the batch's date: whoever forges a receipt picks
+    /// a period and a height at which its old keys were still good.
+    ///
+    /// So the batch may be no older than the descriptor allows, and no key may be among the `revoked`.
+    pub fn verify_for(
+        &self,
+        trust: &Trust,
+        descriptor: &SignedDescriptor,
+        revoked: Revoked,
+    ) -> Result<Period, ReceiptError> {
+        let listed_from = self.verify(trust, descriptor.digest())?;
+        let first_accepted = descriptor.descriptor().published - MAX_DATE_ERROR;
+        let earliest = trust.network().schedule().round_at(first_accepted);
+        if self.batch.period.0.saturating_add(MAX_STAMP_DRIFT) < earliest.0 {
+            return Err(ReceiptError::EarlyBatch(self.batch.period));
+        }
+        trust.check(self.batch.epoch, revoked, self.signed(trust.network()))?;
+        Ok(listed_from)
+    }
+
     /// Checks that it covers this descriptor, and returns the period from which that is listed.
+    /// Its keys are judged by its own batch's date. A relay needs [`verify_for`](Self::verify_for).
     pub fn verify(&self, trust: &Trust, descriptor: Digest) -> Result<Period, ReceiptError> {
         if !self.covers(descriptor) {
             return Err(ReceiptError::OtherDescriptor);
@@ -105,19 +127,22 @@ impl Receipt {
         {
             return Err(ReceiptError::EarlyStamp(early.from));
         }
+        let listed_from = self.listed_from();
+        if listed_from.0 > self.batch.period.0.saturating_add(MAX_STAMP_DRIFT) {
+            return Err(ReceiptError::LateStamp(listed_from));
+        }
+        let revoked = Revoked::BeforeBatch(self.batch.height);
+        trust.check_quorum(self.batch.epoch, revoked, self.signed(trust.network()))?;
+        Ok(listed_from)
+    }
+
+    fn signed<'a>(
+        &'a self,
+        network: &'a Network,
+    ) -> impl Iterator<Item = (Statement, &'a Endorsement)> + Clone {
         let selection = BatchHeader::selection(self.batch.digest(), self.mask);
-        let signed = self.stamps.iter().map(|stamp| {
-            (
-                Stamp::statement(trust.network(), selection, stamp.from),
-                &stamp.endorsement,
-            )
-        });
-        trust.check_quorum(
-            self.batch.epoch,
-            Revoked::BeforeBatch(self.batch.height),
-            signed,
-        )?;
-        Ok(self.listed_from())
+        let statement = move |from| Stamp::statement(network, selection, from);
+        (self.stamps.iter()).map(move |stamp| (statement(stamp.from), &stamp.endorsement))
     }
 
     /// Whether it names this descriptor as certified. Checks no signature.
@@ -148,6 +173,10 @@ pub enum ReceiptError {
     OtherDescriptor,
     #[error("it has a stamp for period {0}, which is long before its batch")]
     EarlyStamp(Period),
+    #[error("it has a stamp for period {0}, which is long after its batch")]
+    LateStamp(Period),
+    #[error("its batch is of period {0}, which is long before the descriptor was made")]
+    EarlyBatch(Period),
     #[error("the receipt's stamps are not good: {0}")]
     Stamps(#[from] EndorsementError),
 }

@@ -229,8 +229,13 @@ impl Budgets {
         // them without end, and use up the authorities' quotas of uploads.
         let has_left = (earlier.iter()).any(|(earlier, _)| earlier.standing == Standing::Leaving);
         let only_leaves = old.filter(|_| !has_left).is_some_and(|old| {
+            // Naming the family takes the family's key, which one who leaves from another machine lacks.
+            let as_listed = Profile {
+                family: old.family.filter(|_| profile.family.is_some()),
+                ..old.clone()
+            };
             (old.standing, profile.standing) == (Standing::Active, Standing::Leaving)
-                && bytes == self.vocabulary.delta_bytes(Some(old), old)
+                && bytes == self.vocabulary.delta_bytes(Some(old), &as_listed)
         });
         let mut charge = Charge::default();
         if is_own {
@@ -342,10 +347,29 @@ impl Budgets {
 
     /// Books an accepted change.
     pub fn spend(&mut self, change: Change<'_>) {
-        self.hold(change);
+        self.grow_by(change);
+        self.pay(change);
+    }
+
+    /// Charges a change's prefixes, where it has its room in the list already.
+    pub fn pay(&mut self, change: Change<'_>) {
+        let bytes = change.charge.prefix_bytes;
         for prefix in change.prefixes() {
-            let spent = &mut self.accounts.entry(prefix).or_default().spent_bytes;
-            *spent = spent.saturating_add(change.charge.prefix_bytes);
+            let account = self.accounts.entry(prefix).or_default();
+            account.spent_bytes = account.spent_bytes.saturating_add(bytes);
+            account.waiting_bytes += bytes;
+        }
+    }
+
+    /// Gives a profile's prefixes back what they paid for it. A document since then has earned them
+    /// some of it back, so it `is_still_spent` only if none has come.
+    pub fn refund(&mut self, profile: &Profile, bytes: u32, is_still_spent: bool) {
+        for prefix in profile.prefixes() {
+            let account = self.accounts.entry(prefix).or_default();
+            account.waiting_bytes = account.waiting_bytes.saturating_sub(bytes);
+            if is_still_spent {
+                account.spent_bytes = account.spent_bytes.saturating_sub(bytes);
+            }
         }
     }
 
@@ -362,6 +386,13 @@ impl Budgets {
     }
 
     fn hold(&mut self, change: Change<'_>) {
+        self.grow_by(change);
+        for prefix in change.prefixes() {
+            self.accounts.entry(prefix).or_default().waiting_bytes += change.charge.prefix_bytes;
+        }
+    }
+
+    fn grow_by(&mut self, change: Change<'_>) {
         if let Some(old) = change.old() {
             self.vocabulary.give_up(old, change.profile);
         }
@@ -369,7 +400,6 @@ impl Budgets {
         self.footprint.add(change.old(), change.profile);
         for prefix in change.prefixes() {
             self.grow(prefix, change.growth_of(prefix, &self.rules));
-            self.accounts.entry(prefix).or_default().waiting_bytes += change.charge.prefix_bytes;
         }
     }
 }

@@ -137,7 +137,14 @@ impl Acceptor {
         target: &Target,
         reachable: bool,
     ) {
-        for (digest, bit, descriptor) in self.probing.remove(target).unwrap_or_default() {
+        let all = self.probing.remove(target).unwrap_or_default().into_iter();
+        let (waiting, ended): (Vec<_>, Vec<_>) = all.partition(|(digest, ..)| {
+            (ledger.probes).is_awaited(target, Some(self.open[digest].origin.0))
+        });
+        if !waiting.is_empty() {
+            self.probing.insert(*target, waiting);
+        }
+        for (digest, bit, descriptor) in ended {
             let open = self
                 .open
                 .get_mut(&digest)

@@ -15,23 +15,23 @@ use lanternway_format::{
 };
 use lanternway_merge::{
     budget::{Budgets, Change, Charge, Limits, OverBudget, Part},
-    continues, outlasts_a_certificate,
+    continues, is_expired, outlasts_a_certificate,
 };
 
 use super::{
     Holdings, Target,
+    probes::Probes,
+    retirements::Retirements,
+    revisions::{self, Revisions},
     waiting::{WaitingList, WaitingUpload},
 };
 use crate::{
-    Action, Certified, Stored, UploadError, context::Context, effects::Effects, records::StartError,
+    Certified, Stored, UploadError, context::Context, effects::Effects, records::StartError,
 };
 
-/// Revisions of one relay that may wait to be listed.
+/// New revisions of one relay that are accepted between two documents. Each document makes room again,
+/// or those that found no quorum in an outage would keep the relay out until they expired.
 pub(super) const MAX_WAITING_REVISIONS: usize = 16;
-
-/// Retirements of unlisted keys that a peer may pass on between two documents. It is twice what an
-/// honest one takes, as its documents don't come at the same moment as ours.
-const MAX_UNLISTED_RETIREMENTS: usize = 2 * super::quota::UNLISTED_RETIREMENTS;
 
 /// Uploads of one key that change nothing, which an origin takes between two documents. No budget
 /// pays for them, and a key can sign one profile under any number of dates.
@@ -46,16 +46,28 @@ const PERIODS_FOR_ROOM: u32 = 3;
 
 pub(crate) struct Ledger {
     waiting: WaitingList,
-    /// By origin, since the newest document.
-    unlisted_retirements: BTreeMap<Seat, usize>,
+    revisions: Revisions,
+    /// How many of each relay's we have accepted since the newest document.
+    new_revisions: BTreeMap<Fingerprint, usize>,
+    retirements: Retirements,
     /// The uploads that change nothing, which we have taken as the origin since the newest document.
     restatements: BTreeSet<(Fingerprint, Digest)>,
     /// Running entries and accepted newcomers.
     crowding: Crowding,
     budgets: Budgets,
     /// What we have admitted as the origin and our peers may not have counted yet.
-    under_way: BTreeMap<Digest, (Vec<Prefix>, u32)>,
-    probing: BTreeSet<Target>,
+    under_way: BTreeMap<Digest, UnderWay>,
+    pub probes: Probes,
+}
+
+struct UnderWay {
+    profile: Profile,
+    prefixes: Vec<Prefix>,
+    bytes: u32,
+    /// The height of our newest document when it was paid for.
+    paid_at: Height,
+    /// Whether our acceptance has left: to another origin, or in a certificate.
+    has_left: bool,
 }
 
 /// Who asks us to accept a descriptor.
@@ -108,14 +120,22 @@ impl Ledger {
         held: &Holdings,
     ) -> Result<Self, StartError> {
         let mut budgets = Budgets::after(cx.network(), cx.newest_body());
+        let waiting = WaitingList::restore(stored, &mut budgets)?;
+        let mut revisions = Revisions::restore(stored)?;
+        // Release 0.3 stored only the charges.
+        for upload in waiting.all() {
+            revisions.recall(upload.revision(), upload.height);
+        }
         let mut ledger = Self {
-            waiting: WaitingList::restore(stored, &mut budgets)?,
-            unlisted_retirements: BTreeMap::new(),
+            waiting,
+            revisions,
+            new_revisions: BTreeMap::new(),
+            retirements: Retirements::default(),
             restatements: BTreeSet::new(),
             crowding: Crowding::new(budgets.rules()),
             budgets,
             under_way: BTreeMap::new(),
-            probing: BTreeSet::new(),
+            probes: Probes::default(),
         };
         ledger.handle_document(cx, effects, held);
         Ok(ledger)
@@ -138,27 +158,88 @@ impl Ledger {
             return Err(DescriptorError::Outdated.into());
         }
         admission::check(descriptor.descriptor(), cx.network(), cx.now.wall)?;
-        match (self.is_retired(cx, id), profile.standing) {
-            (false, Standing::Retired) => return self.retire(cx, descriptor, source),
-            (true, Standing::Retired) => return self.restate(descriptor, part),
-            (true, _) => return Err(UploadError::Retired),
-            (false, _) => {}
+        let is_listed_retired = (cx.newest_body()).is_some_and(|it| it.retired.contains_key(&id));
+        match profile.standing {
+            Standing::Retired if is_listed_retired => return self.restate(descriptor, part),
+            Standing::Retired => return self.retire(cx, descriptor, source),
+            _ if is_listed_retired || self.retirements.is_stamped(id) => {
+                return Err(UploadError::Retired);
+            }
+            _ => {}
         }
         if effects.judge.rejects(profile) {
             return Err(UploadError::Rejected);
         }
         let listed = listed(cx, profile);
-        let earlier: Vec<_> = self.waiting.of(id).collect();
-        if is_repeat(descriptor, listed, &earlier, cx.height())? {
-            return match self.waiting.get(profile) {
-                Some(_) => self.repeat(cx, effects, descriptor, source),
-                None => self.restate(descriptor, part),
-            };
+        self.check_revision(descriptor, listed, cx.height())?;
+        if listed.is_some_and(|entry| entry.profile.revision == profile.revision) {
+            return self.restate(descriptor, part);
         }
-        if earlier.len() >= MAX_WAITING_REVISIONS {
+        let admitted = match self.waiting.get(profile) {
+            Some(waiting) if waiting.digest == descriptor.digest() => {
+                self.repeat(cx, effects, descriptor, waiting.clone(), source)?
+            }
+            _ => self.admit_new(cx, effects, descriptor, probed, source)?,
+        };
+        if admitted == Admitted::Now {
+            let height = source.height(cx).max(cx.height());
+            (self.revisions).accept(effects, revisions::key(descriptor), height);
+            if part == Part::Peer {
+                self.handle_left(descriptor);
+            }
+        }
+        Ok(admitted)
+    }
+
+    /// Refuses a descriptor that the merge may pass over for another, unless that came after this very one.
+    /// A receipt would promise what no document will show.
+    fn check_revision(
+        &self,
+        descriptor: &SignedDescriptor,
+        listed: Option<&Entry>,
+        height: Height,
+    ) -> Result<(), UploadError> {
+        let (id, revision, digest) = revisions::key(descriptor);
+        let known = (self.revisions.highest(id)).max(listed.map(|entry| entry.profile.revision));
+        let Some(known) = known.filter(|known| *known >= revision) else {
+            return Ok(());
+        };
+        let is_taken_by_it = self.revisions.holder(id, revision) == Some(digest);
+        let is_repeat = match listed.filter(|entry| entry.profile.revision >= revision) {
+            // If the entry could be dropped while a new certificate for it still lived, a liar could
+            // keep that certificate and list the relay again.
+            Some(entry) => {
+                descriptor.is_shown_by(entry)
+                    && outlasts_a_certificate(entry, height)
+                    && (known == revision || is_taken_by_it)
+            }
+            None => is_taken_by_it,
+        };
+        (is_repeat.then_some(())).ok_or(UploadError::Revision { known })
+    }
+
+    /// Accepts a descriptor that takes no room here yet.
+    fn admit_new(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        descriptor: &SignedDescriptor,
+        probed: bool,
+        source: Source,
+    ) -> Result<Admitted, UploadError> {
+        let (profile, part) = (descriptor.profile(), source.part());
+        let (id, listed) = (profile.identity.id(), listed(cx, profile));
+        if self.new_revisions.get(&id) >= Some(&MAX_WAITING_REVISIONS) {
             return Err(UploadError::TooOften);
         }
-        let earlier: Vec<_> = (earlier.iter().map(|each| (&each.profile, each.charge))).collect();
+        // A free farewell that found no quorum doesn't use up the one that a relay may say.
+        let is_unsaid = |each: &&WaitingUpload| {
+            [each.profile.standing, profile.standing] == [Standing::Leaving; 2]
+                && each.charge == Charge::default()
+                && !self.revisions.is_certified(&each.revision())
+        };
+        let earlier = self.waiting.of(id).filter(|each| !is_unsaid(each));
+        let earlier: Vec<_> = earlier.map(|each| (&each.profile, each.charge)).collect();
         let known = || {
             let listed = listed.map(|entry| &entry.profile);
             earlier.iter().map(|(profile, _)| *profile).chain(listed)
@@ -179,16 +260,19 @@ impl Ledger {
             verdict => verdict.map_err(|budget| over_budget(cx, id, budget))?,
         }
         if !probed && needs_probe(listed, &earlier, profile) {
-            return self.probe(effects, profile);
+            let address = profile.address().ok_or(AdmissionError::NoAddress)?;
+            let target = (profile.identity, address);
+            (self.probes).ask(effects, target, profile.probe_port, source.origin(cx));
+            return Ok(Admitted::AfterProbe(target));
         }
-        if !self.origin_has_room(cx, change, source)
-            || part == Part::Origin && !self.reserve_share(cx, descriptor.digest(), change)
-        {
+        if !self.take_room(cx, descriptor.digest(), change, source) {
             return Ok(Admitted::AfterNeighbours);
         }
         if moves_in {
             self.crowding.count(profile.address());
         }
+        *self.new_revisions.entry(id).or_default() += 1;
+        self.budgets.spend(change);
         self.book(cx, effects, descriptor, change, source);
         Ok(Admitted::Now)
     }
@@ -220,13 +304,13 @@ impl Ledger {
         cx: &Context,
         effects: &mut Effects,
         descriptor: &SignedDescriptor,
+        waiting: WaitingUpload,
         source: Source,
     ) -> Result<Admitted, UploadError> {
         let profile = descriptor.profile();
-        let is_outlived = |waiting: &&WaitingUpload| waiting.height < source.height(cx);
-        let Some(waiting) = self.waiting.get(profile).filter(is_outlived) else {
+        if waiting.height >= source.height(cx) && !waiting.is_refunded {
             return Ok(Admitted::Now);
-        };
+        }
         let change = Change {
             listed: listed(cx, profile),
             profile,
@@ -234,17 +318,21 @@ impl Ledger {
         };
         if self.limited(change).next().is_none() {
             let height = source.height(cx);
-            self.waiting.add(WaitingUpload {
-                height,
-                ..waiting.clone()
-            });
+            self.waiting.add(WaitingUpload { height, ..waiting });
             return Ok(Admitted::Now);
         }
         (self.budgets.check(change, source.part()))
             .map_err(|budget| over_budget(cx, profile.identity.id(), budget))?;
-        if waiting.origin != source.origin(cx) && !self.origin_has_room(cx, change, source) {
+        let has_room = match waiting.is_refunded {
+            true => self.take_room(cx, descriptor.digest(), change, source),
+            false => {
+                waiting.origin == source.origin(cx) || self.origin_has_room(cx, change, source)
+            }
+        };
+        if !has_room {
             return Ok(Admitted::AfterNeighbours);
         }
+        self.budgets.pay(change);
         self.book(cx, effects, descriptor, change, source);
         Ok(Admitted::Now)
     }
@@ -257,7 +345,6 @@ impl Ledger {
         change: Change<'_>,
         source: Source,
     ) {
-        self.budgets.spend(change);
         let upload = WaitingUpload {
             charge: change.charge,
             ..unpaid(descriptor, source.height(cx).max(cx.height()))
@@ -281,6 +368,18 @@ impl Ledger {
         (change.prefixes()).filter(move |prefix| is_paid && self.budgets.left(*prefix) != UNLIMITED)
     }
 
+    /// Whether its origin may pass on one more upload of these prefixes. If we are that, it is now under way.
+    fn take_room(
+        &mut self,
+        cx: &Context,
+        digest: Digest,
+        change: Change<'_>,
+        source: Source,
+    ) -> bool {
+        self.origin_has_room(cx, change, source)
+            && (source.part() == Part::Peer || self.reserve_share(cx, digest, change))
+    }
+
     /// Whether an origin may have one more uncertified upload. Without a limit, liars could fill
     /// three authorities' budgets with different ones, and no other from that prefix would find a quorum.
     fn origin_has_room(&self, cx: &Context, change: Change<'_>, source: Source) -> bool {
@@ -292,37 +391,52 @@ impl Ledger {
         })
     }
 
-    pub fn handle_certificate(&mut self, certified: &Certified) {
+    /// Takes note of a certificate whose signatures are good, however it came.
+    pub fn handle_certificate(&mut self, cx: &Context, certified: &Certified) {
+        let date = certified.date;
+        if is_expired(date.height, cx.height()) {
+            return;
+        }
         for descriptor in &certified.descriptors {
-            (self.waiting).handle_certified(descriptor.digest(), descriptor.profile());
+            if descriptor.profile().standing == Standing::Retired {
+                self.retirements.handle_certified(cx, descriptor, date);
+            } else {
+                (self.revisions).handle_certified(revisions::key(descriptor), date.height);
+                (self.waiting).handle_certified(descriptor.digest(), descriptor.profile());
+                self.handle_left(descriptor);
+            }
+        }
+    }
+
+    /// Must follow each turn of the stamper.
+    pub fn handle_stamps(&mut self, cx: &Context, held: &Holdings) {
+        self.retirements.handle_stamps(cx, held);
+    }
+
+    fn handle_left(&mut self, descriptor: &SignedDescriptor) {
+        if let Some(upload) = self.under_way.get_mut(&descriptor.digest()) {
+            upload.has_left = true;
         }
     }
 
     /// A retirement needs no probe, budget or new revision, and no reject list stops it: the
-    /// owner of a stolen key may have nothing else left.
+    /// owner of a stolen key may have nothing else left. Nor is there a limit for the key, which the
+    /// thief would use up.
     fn retire(
         &mut self,
         cx: &Context,
         descriptor: &SignedDescriptor,
         source: Source,
     ) -> Result<Admitted, UploadError> {
+        let (profile, id) = (descriptor.profile(), descriptor.profile().identity.id());
         if let Source::Peer { origin, .. } = source
-            && listed(cx, descriptor.profile()).is_none()
+            && listed(cx, profile).is_none()
+            && !self.retirements.is_stamped(id)
+            && !self.retirements.count_unlisted(origin, id)
         {
-            let taken = self.unlisted_retirements.entry(origin).or_default();
-            if *taken >= MAX_UNLISTED_RETIREMENTS {
-                return Err(UploadError::Full);
-            }
-            *taken += 1;
+            return Err(UploadError::Full);
         }
-        self.waiting.add(unpaid(descriptor, cx.height()));
         Ok(Admitted::Now)
-    }
-
-    fn is_retired(&self, cx: &Context, id: Fingerprint) -> bool {
-        let is_remembered = |body: &lanternway_format::Body| body.retired.contains_key(&id);
-        cx.newest_body().is_some_and(is_remembered)
-            || (self.waiting.of(id)).any(|each| each.profile.standing == Standing::Retired)
     }
 
     /// Counts a change as under way, unless that would pass this origin's share of what its
@@ -340,39 +454,48 @@ impl Ledger {
         }
         let may = prefixes.iter().copied().all(has_share);
         if may {
-            self.under_way.insert(digest, (prefixes, bytes));
+            let upload = UnderWay {
+                profile: change.profile.clone(),
+                prefixes,
+                bytes,
+                paid_at: cx.height(),
+                has_left: false,
+            };
+            self.under_way.insert(digest, upload);
         }
         may
     }
 
     fn bytes_under_way(&self, prefix: Prefix) -> u32 {
         let all = self.under_way.values();
-        let its = all.filter(|(prefixes, _)| prefixes.contains(&prefix));
-        its.map(|(_, bytes)| bytes).sum()
+        let its = all.filter(|upload| upload.prefixes.contains(&prefix));
+        its.map(|upload| upload.bytes).sum()
     }
 
     /// Forgets the uploads that are no longer under way. Returns whether there were any.
-    pub fn settle(&mut self, is_under_way: impl Fn(&Digest) -> bool) -> bool {
+    ///
+    /// One for which our acceptance never left can get no certificate from it, so its prefixes have their
+    /// bytes back. Otherwise a few uploads that only their origins accept would close a range.
+    pub fn settle(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        is_under_way: impl Fn(&Digest) -> bool,
+    ) -> bool {
         let before = self.under_way.len();
-        self.under_way.retain(|digest, _| is_under_way(digest));
+        for (digest, over) in (self.under_way).extract_if(.., |digest, _| !is_under_way(digest)) {
+            if !over.has_left && self.waiting.refund(effects, digest, &over.profile) {
+                let is_still_spent = over.paid_at == cx.height();
+                (self.budgets).refund(&over.profile, over.bytes, is_still_spent);
+            }
+        }
         self.under_way.len() < before
     }
 
-    fn probe(&mut self, effects: &mut Effects, profile: &Profile) -> Result<Admitted, UploadError> {
-        let (identity, probe_port) = (profile.identity, profile.probe_port);
-        let address = profile.address().ok_or(AdmissionError::NoAddress)?;
-        if self.probing.insert((identity, address)) {
-            effects.act(Action::Probe {
-                identity,
-                address,
-                probe_port,
-            });
-        }
-        Ok(Admitted::AfterProbe((identity, address)))
-    }
-
-    pub fn handle_probed(&mut self, target: &Target) {
-        self.probing.remove(target);
+    /// Whether an admitted upload is a retirement, or is paid for by its entry's own allowance.
+    pub fn is_rationed_by_key(&self, profile: &Profile) -> bool {
+        profile.standing == Standing::Retired
+            || (self.waiting.get(profile)).is_some_and(|it| it.charge.allowance_bytes > 0)
     }
 
     pub fn rules(&self) -> &Rules {
@@ -381,25 +504,31 @@ impl Ledger {
 
     /// Counts everything anew, from the newest document and what still waits to be listed.
     pub fn handle_document(&mut self, cx: &Context, effects: &mut Effects, held: &Holdings) {
-        let Some(body) = cx.newest_body() else { return };
-        self.unlisted_retirements.clear();
         self.restatements.clear();
-        self.waiting.handle_document(effects, body);
+        self.new_revisions.clear();
+        self.retirements.handle_document(cx, held);
+        self.revisions.expire(effects, cx.height());
+        if let Some(body) = cx.newest_body() {
+            self.waiting.handle_document(effects, body);
+        }
         // What others certified takes room too.
         for (date, descriptor) in &held.unlisted(cx) {
             let profile = descriptor.profile();
-            match self.waiting.get(profile) {
-                Some(_) => self.waiting.handle_certified(descriptor.digest(), profile),
-                None => self.waiting.add(unpaid(descriptor, date.height)),
+            if profile.standing != Standing::Retired {
+                (self.revisions).handle_certified(revisions::key(descriptor), date.height);
+                match self.waiting.get(profile) {
+                    Some(_) => self.waiting.handle_certified(descriptor.digest(), profile),
+                    None => self.waiting.add(unpaid(descriptor, date.height)),
+                }
             }
         }
+        let Some(body) = cx.newest_body() else { return };
         let changes = self.waiting.all().map(|waiting| Change {
             listed: body.entry(&waiting.profile.identity),
             profile: &waiting.profile,
             charge: waiting.charge,
         });
-        let is_kept = |change: &Change<'_>| change.profile.standing != Standing::Retired;
-        let changes: Vec<_> = changes.filter(is_kept).collect();
+        let changes: Vec<_> = changes.collect();
         (self.budgets).advance(cx.network(), body, changes.iter().copied());
 
         self.crowding = Crowding::new(self.budgets.rules());
@@ -420,12 +549,14 @@ impl Ledger {
 /// Only a key that answers at an address may spend that address's budget. Otherwise a stranger or
 /// a former tenant could use it up. `Running` is the authorities' word that it still answers.
 fn needs_probe(listed: Option<&Entry>, earlier: &[(&Profile, Charge)], profile: &Profile) -> bool {
-    let known =
-        || (earlier.iter().map(|(known, _)| *known)).chain(listed.map(|entry| &entry.profile));
-    // A relay that has already stopped may say so, once.
+    let oldest_first = || {
+        let listed = listed.into_iter().map(|entry| &entry.profile);
+        listed.chain(earlier.iter().map(|(known, _)| *known))
+    };
+    // A relay that has already stopped may say so, once each time that it has run.
     let says_farewell = profile.standing == Standing::Leaving
-        && known().any(|known| continues(known, profile))
-        && known().all(|known| known.standing == Standing::Active);
+        && oldest_first().any(|known| continues(known, profile))
+        && (oldest_first().next_back()).is_some_and(|known| known.standing == Standing::Active);
     !(is_running(listed, profile) || says_farewell)
 }
 
@@ -445,10 +576,11 @@ fn unpaid(descriptor: &SignedDescriptor, height: Height) -> WaitingUpload {
         profile: descriptor.profile().clone(),
         charge: Charge::default(),
         origin: None,
+        is_refunded: false,
     }
 }
 
-fn listed<'a>(cx: &'a Context, profile: &Profile) -> Option<&'a Entry> {
+pub(super) fn listed<'a>(cx: &'a Context, profile: &Profile) -> Option<&'a Entry> {
     cx.newest_body()?.entry(&profile.identity)
 }
 
@@ -470,42 +602,4 @@ fn over_budget(cx: &Context, id: Fingerprint, budget: OverBudget) -> UploadError
         budget,
         wait: refilled.since(now) + spread + longer,
     }
-}
-
-/// Whether this very descriptor was accepted before. Refuses a revision that is taken or passed.
-fn is_repeat(
-    descriptor: &SignedDescriptor,
-    listed: Option<&Entry>,
-    earlier: &[&WaitingUpload],
-    height: Height,
-) -> Result<bool, UploadError> {
-    let profile = descriptor.profile();
-    let is_same = match listed.filter(|entry| entry.profile.revision >= profile.revision) {
-        // If the entry could be dropped while a new certificate for it still lived, a liar could
-        // keep that certificate and list the relay again.
-        Some(entry) => shows(entry, descriptor) && outlasts_a_certificate(entry, height),
-        None => match earlier
-            .iter()
-            .find(|waiting| waiting.profile.revision == profile.revision)
-        {
-            Some(waiting) => waiting.digest == descriptor.digest(),
-            None => return Ok(false),
-        },
-    };
-    let revisions = earlier
-        .iter()
-        .map(|waiting| &waiting.profile)
-        .chain(listed.map(|entry| &entry.profile));
-    let known = revisions.map(|other| other.revision).max().unwrap_or(0);
-    is_same
-        .then_some(true)
-        .ok_or(UploadError::Revision { known })
-}
-
-/// Whether an entry has all that the merge would take from a descriptor. With another bandwidth, a
-/// receipt would promise what no document will show, and the relay could move its weight unpaid.
-fn shows(entry: &Entry, descriptor: &SignedDescriptor) -> bool {
-    let is_from_format_1 = (entry.listed_since, entry.bandwidth) == (Height::ZERO, 0);
-    entry.profile == *descriptor.profile()
-        && (entry.bandwidth == descriptor.descriptor().bandwidth || is_from_format_1)
 }

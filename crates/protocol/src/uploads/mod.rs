@@ -13,9 +13,12 @@ mod holdings;
 mod lacking;
 mod ledger;
 mod origin;
+mod probes;
 mod queue;
 mod quota;
 mod receipts;
+mod retirements;
+mod revisions;
 mod senders;
 mod share;
 mod spreader;
@@ -35,6 +38,7 @@ pub(crate) use origin::Origin;
 pub(crate) use share::{Backlog, Rate};
 pub(crate) use spreader::Spreader;
 pub(crate) use stamper::{Stamper, is_too_far_ahead};
+pub use tickets::MAX_PROBES_OF_AN_ORIGIN;
 
 /// A key at an address, as it is probed.
 pub(crate) type Target = (PublicKey, SocketAddr);

@@ -12,9 +12,9 @@ use lanternway_format::{BatchHeader, MAX_BATCH_DESCRIPTORS, Period, Seat, Signed
 
 use super::{
     Ledger, Target,
-    ledger::{Admitted, Source, may_need_probe},
+    ledger::{Admitted, Source, listed, may_need_probe},
     queue::{Queue, Queued},
-    quota::OwnQuota,
+    quota::{OwnQuota, Purse},
     receipts::Receipts,
     senders::Sender,
     tickets::Tickets,
@@ -73,8 +73,9 @@ impl Origin {
     ) {
         let opened = SignedDescriptor::parse(bytes).map_err(UploadError::from);
         let opened = opened.and_then(|descriptor| {
-            let is_probed = may_need_probe(cx, descriptor.profile());
-            self.tickets.open(ticket, Sender::new(sender), is_probed)?;
+            let profile = descriptor.profile();
+            let (is_probed, entry) = (may_need_probe(cx, profile), listed(cx, profile));
+            (self.tickets).open(ticket, Sender::new(sender), is_probed, entry)?;
             Ok(descriptor)
         });
         match opened {
@@ -100,6 +101,9 @@ impl Origin {
         target: &Target,
         reachable: bool,
     ) {
+        if ledger.probes.is_awaited(target, cx.seat()) {
+            return;
+        }
         for upload in self.probing.remove(target).unwrap_or_default() {
             if reachable {
                 self.admit(cx, effects, ledger, upload, true);
@@ -167,17 +171,19 @@ impl Origin {
             .flat_map(|some| SignedDescriptor::verify_each(some, cx.network()))
             .collect();
         for (upload, verdict) in uploads.into_iter().zip(verdicts) {
+            let verdict = (verdict.map_err(UploadError::from))
+                .and(is_ready.then_some(()).ok_or(UploadError::NotReady))
+                .and_then(|()| self.tickets.handle_signed(upload.ticket));
             match verdict {
-                Ok(()) if is_ready => self.admit(cx, effects, ledger, upload, false),
-                Ok(()) => (self.tickets).refuse(effects, upload.ticket, UploadError::NotReady),
-                Err(error) => self.tickets.refuse(effects, upload.ticket, error.into()),
+                Ok(()) => self.admit(cx, effects, ledger, upload, false),
+                Err(error) => self.tickets.refuse(effects, upload.ticket, error),
             }
         }
     }
 
     /// Takes up the deferred uploads again, once some that they waited for are over.
     fn resume(&mut self, cx: &Context, effects: &mut Effects, ledger: &mut Ledger) {
-        if ledger.settle(|digest| self.tickets.is_waiting(digest)) {
+        if ledger.settle(cx, effects, |digest| self.tickets.is_waiting(digest)) {
             for (upload, probed) in mem::take(&mut self.deferred) {
                 self.admit(cx, effects, ledger, upload, probed);
             }
@@ -210,6 +216,9 @@ impl Origin {
         match verdict {
             Ok((Admitted::Now, purse)) => {
                 let queue = usize::from(may_need_probe(cx, descriptor.profile()));
+                // Only its first try, or one that is made to fail could be urgent again and again.
+                let is_urgent = matches!(purse, Purse::Reserve)
+                    && ledger.is_rationed_by_key(descriptor.profile());
                 let queued = Queued {
                     ticket: upload.ticket,
                     descriptor: upload.descriptor,
@@ -218,7 +227,7 @@ impl Origin {
                 };
                 if self.tickets.enter_queue(effects, &queued) {
                     self.quota.charge(sender, &queued.descriptor, purse);
-                    self.queues[queue].push(queued);
+                    self.queues[queue].push(queued, is_urgent);
                 }
             }
             Ok((Admitted::AfterNeighbours, _)) => {

@@ -2,6 +2,10 @@
 //!
 //! Each range that has some waiting gets as many bytes into batches as any other, and its addresses take
 //! turns. So an upload waits for no more of each other range's bytes than it has itself.
+//!
+//! Enough ranges would still keep it waiting too long. So *urgent* uploads go before all others: a listed
+//! relay's retirement, and a change that its own allowance pays for. A key has few of those, so no flood of
+//! them can be kept up.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -13,6 +17,10 @@ use lanternway_format::{MAX_BATCH_DESCRIPTORS, SignedDescriptor, admission::Pref
 use super::senders::Sender;
 use crate::effects::Effects;
 
+/// Bytes are counted in this many parts, and each range's part of an upload is rounded down. If
+/// `served` ran ahead of the ranges that stay in the queue, every other would be placed ever further back.
+const PARTS_OF_A_BYTE: u128 = 1 << 32;
+
 pub(super) struct Queued {
     pub ticket: u64,
     pub descriptor: SignedDescriptor,
@@ -21,42 +29,28 @@ pub(super) struct Queued {
     pub until: Duration,
 }
 
+impl Queued {
+    fn parts(&self) -> u128 {
+        self.descriptor.bytes().len() as u128 * PARTS_OF_A_BYTE
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Queue {
-    /// For each range, what each of its addresses has waiting. The first address is served next.
-    ranges: BTreeMap<Option<Prefix>, VecDeque<VecDeque<Queued>>>,
-    /// Each range, by the `served_bytes` at which its next upload is due, and then by arrival.
-    turns: BTreeMap<(u64, u64), Option<Prefix>>,
-    /// What each range would have had, if every upload's bytes had been divided among all that were waiting.
-    served_bytes: u64,
-    turns_given: u64,
-    len: usize,
+    urgent: Line,
+    others: Line,
 }
 
 impl Queue {
     pub fn len(&self) -> usize {
-        self.len
+        self.urgent.len + self.others.len
     }
 
-    pub fn push(&mut self, upload: Queued) {
-        let range = upload.sender.range();
-        if !self.ranges.contains_key(&range) {
-            self.give_turn(
-                range,
-                self.served_bytes + upload.descriptor.bytes().len() as u64,
-            );
+    pub fn push(&mut self, upload: Queued, is_urgent: bool) {
+        match is_urgent {
+            true => self.urgent.push(upload),
+            false => self.others.push(upload),
         }
-        let addresses = self.ranges.entry(range).or_default();
-        match (addresses.iter_mut()).find(|its| its[0].sender == upload.sender) {
-            Some(its) => its.push_back(upload),
-            None => addresses.push_back(VecDeque::from([upload])),
-        }
-        self.len += 1;
-    }
-
-    fn give_turn(&mut self, range: Option<Prefix>, at_bytes: u64) {
-        self.turns_given += 1;
-        (self.turns).insert((at_bytes, self.turns_given), range);
     }
 
     /// Takes a batch of those that need one. It ends with the upload that uses up this room.
@@ -68,22 +62,10 @@ impl Queue {
         let mut batch = Vec::new();
         while batch.len() < MAX_BATCH_DESCRIPTORS
             && room_bytes > 0
-            && let Some(((at_bytes, _), range)) = self.turns.pop_first()
+            && let Some(upload) = self.urgent.pop().or_else(|| self.others.pop())
         {
-            let ranges = self.ranges.len();
-            let addresses = self.ranges.get_mut(&range).expect("it has a turn");
-            let mut its = addresses.pop_front().expect("no range is empty");
-            let upload = its.pop_front().expect("no address is empty");
-            let bytes = upload.descriptor.bytes().len();
-            addresses.extend(Some(its).filter(|its| !its.is_empty()));
-            self.served_bytes += bytes.div_ceil(ranges) as u64;
-            match (addresses.front()).map(|its| its[0].descriptor.bytes().len()) {
-                Some(bytes) => self.give_turn(range, at_bytes + bytes as u64),
-                None => drop(self.ranges.remove(&range)),
-            }
-            self.len -= 1;
             if needs_batch(&upload) {
-                room_bytes = room_bytes.saturating_sub(bytes);
+                room_bytes = room_bytes.saturating_sub(upload.descriptor.bytes().len());
                 batch.push(upload.descriptor);
             }
         }
@@ -92,6 +74,60 @@ impl Queue {
 
     /// Takes those that have waited too long.
     pub fn expire(&mut self, effects: &mut Effects) -> Vec<Queued> {
+        let mut late = self.urgent.expire(effects);
+        late.extend(self.others.expire(effects));
+        late
+    }
+}
+
+#[derive(Default)]
+struct Line {
+    /// For each range, what each of its addresses has waiting. The first address is served next.
+    ranges: BTreeMap<Option<Prefix>, VecDeque<VecDeque<Queued>>>,
+    /// Each range, by the `served` at which its next upload is due, and then by arrival.
+    turns: BTreeMap<(u128, u64), Option<Prefix>>,
+    /// What each range would have had, if every upload's bytes had been divided among all that were waiting.
+    served: u128,
+    turns_given: u64,
+    len: usize,
+}
+
+impl Line {
+    fn push(&mut self, upload: Queued) {
+        let range = upload.sender.range();
+        if !self.ranges.contains_key(&range) {
+            self.give_turn(range, self.served + upload.parts());
+        }
+        let addresses = self.ranges.entry(range).or_default();
+        match (addresses.iter_mut()).find(|its| its[0].sender == upload.sender) {
+            Some(its) => its.push_back(upload),
+            None => addresses.push_back(VecDeque::from([upload])),
+        }
+        self.len += 1;
+    }
+
+    fn give_turn(&mut self, range: Option<Prefix>, at: u128) {
+        self.turns_given += 1;
+        (self.turns).insert((at, self.turns_given), range);
+    }
+
+    fn pop(&mut self) -> Option<Queued> {
+        let ((at, _), range) = self.turns.pop_first()?;
+        let ranges = self.ranges.len();
+        let addresses = self.ranges.get_mut(&range).expect("it has a turn");
+        let mut its = addresses.pop_front().expect("no range is empty");
+        let upload = its.pop_front().expect("no address is empty");
+        addresses.extend(Some(its).filter(|its| !its.is_empty()));
+        self.served += upload.parts() / ranges as u128;
+        match (addresses.front()).map(|its| its[0].parts()) {
+            Some(parts) => self.give_turn(range, at + parts),
+            None => drop(self.ranges.remove(&range)),
+        }
+        self.len -= 1;
+        Some(upload)
+    }
+
+    fn expire(&mut self, effects: &mut Effects) -> Vec<Queued> {
         let mut late = Vec::new();
         self.ranges.retain(|_, addresses| {
             addresses.retain_mut(|its| {

@@ -6,9 +6,14 @@
 //! costs the peers nothing: it joins the batch under way, or gets the receipt already made. Until then
 //! each copy waits in its own sender's line, or a stranger could put one at the back of a flood.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
 
-use lanternway_format::{Digest, Receipt};
+use lanternway_format::{Digest, Entry, Fingerprint, Receipt};
 
 use super::{
     queue::Queued,
@@ -19,16 +24,34 @@ use crate::{Action, UploadError, effects::Effects};
 /// The most uploads that are open at once.
 pub(super) const MAX_OPEN_UPLOADS: usize = 16_384;
 
-/// The most of them whose relays must be probed, by us and by each peer. A prober asks this many at
-/// once for one origin, so a silent address never makes another sender's probe wait.
+/// The most of them whose relays must be probed, by us and by each peer.
 const MAX_PROBED_UPLOADS: usize = 384;
+
+/// So many more are for listed relays, one for each key, when senders have used those up. They are divided
+/// by the ranges in which the relays are listed, so only one who has many listed relays can take them.
+const MAX_PROBED_ENTRIES: usize = 128;
+
+/// The most relays that one origin has probed at once. A prober must ask this many at once, so that a
+/// silent address never makes another sender's probe wait.
+pub const MAX_PROBES_OF_AN_ORIGIN: usize = MAX_PROBED_UPLOADS + MAX_PROBED_ENTRIES;
+
+/// An upload's place among the probed.
+#[derive(Clone, Copy)]
+enum Probed {
+    No,
+    AsSender,
+    /// It needs the place of this key, which is listed there. Only the key's signature can take that.
+    Claims(Fingerprint, Sender),
+    AsEntry(Fingerprint, Sender),
+}
 
 #[derive(Default)]
 pub(super) struct Tickets {
-    /// Each ticket's sender, and whether it has a place among the probed.
-    open: BTreeMap<u64, (Sender, bool)>,
+    open: BTreeMap<u64, (Sender, Probed)>,
     places: Held<64>,
     probed_places: Held<4>,
+    entry_places: Held<4>,
+    probed_entries: BTreeSet<Fingerprint>,
     /// How many copies of each descriptor are in the queues.
     queued: BTreeMap<Digest, usize>,
     /// The tickets of each descriptor that is in a batch.
@@ -46,20 +69,43 @@ impl Tickets {
         ticket: u64,
         sender: Sender,
         is_probed: bool,
+        listed: Option<&Entry>,
     ) -> Result<(), UploadError> {
         // A test network has no senders to protect from each other, and its probes take no time.
         let is_probed = is_probed && sender.range().is_some();
         if !self.places.has_room(sender, MAX_OPEN_UPLOADS) {
             return Err(UploadError::Share("open uploads"));
         }
-        if is_probed {
-            if !self.probed_places.has_room(sender, MAX_PROBED_UPLOADS) {
+        let probed = if !is_probed {
+            Probed::No
+        } else if self.probed_places.has_room(sender, MAX_PROBED_UPLOADS) {
+            self.probed_places.take(sender);
+            Probed::AsSender
+        } else {
+            let entry = listed.ok_or(UploadError::Share("probes"))?;
+            Probed::Claims(
+                entry.id(),
+                Sender::new(entry.profile.address().map(|it| it.ip())),
+            )
+        };
+        self.places.take(sender);
+        self.open.insert(ticket, (sender, probed));
+        Ok(())
+    }
+
+    /// Gives an upload whose signature is good the place that it claims, if it claims one.
+    pub fn handle_signed(&mut self, ticket: u64) -> Result<(), UploadError> {
+        if let Some((_, probed)) = self.open.get_mut(&ticket)
+            && let Probed::Claims(id, home) = *probed
+        {
+            if !(self.entry_places.has_room(home, MAX_PROBED_ENTRIES)
+                && self.probed_entries.insert(id))
+            {
                 return Err(UploadError::Share("probes"));
             }
-            self.probed_places.take(sender);
+            self.entry_places.take(home);
+            *probed = Probed::AsEntry(id, home);
         }
-        self.places.take(sender);
-        self.open.insert(ticket, (sender, is_probed));
         Ok(())
     }
 
@@ -144,10 +190,15 @@ impl Tickets {
     }
 
     fn reply(&mut self, effects: &mut Effects, ticket: u64, result: Result<Receipt, UploadError>) {
-        if let Some((sender, is_probed)) = self.open.remove(&ticket) {
+        if let Some((sender, probed)) = self.open.remove(&ticket) {
             self.places.release(sender);
-            if is_probed {
-                self.probed_places.release(sender);
+            match probed {
+                Probed::No | Probed::Claims(..) => {}
+                Probed::AsSender => self.probed_places.release(sender),
+                Probed::AsEntry(id, home) => {
+                    self.entry_places.release(home);
+                    self.probed_entries.remove(&id);
+                }
             }
         }
         effects.act(Action::Reply { ticket, result });

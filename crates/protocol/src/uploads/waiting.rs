@@ -12,6 +12,7 @@ use lanternway_merge::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::revisions;
 use crate::{
     Stored,
     effects::Effects,
@@ -39,6 +40,9 @@ pub(super) struct WaitingUpload {
     pub charge: Charge,
     /// The origin that had its prefixes charged, until we see a certificate.
     pub origin: Option<Seat>,
+    /// Whether its prefixes have their bytes back. It still takes room in the list until the next document.
+    #[serde(skip)]
+    pub is_refunded: bool,
 }
 
 /// An upload, and what its prefixes had spent once they paid for it.
@@ -53,6 +57,11 @@ struct StoredCharge {
 impl WaitingUpload {
     fn key(&self) -> (Fingerprint, u64) {
         (self.profile.identity.id(), self.profile.rank())
+    }
+
+    pub fn revision(&self) -> revisions::Key {
+        let profile = &self.profile;
+        (profile.identity.id(), profile.revision, self.digest)
     }
 }
 
@@ -114,6 +123,21 @@ impl WaitingList {
         self.add(charge.upload);
     }
 
+    /// Takes back an upload's charge. Returns whether it was still waiting.
+    pub fn refund(&mut self, effects: &mut Effects, digest: Digest, profile: &Profile) -> bool {
+        let Some(upload) = self.get(profile).filter(|upload| upload.digest == digest) else {
+            return false;
+        };
+        self.add(WaitingUpload {
+            origin: None,
+            is_refunded: true,
+            ..upload.clone()
+        });
+        self.stored.remove(&digest);
+        effects.forget(CHARGE.of(digest));
+        true
+    }
+
     pub fn handle_certified(&mut self, digest: Digest, profile: &Profile) {
         self.certified.insert(digest);
         let is_news = |upload: &&WaitingUpload| upload.digest == digest && upload.origin.is_some();
@@ -127,7 +151,8 @@ impl WaitingList {
         self.certified.clear();
         self.uncertified.clear();
         for upload in std::mem::take(&mut self.uploads).into_values() {
-            if !is_expired(upload.height, body.height) && !body.supersedes(&upload.profile) {
+            let is_over = upload.is_refunded || is_expired(upload.height, body.height);
+            if !is_over && !body.supersedes(&upload.profile) {
                 self.add(upload);
             }
         }

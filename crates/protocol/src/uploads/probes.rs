@@ -1,0 +1,62 @@
+//! The probes under way, and which origin waits for each.
+//!
+//! The prober has a queue for each origin, and a liar can fill its own. So no origin waits for another's
+//! probe, and another's failure doesn't end its wait.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use lanternway_format::Seat;
+
+use super::Target;
+use crate::{Action, effects::Effects};
+
+#[derive(Default)]
+pub(crate) struct Probes(BTreeMap<Target, VecDeque<Probe>>);
+
+/// They are in the order in which they were asked for.
+struct Probe {
+    origin: Option<Seat>,
+    /// Whether another probe of its target has been answered meanwhile.
+    is_needless: bool,
+}
+
+impl Probes {
+    pub fn ask(
+        &mut self,
+        effects: &mut Effects,
+        target: Target,
+        probe_port: Option<u16>,
+        origin: Option<Seat>,
+    ) {
+        if !self.is_awaited(&target, origin) {
+            let (is_needless, (identity, address)) = (false, target);
+            (self.0.entry(target).or_default()).push_back(Probe {
+                origin,
+                is_needless,
+            });
+            effects.act(Action::Probe {
+                identity,
+                address,
+                probe_port,
+            });
+        }
+    }
+
+    pub fn is_awaited(&self, target: &Target, origin: Option<Seat>) -> bool {
+        let mut all = self.0.get(target).into_iter().flatten();
+        all.any(|probe| probe.origin == origin && !probe.is_needless)
+    }
+
+    /// An outcome doesn't say whose probe it was. An answer serves every origin. All probes have the same
+    /// time, so one that ran out of it in a queue is the oldest; any other failure is the relay's own.
+    pub fn handle_outcome(&mut self, target: &Target, reachable: bool) {
+        let Some(probes) = self.0.get_mut(target) else {
+            return;
+        };
+        probes.pop_front();
+        (probes.iter_mut()).for_each(|probe| probe.is_needless |= reachable);
+        if probes.is_empty() {
+            self.0.remove(target);
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Which revisions of each key are taken, by an acceptance of ours or by a certificate.
+//!
+//! Two quorums of acceptances share an honest authority. That one alone keeps a descriptor from getting a
+//! receipt when the merge would prefer another, so it must know all that it has accepted and all that it
+//! holds, also after a restart.
+
+use std::collections::BTreeMap;
+
+use lanternway_format::{Digest, Fingerprint, Height, SignedDescriptor};
+use lanternway_merge::is_expired;
+
+use crate::{
+    Stored,
+    effects::Effects,
+    records::{self, ACCEPTED, StartError},
+};
+
+/// A relay, a revision, and a descriptor of it.
+pub(super) type Key = (Fingerprint, u32, Digest);
+
+#[derive(Default)]
+pub(super) struct Revisions(BTreeMap<Key, Taken>);
+
+#[derive(Clone, Copy, Default)]
+struct Taken {
+    /// No batch of it that we know of has a greater height.
+    height: Height,
+    is_certified: bool,
+    /// The height in our record of its acceptance.
+    stored: Option<Height>,
+}
+
+pub(super) fn key(descriptor: &SignedDescriptor) -> Key {
+    let profile = descriptor.profile();
+    (profile.identity.id(), profile.revision, descriptor.digest())
+}
+
+impl Revisions {
+    pub fn restore(stored: &Stored) -> Result<Self, StartError> {
+        let mut revisions = Self::default();
+        for (_, (key, height)) in records::read_all(stored, ACCEPTED)? {
+            revisions.take(key, height).stored = Some(height);
+        }
+        Ok(revisions)
+    }
+
+    /// Notes an acceptance in a batch of this height. It is on disk before the acceptance leaves.
+    pub fn accept(&mut self, effects: &mut Effects, key: Key, height: Height) {
+        let taken = self.take(key, height);
+        if taken.stored < Some(height) {
+            taken.stored = Some(height);
+            effects.store(ACCEPTED.of(key.2), &(key, height));
+        }
+    }
+
+    /// Notes an acceptance that another record has.
+    pub fn recall(&mut self, key: Key, height: Height) {
+        self.take(key, height);
+    }
+
+    pub fn handle_certified(&mut self, key: Key, height: Height) {
+        self.take(key, height).is_certified = true;
+    }
+
+    fn take(&mut self, key: Key, height: Height) -> &mut Taken {
+        let taken = self.0.entry(key).or_default();
+        taken.height = taken.height.max(height);
+        taken
+    }
+
+    pub fn is_certified(&self, key: &Key) -> bool {
+        self.0.get(key).is_some_and(|taken| taken.is_certified)
+    }
+
+    pub fn highest(&self, id: Fingerprint) -> Option<u32> {
+        let (key, _) = self.of(id, 0, u32::MAX).next_back()?;
+        Some(key.1)
+    }
+
+    /// The one descriptor of this revision that we may accept again. A certified one goes before the one
+    /// that we accepted, and of several the merge lists the smallest digest.
+    pub fn holder(&self, id: Fingerprint, revision: u32) -> Option<Digest> {
+        let all = self.of(id, revision, revision);
+        let (key, _) = all.min_by_key(|(_, taken)| !taken.is_certified)?;
+        Some(key.2)
+    }
+
+    fn of(
+        &self,
+        id: Fingerprint,
+        lowest: u32,
+        highest: u32,
+    ) -> impl DoubleEndedIterator<Item = (&Key, &Taken)> {
+        (self.0).range((id, lowest, Digest::default())..=(id, highest, Digest([u8::MAX; 32])))
+    }
+
+    /// Forgets what no document after one of this height can list. What that one lists is kept as
+    /// long, since it may be passed over.
+    pub fn expire(&mut self, effects: &mut Effects, height: Height) {
+        let is_old = |_: &Key, taken: &mut Taken| is_expired(taken.height, height);
+        for (key, taken) in self.0.extract_if(.., is_old) {
+            if taken.stored.is_some() {
+                effects.forget(ACCEPTED.of(key.2));
+            }
+        }
+    }
+}
