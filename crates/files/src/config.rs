@@ -126,12 +126,20 @@ pub fn read_bytes(path: &Path, max_bytes: u64) -> Result<Vec<u8>, FileError> {
 }
 
 /// Replaces a file durably: after a crash it has all of the old content or all of the new.
+///
+/// It keeps its owner, and a new file gets its folder's. Otherwise a command that root runs in a service's
+/// folder would leave files that the service can't read.
 pub fn write_atomically(path: &Path, content: &[u8]) -> Result<(), FileError> {
     let (folder, name) = (folder_of(path), path.file_name().unwrap_or_default());
     let unique = RandomState::new().hash_one(()) as u32;
     let draft = folder.join(format!(".{}.{unique:08x}", name.display()));
     let mut file = File::create_new(&draft).map_err(|error| FileError::new(path, error))?;
     let write = move |draft: &Path| -> io::Result<()> {
+        #[cfg(unix)]
+        give_to_owner(
+            &file,
+            &fs::metadata(path).or_else(|_| fs::metadata(folder))?,
+        )?;
         if let Ok(old) = fs::metadata(path) {
             file.set_permissions(old.permissions())?;
         }
@@ -148,6 +156,16 @@ pub fn write_atomically(path: &Path, content: &[u8]) -> Result<(), FileError> {
         let _ = fs::remove_file(&draft);
         FileError::new(path, error)
     })
+}
+
+/// Only root can give a file away, and anyone else keeps it.
+#[cfg(unix)]
+fn give_to_owner(file: &File, of: &fs::Metadata) -> io::Result<()> {
+    use std::os::unix::fs::{MetadataExt as _, fchown};
+    if file.metadata()?.uid() != of.uid() {
+        let _ = fchown(file, Some(of.uid()), Some(of.gid()));
+    }
+    Ok(())
 }
 
 pub(crate) fn folder_of(path: &Path) -> &Path {
@@ -176,6 +194,26 @@ mod tests {
             let error = parse_toml::<toml::Table>(text).unwrap_err();
             assert!(error.starts_with(cause), "{error}");
         }
+    }
+
+    /// Only root can set this up, and only root could break it.
+    #[test]
+    #[cfg(unix)]
+    fn a_file_keeps_its_owner_and_a_new_one_gets_its_folders() {
+        use std::os::unix::fs::{MetadataExt as _, chown};
+        let folder = tempfile::tempdir().unwrap();
+        let (old, new) = (folder.path().join("old"), folder.path().join("new"));
+        let owner = |path: &Path| fs::metadata(path).unwrap().uid();
+        fs::write(&old, b"").unwrap();
+        let _ = (
+            chown(&old, Some(4001), None),
+            chown(&folder, Some(4002), None),
+        );
+        let owners = [owner(&old), owner(folder.path())];
+        for path in [&old, &new] {
+            write_atomically(path, b"content").unwrap();
+        }
+        assert_eq!([owner(&old), owner(&new)], owners);
     }
 
     #[test]
