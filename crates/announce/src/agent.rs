@@ -7,16 +7,16 @@ use std::time::Duration;
 
 use lanternway_format::admission::MAX_DATE_ERROR;
 use lanternway_format::{
-    Advice, Descriptor, Document, Flags, Network, Period, Role, Schedule, SignedDescriptor,
-    Timestamp, Trust, Word,
+    Advice, Descriptor, Document, Flags, Network, Period, Profile, PublicKey, Role, Schedule,
+    SignedDescriptor, Standing, Timestamp, Trust, Word,
 };
 use lanternway_net::{Tcp, Transport, system_time};
 use tokio::sync::watch;
 
 use crate::listing::{self, Listing, Truce};
 use crate::{
-    Acknowledgement, Description, Event, Identity, NoReceipt, ProbeLog, Unusable, upload_order,
-    upload_to_any,
+    Acknowledgement, Description, Event, Identity, NoReceipt, ProbeLog, Unusable, succession,
+    upload_order, upload_to_any,
 };
 
 /// How long one authority has before the next is asked as well.
@@ -25,6 +25,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(250);
 const MAX_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// The longest that it stays away when told to, since the reason may end sooner.
 const MAX_WAIT_PERIODS: u32 = 24;
+/// How many revisions it skips on the word of authorities that may be lying.
+const MAX_DOUBTFUL_STEP: u32 = 1024;
 
 /// Uploads a descriptor until it has a receipt, and again when it changes or a document lacks it.
 ///
@@ -41,6 +43,12 @@ pub struct Agent {
     transport: Arc<dyn Transport>,
     probes: Arc<ProbeLog>,
     truce: Truce,
+    /// How many tries since the last receipt met a conflict that may have been a lie.
+    doubtful_conflicts: u32,
+    note_revision: Box<dyn Fn(u32) + Send + Sync>,
+    noted: Option<u32>,
+    /// The last onion key that got a receipt without the rest of its description.
+    key_alone: Option<PublicKey>,
 }
 
 impl Agent {
@@ -64,6 +72,10 @@ impl Agent {
             transport: Arc::new(Tcp),
             probes: Arc::default(),
             truce: Truce::default(),
+            doubtful_conflicts: 0,
+            note_revision: Box::new(|_| {}),
+            noted: None,
+            key_alone: None,
         }
     }
 
@@ -82,8 +94,21 @@ impl Agent {
         Self { transport, ..self }
     }
 
-    /// Where to note each probe that comes, so that a loss of `Running` can be explained.
+    /// Tells `note` of each revision before it is first sent, so that a later run can start above it.
+    ///
+    /// A liar may keep a descriptor that got no receipt, and have it listed in place of a later one.
+    #[must_use]
+    pub fn noting_revisions(self, note: impl Fn(u32) + Send + Sync + 'static) -> Self {
+        Self {
+            note_revision: Box::new(note),
+            ..self
+        }
+    }
+
+    /// Where to note each probe that comes, so that a loss of `Running` can be explained, and so that
+    /// the agent knows when its address has passed to another host.
     pub fn probe_log(&self) -> Arc<ProbeLog> {
+        self.probes.keep();
         self.probes.clone()
     }
 
@@ -119,13 +144,19 @@ impl Agent {
         loop {
             if let Some(document) = newest() {
                 self.trust.learn(&document);
+                let own = self.signed.profile();
+                if own.standing != Standing::Retired
+                    && listing::is_retired(&document, &own.identity)
+                {
+                    match self.stand_down(Event::Retired, newest, report).await? {}
+                }
                 if self.is_withdrawn(&document) {
                     match self.stand_down(Event::Withdrawn, newest, report).await? {}
                 }
             }
             let error = match self.upload().await {
                 Ok(acknowledgement) => {
-                    self.acknowledged = Some(self.revision());
+                    (self.acknowledged, self.doubtful_conflicts) = (Some(self.revision()), 0);
                     report(Event::Acknowledged(&self.signed, &acknowledgement))?;
                     return ControlFlow::Continue(acknowledgement.listed_from);
                 }
@@ -138,6 +169,7 @@ impl Agent {
             }
             let mut pause = retry.pause(rand::random());
             if let Some(told) = error.wait(&self.trust) {
+                self.upload_key_alone(newest()).await;
                 pause += told.min(period_length * MAX_WAIT_PERIODS);
                 let later = past_round(self.trust.network().schedule(), system_time() + pause);
                 if !later.is_zero() {
@@ -192,17 +224,20 @@ impl Agent {
                 }
             }
             told_advice = advice;
-            match Listing::find(&document, own) {
+            match Listing::find(&document, &self.signed) {
                 Listing::Missing => return report(Event::Missing(period)),
                 Listing::Retired => report(Event::Retired(period))?,
                 // A copy that runs is more likely a move than a theft, and a thief would only
-                // upload again. So the entry is taken back only when it is of no use as it is.
+                // upload again. So the entry is taken back only when it is of no use as it is: it
+                // isn't running, or only this agent's own answers keep it so.
                 Listing::Foreign {
                     address,
                     is_running,
+                    is_probed_here,
                 } => {
                     told_flags = None;
-                    let takes_back = !is_running && self.truce.end(period);
+                    let is_kept_by_us = is_probed_here && !self.probes.is_passed_by(&self.trust);
+                    let takes_back = (!is_running || is_kept_by_us) && self.truce.end(period);
                     report(Event::Displaced {
                         period,
                         address,
@@ -218,7 +253,7 @@ impl Agent {
                     }
                     let (probes, transport) = (&self.probes, &*self.transport);
                     let reason =
-                        Unusable::diagnose(own, flags, probes, &self.trust, transport).await;
+                        Unusable::diagnose(own, flags, body, probes, &self.trust, transport).await;
                     let kind = reason.as_ref().map(std::mem::discriminant);
                     if let Some(reason) = reason.filter(|_| kind != told_reason) {
                         report(Event::Unusable(period, reason))?;
@@ -248,7 +283,7 @@ impl Agent {
         loop {
             if let Some(document) = newest().filter(|document| told < Some(document.period())) {
                 told = Some(document.period());
-                report(match Listing::find(&document, self.signed.profile()) {
+                report(match Listing::find(&document, &self.signed) {
                     Listing::Retired => Event::Retired(document.period()),
                     _ => why(document.period()),
                 })?;
@@ -274,7 +309,7 @@ impl Agent {
         if now.since(published).max(published.since(now)) > MAX_DATE_ERROR / 8 {
             self.revise_above(self.revision());
         }
-        let error = match self.try_each_authority().await {
+        let error = match self.try_each_committee().await {
             Ok(acknowledgement) => return Ok(acknowledgement),
             Err(error) => error,
         };
@@ -283,10 +318,72 @@ impl Agent {
             return Err(error);
         }
         // A liar could name the last revision there is, and so retire this key for good. Only a
-        // figure that an honest authority reaches is believed; else the revision creeps up.
+        // figure that an honest authority reaches is believed. Else the revision creeps up, since with
+        // three down one conflict leaves no quorum. It does so ever less often, because each revision
+        // takes one of the places that the key has until the next document.
         let vouched = conflicts.get(self.trust.committee().liars()).copied();
-        self.revise_above(vouched.unwrap_or(0).max(self.revision()));
-        self.try_each_authority().await
+        if vouched.is_none() {
+            self.doubtful_conflicts = self.doubtful_conflicts.saturating_add(1);
+            if !self.doubtful_conflicts.is_power_of_two() {
+                return Err(error);
+            }
+        }
+        let step = conflicts[0].min(self.revision().saturating_add(MAX_DOUBTFUL_STEP));
+        self.revise_above(vouched.unwrap_or(step).max(self.revision()));
+        self.try_each_committee().await
+    }
+
+    /// Uploads a new onion key with what else is listed, while the other changes must wait for room. Clients
+    /// would go on using the old key meanwhile, and a new key alone needs no room.
+    async fn upload_key_alone(&mut self, newest: Option<Document>) {
+        let own = self.signed.profile().clone();
+        let listed = newest
+            .as_ref()
+            .and_then(|it| it.body().entry(&own.identity));
+        let Some(listed) = listed.map(|entry| entry.profile.clone()) else {
+            return;
+        };
+        let is_new_key = listed.onion_key != own.onion_key
+            && self.key_alone != Some(own.onion_key)
+            && (listed.address(), own.standing) == (own.address(), Standing::Active);
+        let profile = Profile {
+            nickname: listed.nickname,
+            version: listed.version,
+            policy: listed.policy,
+            contact: listed.contact,
+            ..own.clone()
+        };
+        if !is_new_key || profile == own {
+            return;
+        }
+        let descriptor = self.signed.descriptor().clone();
+        self.sign_above(
+            Descriptor {
+                profile,
+                ..descriptor
+            },
+            own.revision,
+        );
+        if let Ok(Acknowledgement { listed_at, .. }) = self.try_each_committee().await {
+            tracing::info!(
+                "the new onion key is listed from {listed_at}, and the other changes wait"
+            );
+            (self.key_alone, self.acknowledged) = (Some(own.onion_key), Some(self.revision()));
+        }
+        self.revise_above(self.revision());
+    }
+
+    /// Tries every authority, and once more if their receipts are from a committee that is new to us.
+    async fn try_each_committee(&mut self) -> Result<Acknowledgement, NoReceipt> {
+        if self.noted.replace(self.revision()) != self.noted {
+            (self.note_revision)(self.revision());
+        }
+        match self.try_each_authority().await {
+            Err(error) if succession::learn(&*self.transport, &mut self.trust, &error).await => {
+                self.try_each_authority().await
+            }
+            outcome => outcome,
+        }
     }
 
     async fn try_each_authority(&self) -> Result<Acknowledgement, NoReceipt> {
@@ -308,7 +405,10 @@ impl Agent {
 
     fn revise_above(&mut self, revision: u32) {
         self.changes.mark_unchanged();
-        let mut descriptor = self.description.get();
+        self.sign_above(self.description.get(), revision);
+    }
+
+    fn sign_above(&mut self, mut descriptor: Descriptor, revision: u32) {
         descriptor.profile.revision = revision.saturating_add(1);
         descriptor.published = system_time();
         let sign = |statement: &_| self.key.sign(statement);

@@ -77,7 +77,8 @@ pub fn describe(
     }
 }
 
-pub(crate) fn set_addresses(profile: &mut Profile, addresses: &[SocketAddr]) {
+/// Gives a profile these addresses and no others. Of several of one IP version, the last counts.
+pub fn set_addresses(profile: &mut Profile, addresses: &[SocketAddr]) {
     (profile.ipv4, profile.ipv6) = (None, None);
     for address in addresses {
         match *address {

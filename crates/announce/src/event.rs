@@ -33,7 +33,7 @@ pub enum Event<'a> {
         period: Period,
         /// Where the entry now points.
         address: Option<SocketAddr>,
-        /// Whether it will be uploaded again, which it is unless the other is running.
+        /// Whether it will be uploaded again, which it is unless another copy answers the probes.
         takes_back: bool,
     },
     /// Another holder of its key has taken it out of use, so this agent uploads nothing more.
@@ -72,9 +72,9 @@ impl Event<'_> {
                     .map(|address| format!(" at {address}"))
                     .unwrap_or_default();
                 let outcome = if *takes_back {
-                    "it isn't running, so this one takes the entry back"
+                    "no other agent answers for it, so this one takes the entry back"
                 } else {
-                    "stop one of the two, or retire the key if it was stolen"
+                    "if it runs, stop one of the two, or retire the key if it was stolen"
                 };
                 warn!(
                     period = period.0,

@@ -14,11 +14,12 @@ mod identity;
 mod listing;
 pub mod probe;
 mod reachability;
+mod succession;
 mod upload;
 
 pub use addresses::{AddressError, Addresses};
 pub use agent::{Agent, PATIENCE};
-pub use description::{Description, describe};
+pub use description::{Description, describe, set_addresses};
 pub use event::Event;
 pub use identity::Identity;
 pub use reachability::{ProbeLog, Unusable};

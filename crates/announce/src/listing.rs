@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use lanternway_format::{Document, Flags, Period, Profile, PublicKey, Standing};
+use lanternway_format::{Document, Flags, Period, PublicKey, SignedDescriptor, Standing};
 
 /// After this many documents of peace, an entry is taken back at once again.
 const MAX_TRUCE_PERIODS: u64 = 64;
@@ -19,14 +19,17 @@ pub(crate) enum Listing {
     Foreign {
         address: Option<SocketAddr>,
         is_running: bool,
+        /// Whether it is probed just where this agent is, so that only one of the two can answer.
+        is_probed_here: bool,
     },
     Retired,
 }
 
 impl Listing {
     /// `document` must be one that the receipt for `own` covers.
-    pub fn find(document: &Document, own: &Profile) -> Self {
-        if document.body().retired.contains_key(&own.identity.id()) {
+    pub fn find(document: &Document, signed: &SignedDescriptor) -> Self {
+        let own = signed.profile();
+        if is_retired(document, &own.identity) {
             return Self::Retired;
         }
         let Some(entry) = document.body().entry(&own.identity) else {
@@ -34,7 +37,7 @@ impl Listing {
         };
         if entry.profile.standing == Standing::Retired {
             Self::Retired
-        } else if entry.profile == *own {
+        } else if signed.is_shown_by(entry) {
             Self::Own {
                 flags: entry.flags,
                 weight: entry.weight,
@@ -43,9 +46,15 @@ impl Listing {
             Self::Foreign {
                 address: entry.profile.address(),
                 is_running: entry.flags.contains(Flags::RUNNING),
+                is_probed_here: entry.profile.address() == own.address()
+                    && entry.profile.probe_port == own.probe_port,
             }
         }
     }
+}
+
+pub(crate) fn is_retired(document: &Document, identity: &PublicKey) -> bool {
+    document.body().retired.contains_key(&identity.id())
 }
 
 /// Whether `document` shows that another holder of the key took it out of use, after the upload

@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use lanternway_format::{Flags, Profile, Timestamp, Trust, Word};
+use lanternway_format::admission::{Crowding, params::Rules};
+use lanternway_format::{Body, Flags, Profile, Timestamp, Trust, Word};
 use lanternway_net::{Transport, system_time};
 use tokio::time::Instant;
 
@@ -27,6 +28,8 @@ struct State {
     /// The latest first.
     probers: VecDeque<(Word, Instant)>,
     withheld: Option<String>,
+    /// Whether anybody notes probes here. A program that answers them by itself need not.
+    is_kept: bool,
 }
 
 impl Default for ProbeLog {
@@ -60,19 +63,34 @@ impl ProbeLog {
         self.state().withheld.clone()
     }
 
-    fn diagnose(&self, address: SocketAddr, trust: &Trust) -> Unusable {
-        // A list is seen up to half a period after its vote, which rests on a period of probes.
-        let window = trust.network().schedule().length * 3 / 2;
-        let (state, members) = (self.state(), trust.committee().members());
+    pub(crate) fn keep(&self) {
+        self.state().is_kept = true;
+    }
+
+    /// Whether it is known that no authority's probe has come for half a period.
+    pub(crate) fn is_passed_by(&self, trust: &Trust) -> bool {
+        let is_kept = self.state().is_kept;
+        is_kept && self.probers_within(trust.network().schedule().length / 2, trust) == 0
+    }
+
+    fn probers_within(&self, window: Duration, trust: &Trust) -> usize {
+        let members = trust.committee().members();
         let is_recent = |(name, at): &&(Word, Instant)| {
             at.elapsed() <= window && members.iter().any(|member| member.name == *name)
         };
-        match state.probers.iter().filter(is_recent).count() {
+        self.state().probers.iter().filter(is_recent).count()
+    }
+
+    fn diagnose(&self, address: SocketAddr, trust: &Trust) -> Unusable {
+        // A list is seen up to half a period after its vote, which rests on a period of probes.
+        let window = trust.network().schedule().length * 3 / 2;
+        let members = trust.committee().members();
+        match self.probers_within(window, trust) {
             authorities if authorities > members.len() / 2 => Unusable::Reached { authorities },
             _ if self.opened.elapsed() < window => Unusable::JustStarted,
             _ => Unusable::Unreached {
                 address,
-                last_probe: state.last,
+                last_probe: self.state().last,
             },
         }
     }
@@ -88,6 +106,8 @@ impl ProbeLog {
 pub enum Unusable {
     #[error("it lacks Valid, since most authorities have its key or address on their reject lists")]
     Rejected,
+    #[error("it lacks Valid, since too many relays share its address; move it, or stop another")]
+    Crowded,
     #[error("it lacks Running, since this agent answers no probes: {cause}")]
     Withheld { cause: String },
     #[error("it lacks Running, and the relay's own port, {address}, takes no connection: {cause}")]
@@ -114,12 +134,22 @@ impl Unusable {
     pub(crate) async fn diagnose(
         profile: &Profile,
         flags: Flags,
+        body: &Body,
         probes: &ProbeLog,
         trust: &Trust,
         transport: &dyn Transport,
     ) -> Option<Self> {
         if !flags.contains(Flags::VALID) {
-            return Some(Self::Rejected);
+            let mut crowding = Crowding::new(&Rules::after(trust.network(), Some(body)));
+            for entry in body.entries.iter().filter(|entry| entry.is_usable()) {
+                let second = entry.profile.second_address();
+                crowding.count(entry.profile.address());
+                crowding.count(second.filter(|_| entry.second_confirmed).map(Into::into));
+            }
+            return Some(match crowding.check(profile.address()) {
+                Ok(()) => Self::Rejected,
+                Err(_) => Self::Crowded,
+            });
         }
         let mut address = profile
             .address()

@@ -7,8 +7,8 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use lanternway_format::admission::{Prefix, Width};
 use lanternway_format::{
-    Digest, Member, Period, Profile, Receipt, ReceiptError, SignedDescriptor, Timestamp, Trust,
-    Word,
+    Digest, Epoch, Member, Period, Profile, Receipt, ReceiptError, Revoked, SignedDescriptor,
+    Timestamp, Trust, Word,
 };
 use lanternway_net::http::{self, HttpError, StatusCode};
 use lanternway_net::{EndpointError, Transport, wire};
@@ -105,7 +105,7 @@ pub async fn upload(
     ) {
         (StatusCode::OK, _) => {
             let receipt = Receipt::parse(reply.body())?;
-            let listed_from = receipt.verify(trust, descriptor.digest())?;
+            let listed_from = check(trust, &receipt, descriptor)?;
             Ok(Acknowledgement {
                 authority: authority.name.clone(),
                 listed_from,
@@ -128,6 +128,25 @@ pub async fn upload(
         (status, _) if status.is_client_error() => Err(UploadError::Refused(cause())),
         _ => Err(UploadError::Unavailable(cause())),
     }
+}
+
+/// Checks a receipt that has just been made, so its keys and its committee must be today's.
+fn check(
+    trust: &Trust,
+    receipt: &Receipt,
+    descriptor: &SignedDescriptor,
+) -> Result<Period, UploadError> {
+    let (epoch, known) = (receipt.batch.epoch, trust.committee().epoch());
+    if epoch > known {
+        // A batch is dated with the next period that its origin votes in.
+        let newest = receipt.batch.period.previous();
+        return Err(UploadError::NewCommittee { newest });
+    }
+    // An origin may repeat a receipt from just before the last hand-over.
+    if epoch.next() < known {
+        return Err(UploadError::FormerCommittee(epoch));
+    }
+    Ok(receipt.verify_for(trust, descriptor, Revoked::ForGood)?)
 }
 
 /// A server's words, made safe for a terminal or a log.
@@ -153,8 +172,8 @@ pub enum UploadError {
     /// It finds fault with the descriptor.
     #[error("refused: {0}")]
     Refused(String),
-    /// It says that the key has been retired.
-    #[error("the key has been retired")]
+    /// It says that the key has been retired, or that it has stamped a retirement.
+    #[error("it holds a retirement of the key")]
     Retired,
     /// It takes no more from this relay or its neighbours for now.
     #[error("postponed: {cause}")]
@@ -173,6 +192,15 @@ pub enum UploadError {
     /// What it sent promises nothing.
     #[error(transparent)]
     Receipt(#[from] ReceiptError),
+    /// Its receipt can be checked only with a newer document.
+    #[error("its receipt is from a new committee, whose first document has not come yet")]
+    NewCommittee {
+        /// The period of the document that would show that committee.
+        newest: Period,
+    },
+    /// Its receipt is from a committee whose members may have left long ago.
+    #[error("its receipt is from the committee of epoch {0}, which has handed over")]
+    FormerCommittee(Epoch),
     /// Its URL names no server.
     #[error(transparent)]
     Url(#[from] EndpointError),
@@ -218,11 +246,12 @@ impl NoReceipt {
         waits.get(trust.committee().liars()).copied()
     }
 
-    /// Whether more authorities than can lie say that the key has been retired.
+    /// Whether a quorum says that the key has been retired, which is as sure as a receipt. Fewer may have
+    /// stamped a retirement that no document will show.
     pub fn is_retirement(&self, trust: &Trust) -> bool {
         let failures = self.failures.iter();
         let said = failures.filter(|(_, error)| matches!(error, UploadError::Retired));
-        said.count() > trust.committee().liars()
+        said.count() >= trust.committee().quorum()
     }
 
     /// Whether so many refused the descriptor that the rest are no quorum.

@@ -11,10 +11,10 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response, body::Incoming};
 use hyper_util::rt::TokioIo;
-use lanternway_announce::{Agent, Description, Event, upload_order};
+use lanternway_announce::{Agent, Description, Event, Unusable, upload_order};
 use lanternway_format::testing::{self, TestNetwork};
 use lanternway_format::{
-    Digest, Document, Entry, Flags, Period, SignedDescriptor, Standing, Trust,
+    Digest, Document, Entry, Flags, Period, Profile, PublicKey, SignedDescriptor, Standing, Trust,
 };
 use lanternway_net::{Connecting, Endpoint, Stream, Transport, system_time, wire};
 
@@ -37,6 +37,7 @@ const GOOD: Answer = Answer::Receipt { stamps: 6 };
 struct Authorities {
     network: TestNetwork,
     script: fn(u16, u32) -> Answer,
+    uploads: Arc<Mutex<Vec<Profile>>>,
 }
 
 impl Authorities {
@@ -46,7 +47,11 @@ impl Authorities {
                 member.url = format!("http://127.0.0.1:{port}");
             }
         });
-        Self { network, script }
+        Self {
+            network,
+            script,
+            uploads: Arc::default(),
+        }
     }
 
     /// Relay 0's agent, which tries seat 0 first.
@@ -86,6 +91,7 @@ impl Authorities {
         request: Request<Incoming>,
     ) -> Result<Response<Full<Bytes>>, Infallible> {
         let upload = SignedDescriptor::parse(request.collect().await.unwrap().to_bytes()).unwrap();
+        self.uploads.lock().unwrap().push(upload.profile().clone());
         let reply = Response::builder();
         let reply = match (self.script)(seat, upload.profile().revision) {
             Answer::Receipt { stamps } => reply.body(self.receipt(upload.digest(), stamps)),
@@ -203,6 +209,22 @@ async fn two_liars_cannot_use_up_the_revisions() {
         _ => GOOD,
     });
     assert_eq!(authorities.first_outcome().await.unwrap().1, 41);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_conflict_that_leaves_no_quorum_is_followed_for_1024_revisions() {
+    let near = Authorities::new(|seat, revision| match (seat, revision) {
+        (0, ..=40) => Answer::Conflict(40),
+        (_, ..=40) => Answer::Status(503, "no quorum"),
+        _ => GOOD,
+    });
+    assert_eq!(near.first_outcome().await.unwrap().1, 41);
+    let far = Authorities::new(|seat, revision| match (seat, revision) {
+        (0, _) => Answer::Conflict(u32::MAX - 1),
+        (_, 1) => Answer::Status(503, "no quorum"),
+        _ => GOOD,
+    });
+    assert_eq!(far.first_outcome().await.unwrap().1, 1 + 1024 + 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -352,6 +374,91 @@ async fn two_copies_of_one_key_do_not_fight_every_period() {
     assert_eq!(fights(Flags::VALID).await, [5, 7, 11, 19]);
 }
 
+/// Whether it takes back a running entry at its own address, which has another onion key.
+async fn takes_back_at_its_own_address(probe_port: Option<u16>, is_probed: bool) -> bool {
+    let authorities = Authorities::new(|_, _| GOOD);
+    let (network, mut other) = (&authorities.network, testing::entry(0));
+    (other.profile.onion_key, other.profile.probe_port) = (PublicKey([7; 32]), probe_port);
+    let newest = || Some(network.sign(network.body(LISTED_FROM, None, vec![other.clone()])));
+    let agent = authorities.agent();
+    (agent.probe_log()).record(Some(if is_probed { "authority3" } else { "stranger" }));
+    let report = |event: Event<'_>| match event {
+        Event::Displaced { takes_back, .. } => ControlFlow::Break(takes_back),
+        _ => ControlFlow::Continue(()),
+    };
+    agent.run(newest, report).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_entry_is_taken_back_if_only_this_agents_answers_keep_it_running() {
+    assert!(takes_back_at_its_own_address(None, true).await);
+    assert!(!takes_back_at_its_own_address(None, false).await);
+    assert!(!takes_back_at_its_own_address(Some(9), true).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_onion_key_goes_alone_and_once_while_other_changes_wait_for_room() {
+    let authorities = Authorities::new(|_, revision| match revision {
+        2 => GOOD,
+        _ => Answer::Wait { seconds: 600 },
+    });
+    let network = &authorities.network;
+    let newest = network.sign(network.body(LISTED_FROM, None, vec![testing::entry(0)]));
+    let mut wanted = testing::descriptor(0, system_time());
+    wanted.profile.onion_key = PublicKey([7; 32]);
+    let mut alone = wanted.profile.clone();
+    wanted.profile.version = "0.1.10".parse().unwrap();
+    let report = |event: Event<'_>| match event {
+        Event::Failed { .. } => ControlFlow::<()>::Continue(()),
+        other => panic!("{other:?}"),
+    };
+    let run = (authorities.agent_for(wanted.clone().into())).run(|| Some(newest.clone()), report);
+    let _ = tokio::time::timeout(Duration::from_secs(3600), run).await;
+    let mut uploads = authorities.uploads.lock().unwrap().clone();
+    uploads.dedup();
+    let first = wanted.profile.clone();
+    (alone.revision, wanted.profile.revision) = (2, 3);
+    assert_eq!(uploads, [first, alone, wanted.profile]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_document_that_retires_the_key_ends_its_uploads_whatever_the_authorities_say() {
+    let authorities = Authorities::new(|_, _| Answer::Status(503, "busy"));
+    let mut body = authorities.network.body(LISTED_FROM, None, Vec::new());
+    body.retired.insert(testing::entry(0).id(), 0);
+    let newest = authorities.network.sign(body);
+    let report = |event: Event<'_>| ControlFlow::Break(matches!(event, Event::Retired(_)));
+    assert!(
+        authorities
+            .agent()
+            .run(|| Some(newest.clone()), report)
+            .await
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn reject_lists_are_blamed_only_if_the_address_has_room() {
+    for (limit, expected) in [(1, Unusable::Crowded), (2, Unusable::Rejected)] {
+        let authorities = Authorities::new(|_, _| GOOD);
+        let (mut own, mut neighbour) = (testing::entry(0), testing::entry(1));
+        (own.flags, neighbour.profile.ipv4) = (Flags::RUNNING, own.profile.ipv4);
+        let mut body = (authorities.network).body(LISTED_FROM, None, vec![own, neighbour]);
+        body.params.insert("max-per-ipv4".parse().unwrap(), limit);
+        let newest = authorities.network.sign(body);
+        let report = |event: Event<'_>| match event {
+            Event::Unusable(_, reason) => ControlFlow::Break(reason),
+            _ => ControlFlow::Continue(()),
+        };
+        assert_eq!(
+            authorities
+                .agent()
+                .run(|| Some(newest.clone()), report)
+                .await,
+            expected
+        );
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn leaving_from_another_machine_is_not_undone() {
     let authorities = Authorities::new(|_, _| GOOD);
@@ -413,19 +520,19 @@ async fn an_upload_that_was_postponed_does_not_undo_leaving() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn three_authorities_end_the_uploads_of_a_retired_key_and_two_do_not() {
+async fn six_authorities_end_the_uploads_of_a_retired_key_and_five_do_not() {
     const GONE: Answer = Answer::Status(410, "retired");
     const BUSY: Answer = Answer::Status(503, "busy");
-    let two = Authorities::new(|seat, _| if seat < 2 { GONE } else { BUSY });
-    assert!(two.first_outcome().await.is_err());
+    let five = Authorities::new(|seat, _| if seat < 5 { GONE } else { BUSY });
+    assert!(five.first_outcome().await.is_err());
 
-    let three = Authorities::new(|seat, _| if seat < 3 { GONE } else { BUSY });
+    let six = Authorities::new(|seat, _| if seat < 6 { GONE } else { BUSY });
     let mut events = Vec::new();
     let report = |event: Event<'_>| {
         events.push(matches!(event, Event::Retired(_)));
         ControlFlow::<()>::Continue(())
     };
-    let run = three.agent().run(|| None, report);
+    let run = six.agent().run(|| None, report);
     let _ = tokio::time::timeout(Duration::from_secs(3600), run).await;
     assert_eq!(events, [true]);
 }

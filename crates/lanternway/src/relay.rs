@@ -109,14 +109,11 @@ impl Options {
         } else if self.once {
             relay.list_once(&self.settings(), self.timeout).await?
         } else {
-            let report = |outcome| {
-                if let Err(error) = report(&outcome, standing, output) {
-                    tracing::warn!("cannot print the receipt: {error}");
-                }
-            };
+            let report = |outcome| report(&outcome, standing, output);
             match relay.stay_listed(&self.settings(), report).await? {}
         };
-        report(&outcome, standing, output)
+        report(&outcome, standing, output);
+        Ok(())
     }
 
     fn standing(&self) -> Standing {
@@ -143,7 +140,8 @@ impl Options {
     }
 }
 
-fn report(outcome: &Outcome, standing: Standing, output: &Output) -> anyhow::Result<()> {
+/// The upload has taken effect, so it is no failure if this can't be printed.
+fn report(outcome: &Outcome, standing: Standing, output: &Output) {
     let Outcome {
         identity,
         revision,
@@ -157,10 +155,10 @@ fn report(outcome: &Outcome, standing: Standing, output: &Output) -> anyhow::Res
         Standing::Leaving => "out of use",
         Standing::Retired => "retired for good",
     };
-    output.report(
+    let printed = output.report(
         &json!({
             "id": id,
-"identity": identity,
+            "identity": identity,
             "listed_from": listed_from,
             "listed_at": listed_at.to_string(),
             "standing": standing,
@@ -168,7 +166,10 @@ fn report(outcome: &Outcome, standing: Standing, output: &Output) -> anyhow::Res
             "authority": authority,
         }),
         format_args!("Relay {id} is {state} from period {listed_from}, at {listed_at}: {authority} gave a receipt"),
-    )
+    );
+    if let Err(error) = printed {
+        tracing::warn!("relay {id} is {state}, but its receipt can't be printed: {error}");
+    }
 }
 
 fn host_and_port(text: &str) -> anyhow::Result<String> {

@@ -31,6 +31,8 @@ pub enum RelayError {
     Postponed { cause: String, retry_at: Timestamp },
     #[error("gave up after {}: {cause}", Span::from(*limit))]
     TimedOut { limit: Duration, cause: String },
+    #[error("{0}; it may still take effect, so run the command again until it has a receipt")]
+    Unsettled(Box<Self>),
     #[error("the key of relay {id} has been retired for good; make a new one, and delete {}", note.display())]
     Retired { id: Fingerprint, note: PathBuf },
     #[error("{} now holds another identity key; start the agent again to list that one", .0.display())]

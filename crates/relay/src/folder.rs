@@ -10,6 +10,11 @@ use lanternway_files::keyring::create_private_dir;
 use lanternway_files::{checked, take_over};
 use lanternway_format::{Descriptor, MAX_DESCRIPTOR_BYTES, Network, PublicKey, SignedDescriptor};
 
+use crate::evidence;
+
+/// Holds the id of a key, and the highest revision of it that was ever sent.
+const REVISION: &str = "revision";
+
 pub(crate) struct Folder {
     dir: PathBuf,
     _lock: File,
@@ -50,7 +55,7 @@ impl Folder {
     /// The last acknowledged descriptor, if it is of this key and network. A damaged one is set
     /// aside, since the authorities know the revision too.
     pub fn last(&self, network: &Network, key: PublicKey) -> Result<Option<Descriptor>, FileError> {
-        let path = self.dir.join("descriptor");
+        let path = self.dir.join(evidence::DESCRIPTOR);
         if !path.exists() {
             return Ok(None);
         }
@@ -68,16 +73,30 @@ impl Folder {
         }
     }
 
-    /// Saves a receipt and what it is for, as evidence for `audit`.
-    pub fn keep(
-        &self,
-        descriptor: &SignedDescriptor,
-        acknowledgement: &Acknowledgement,
-    ) -> Result<(), FileError> {
-        config::write_atomically(&self.dir.join("descriptor"), descriptor.bytes())?;
-        config::write_atomically(
-            &self.dir.join("receipt"),
-            &acknowledgement.receipt.to_bytes(),
-        )
+    /// The highest revision of this key that was sent, with a receipt or without. The authorities know
+    /// all but those that liars have kept, so a file that can't be read stops nothing.
+    pub fn highest_sent(&self, key: PublicKey) -> Option<u32> {
+        let text = config::read_text(&self.dir.join(REVISION), 1024).ok()?;
+        let revision = text.strip_prefix(&key.id().to_string())?;
+        revision.trim().parse().ok()
+    }
+
+    /// What keeps [`highest_sent`](Self::highest_sent) up to date.
+    pub fn revision_writer(&self, key: PublicKey) -> impl Fn(u32) + Send + Sync + use<> {
+        let path = self.dir.join(REVISION);
+        move |revision| {
+            let line = format!("{} {revision}\n", key.id());
+            if let Err(error) = config::write_atomically(&path, line.as_bytes()) {
+                tracing::warn!("the revision is not saved: {error}");
+            }
+        }
+    }
+
+    /// Saves a receipt and what it is for, as evidence for `audit`. The upload has taken effect, so a full
+    /// disk costs only the evidence.
+    pub fn keep(&self, descriptor: &SignedDescriptor, acknowledgement: &Acknowledgement) {
+        if let Err(error) = evidence::write(&self.dir, descriptor, &acknowledgement.receipt) {
+            tracing::warn!("the receipt is not saved: {error}");
+        }
     }
 }

@@ -4,7 +4,10 @@
 
 #![warn(missing_docs)]
 
+mod documents;
 mod error;
+mod evidence;
+mod farewell;
 mod folder;
 mod key_watch;
 pub mod keys;
@@ -12,5 +15,6 @@ mod relay;
 mod settings;
 
 pub use error::RelayError;
+pub use evidence::read_evidence;
 pub use relay::{Outcome, Relay};
 pub use settings::Settings;

@@ -10,17 +10,18 @@ use std::time::Duration;
 use lanternway_announce::{
     Acknowledgement, Addresses, Agent, Description, Event, Identity, describe, probe,
 };
-use lanternway_client::{Client, RefreshError};
 use lanternway_files::config;
 use lanternway_format::{
-    Descriptor, Document, Fingerprint, LeanDocument, Network, Period, PublicKey, Role, Standing,
-    Timestamp, Trust, Word,
+    Descriptor, Document, Fingerprint, Network, Period, PublicKey, Role, Standing, Timestamp,
+    Trust, Word,
 };
 use lanternway_net::{Endpoint, system_time};
 use tokio::net::TcpListener;
-use tokio::sync::watch;
-use tracing::{debug, info, warn};
+use tokio::time::timeout;
+use tracing::{info, warn};
 
+use crate::documents::Documents;
+use crate::farewell::Known;
 use crate::folder::Folder;
 use crate::key_watch::{await_other_identity, follow_onion_key};
 use crate::{RelayError, Settings, keys};
@@ -32,9 +33,8 @@ pub struct Relay {
     key: Arc<dyn Identity>,
     /// Where the key is, if it is another program's.
     key_file: Option<PathBuf>,
-    client: OnceLock<Client>,
-    /// The newest document whose annex has come.
-    newest: watch::Sender<Option<Document>>,
+    may_create: bool,
+    documents: OnceLock<Documents>,
     authority: Option<Word>,
 }
 
@@ -55,7 +55,7 @@ pub struct Outcome {
 
 impl Relay {
     /// Takes the folder. The identity is in `identity_key`, or else in the folder, where it is made
-    /// if it is missing and `may_create` allows.
+    /// if it is missing and `may_create` allows. The same goes for the folder of documents.
     pub fn open(
         network: Network,
         dir: &Path,
@@ -70,11 +70,11 @@ impl Relay {
         Ok(Self {
             key: keys::read_identity(identity_key.unwrap_or(&own))?,
             key_file: identity_key.map(Path::to_owned),
-            client: OnceLock::new(),
+            may_create,
+            documents: OnceLock::new(),
             network,
             folder,
             authority: None,
-            newest: watch::Sender::default(),
         })
     }
 
@@ -91,9 +91,10 @@ impl Relay {
             members.map(|member| member.name.to_string()).collect()
         };
         if !names(&trust).contains(&name.to_string())
-            && let Some(document) = self.fetch().await?
+            && let Some(directory) = self.documents()?.refresh().await
+            && let Ok(document) = directory.document()
         {
-            trust.learn(&document);
+            trust.learn(document);
         }
         if !names(&trust).contains(&name.to_string()) {
             let known = names(&trust).join(", ");
@@ -122,10 +123,7 @@ impl Relay {
         let handle = |event: Event<'_>| {
             match event {
                 Event::Acknowledged(signed, acknowledgement) => {
-                    // A full disk costs the evidence, and must not cost the listing too.
-                    if let Err(error) = self.folder.keep(signed, acknowledgement) {
-                        warn!("the receipt is not saved: {error}");
-                    }
+                    self.folder.keep(signed, acknowledgement);
                     report(Outcome::new(signed.descriptor(), acknowledgement));
                 }
                 Event::Retired(_) => {
@@ -147,39 +145,50 @@ impl Relay {
         addresses: Vec<Endpoint>,
         limit: Duration,
     ) -> Result<Outcome, RelayError> {
-        let mut descriptor = match self.folder.last(&self.network, self.key.public())? {
-            Some(last) => last,
-            None => self.stand_in(addresses).await?,
-        };
-        descriptor.profile.standing = standing;
-        descriptor.profile.revision = descriptor.profile.revision.saturating_add(1);
-        descriptor.published = system_time();
-        tokio::select! {
-            never = self.follow(self.client()?) => match never {},
-            outcome = self.first_receipt(self.agent(descriptor.into()), limit) => outcome,
-        }
-    }
-
-    /// A descriptor to withdraw, for one who has only the key.
-    async fn stand_in(&self, given: Vec<Endpoint>) -> Result<Descriptor, RelayError> {
-        let identity = self.key.public();
-        let addresses = if given.is_empty() {
-            let document = self.fetch().await?;
-            let entry = document
-                .as_ref()
-                .and_then(|document| document.body().entry(&identity));
-            entry
-                .ok_or(RelayError::Unknown(self.id()))?
-                .addresses()
-                .collect()
-        } else {
-            Addresses::resolve(self.network.clone(), given)
+        let (identity, documents) = (self.key.public(), self.documents()?);
+        let last = self.folder.last(&self.network, identity)?;
+        let mut addresses = match addresses.is_empty() {
+            true => Vec::new(),
+            false => (Addresses::resolve(self.network.clone(), addresses)
                 .await?
-                .current()
-                .to_vec()
+                .current())
+            .to_vec(),
         };
-        let nickname = "Unnamed".parse().expect("a nickname");
-        Ok(describe(Role::Relay, identity, nickname, &addresses, 0))
+        // The list has the relay as it is now, and the revocations by which a receipt is judged. But a
+        // relay whose address is known must be able to leave while there is no list.
+        let is_needed = last.is_none() && addresses.is_empty();
+        let patience = if is_needed { limit } else { limit / 4 };
+        let fetch = async {
+            let directory = documents.refresh().await?;
+            // They are enough to retire it, should the annex not come.
+            let entry = directory.document().ok()?.body().find(self.id());
+            addresses.extend(
+                entry
+                    .filter(|_| is_needed)
+                    .into_iter()
+                    .flat_map(|it| it.addresses()),
+            );
+            Some(documents.take_annex(&directory).await)
+        };
+        let _ = timeout(patience, fetch).await;
+        let document = documents.newest();
+        let known = Known {
+            identity,
+            last,
+            sent: self.folder.highest_sent(identity),
+            listed: (document.as_ref()).and_then(|document| document.body().entry(&identity)),
+            addresses: &addresses,
+        };
+        let farewell = known.farewell(standing);
+        let agent = self.agent(farewell.ok_or(RelayError::Unknown(self.id()))?.into());
+        let outcome = tokio::select! {
+            never = documents.follow() => match never {},
+            outcome = self.first_receipt(agent, limit) => outcome,
+        };
+        outcome.map_err(|error| match error {
+            RelayError::TimedOut { .. } => RelayError::Unsettled(error.into()),
+            error => error,
+        })
     }
 
     /// Runs `work` beside all that keeps the description true and answers for it.
@@ -224,7 +233,7 @@ impl Relay {
         let period = self.network.schedule().length;
         tokio::select! {
             never = probes => match never {},
-            never = self.follow(self.client()?) => match never {},
+            never = self.documents()?.follow() => match never {},
             never = addresses.follow(&description) => match never {},
             never = follow_onion_key(onion_key, &description, &log, period) => match never {},
             error = await_other_identity(self.key_file.as_deref(), self.key.public()) => Err(error),
@@ -269,12 +278,15 @@ impl Relay {
             ),
             _ => {}
         }
-        if let Some(last) = self.folder.last(&self.network, identity)? {
-            if last.profile.standing == Standing::Retired {
-                return Err(self.retired());
-            }
-            profile.revision = last.profile.revision.saturating_add(1);
+        let last = (self.folder.last(&self.network, identity)?).map(|last| last.profile);
+        if last
+            .as_ref()
+            .is_some_and(|last| last.standing == Standing::Retired)
+        {
+            return Err(self.retired());
         }
+        let used = (last.map(|last| last.revision)).max(self.folder.highest_sent(identity));
+        profile.revision = used.unwrap_or(0).saturating_add(1);
         if let Some(path) = &settings.family_key {
             descriptor.join_family(&self.network, &config::read_or_create_key(path)?);
         }
@@ -293,19 +305,15 @@ impl Relay {
     fn agent(&self, description: Description) -> Agent {
         Agent::new(self.network.clone(), self.key.clone(), description)
             .prefer(self.authority.clone())
+            .noting_revisions(self.folder.revision_writer(self.key.public()))
     }
 
     async fn first_receipt(&self, agent: Agent, limit: Duration) -> Result<Outcome, RelayError> {
         let mut cause = "no authority answered".to_owned();
         let handle = |event: Event<'_>| match event {
             Event::Acknowledged(signed, acknowledgement) => {
-                let kept = self
-                    .folder
-                    .keep(signed, acknowledgement)
-                    .map_err(RelayError::from);
-                ControlFlow::Break(
-                    kept.map(|()| Outcome::new(signed.descriptor(), acknowledgement)),
-                )
+                self.folder.keep(signed, acknowledgement);
+                ControlFlow::Break(Ok(Outcome::new(signed.descriptor(), acknowledgement)))
             }
             Event::Failed {
                 error,
@@ -325,59 +333,23 @@ impl Relay {
             Event::Retired(_) => ControlFlow::Break(Err(self.retired())),
             _ => ControlFlow::Continue(()),
         };
-        let outcome = tokio::time::timeout(limit, agent.run(|| self.newest(), handle)).await;
+        let outcome = timeout(limit, agent.run(|| self.newest(), handle)).await;
         outcome.map_err(|_| RelayError::TimedOut { limit, cause })?
     }
 
     /// Made at its first use, so that a fault in the settings is named before one in the folder.
-    fn client(&self) -> Result<&Client, RelayError> {
-        if let Some(client) = self.client.get() {
-            return Ok(client);
+    fn documents(&self) -> Result<&Documents, RelayError> {
+        if let Some(documents) = self.documents.get() {
+            return Ok(documents);
         }
-        let built = Client::builder(self.network.clone())
-            .state_dir(self.folder.documents())
-            .build();
-        let client = built.map_err(|error| RelayError::Client(error.into()))?;
-        Ok(self.client.get_or_init(|| client))
-    }
-
-    async fn fetch(&self) -> Result<Option<LeanDocument>, RelayError> {
-        let refresh = self.client()?.refresh().await.ok();
-        Ok(refresh.and_then(|refresh| refresh.directory.document().ok().cloned()))
+        // Root may withdraw a relay, and its agent couldn't use a folder that root had made.
+        let dir = Some(self.folder.documents()).filter(|dir| self.may_create || dir.exists());
+        let documents = Documents::open(self.network.clone(), dir)?;
+        Ok(self.documents.get_or_init(|| documents))
     }
 
     fn newest(&self) -> Option<Document> {
-        self.newest.borrow().clone()
-    }
-
-    /// A network that has published nothing yet still takes uploads, so no list is no fault.
-    async fn follow(&self, client: &Client) -> Infallible {
-        let following = client.clone().follow_with(|refresh| match refresh {
-            Ok(refresh) => refresh.log(),
-            Err(RefreshError::NoList(error)) if error.suggests_upgrade() => warn!("{error}"),
-            Err(error) => debug!("{error}"),
-        });
-        tokio::select! {
-            never = following => never,
-            never = self.follow_annex(client) => never,
-        }
-    }
-
-    /// Only the annex shows the relay's revision. After the first, each comes as a small delta.
-    async fn follow_annex(&self, client: &Client) -> Infallible {
-        loop {
-            let base = self.newest();
-            let directory = client
-                .directory_after(base.as_ref().map(|base| base.period()))
-                .await;
-            match client.with_annex(&directory, base.as_ref()).await {
-                Ok(document) => drop(self.newest.send_replace(Some(document))),
-                Err(error) => {
-                    debug!("{error}");
-                    tokio::time::sleep(self.network.schedule().length / 8).await;
-                }
-            }
-        }
+        self.documents.get()?.newest()
     }
 }
 

@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand};
 use lanternway_files::config;
 use lanternway_format::{
-    Digest, Document, Epoch, MAX_DESCRIPTOR_BYTES, Period, Receipt, SignedDescriptor, Standing,
+    BatchHeader, Digest, Document, Entry, Epoch, Height, MAX_BATCH_LEAD, Period, Revoked, Standing,
     Trust, Word, binary,
 };
 use lanternway_net::wire::PROOF_PREFIX;
@@ -252,13 +252,15 @@ fn convict(proof: &Equivocation, trust: &Trust) -> anyhow::Result<Conviction> {
 }
 
 async fn receipt(options: &source::Options, relay: &Path, output: &Output) -> anyhow::Result<()> {
-    let read = |name, limit: usize| config::read_bytes(&relay.join(name), limit as u64);
-    let descriptor = SignedDescriptor::parse(read("descriptor", MAX_DESCRIPTOR_BYTES)?.into())?;
-    let receipt = Receipt::parse(&read("receipt", Receipt::MAX_BYTES)?)?;
+    let (descriptor, receipt) = lanternway_relay::read_evidence(relay)?;
     let (source, newest) = options.open().await?;
     let trust = source.trust_at(&newest);
     descriptor.verify(&source.network)?;
-    let from = receipt.verify(&trust, descriptor.digest())?;
+    let verify = |beside: &Document| {
+        let revoked = Revoked::BeforeBatch(least_height(&receipt.batch, beside));
+        receipt.verify_for(&trust, &descriptor, revoked)
+    };
+    let from = verify(&newest)?;
     let profile = descriptor.profile();
     let (id, revision) = (profile.identity, profile.revision);
     let report = |verdict, period: Option<Period>, text: String| {
@@ -277,20 +279,26 @@ async fn receipt(options: &source::Options, relay: &Path, output: &Output) -> an
     }
 
     let due = first_from(&source, newest, from).await?;
+    verify(&due)?;
     let period = due.period();
+    let is_twin =
+        |entry: &Entry| entry.profile.rank() == profile.rank() && !descriptor.is_shown_by(entry);
+    let has_twin =
+        !due.body().retired.contains_key(&id.id()) && due.body().entry(&id).is_some_and(is_twin);
     let promised = match profile.standing {
         Standing::Retired => format!("retire {id}"),
         Standing::Active | Standing::Leaving => format!("list revision {revision} of {id}"),
     };
     let found = match due.body().entry(&id) {
         _ if due.body().retired.contains_key(&id.id()) => "its key as retired".into(),
+        Some(_) if has_twin => "another descriptor of that revision".into(),
         Some(entry) => format!("revision {}", entry.profile.revision),
         None => "no such relay".into(),
     };
     let facts = format!(
         "promised to {promised} from period {from}, and the signed document of period {period} has {found}"
     );
-    if due.body().supersedes(profile) {
+    if due.body().supersedes(profile) && !has_twin {
         let text = format!("The receipt was honoured: the authorities {facts}");
         return report("honoured", Some(period), text);
     }
@@ -303,6 +311,13 @@ async fn receipt(options: &source::Options, relay: &Path, output: &Output) -> an
         .filter_map(|stamp| committee.member(stamp.endorsement.seat));
     let names = joined(stampers.map(|member| &member.name));
     bail!("the receipt was not honoured: {names} {facts}")
+}
+
+/// The least height that honest authorities could have stamped in a batch of this period. The chain grows by
+/// at most one document a period, a stamper may lack the newest ones, and an origin may be behind its stampers.
+fn least_height(batch: &BatchHeader, document: &Document) -> Height {
+    let periods_since = document.period().0.saturating_sub(batch.period.0);
+    (document.body().height).before(periods_since.saturating_add(4 * MAX_BATCH_LEAD))
 }
 
 /// The first document of this period or later. Its parent's period shows that it is the first.

@@ -3,7 +3,9 @@
 use std::fs;
 use std::path::Path;
 
-use lanternway_format::{Body, Descriptor, Flags, Period, Receipt, Standing, binary, testing};
+use lanternway_format::{
+    BatchHeader, Body, Descriptor, Flags, Height, Period, Receipt, Stamp, Standing, binary, testing,
+};
 use lanternway_net::system_time;
 use lanternway_protocol::Evidence;
 
@@ -101,6 +103,34 @@ fn a_receipt_is_found_honoured_pending_broken_or_forged() {
     assert_eq!(succeed(dir, &line)["verdict"], "honoured");
     saved.put(&saved.doctored(&saved.child, |body| body.entries.clear()));
     fail(dir, &line, 1, "has no such relay");
+}
+
+#[test]
+fn another_descriptor_of_the_same_revision_honours_no_receipt() {
+    let saved = listing();
+    let (dir, line) = (saved.dir(), format!("audit receipt {SAVED} ."));
+    promise(&saved, 1, saved.child.period(), |it| {
+        it.profile.standing = Standing::Leaving
+    });
+    fail(dir, &line, 1, "has another descriptor of that revision");
+}
+
+#[test]
+fn nobody_is_blamed_for_a_receipt_whose_keys_were_revoked_before_its_period() {
+    let saved = listing();
+    let (dir, line) = (saved.dir(), format!("audit receipt {SAVED} ."));
+    let mut body = Body::clone(saved.child.body());
+    (body.keys[0].revoked_below, body.keys[0].revoked_since) = (u32::MAX, Height(50));
+    saved.put(&saved.net.sign_by(body, 1..9));
+    let mut forged = promise(&saved, 2, saved.child.period(), |_| {});
+    forged.batch.height = Height::ZERO;
+    let selection = BatchHeader::selection(forged.batch.digest(), forged.mask);
+    for (stamp, signer) in forged.stamps.iter_mut().zip(&saved.net.signers) {
+        let statement = Stamp::statement(&saved.net.network, selection, stamp.from);
+        stamp.endorsement = signer.endorse(stamp.endorsement.seat, &statement);
+    }
+    saved.write("receipt", forged.to_bytes());
+    fail(dir, &line, 1, "stamps are not good");
 }
 
 #[test]

@@ -7,14 +7,14 @@ use std::process::Command;
 use std::time::Duration;
 
 use lanternway_files::config;
-use lanternway_format::{Period, Timestamp};
+use lanternway_format::{Document, Period, Timestamp};
 use lanternway_net::system_time;
 use lanternway_testnet::{Node, Plan, Ports, Process};
 use serde_json::Value;
 
 use crate::inspect::{NETWORK, assert_has, await_alert, await_status, get, items};
-use crate::net::{Net, PERIOD, await_some, sleep_until};
-use crate::support::{PROGRAM, fail, run, succeed};
+use crate::net::{Net, PERIOD, await_some, relay_command, sleep_until};
+use crate::support::{PROGRAM, command, fail, run, succeed};
 
 const MINUTE: Duration = Duration::from_secs(60);
 const HOUR: Duration = Duration::from_secs(3600);
@@ -29,9 +29,7 @@ impl Hosts {
         self.kill(nodes);
         set_clocks(nodes, ahead_s);
         for node in nodes {
-            let arch = std::env::consts::ARCH;
-            let library = format!("/usr/lib/{arch}-linux-gnu/faketime/libfaketimeMT.so.1");
-            assert!(Path::new(&library).exists(), "{library} is missing");
+            let library = faketime_library();
             // So that a limit on the size of files makes writes fail, as a full disk does.
             let mut words = vec![
                 "env".into(),
@@ -83,6 +81,13 @@ pub fn set_clocks(nodes: &[Node], ahead_s: i64) {
     for node in nodes {
         config::write_atomically(&clock_file(node), format!("{ahead_s:+}\n").as_bytes()).unwrap();
     }
+}
+
+fn faketime_library() -> String {
+    let arch = std::env::consts::ARCH;
+    let library = format!("/usr/lib/{arch}-linux-gnu/faketime/libfaketimeMT.so.1");
+    assert!(Path::new(&library).exists(), "{library} is missing");
+    library
 }
 
 fn clock_file(node: &Node) -> PathBuf {
@@ -299,4 +304,29 @@ fn at_hourly_periods_a_late_list_is_out_as_soon_as_the_sixth_authority_is_back()
         succeed(net.dir(), &format!("fetch {NETWORK} --state client"))["period"],
         2
     );
+}
+
+#[test]
+#[ignore = "needs libfaketime"]
+fn an_agent_whose_clock_is_fast_still_sees_that_its_key_is_retired() {
+    let net = Net::start(1);
+    let mut agent = command(net.dir(), &relay_command("relay"));
+    agent.env("LD_PRELOAD", faketime_library()).envs([
+        ("FAKETIME", "+600"),
+        ("FAKETIME_DONT_FAKE_MONOTONIC", "1"),
+        ("FAKETIME_DISABLE_SHM", "1"),
+    ]);
+    let _agent = Process::spawn(agent).unwrap();
+    let has_relay = |document: &Document| document.body().relays().count() == 1;
+    let listing = net.await_document(&net.authorities[0], "the relay", has_relay);
+    let id = listing.body().relays().next().unwrap().id();
+    sleep_until(listing.body().valid_after);
+    let key = "--identity-key relay/identity.key";
+    succeed(
+        net.dir(),
+        &format!("relay {NETWORK} --dir spare {key} --retire={id}"),
+    );
+    await_some("the note", || {
+        fs::metadata(net.dir().join("relay/retired")).ok()
+    });
 }

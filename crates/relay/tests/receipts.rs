@@ -1,0 +1,163 @@
+//! What the agent keeps in its folder, against an authority that gives a receipt for anything.
+
+use std::fs;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use lanternway_format::testing::TestNetwork;
+use lanternway_format::{ExitPolicy, Network, Period, SignedDescriptor, Standing};
+use lanternway_net::system_time;
+use lanternway_relay::{Outcome, Relay, RelayError, Settings, read_evidence};
+use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+
+const LIMIT: Duration = Duration::from_secs(60);
+
+struct World {
+    net: TestNetwork,
+    authority: TcpListener,
+    gives_receipts: AtomicBool,
+    folder: TempDir,
+}
+
+impl World {
+    async fn new() -> Self {
+        let authority = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", authority.local_addr().unwrap());
+        let net = TestNetwork::with(system_time(), Duration::from_secs(60), |file| {
+            (file.authorities.iter_mut()).for_each(|member| member.url = url.clone());
+        });
+        Self {
+            net,
+            authority,
+            gives_receipts: true.into(),
+            folder: tempfile::tempdir().unwrap(),
+        }
+    }
+
+    fn dir(&self) -> &Path {
+        self.folder.path()
+    }
+
+    async fn run(&self, standing: Standing) -> Result<Outcome, RelayError> {
+        let network = Network::clone(&self.net.network);
+        let relay = Relay::open(network, self.dir(), None, true).unwrap();
+        let settings = Settings {
+            listen: "127.0.0.1:0".into(),
+            addresses: Vec::new(),
+            probe_port: None,
+            nickname: "Unnamed".parse().unwrap(),
+            bandwidth: 1000,
+            exit_policy: ExitPolicy::reject_all(),
+            version: None,
+            contact: None,
+            onion_key: None,
+            family_key: None,
+        };
+        let work = async {
+            match standing {
+                Standing::Active => relay.list_once(&settings, LIMIT).await,
+                _ => relay.withdraw(standing, Vec::new(), LIMIT).await,
+            }
+        };
+        let serve = async {
+            loop {
+                let _ = self.answer(self.authority.accept().await.unwrap().0).await;
+            }
+        };
+        tokio::select! {
+            outcome = work => outcome,
+            never = serve => never,
+        }
+    }
+
+    async fn answer(&self, stream: TcpStream) -> std::io::Result<()> {
+        let (mut stream, mut head) = (BufReader::new(stream), String::new());
+        while stream.read_line(&mut head).await? > 2 {}
+        let (mut status, mut reply) = (404, Vec::new());
+        if let Some((_, rest)) = head.split_once("content-length: ") {
+            let mut body = vec![0; rest.lines().next().unwrap().parse().unwrap()];
+            stream.read_exact(&mut body).await?;
+            if let Ok(upload) = SignedDescriptor::parse(body.into())
+                && self.gives_receipts.load(Relaxed)
+            {
+                (status, reply) = (
+                    200,
+                    self.net.receipt(upload.digest(), Period(2), 6).to_bytes(),
+                );
+            }
+        }
+        let head = format!(
+            "HTTP/1.1 {status} -\r\ncontent-length: {}\r\n\r\n",
+            reply.len()
+        );
+        stream.write_all(&[head.as_bytes(), &reply].concat()).await
+    }
+
+    /// The revision for which the folder has a receipt.
+    fn proven(&self) -> u32 {
+        let (descriptor, receipt) = read_evidence(self.dir()).unwrap();
+        assert!(receipt.covers(descriptor.digest()));
+        descriptor.profile().revision
+    }
+}
+
+#[tokio::test]
+async fn an_upload_that_took_effect_succeeds_though_its_receipt_can_not_be_saved() {
+    for standing in [Standing::Active, Standing::Leaving, Standing::Retired] {
+        let world = World::new().await;
+        world.run(Standing::Active).await.unwrap();
+        // No file can replace a folder, whoever runs the test.
+        for name in ["receipt", "revision"] {
+            fs::remove_file(world.dir().join(name)).unwrap();
+            fs::create_dir(world.dir().join(name)).unwrap();
+        }
+        assert_eq!(world.run(standing).await.unwrap().revision, 2);
+    }
+}
+
+#[tokio::test]
+async fn a_save_that_ends_at_any_step_leaves_a_descriptor_with_its_receipt() {
+    let world = World::new().await;
+    let (receipt, new) = (world.dir().join("receipt"), world.dir().join("receipt.new"));
+    world.run(Standing::Active).await.unwrap();
+    let first = fs::read(&receipt).unwrap();
+
+    // The first step fails.
+    fs::create_dir(&new).unwrap();
+    world.run(Standing::Active).await.unwrap();
+    fs::remove_dir(&new).unwrap();
+    assert_eq!(world.proven(), 1);
+
+    // The last step fails.
+    fs::remove_file(&receipt).unwrap();
+    fs::create_dir(&receipt).unwrap();
+    world.run(Standing::Active).await.unwrap();
+    assert_eq!(world.proven(), 3);
+    // The next save must not replace the waiting receipt before it is in its place.
+    world.run(Standing::Active).await.unwrap();
+    assert_eq!(world.proven(), 3);
+    fs::remove_dir(&receipt).unwrap();
+    fs::write(&receipt, &first).unwrap();
+    assert_eq!(world.proven(), 3);
+
+    world.run(Standing::Active).await.unwrap();
+    assert_eq!((world.proven(), new.exists()), (5, false));
+    // The second step never came, so this one is for another descriptor.
+    fs::write(&new, &first).unwrap();
+    assert_eq!(world.proven(), 5);
+}
+
+#[tokio::test]
+async fn a_revision_that_got_no_receipt_is_not_signed_again() {
+    for standing in [Standing::Active, Standing::Leaving] {
+        let world = World::new().await;
+        world.run(Standing::Active).await.unwrap();
+        world.gives_receipts.store(false, Relaxed);
+        world.run(Standing::Active).await.unwrap_err();
+        world.gives_receipts.store(true, Relaxed);
+        assert_eq!(world.run(standing).await.unwrap().revision, 3);
+    }
+}
