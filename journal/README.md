@@ -142,6 +142,28 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 ### Uploads and relays
 
+- [An undone change got a receipt and was never listed](a-receipt-for-an-undone-change.md).
+- [Authorities that had caught up gave a revision a second receipt](two-receipts-for-one-revision.md).
+- [A restart before the first document forgot revisions and retirements](a-restart-before-the-first-document.md).
+- [An agent kept another descriptor of its key running](an-agent-kept-a-strangers-key-running.md).
+- [A liar could bring back an old onion key](a-liar-kept-an-old-descriptor.md).
+- [A thief could keep a stolen key from being retired](a-thief-kept-a-key-from-being-retired.md).
+- [An owner was told that a key was retired when it wasn't](told-retired-when-it-was-not.md).
+- [A relay took a receipt of any date](a-receipt-of-any-date.md).
+- [A retirement was reported as failed after a hand-over](a-retirement-failed-after-a-hand-over.md).
+- [A retirement was reported as failed on a full disk](a-retirement-failed-on-a-full-disk.md).
+- [A killed agent lost its receipt](a-killed-agent-lost-its-receipt.md).
+- [An agent with a fast clock saw no document](an-agent-with-a-fast-clock.md).
+- [Leaving from an empty folder was charged as a new key](leaving-from-an-empty-folder.md).
+- [A stopped relay could not leave](a-stopped-relay-could-not-leave.md).
+- [One liar kept out any new relay that asked it first](a-liar-borrowed-a-relays-probe.md).
+- [Sixteen ranges closed an origin through a rounding error](a-rounding-error-closed-an-origin.md).
+- [A relay that kept trying was refused after an outage](refused-after-an-outage.md).
+- [Floods kept out listed relays' keys, moves and retirements](floods-kept-out-listed-relays.md).
+- [A full range stopped a new onion key that came with a longer version](a-full-range-stopped-a-new-key.md).
+- [The agent blamed reject lists for a crowded address](reject-lists-blamed-for-a-crowded-address.md).
+- [After `--leave` as root the agent never started again](leaving-as-root-stopped-the-agent.md).
+
 ### Keys and committees
 
 - [A carried revocation was dropped while a hand-over of its seat was pending](a-revocation-dropped-during-a-hand-over.md)
