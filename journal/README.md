@@ -252,6 +252,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A client in a forked child ate its host's data](a-forked-client-ate-its-hosts-data.md).
 - [The Python verifier accepted a void period](the-verifier-took-a-void-period.md).
 - [Five small faults of `fetch`](small-faults-of-fetch.md).
+- [A silent fallback delayed a stale list](a-silent-fallback-delayed-a-stale-list.md).
 
 ### Downloads
 

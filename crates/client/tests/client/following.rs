@@ -178,3 +178,21 @@ async fn a_client_whose_list_expires_in_a_long_pause_tries_again_within_a_minute
     tokio::time::sleep(Duration::from_secs(62)).await;
     assert!(all_use(&clients, 104));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_fallback_does_not_keep_a_cold_client_from_a_stale_list() {
+    let (world, links) = (World::new((0..2).map(address)), Links::default());
+    links.put(0, Cache::new(&world.up_to(99), Honest));
+    links.put(1, Cache::new(&world.up_to(99), Silent));
+    let (client, start) = (
+        world.client().transport(links).build().unwrap(),
+        Instant::now(),
+    );
+    tokio::spawn(client.clone().follow());
+    assert_eq!(client.directory_after(None).await.period(), Period(99));
+    assert!(
+        start.elapsed() < Duration::from_secs(5),
+        "{:?}",
+        start.elapsed()
+    );
+}

@@ -203,6 +203,8 @@ impl<'a> Download<'a> {
                     false => Outcome::Exhausted,
                 });
             }
+        } else if self.questions.are_all_overdue() {
+            self.offers.start_stale(session);
         }
     }
 

@@ -128,6 +128,21 @@ impl Offers {
         }
     }
 
+    /// Starts on a stale list that a client without any could use. A silent source may yet offer the
+    /// wanted one, but that is no reason to have none meanwhile.
+    pub fn start_stale(&mut self, session: &mut Session) {
+        let is_needed = |index: &usize| {
+            let offer = &self.0[*index];
+            session.is_usable(offer.period)
+                && !session.is_usable(session.report.held)
+                && !doubts::must_wait(offer, session)
+        };
+        if let Some(index) = self.choose(true, session).filter(is_needed) {
+            self.0[index].started = Some(session.now);
+            self.advance(false, session);
+        }
+    }
+
     /// The offer under way that should finish first, unless it is stale and another isn't.
     pub fn leader(&self, session: &Session) -> Option<(&Offer, Outlook)> {
         self.leader_among(|_| true, session)

@@ -418,6 +418,12 @@ impl Questions {
         self.open.iter().filter(|it| it.state == state).count()
     }
 
+    /// Whether the only sources still listened to are those that have been replaced.
+    pub fn are_all_overdue(&self) -> bool {
+        let overdue = self.count(State::Overdue);
+        overdue > 0 && overdue + self.count(State::Refused) == self.open.len()
+    }
+
     /// Whether some source has let its time pass, by more than a long path could explain.
     pub fn is_any_late(&self, session: &Session) -> bool {
         let is_telling = |it: &Question| it.follows_silence || session.links.has_heard;
