@@ -18,4 +18,4 @@ Such a vote counts with its opinion on the parent's entry, for weight, `Fast`, `
 
 `an_exit_that_all_seven_honest_authorities_name_is_marked_though_it_keeps_moving`, `a_weight_follows_all_seven_honest_scanners_though_the_relay_keeps_moving`, `voters_that_have_not_heard_of_a_move_lift_no_sanction`, `a_cache_that_tells_few_of_its_move_keeps_no_capacity` and `an_exit_that_all_name_is_marked_though_it_keeps_changing_its_role`.
 
-By reading, a voter that finds the old address dead still abstains on `Fast`, `Stable` and `Guard`, so beside two liars a relay that really moves in every period keeps those, though not its weight.
+My first form left a gap: a voter that found the old address dead abstained on the three flags, so a relay that really moved in every period kept `Guard`. Such a voter now counts against them. `a_slow_relay_loses_guard_though_it_leaves_each_address_before_most_have_probed_it` shows that.

@@ -68,6 +68,8 @@ pub struct Newcomer {
 pub struct Revisions {
     version: Version,
     all: Vec<(RevisionKey, Digest)>,
+    /// Those whose policy allows any port.
+    exiting: BTreeSet<Digest>,
 }
 
 /// An identity, its address, and whether it is a cache.
@@ -80,9 +82,23 @@ impl Revisions {
         uploads: impl IntoIterator<Item = &'a SignedDescriptor>,
     ) -> Self {
         let keyed = |it: &SignedDescriptor| (Self::key(version, it.profile()), it.digest());
-        let mut all: Vec<_> = uploads.into_iter().map(keyed).collect();
+        let (mut all, mut exiting) = (Vec::new(), BTreeSet::new());
+        for upload in uploads {
+            all.push(keyed(upload));
+            exiting.extend(
+                upload
+                    .profile()
+                    .policy
+                    .allows_any()
+                    .then(|| upload.digest()),
+            );
+        }
         all.sort_unstable();
-        Self { version, all }
+        Self {
+            version,
+            all,
+            exiting,
+        }
     }
 
     fn key(version: Version, profile: &Profile) -> RevisionKey {
@@ -128,7 +144,11 @@ impl Opinion {
         let merits = kept.map_or(Flags::empty(), |_| {
             Flags::FAST | Flags::STABLE | Flags::GUARD
         });
-        let known = self.known & (imposed | merits);
+        let mut known = self.known & (imposed | merits);
+        // Nobody ranks a relay that it finds down, so one that kept leaving would keep them for ever.
+        if self.on(Flags::RUNNING) == Some(false) {
+            known |= merits;
+        }
         Self {
             known,
             set: self.set & known,
@@ -270,15 +290,28 @@ impl Vote {
             return on_upload().unwrap_or_default();
         };
         let on_parent = self.listed.get(index).copied().unwrap_or_default();
-        if continues(&before.profile, profile) {
-            return on_parent;
+        let mut opinion = if continues(&before.profile, profile) {
+            on_parent
+        } else {
+            on_upload().unwrap_or_else(|| match all.version {
+                Version::V3 => Opinion::default(),
+                // A lying origin chooses which voters hear of a move. If the others abstained, an entry
+                // that kept moving would keep its flags and weight, whatever they think of it.
+                Version::V4 => on_parent.after_move(&before.profile, profile),
+            })
+        };
+        // A voter that doesn't know it to be an exit hasn't held it to its range's share of the exits.
+        let begins_to_exit = profile.policy.allows_any() && !before.profile.policy.allows_any();
+        let is_known =
+            |it: &Digest| all.exiting.contains(it) && self.uploads.binary_search(it).is_ok();
+        if all.version >= Version::V4
+            && begins_to_exit
+            && opinion.measured != Some(true)
+            && !all.digests(profile).any(is_known)
+        {
+            opinion.weight = Some(0);
         }
-        on_upload().unwrap_or_else(|| match all.version {
-            Version::V3 => Opinion::default(),
-            // A lying origin chooses which voters hear of a move. If the others abstained, an entry
-            // that kept moving would keep its flags and weight, whatever they think of it.
-            Version::V4 => on_parent.after_move(&before.profile, profile),
-        })
+        opinion
     }
 
     fn on_upload(&self, upload: &Digest) -> Option<Opinion> {

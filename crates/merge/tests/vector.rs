@@ -133,7 +133,7 @@ fn forty_documents_of_mixed_votes_and_uploads_end_in_a_known_digest() {
     assert_eq!(MERGE_VERSION, 4);
     assert_eq!(
         digest_after_forty_documents(World::merge),
-        "ef1d15d11e0691a3d7fa2d5c41bc2549e4152aa8c44a8af99cc6e60f6dc36d7b"
+        "a4ab21e6fb9b176e094fa5ee03639640a0ef2c616c5be14f7d02725201184765"
     );
 }
 
