@@ -325,7 +325,8 @@ fn approve(
     }
     consent.ask(&terms(trust, &ranked.handover))?;
     // The identity key may be on a medium that can't be written.
-    if let Err(error) = config::write_atomically(&record, handover_text(network, &ranked).as_bytes())
+    if let Err(error) =
+        config::write_atomically(&record, handover_text(network, &ranked).as_bytes())
     {
         warn!("{error}; keep this approval, and name it with `--replaces` in any later draft");
     }
@@ -383,11 +384,16 @@ fn check_preface(trust: &Trust, handover: &Handover, path: &Path) -> anyhow::Res
     // The outgoing authority's addresses follow its name and key. They come from the drafter's network
     // file, which may be newer or older than ours.
     let binding = |line: &str| {
-        let words = if line.starts_with("Out ") { 3 } else { usize::MAX };
+        let words = if line.starts_with("Out ") {
+            3
+        } else {
+            usize::MAX
+        };
         Vec::from_iter(line.split_whitespace().take(words).map(str::to_owned))
     };
     ensure!(
-        comments.all(|comment| (terms.lines()).any(|line| binding(line.trim()) == binding(comment))),
+        comments
+            .all(|comment| (terms.lines()).any(|line| binding(line.trim()) == binding(comment))),
         "{}: its comments don't match what it does, so ask for a new draft. It is this:\n{terms}",
         path.display()
     );
