@@ -144,17 +144,20 @@ impl Trust {
         let body = document.0.unverified_body();
         let extended = self.extended_as_recorded(&body.handovers)?;
         let committee = &extended.committees[body.handovers.len()];
-        let is_backed = |revocation: &Revocation| {
-            let listed = body.keys.iter().find(|key| key.seat == revocation.seat);
-            (listed.zip(committee.member(revocation.seat))).is_some_and(|(key, member)| {
-                let key = key.certificate;
-                // Release 0.1 may have listed it under its looser rule for signatures.
-                revocation.below <= key.serial
-                    && verify_all_by_zip_215(&[(member.identity, key.statement(), key.signature)])
-            })
+        let is_backed = |identity: PublicKey, below: u32, key: KeyCertificate| {
+            // Release 0.1 may have listed it under its looser rule for signatures.
+            below <= key.serial
+                && verify_all_by_zip_215(&[(identity, key.statement(), key.signature)])
         };
-        let invented = body.revocations().find(|each| !is_backed(each));
-        invented.map_or(Ok(()), |it| Err(VerifyError::InventedRevocation(it.seat)))
+        let seated = body.revocations().filter(|it| {
+            let listed = body.keys.iter().find(|key| key.seat == it.seat);
+            !(listed.zip(committee.member(it.seat)))
+                .is_some_and(|(key, member)| is_backed(member.identity, it.below, key.certificate))
+        });
+        let former = (body.former_keys.iter())
+            .filter(|(identity, key)| !is_backed(**identity, key.revoked_below, key.certificate));
+        let mut invented = (seated.map(|it| it.seat)).chain(former.map(|(_, key)| key.seat));
+        (invented.next()).map_or(Ok(()), |seat| Err(VerifyError::InventedRevocation(seat)))
     }
 
     /// Takes up the hand-overs and revocations of a document, if it is the newest so far.

@@ -138,7 +138,7 @@ fn it_remembers_a_revocation_though_its_disk_comes_back_without_the_document() {
 
 #[test]
 fn six_expired_keys_cannot_make_an_authority_without_a_document_refuse_the_true_ones() {
-    for is_certified_by_another in [false, true] {
+    for (is_certified_by_another, is_former) in [(false, false), (true, false), (false, true)] {
         let mut rig = Rig::new();
         let newest = rig.newest.take().unwrap();
         rig.restart();
@@ -151,6 +151,11 @@ fn six_expired_keys_cannot_make_an_authority_without_a_document_refuse_the_true_
             if is_certified_by_another {
                 record.certificate = rig.revoking_key(0, 9).certificate;
             }
+        }
+        if is_former {
+            let record = body.keys[6];
+            body.former_keys.insert(rig.identity(6), record);
+            body.keys.truncate(6);
         }
         assert_eq!(
             rig.give(Input::Document(net.sign_by(body, 0..6))),
