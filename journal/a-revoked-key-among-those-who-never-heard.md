@@ -29,7 +29,10 @@ The same argument covers a client that holds no document with the revocation. It
 This knowledge never makes an authority refuse a document, or a quorum that a peer gathered. Peers may know less, and that would bring back
 [the stop](a-passed-over-revocation-stopped-publication.md). So it need not be final, and voiding need not undo it: a revocation is its owner's word in any period.
 
-**Tests.** `a_key_whose_revocation_it_holds_does_not_show_that_it_has_missed_no_document`, `it_remembers_a_revocation_though_its_disk_comes_back_without_the_document`, and
+The first form of this cost a period, which the search found once it had liars that sign documents with revoked keys. One of the last six revoked its key after its vote, and its peers no longer
+counted that vote. It now signs the same vote again with the new key.
+
+**Tests.** `one_of_the_last_six_that_revokes_its_key_after_its_vote_costs_no_period`, `a_key_whose_revocation_it_holds_does_not_show_that_it_has_missed_no_document`, `it_remembers_a_revocation_though_its_disk_comes_back_without_the_document`, and
 `three_that_are_cut_off_make_no_second_document_once_one_is_given_the_revocation`.
 
 **Cost.** An authority that goes on with a key that it has revoked counts as down at once, and not only from the next document. One small write for each document that revokes a key.

@@ -6,7 +6,7 @@ that revokes every seat. It would then refuse all true documents and links.
 **Cause.** A `key` line's revocation was taken on the word of the document's signers alone.
 
 **Fix.** A merge lists each seat's certificate of the highest serial, and no certificate revokes its own key. So an authority refuses a document that revokes anything but serials below a
-certificate which that seat's identity key has signed. The newest key of a seat is then out of any forger's reach, and the forged document gives way to the first true one.
+certificate which that seat's identity key has signed. The same goes for a former member's. The newest key of a seat is then out of any forger's reach, and the forged document gives way to the first true one.
 
 Refusing old documents was considered. After an outage that outlasts the keys, the only true document looks just the same.
 

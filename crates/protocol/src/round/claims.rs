@@ -133,6 +133,9 @@ impl Claims {
                 effects.send(cx.identity, Message::Equivocation(Box::new(proof)));
                 return Ok(false);
             }
+            Some(first)
+                if first.claim == signed.claim && cx.distrusts(&first) && !cx.distrusts(signed) => {
+            }
             Some(later) if later.claim.topic >= topic => return Ok(false),
             Some(_) => {}
         }

@@ -266,6 +266,7 @@ impl Round {
                 self.votes
                     .tick(cx, effects, (held, spreader), fetcher, &wanted, body)
             });
+            self.renew_vote(cx, effects);
             self.note_usable(cx);
             self.follow_views(cx, effects);
             if self.has_voted() {

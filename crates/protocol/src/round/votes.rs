@@ -53,6 +53,19 @@ impl Round {
         Some(self.vote.insert(vote))
     }
 
+    /// Signs our vote again if we have since revoked the key that signed it. Peers that have heard so no
+    /// longer count it, and we may be one of the last six.
+    pub(super) fn renew_vote(&mut self, cx: &Context, effects: &mut Effects) {
+        let signed = self.vote.as_ref().map(|vote| vote.signed);
+        if let Some(Signed { claim, .. }) = signed.filter(|signed| cx.distrusts(signed))
+            && let Some(renewed) = self.claim(cx, claim.topic, claim.subject)
+            && let Some(vote) = self.vote.as_mut().filter(|_| !cx.distrusts(&renewed))
+        {
+            vote.signed = renewed;
+            effects.broadcast(&cx.committee, Message::Claim(renewed));
+        }
+    }
+
     fn make_vote(
         &self,
         cx: &Context,

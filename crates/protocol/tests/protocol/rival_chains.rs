@@ -108,8 +108,8 @@ fn final_document_passed_over(nine: &mut Nine, between: impl FnOnce(&mut Nine), 
         (from < 3) == (to < 3) && !(from >= 7 && matches!(message, Message::Handover { .. }))
     });
     nine.stop(3);
-    // The marker comes back with the old disk, so nothing shows the loss.
-    nine.host(3).stored.retain(|(_, key), _| key != "marker");
+    // The marker and the revocations come back with the old disk, so nothing shows the loss.
+    (nine.host(3).stored).retain(|(_, key), _| key != "marker" && key != "revoked");
     for liar in [7, 8] {
         nine.host(liar).lies = true;
         nine.host(liar).stored.clear();
@@ -128,8 +128,10 @@ fn final_document_passed_over(nine: &mut Nine, between: impl FnOnce(&mut Nine), 
 
 const SEVEN: &[u8] = &[0, 1, 2, 3, 4, 5, 6];
 
+// A known issue: a whole disk, key folder included, comes back old beside two liars. Those who saw the
+// revocation become final can't tell the rival document from a thief's.
 #[test]
-#[should_panic] // A known issue.
+#[should_panic(expected = "1 more are by revoked keys")]
 fn a_final_revocation_that_an_old_disk_lets_be_passed_over_divides_nobody() {
     let mut nine = Nine::without(&[], |_| 0);
     nine.connect(|_, _, _| false);
