@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
-use lanternway_format::{Body, Network, Period, Signer};
+use lanternway_format::{Body, Epoch, Member, Network, Period, Signer};
 use lanternway_net::Clock;
 use lanternway_server::{Checkup, Finding};
 use tokio::{sync::watch, time::Instant};
@@ -57,6 +57,17 @@ impl State {
             .borrow()
             .as_ref()
             .map_or(Period(0), |list| list.period)
+    }
+
+    /// Its own entry in the committee of the newest document, or else in the one that it is to join. A
+    /// pending hand-over of its seat may be years off.
+    pub fn own_member(&self) -> Option<Member> {
+        let epoch = self.list.borrow().as_ref().map(|list| list.epoch());
+        let record = self.record();
+        let signing = record.trust.committee_at(epoch.unwrap_or(Epoch::FOUNDING));
+        let committees = signing.into_iter().chain([record.trust.committee()]);
+        let mut members = committees.flat_map(|committee| committee.members());
+        members.find(|it| it.identity == record.identity).cloned()
     }
 
     /// Whether the public port can be reached, and how much it serves.

@@ -7,8 +7,8 @@ use std::{
 
 use crate::{
     AnyDocument, Committee, Digest, Endorsement, Epoch, Format, Handover, HandoverError, Height,
-    KeyCertificate, Network, Period, PublicKey, Purpose, Revocation, Revoked, Seat, Signature,
-    Statement, Verified, Word, keys::verify_all_by_zip_215, revocation::Revocations,
+    KeyCertificate, Network, Period, PublicKey, Purpose, Revoked, Seat, Signature, Statement,
+    Verified, Word, keys::verify_all_by_zip_215, revocation::Revocations,
 };
 
 /// Signatures remembered as good. A key's certificate comes with all that it signs, and a whole

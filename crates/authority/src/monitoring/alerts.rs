@@ -106,9 +106,7 @@ pub fn peer_port(state: &State, status: &Status) -> Result<(), String> {
     let is_unreached = linked.len() > state.network.founders().liars()
         && linked.iter().all(|peer| peer.clock_offset_ms.is_none())
         && state.started.elapsed() > patience;
-    let record = state.record();
-    let mut members = record.trust.committee().members().iter();
-    match members.find(|member| member.identity == status.identity) {
+    match state.own_member() {
         Some(own) if is_unreached => Err(format!(
             "it reaches its peers, and none reaches it at {}; check `peer_listen` and the firewall",
             own.peer

@@ -70,6 +70,20 @@ impl Scene {
         });
     }
 
+    fn expect_handover(&self, seat: Seat, from: Period) {
+        let mut handover = Handover {
+            epoch: Epoch(1),
+            from,
+            seat,
+            member: testing::member(9, &testing::key("authority", 9)),
+            approvals: Vec::new(),
+        };
+        for (seat, identity) in (0..6).zip(&self.net.identities) {
+            handover.approve(self.net.network.id(), Seat(seat), identity);
+        }
+        self.state.record().trust = self.net.trust().extended(&[handover]).unwrap();
+    }
+
     fn status(&self) -> Status {
         gather::status(&self.state, &self.linked, self.now)
     }
@@ -129,22 +143,20 @@ fn a_signing_key_is_named_for_its_last_30_days_and_after() {
 fn a_pending_handover_names_both_authorities_and_is_a_warning_once_it_is_due() {
     for (from, level) in [(PERIOD.next(), "notice"), (PERIOD, "warning")] {
         let scene = Scene::new();
-        let mut handover = Handover {
-            epoch: Epoch(1),
-            from,
-            seat: Seat(4),
-            member: testing::member(9, &testing::key("authority", 9)),
-            approvals: Vec::new(),
-        };
-        for (seat, identity) in (0..6).zip(&scene.net.identities) {
-            handover.approve(scene.net.network.id(), Seat(seat), identity);
-        }
-        scene.state.record().trust = scene.net.trust().extended(&[handover]).unwrap();
+        scene.expect_handover(Seat(4), from);
         scene.assert_alert(
             level,
             "a hand-over is pending: seat 4, of authority4, to authority9",
         );
     }
+}
+
+#[test]
+fn a_pending_handover_of_its_seat_does_not_change_the_addresses_that_it_checks() {
+    let scene = Scene::new();
+    scene.expect_handover(Seat(0), Period(1_000_000));
+    let founder = scene.net.network.founders().member(Seat(0));
+    assert_eq!(scene.state.own_member().as_ref(), founder);
 }
 
 #[test]

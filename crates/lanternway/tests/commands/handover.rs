@@ -257,6 +257,31 @@ fn the_draft_and_its_approver_name_the_outgoing_authority() {
 }
 
 #[test]
+fn a_draft_is_approved_though_the_drafters_file_has_another_address_for_the_outgoing_authority() {
+    let folder = drafted();
+    let dir = folder.path();
+    let network = lanternway_files::read_network(&dir.join("network.toml")).unwrap();
+    let text = fs::read_to_string(dir.join("network.toml")).unwrap();
+    let edited = text.replace(&network.founders().members()[2].peer, "moved.example:1");
+    assert_ne!(edited, text);
+    fs::write(dir.join("network.toml"), edited).unwrap();
+    succeed(dir, &approve("a", "draft"));
+}
+
+#[test]
+fn an_identity_key_approves_though_nothing_can_be_written_beside_it() {
+    let folder = drafted();
+    let dir = folder.path();
+    // Permissions don't bind root, but the record's name is then too long for the file system.
+    let identity = format!("a/offline/{}", "k".repeat(250));
+    fs::rename(dir.join("a/offline/identity.key"), dir.join(&identity)).unwrap();
+    let command = format!("handover approve {CURRENT} --identity {identity} --out yes draft");
+    let outcome = run(dir, &command);
+    assert!(outcome.stderr.contains("`--replaces`"), "{outcome:?}");
+    assert!(dir.join("yes").exists());
+}
+
+#[test]
 fn a_hand_over_that_a_document_names_can_no_longer_be_replaced() {
     let folder = drafted();
     let dir = folder.path();
