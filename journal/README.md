@@ -166,20 +166,23 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 ### Keys and committees
 
-- [A carried revocation was dropped while a hand-over of its seat was pending](a-revocation-dropped-during-a-hand-over.md)
-- [A revocation that was passed over stopped publication for good](a-passed-over-revocation-stopped-publication.md)
-- [A refused document that only two of six held stopped publication](a-refused-document-with-two-holders.md)
-- [A finally revoked key is a third liar to those who never heard of it](a-revoked-key-among-those-who-never-heard.md)
-- [An old document could make an authority refuse every true one](an-old-document-that-revoked-every-seat.md)
-- [Each restart raised a false alarm about a revocation](a-false-alarm-about-a-revocation.md)
-- [Rival confirmations of a hand-over stopped publication for good](rival-confirmations-stopped-publication.md)
-- [Two liars and a stale key brought back a withdrawn hand-over](a-stale-key-brought-back-a-hand-over.md)
-- [Voiding periods made a withdrawn hand-over final](voiding-made-a-hand-over-final.md)
-- [One restart before a hand-over's first document stopped publication](a-restart-before-a-hand-overs-first-document.md)
-- [Once the founders had gone, an authority without a document never found its peers](a-member-that-knew-only-the-founders.md)
-- [A late newcomer never found its peers](a-late-newcomer-that-never-joined.md)
-- [A hand-over that was cut off from some members lost a period](a-hand-over-lost-a-period.md)
-- [A rehearsal's pledges stopped the real network](a-rehearsals-pledges.md)
+- [A carried revocation was dropped while a hand-over of its seat was pending](a-revocation-dropped-during-a-hand-over.md).
+- [A revocation that was passed over stopped publication for good](a-passed-over-revocation-stopped-publication.md).
+- [A refused document that only two of six held stopped publication](a-refused-document-with-two-holders.md).
+- [A finally revoked key is a third liar to those who never heard of it](a-revoked-key-among-those-who-never-heard.md).
+- [An old document could make an authority refuse every true one](an-old-document-that-revoked-every-seat.md).
+- [Each restart raised a false alarm about a revocation](a-false-alarm-about-a-revocation.md).
+- [Rival confirmations of a hand-over stopped publication for good](rival-confirmations-stopped-publication.md).
+- [Two liars and a stale key brought back a withdrawn hand-over](a-stale-key-brought-back-a-hand-over.md).
+- [Voiding periods made a withdrawn hand-over final](voiding-made-a-hand-over-final.md).
+- [One restart before a hand-over's first document stopped publication](a-restart-before-a-hand-overs-first-document.md).
+- [Once the founders had gone, an authority without a document never found its peers](a-member-that-knew-only-the-founders.md).
+- [A late newcomer never found its peers](a-late-newcomer-that-never-joined.md).
+- [A hand-over that was cut off from some members lost a period](a-hand-over-lost-a-period.md).
+- [A rehearsal's pledges stopped the real network](a-rehearsals-pledges.md).
+- [`handover approve` refused honest drafts](an-honest-draft-was-refused.md).
+- [An address edited in the network file was ignored after a hand-over](an-edited-address-was-ignored.md).
+- [A pending hand-over silenced an authority's checks of its own ports](a-pending-hand-over-silenced-port-alerts.md).
 
 ### Rounds, clocks and links
 
