@@ -276,6 +276,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A client read 2 MB for a delta of 2 kB](two-megabytes-for-a-short-delta.md).
 - [A fallback with a host name was its own second source](a-named-fallback-was-its-own-second-source.md).
 - [A fallback with a host name lifted the size limit by itself](a-named-fallback-lifted-the-size-limit.md).
+- [The path could steer a client to a server without a key, and read its period](steered-to-a-server-without-a-key.md).
+- [A cold `fetch` on a slow link gave up while every server was up](a-first-list-expired-on-its-way.md).
+- [Three limits of a client's privacy that remain](what-a-client-cannot-hide.md).
 
 ### Following and serving
 

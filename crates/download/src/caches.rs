@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use lanternway_format::{LeanBody, LeanEntry, Network, PublicKey, Seat, admission};
+use lanternway_format::{LeanBody, LeanEntry, Network, Period, PublicKey, Seat, admission};
 use lanternway_net::Endpoint;
 use lanternway_net::seal::Hint;
 use rand::RngExt;
@@ -115,6 +115,16 @@ impl Caches {
     pub(super) fn name_of<'a>(&'a self, server: &'a Endpoint) -> &'a Endpoint {
         let alias = self.aliases.get(server);
         alias.filter(|_| !self.is_witness(server)).unwrap_or(server)
+    }
+
+    /// Whether the path would learn something of a client that names `held` to this server.
+    ///
+    /// It can steer a client to a server without a key, by blocking the others. The period then marks
+    /// any client but one that is as up to date as all the rest. Where the network has no keys, or
+    /// the user chose the server, plain text is what was asked for.
+    pub fn would_expose(&self, server: &Server, held: Period, wanted: Period) -> bool {
+        let expects_keys = !self.file_keys.is_empty() && !self.is_one_server();
+        expects_keys && server.key.is_none() && held.next() < wanted
     }
 
     pub(super) fn file_key(&self, server: &Endpoint) -> Option<PublicKey> {
@@ -263,7 +273,7 @@ impl Table {
 #[cfg(test)]
 mod tests {
     use lanternway_format::testing::{self, TestNetwork};
-    use lanternway_format::{Epoch, Handover, NetworkFile, Period, Role, Timestamp};
+    use lanternway_format::{Epoch, Handover, NetworkFile, Role, Timestamp};
 
     use super::*;
 

@@ -88,11 +88,18 @@ impl Client {
             SizeLimit::new(caches, document.text().len()),
             Arc::new(Notify::new()),
         );
+        let base_for = |server: &Server| {
+            let is_exposed = |base: &Document| {
+                self.0.settings.policy.sealed
+                    && caches.would_expose(server, base.period(), document.period())
+            };
+            base.filter(|base| !is_exposed(base)).cloned()
+        };
         let request = |server, limit: &SizeLimit| AnnexRequest {
             client: self.clone(),
+            base: base_for(&server),
             server,
             document: document.clone(),
-            base: base.cloned(),
             wire_bytes: limit.wire_bytes(),
             text_bytes: limit.text_bytes(),
             heard: heard.clone(),

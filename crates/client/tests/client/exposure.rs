@@ -95,6 +95,46 @@ async fn nothing_is_sealed_to_a_second_key_at_a_caches_address() {
     assert!(!stage.dialled.lock().unwrap().contains(&0));
 }
 
+/// The path blocks every server but fallback 11, for which the file has no key.
+#[tokio::test(start_paused = true)]
+async fn a_client_that_is_steered_to_a_server_without_a_key_names_no_period_of_its_own() {
+    for (held, named) in [(99, "/99"), (57, "/0")] {
+        let stage = Stage::with(HOUR, 10..12, |file| _ = file.sealing_keys.remove(&url(11)));
+        let [old, new] = [held, 100].map(|period| stage.list(period, &[], 0..9));
+        stage.serve(11..12, &holding(&[&old, &new]), NO_QUEUE);
+        let client = stage.client().holding(old.clone()).build().unwrap();
+        assert_eq!(refresh(&client).await.0, Some(100));
+        let _none_is_served = client
+            .with_annex(&client.directory().unwrap(), Some(&old))
+            .await;
+        let requests = stage.requests.lock().unwrap();
+        let paths = requests
+            .iter()
+            .filter_map(|(_, head)| head.split(' ').nth(1));
+        let paths = Vec::from_iter(paths.filter(|path| path.contains("update/")));
+        assert!(
+            paths.len() > 1 && paths.iter().all(|path| path.ends_with(named)),
+            "{paths:?}"
+        );
+    }
+}
+
+/// A known issue: two of a client's guards can set the bit that says that datagrams are dropped, and
+/// any server that it asks later can read it.
+#[test]
+#[should_panic(expected = "two guards marked the client")]
+fn two_guards_together_leave_no_mark_for_a_third_to_read() {
+    use sim::Conduct::{Honest, StreamsOnly};
+    let requests_after = |conduct| {
+        let mut net = Net::of(&[conduct, conduct, Honest, Honest]);
+        assert_eq!(net.warm(0).report.held.map(|it| it.0), Some(100));
+        net.conducts.fill(Honest);
+        net.warm(1).report.requests
+    };
+    let (plain, marked) = (requests_after(Honest), requests_after(StreamsOnly));
+    assert!(plain == marked, "two guards marked the client");
+}
+
 /// The client's list is too old for deltas. Its fallback is busy, and hints at a cache that lies.
 #[tokio::test(start_paused = true)]
 async fn a_hinted_cache_that_offers_a_delta_is_not_told_the_period_held() {

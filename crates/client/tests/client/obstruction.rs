@@ -194,3 +194,21 @@ async fn the_usable_list_is_fetched_beside_an_endless_story() {
     let _still_reading = tokio::time::timeout(10 * SECOND, client.refresh()).await;
     assert_eq!(client.directory().unwrap().period().0, 99);
 }
+
+/// The snapshot takes over four periods to come, as it may on a slow link.
+#[tokio::test(start_paused = true)]
+async fn a_first_list_that_has_expired_on_its_way_is_brought_up_to_date() {
+    let stage = Stage::new(12 * SECOND, 10..14);
+    let [first, later] = [100, 104].map(|period| stage.list(period, &[], 0..600));
+    stage.serve(10..14, &holding(&[&first]), 50 * SECOND);
+    let client = stage.client().build().unwrap();
+    let publish = async {
+        sleep(49 * SECOND).await;
+        stage.serve(10..14, &holding(&[&first, &later]), NO_QUEUE);
+    };
+    let ((period, took), ()) = tokio::join!(refresh(&client), publish);
+    assert!(
+        period == Some(104) && took < 55 * SECOND,
+        "{period:?} after {took:?}"
+    );
+}

@@ -134,13 +134,14 @@ impl<'a> Session<'a> {
         self.roster.denials() >= needed
     }
 
-    /// A hinted cache is another server's choice, and may have no key. A key that a list has
-    /// replaced may be stolen. Either is only asked for a snapshot.
+    /// The period held, or 0 if `source` is only to be asked for a snapshot.
     pub fn period_to_name(&self, source: SourceId) -> u64 {
-        let base = self
-            .job
-            .base
-            .filter(|_| self.roster.guide(source).is_none() && !self.roster[source].uses_file_key);
+        let (job, asked) = (&self.job, &self.roster[source]);
+        let is_exposed =
+            |base| job.policy.sealed && job.caches.would_expose(&asked.server, base, job.wanted);
+        // A hinted cache is another server's choice, and a key that a list has replaced may be stolen.
+        let is_trusted = self.roster.guide(source).is_none() && !asked.uses_file_key;
+        let base = job.base.filter(|base| is_trusted && !is_exposed(*base));
         base.unwrap_or_default().0
     }
 
