@@ -294,6 +294,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A follower expanded a stranger's delta to the format's limit](a-follower-expanded-a-strangers-delta.md).
 - [A `.snapshots` folder stopped a cache](a-snapshots-folder-stopped-the-start.md).
 - [One unreadable document stopped every start](one-unreadable-document-stopped-the-start.md).
+- [One fallback's old list ended the wait for another's](an-old-fallback-outran-the-current-one.md).
+- [A fallback that couldn't read its lists said that it had none](an-unreadable-list-passed-for-none.md).
 
 ### The public port
 

@@ -1,7 +1,6 @@
 //! The archive's folder: for each document, a file with a header and its snapshot,
 //! annex included.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{Read, Write as _};
 use std::path::{Path, PathBuf};
@@ -12,7 +11,7 @@ use lanternway_files::config::{self, FileError};
 use lanternway_format::{Digest, Period, limits::MAX_DELTA_BYTES};
 use rustix::fs::{Mode, OFlags};
 
-use super::ArchiveError;
+use super::{ArchiveError, Index};
 
 const MAGIC: &[u8] = b"lanternway archive\n";
 const FORMAT: u8 = 2;
@@ -37,18 +36,15 @@ struct Header {
 }
 
 impl Disk {
-    /// Also returns each stored period with its parent. Damaged files are set aside.
-    pub(super) fn open(
-        folder: &Path,
-        network: Digest,
-    ) -> Result<(Self, BTreeMap<Period, Period>), ArchiveError> {
+    /// Also indexes the stored periods. Damaged files are set aside.
+    pub(super) fn open(folder: &Path, network: Digest) -> Result<(Self, Index), ArchiveError> {
         let disk = Self {
             folder: folder.into(),
             network,
         };
         let failed = |error| FileError::new(folder, error);
         fs::create_dir_all(folder).map_err(failed)?;
-        let mut parents = BTreeMap::new();
+        let mut index = Index::default();
         for entry in fs::read_dir(folder).map_err(failed)? {
             let entry = entry.map_err(failed)?;
             let name = entry.file_name().to_string_lossy().into_owned();
@@ -56,18 +52,21 @@ impl Disk {
                 remove_file(&entry.path());
             } else if let Some(Ok(period)) = name.strip_suffix(EXTENSION).map(str::parse) {
                 match disk.read_header(Period(period)) {
-                    Ok(header) => drop(parents.insert(Period(period), header.parent)),
+                    Ok(header) => drop(index.parents.insert(Period(period), header.parent)),
                     Err(error @ ArchiveError::Damaged { .. }) => {
                         tracing::warn!("{error}");
                         disk.set_aside(Period(period));
                     }
                     // It is fetched again, and that write replaces the file.
-                    Err(error @ ArchiveError::File(_)) => tracing::warn!("{error}"),
+                    Err(error @ ArchiveError::File(_)) => {
+                        tracing::warn!("{error}");
+                        index.unreadable = index.unreadable.max(Some(Period(period)));
+                    }
                     Err(error) => return Err(error),
                 }
             }
         }
-        Ok((disk, parents))
+        Ok((disk, index))
     }
 
     pub(super) fn write(

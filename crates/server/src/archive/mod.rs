@@ -75,15 +75,12 @@ impl Archive {
         network: &Network,
         clock: Clock,
     ) -> Result<(Self, Worker), ArchiveError> {
-        let (disk, parents) = Disk::open(folder, network.id())?;
+        let (disk, index) = Disk::open(folder, network.id())?;
         let shared = Arc::new(Shared {
             disk,
             clock,
             trust: Trust::new(network.clone()),
-            index: Mutex::new(Index {
-                parents,
-                ..Index::default()
-            }),
+            index: Mutex::new(index),
             unwritten: Mutex::default(),
             newest: watch::Sender::new(None),
         });
@@ -305,6 +302,12 @@ impl Archive {
         let is_clock_sane = index.parents.keys().next_back() <= Some(&current.next())
             && left <= schedule.length * 2;
         (is_clock_sane && (item.target == current || is_for_its_parents_holder)).then_some(left)
+    }
+
+    /// Whether the newest document on its disk is one that it can't read.
+    pub(crate) fn hides_a_newer_document(&self) -> bool {
+        let index = self.shared.index();
+        index.unreadable.as_ref() > index.parents.keys().next_back()
     }
 
     pub(crate) fn holds(&self, period: Period) -> bool {

@@ -32,6 +32,8 @@ pub(super) struct Shared {
 pub(super) struct Index {
     /// Every period held, with its parent or zero.
     pub(super) parents: BTreeMap<Period, Period>,
+    /// The latest period whose file may be whole, and couldn't be read.
+    pub(super) unreadable: Option<Period>,
     pub(super) recent: BTreeMap<Period, Document>,
     pub(super) hints: Option<Arc<Hints>>,
     pub(super) replies: Replies,
@@ -195,7 +197,11 @@ impl Shared {
         if matches!(error, ArchiveError::Damaged { .. }) {
             self.disk.set_aside(period);
         }
-        self.index().parents.remove(&period);
+        let mut index = self.index();
+        index.parents.remove(&period);
+        if matches!(error, ArchiveError::File(_)) {
+            index.unreadable = index.unreadable.max(Some(period));
+        }
         error
     }
 }

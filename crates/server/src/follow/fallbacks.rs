@@ -15,7 +15,7 @@ use crate::{Archive, Gate};
 /// What the fallback caches have told an authority.
 #[derive(Debug)]
 pub enum FallbackNews {
-    /// It is newer than the archive's, and than the last one found.
+    /// It is newer than the archive's.
     Document(Document),
     /// There is no document to build on: every fallback has said so, or the network is new.
     Nothing,
@@ -33,19 +33,24 @@ pub async fn ask_fallbacks(network: Arc<Network>, archive: Archive, tell: impl F
     if first_round <= Period(1) || unheard.is_empty() {
         tell(FallbackNews::Nothing);
     }
-    let (mut newest, mut found) = (archive.subscribe(), None);
+    let (mut newest, mut found) = (archive.subscribe(), None::<Document>);
     while *newest.borrow_and_update() <= Some(first_round) {
         let stored = follower.learn_newest();
-        let held = [stored, found.clone()].into_iter().flatten();
-        let held = held.max_by_key(|document| document.period());
-        let asking = follower.ask_unheard(held.as_ref(), &mut unheard, &tell);
-        tokio::select! {
-            newer = asking => found = newer,
-            _ = newest.changed() => continue,
+        let newer = (found.clone()).filter(|it| it.period() > period_of(stored.as_ref()));
+        // Any document lets an authority vote. So one that has none isn't given an old one while
+        // a fallback that may have a newer is silent.
+        let may_be_used =
+            |it: &&Document| stored.is_some() || unheard.is_empty() || it.period() >= first_round;
+        if let Some(document) = newer.as_ref().filter(may_be_used) {
+            tell(FallbackNews::Document(document.clone()));
         }
-        match &found {
-            Some(document) => tell(FallbackNews::Document(document.clone())),
-            None => return,
+        let held = newer.or(stored);
+        if held.is_some() && unheard.is_empty() {
+            return;
+        }
+        tokio::select! {
+            newer = follower.ask_unheard(held.as_ref(), &mut unheard, &tell) => found = newer.or(found),
+            _ = newest.changed() => {}
         }
     }
 }
@@ -74,7 +79,8 @@ impl Follower {
                 unheard.retain(|cache| !search.denials.contains(cache));
                 match (held, unheard.is_empty()) {
                     (Some(_), true) => return None,
-                    (None, _) if told.replace(unheard.len()) != Some(unheard.len()) => {
+                    _ if self.archive.newest_period().is_some() => {}
+                    _ if told.replace(unheard.len()) != Some(unheard.len()) => {
                         report(unheard, tell);
                     }
                     _ => {}
@@ -94,7 +100,5 @@ fn report(unheard: &BTreeSet<Endpoint>, tell: &impl Fn(FallbackNews)) {
         return tell(FallbackNews::Nothing);
     }
     let names = Vec::from_iter(unheard.iter().map(Endpoint::to_string)).join(", ");
-    tracing::info!(
-        "it has no document, and these fallbacks haven't said whether they have one: {names}"
-    );
+    tracing::info!("it has no document, and these fallbacks haven't said what they have: {names}");
 }

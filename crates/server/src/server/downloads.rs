@@ -251,6 +251,8 @@ impl Downloads {
             }
         }
         match self.archive.after(held) {
+            // Authorities that lost their disks would take either answer for all that we have.
+            _ if self.archive.hides_a_newer_document() => self.shed("catching up", false),
             Some(item) => self.send(item, Lifetime::None, request).await,
             None if self.gate.is_open() => self.unchanged(),
             None => self.shed("catching up", false),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use lanternway_format::Period;
 use lanternway_format::testing::TestNetwork;
 use lanternway_net::Clock;
-use lanternway_server::{FallbackNews, Limits, ask_fallbacks};
+use lanternway_server::{Archive, FallbackNews, Limits, Server, ask_fallbacks};
 use tokio::io::AsyncWriteExt as _;
 use tokio::net::TcpSocket;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
@@ -88,12 +88,43 @@ async fn a_fallback_that_is_catching_up_has_not_said_that_it_has_nothing() {
 }
 
 #[tokio::test]
-async fn one_fallbacks_old_list_does_not_end_the_search_for_a_newer() {
-    let (behind, late) = (free_address(), free_address());
-    let test = network(&[behind, late]);
-    let (_behind, mut told) = (fallback(behind, &test, &[17]), Told::start(&test));
-    assert_eq!(told.next().await, Some(Period(17)));
-    let _late = fallback(late, &test, &[17, 19]);
+async fn one_fallbacks_old_list_is_not_used_while_another_is_silent() {
+    for (at_the_other, newest) in [(&[17, 19][..], 19), (&[], 17)] {
+        let (behind, late) = (free_address(), free_address());
+        let test = network(&[behind, late]);
+        let (_behind, mut told) = (fallback(behind, &test, &[17]), Told::start(&test));
+        told.assert_nothing_for(PERIOD).await;
+        let _late = fallback(late, &test, at_the_other);
+        assert_eq!(told.next().await, Some(Period(newest)));
+    }
+}
+
+#[tokio::test]
+async fn a_list_than_which_none_can_be_newer_is_used_at_once() {
+    let address = free_address();
+    let test = network_at(3, |file| {
+        file.fallbacks = [address, free_address()]
+            .map(|at| format!("http://{at}"))
+            .into();
+    });
+    let _current = fallback(address, &test, &[3]);
+    assert_eq!(Told::start(&test).next().await, Some(Period(3)));
+}
+
+#[tokio::test]
+async fn a_fallback_that_cannot_read_its_newest_list_does_not_say_that_it_has_none() {
+    let (address, folder) = (free_address(), tempfile::tempdir().unwrap());
+    let test = network(&[address]);
+    std::fs::create_dir(folder.path().join("18.snapshot")).unwrap();
+    let archive = Archive::open(folder.path(), &test.network, Clock::system()).unwrap();
+    let server = Server::bind(address, archive.clone(), Limits::default()).unwrap();
+    server.gate().open();
+    tokio::spawn(async { match server.serve(async |_| unreachable!()).await {} });
+    let mut told = Told::start(&test);
+    told.assert_nothing_for(PERIOD).await;
+    archive
+        .insert(chain(&test, [19], relays(10)).remove(0))
+        .unwrap();
     assert_eq!(told.next().await, Some(Period(19)));
 }
 
