@@ -199,6 +199,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Hidden documents, shown one by one, delay a round](hidden-documents-delay-a-round.md)
 - [A renamed peer was reported as down](a-renamed-peer-was-reported-down.md)
 - [A restored authority was never told that its key was revoked](a-restored-revoked-key-blamed-the-port.md)
+- [A program at a peer's old address won every race](an-old-address-won-every-race.md)
+- [A journaled body could not be read after a restart](a-journaled-body-lost-its-base.md)
+- [An overdue hand-over makes the worst round late](an-overdue-hand-over-makes-the-worst-round-late.md)
 
 ### The merge and the votes
 

@@ -18,7 +18,7 @@ use std::{
 
 use bytes::Bytes;
 use futures_util::{StreamExt as _, stream::FuturesUnordered};
-use lanternway_net::{Backoff, Endpoint, Stream, Tcp, Transport as _};
+use lanternway_net::{Backoff, Endpoint, Stream, Transport};
 use lanternway_protocol::{Input, Lane};
 use rustls::{
     AlertDescription, CertificateError,
@@ -64,10 +64,16 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(60);
 type Connection = tokio_rustls::client::TlsStream<Box<dyn Stream>>;
 
 /// Keeps a connection to the peer, and sends the channel's messages on it.
-pub(super) async fn maintain(channel: Arc<Channel>, addresses: Vec<Endpoint>, shared: Arc<Shared>) {
+pub(super) async fn maintain(
+    channel: Arc<Channel>,
+    (transport, addresses): (impl Transport, Vec<Endpoint>),
+    shared: Arc<Shared>,
+) {
     let mut dialler = Dialler {
         channel: &channel,
+        transport: &transport,
         addresses,
+        failed_at: None,
         shared: &shared,
         next_dial: Instant::now(),
         unfinished: None,
@@ -111,7 +117,10 @@ struct Progress {
 
 struct Dialler<'a> {
     channel: &'a Channel,
+    transport: &'a dyn Transport,
     addresses: Vec<Endpoint>,
+    /// Where a handshake has just failed.
+    failed_at: Option<Endpoint>,
     shared: &'a Shared,
     next_dial: Instant,
     /// When the last handshake's time ends and how long that was, if it came to no result.
@@ -166,7 +175,7 @@ impl Dialler<'_> {
             if let Some((ends, _)) = self.unfinished {
                 sleep_until(ends).await;
             }
-            let socket = self.reach().await;
+            let (address, socket) = self.reach().await;
             let now = Instant::now();
             let allowed = match self.unfinished {
                 Some((ended, mut allowed)) if now < ended + allowed.current() => {
@@ -188,29 +197,37 @@ impl Dialler<'_> {
                 }
                 Err(elapsed) => self.complain(&elapsed.into()),
             }
+            self.failed_at = Some(address);
         }
     }
 
     /// Starts TCP connections at a steady rate, without waiting for earlier ones, until one opens.
-    async fn reach(&mut self) -> Box<dyn Stream> {
+    async fn reach(&mut self) -> (Endpoint, Box<dyn Stream>) {
         let mut attempts = FuturesUnordered::new();
+        // Another program may answer at an address that the peer has left, and if that is the nearer it
+        // would win every race. So after a failed handshake the other addresses have a head start.
+        let held_back = self.failed_at.take().filter(|_| self.addresses.len() > 1);
+        let (transport, head_start) = (self.transport, Instant::now() + DIAL_TIMEOUT);
         let mut started = 0;
         loop {
             tokio::select! {
                 () = sleep_until(self.next_dial) => {
                     let long = started % DIALS_PER_LONG_DIAL == 0;
                     let limit = if long { LONG_DIAL_TIMEOUT } else { DIAL_TIMEOUT };
-                    // Try the addresses in turn, since another program may answer at one that the peer has
-                    // left.
                     if let Some(address) = self.addresses.first().cloned() {
-                        attempts.push(timeout(limit, async move { Tcp.connect(&address).await }));
                         self.addresses.rotate_left(1);
+                        if held_back.as_ref() != Some(&address) || Instant::now() >= head_start {
+                            attempts.push(timeout(limit, async move {
+                                let socket = transport.connect(&address).await?;
+                                Ok((address, socket))
+                            }));
+                            started += 1;
+                        }
                     }
-                    started += 1;
                     self.next_dial = Instant::now() + DIAL_INTERVAL;
                 }
                 Some(outcome) = attempts.next() => match outcome.map_err(io::Error::from).flatten() {
-                    Ok(socket) => return socket,
+                    Ok(reached) => return reached,
                     Err(error) => self.complain(&error),
                 },
             }

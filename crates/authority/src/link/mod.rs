@@ -25,7 +25,7 @@ use std::{
 
 use bytes::Bytes;
 use lanternway_format::{Epoch, Network, PublicKey, Signer, Trust, Word};
-use lanternway_net::{Clock, Endpoint};
+use lanternway_net::{Clock, Endpoint, Tcp};
 use lanternway_protocol::Lane;
 use tokio::{net::TcpListener, runtime::Handle, sync::watch, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
@@ -115,8 +115,11 @@ impl Links {
             let mut dial = |lane| {
                 let channel = channels.entry((identity, lane));
                 let channel = channel.or_insert_with(|| Channel::new(identity, &peer.name, lane));
-                let work =
-                    dial::maintain(channel.clone(), peer.addresses.clone(), self.shared.clone());
+                let work = dial::maintain(
+                    channel.clone(),
+                    (Tcp, peer.addresses.clone()),
+                    self.shared.clone(),
+                );
                 AbortOnDropHandle::new(self.runtime.spawn(work))
             };
             let start = || (peer.addresses.clone(), LANES.map(&mut dial));

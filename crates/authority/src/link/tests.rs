@@ -4,7 +4,7 @@ use lanternway_format::{
     Epoch, Height, KeyCertificate, Period, Timestamp,
     testing::{self, TestNetwork},
 };
-use lanternway_net::Clock;
+use lanternway_net::{Clock, Connecting, Transport};
 use lanternway_protocol::{Input, MAX_MESSAGE_BYTES};
 use tokio::{
     io::{AsyncReadExt as _, AsyncWriteExt as _},
@@ -387,4 +387,29 @@ async fn a_peer_too_busy_to_answer_is_sent_one_handshake_a_lane_at_a_time() {
         open.push(timeout(PATIENCE, busy.accept()).await.unwrap().unwrap());
     }
     assert!(started.elapsed() >= Duration::from_secs(2));
+}
+
+#[tokio::test]
+async fn a_near_program_at_a_peers_old_address_does_not_hide_its_far_new_one() {
+    struct Far(Endpoint);
+    impl Transport for Far {
+        fn connect<'a>(&'a self, server: &'a Endpoint) -> Connecting<'a> {
+            Box::pin(async {
+                if *server == self.0 {
+                    sleep(Duration::from_millis(400)).await;
+                }
+                Tcp.connect(server).await
+            })
+        }
+    }
+    let net = network();
+    let ((a, b), other) = (pair(&net), End::start(&net, &net.signers[2]));
+    let channel = Channel::new(b.identity, &"moved".parse().unwrap(), Lane::Round);
+    let route = (
+        Far(b.address.into()),
+        vec![b.address.into(), other.address.into()],
+    );
+    let dialling = dial::maintain(channel.clone(), route, a.links.shared.clone());
+    let _dialling = AbortOnDropHandle::new(tokio::spawn(dialling));
+    until(|| channel.traffic.up.load(Relaxed).then_some(())).await;
 }

@@ -213,11 +213,23 @@ impl Round {
     /// A later view may need this body from those who prepared it, even after they all restart.
     pub(super) fn journal_body(&mut self, cx: &Context, effects: &mut Effects, digest: Digest) {
         let record = BODY.of(digest);
-        if !self.journaled_bodies.contains(&record) {
+        if self.journaled_bodies.get(&record) != Some(&cx.newest_period()) {
             let encode = |_: &mut Effects| bodies::encode(cx.newest(), &self.bodies[&digest].0);
             let encoded = effects.timed(self.period(), Work::Encode, encode);
             effects.store(record.clone(), &encoded);
-            self.journaled_bodies.push(record);
+            self.journaled_bodies.insert(record, cx.newest_period());
+        }
+    }
+
+    /// A restart brings back only our newest document. So when a newer one comes in the round, the bodies
+    /// that may be decided are coded again.
+    pub(super) fn journal_prepared_bodies(&mut self, cx: &Context, effects: &mut Effects) {
+        for digest in self.bodies.keys().copied().collect::<Vec<_>>() {
+            let mut said = self.progress.prepare.iter().chain(&self.progress.commit);
+            let is_needed = self.is_agreed(digest) || said.any(|it| it.claim.subject == digest);
+            if is_needed && self.journaled_bodies.contains_key(&BODY.of(digest)) {
+                self.journal_body(cx, effects, digest);
+            }
         }
     }
 }

@@ -63,7 +63,8 @@ pub(crate) struct Round {
     requests: BTreeMap<Seat, Checked<ViewChange>>,
     /// Bodies that we merged or fetched, with the votes behind those we merged.
     bodies: BTreeMap<Digest, (UnverifiedDocument, Option<tally::Set>)>,
-    journaled_bodies: Vec<Record>,
+    /// Each with the period of our newest document when it was written, which it is coded against.
+    journaled_bodies: BTreeMap<Record, Period>,
     has_merged: bool,
     /// The votes on our newest document that we hold with all that they name.
     usable: BTreeMap<Seat, Signed>,
@@ -118,7 +119,7 @@ impl Round {
             proposal: None,
             requests: BTreeMap::new(),
             bodies: BTreeMap::new(),
-            journaled_bodies: Vec::new(),
+            journaled_bodies: BTreeMap::new(),
             has_merged: false,
             usable: BTreeMap::new(),
             own_ready: None,
@@ -154,7 +155,7 @@ impl Round {
             if let Ok(body) = bodies::decode(cx, &encoded, usize::MAX) {
                 round.bodies.insert(body.digest(), (body, None));
             }
-            round.journaled_bodies.push(record);
+            round.journaled_bodies.insert(record, cx.newest_period());
         }
         round.forget_revoked(cx);
         // We count our own claims as we do a peer's, so we must hear them again.
@@ -164,7 +165,7 @@ impl Round {
 
     /// Clears what the next round's records won't overwrite.
     pub fn close(self, effects: &mut Effects) {
-        for record in self.journaled_bodies {
+        for record in self.journaled_bodies.into_keys() {
             effects.forget(record);
         }
     }
@@ -259,6 +260,7 @@ impl Round {
         if self.is_published(cx) {
             return None;
         }
+        self.journal_prepared_bodies(cx, effects);
         if self.progress.decided.is_none() {
             let (wanted, bodies) = (self.wanted_votes(), &self.bodies);
             let body = |digest| bodies.get(&digest).map(|(body, _)| body);
