@@ -139,6 +139,17 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A stale journal was believed once the data folder was lost](a-stale-journal-on-one-host.md).
 - [A move by the manual convicted the mover of lying](a-move-by-the-manual-convicted-the-mover.md).
 - [An unwritable key folder went unnoticed until a hand-over](an-unwritable-key-folder.md).
+- [Voiding periods lost acknowledged uploads](voiding-lost-acknowledged-uploads.md).
+- [The old committee gave receipts that the new one never kept](receipts-of-the-old-committee.md).
+- [Receipts were given on a file that a failed sync had spoiled](receipts-after-a-failed-sync.md).
+- [An authority that crashed on a full disk did not start](no-start-on-a-full-disk.md).
+- [An upgrade from 0.1 after an abandoned one lost receipts](an-upgrade-after-an-abandoned-one.md).
+- [One start kept release 0.1 from starting again](no-way-back-to-0-1-after-a-hand-over.md).
+- [Release 0.2 does not start once a later one has taken an upload](no-way-back-to-0-2-after-an-upload.md).
+- [A pledge that had lost a byte stopped the start](a-shortened-pledge-stopped-the-start.md).
+- [A removed runtime folder silenced an authority until its restart](a-removed-folder-silenced-for-good.md).
+- [A liar's stamps grew without bound in an outage](a-liars-stamps-grew-in-an-outage.md).
+- [The outgoing authority reported an outage](the-leaver-reported-an-outage.md).
 
 ### Uploads and relays
 

@@ -16,4 +16,4 @@ A newcomer is [lost](three-lost-disks-undid-final-documents.md), and may count i
 
 ## Test
 
-`a_handover_undoes_no_final_document_though_the_leaver_is_cut_off`.
+`a_handover_undoes_no_final_document_though_the_leaver_is_cut_off`, and `a_late_newcomer_keeps_its_leaver_in_reach_and_counts_it`.

@@ -20,7 +20,7 @@ Peers store each seat's last vote too. That exposes a host whose folders were co
 
 ## Test
 
-`crates/protocol/tests/protocol/hosts.rs`.
+`crates/protocol/tests/protocol/hosts.rs`, and the model in `lab/model/src/hosts.rs`, which fails without any one of its four rules. The model was written after the code, from the same argument.
 
 ## Cost
 

@@ -5,16 +5,16 @@
 
 use std::{
     collections::VecDeque,
-    fmt,
+    fmt, mem,
     sync::{Arc, mpsc::Receiver},
     time::{Duration, Instant},
 };
 
-use lanternway_format::Document;
+use lanternway_format::{Document, Format};
 use lanternway_protocol::{Action, Event, StoragePlace, Work};
 use lanternway_server::Archive;
 use tokio_util::sync::CancellationToken;
-use tracing::{debug, warn};
+use tracing::{debug, error, warn};
 
 use crate::{
     inbox::Closed,
@@ -39,6 +39,8 @@ pub struct Committer {
     pub uploads: Arc<Uploads>,
     pub state: Arc<State>,
     pub stop: CancellationToken,
+    /// Whether it has published a document that release 0.1 can't read.
+    pub has_new_format: bool,
 }
 
 impl Committer {
@@ -77,14 +79,14 @@ impl Committer {
             }
         }
         if !changes.is_empty() {
-            persist(&self.state, &self.stop, || self.store.apply(&changes))?;
+            self.persist(|it| it.store.apply(&changes))?;
         }
         held.into_iter()
             .chain(publications)
             .try_for_each(|action| self.let_out(action))
     }
 
-    fn let_out(&self, action: Action) -> Result<(), Closed> {
+    fn let_out(&mut self, action: Action) -> Result<(), Closed> {
         match action {
             Action::Send { to, lane, bytes } => self.links.send(to, lane, bytes),
             Action::Reply { ticket, result } => self.uploads.answer(ticket, result),
@@ -102,14 +104,17 @@ impl Committer {
         Ok(())
     }
 
-    fn publish(&self, document: &Document) -> Result<(), Closed> {
+    fn publish(&mut self, document: &Document) -> Result<(), Closed> {
         self.state
             .record()
             .add_publication(document, self.state.clock.now());
         let started = Instant::now();
-        persist(&self.state, &self.stop, || {
-            self.archive.insert(document.clone()).map(drop)
-        })?;
+        self.persist(|it| it.archive.insert(document.clone()).map(drop))?;
+        // With this document there is no way back to the release that wrote them.
+        if document.body().format != Format::V1 && !mem::replace(&mut self.has_new_format, true) {
+            let protected = self.store.protect_old_pledges();
+            self.state.record().note("old pledges", protected);
+        }
         let (period, work, time) = (document.period(), Work::Store, started.elapsed());
         let took = Event::Took { period, work, time };
         self.state.record().add_event(took, self.state.clock.now());
@@ -118,30 +123,33 @@ impl Committer {
         debug!(round, uploads, bulk, "bytes sent to peers since the start");
         Ok(())
     }
-}
 
-/// Repeats a write until it succeeds or the authority stops.
-fn persist<E: fmt::Display>(
-    state: &State,
-    stop: &CancellationToken,
-    mut write: impl FnMut() -> Result<(), E>,
-) -> Result<(), Closed> {
-    loop {
-        let started = Instant::now();
-        let outcome =
-            write().map_err(|error| format!("{error}; the authority is silent until it can write"));
-        let took = started.elapsed();
-        if took > SLOW_WRITE {
-            warn!(
-                "a write took {took:.1?}, and messages and receipts waited for it; check the disk under data_dir"
-            );
+    /// Repeats a write until it succeeds or the authority stops.
+    fn persist<E: fmt::Display>(
+        &mut self,
+        mut write: impl FnMut(&mut Self) -> Result<(), E>,
+    ) -> Result<(), Closed> {
+        loop {
+            let started = Instant::now();
+            let outcome = write(self)
+                .map_err(|error| format!("{error}; the authority is silent until it can write"));
+            let took = started.elapsed();
+            if took > SLOW_WRITE {
+                warn!(
+                    "a write took {took:.1?}, and messages and receipts waited for it; check the disk under data_dir"
+                );
+            }
+            if self.state.record().note("storage", outcome).is_some() {
+                return Ok(());
+            }
+            if let Some(folder) = self.store.missing_folder() {
+                error!("{} is gone; start the authority again", folder.display());
+                return Err(Closed);
+            }
+            if self.stop.is_cancelled() {
+                return Err(Closed);
+            }
+            std::thread::sleep(RETRY_INTERVAL);
         }
-        if state.record().note("storage", outcome).is_some() {
-            return Ok(());
-        }
-        if stop.is_cancelled() {
-            return Err(Closed);
-        }
-        std::thread::sleep(RETRY_INTERVAL);
     }
 }

@@ -9,7 +9,8 @@ use lanternway_format::{Digest, binary};
 
 use crate::config::{self, FileError};
 
-const MAGIC: &[u8] = b"lanternway checked 1\n";
+/// The first line.
+pub const MAGIC: &[u8] = b"lanternway checked 1\n";
 
 /// What [`wrap`] adds.
 pub const OVERHEAD_BYTES: usize = MAGIC.len() + size_of::<Digest>();

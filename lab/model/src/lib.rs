@@ -10,6 +10,7 @@
 
 pub mod agreement;
 pub mod handover;
+pub mod hosts;
 pub mod replacement;
 pub mod suite;
 

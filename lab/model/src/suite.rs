@@ -8,6 +8,7 @@ use stateright::{Checker, Expectation, HasDiscoveries, Model};
 use crate::Committee;
 use crate::agreement::{self, Agreement, Restarts};
 use crate::handover::{self, Handover};
+use crate::hosts::{self, Hosts};
 use crate::replacement::{self, Replacement};
 
 /// One model at one size.
@@ -19,6 +20,8 @@ pub enum Case {
     Handover(Handover),
     /// Two hand-overs for one epoch.
     Replacement(Replacement),
+    /// One seat on several hosts.
+    Hosts(Hosts),
 }
 
 /// What a check found.
@@ -50,6 +53,8 @@ pub fn quick() -> Vec<Case> {
         change(Committee::FOUR, 2, 3, None),
         rivals(Committee::FOUR, 4, false, None),
         rivals(Committee::NINE, 1, true, None),
+        moves(1, 4, None),
+        moves(2, 3, None),
     ]
 }
 
@@ -63,6 +68,8 @@ pub fn large() -> Vec<Case> {
         round(Committee::FOUR, 4, Restarts::Never, None),
         change(Committee::NINE, 2, 2, None),
         rivals(Committee::NINE, 3, false, None),
+        moves(2, 4, None),
+        moves(3, 3, None),
     ]
 }
 
@@ -104,6 +111,10 @@ pub fn broken() -> Vec<Case> {
         four(1, Restarts::AnyDisk, Round::NoClockCheck),
         four(1, Restarts::AnyClocks, Round::NoDiskRecord),
         change(Committee::NINE, 2, 1, Some(Change::NoReleases)),
+        moves(1, 2, Some(hosts::Broken::AsFewPeersAfterALoss)),
+        moves(2, 4, Some(hosts::Broken::LostPeersCount)),
+        moves(2, 4, Some(hosts::Broken::ReplacedPeersCount)),
+        moves(2, 4, Some(hosts::Broken::NumbersNotPassedOn)),
         handed(2, Change::ReleasesOfAnyPeriod),
         handed(2, Change::PledgeOnDataDisk),
         handed(2, Change::PledgeCoversCommit),
@@ -175,6 +186,15 @@ fn rivals(
     })
 }
 
+fn moves(movers: usize, changes: u8, broken: Option<hosts::Broken>) -> Case {
+    Case::Hosts(Hosts {
+        committee: Committee::NINE,
+        movers,
+        changes,
+        broken,
+    })
+}
+
 impl fmt::Display for Case {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (
@@ -206,6 +226,16 @@ impl fmt::Display for Case {
                 format!("rival hand-overs, periods {periods}, lost disks {loses_disks}"),
                 broken.map(|rule| format!(", {rule:?}")),
             ),
+            Self::Hosts(Hosts {
+                committee,
+                movers,
+                changes,
+                broken,
+            }) => (
+                committee,
+                format!("seats with two hosts {movers}, changes of host {changes}"),
+                broken.map(|rule| format!(", {rule:?}")),
+            ),
             Self::Handover(Handover {
                 committee,
                 epochs,
@@ -231,6 +261,7 @@ impl Case {
         match self {
             Self::Agreement(model) => explore(model, threads),
             Self::Handover(model) => explore(model, threads),
+            Self::Hosts(model) => explore(model, threads),
             Self::Replacement(model) => explore(model, threads),
         }
     }

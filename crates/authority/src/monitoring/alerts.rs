@@ -28,6 +28,8 @@ pub fn health(state: &State, now: Timestamp) -> Result<String, String> {
     let used = newest.max(record.entered_before_start);
     if record.is_refused_as_revoked {
         Err("its peers refuse its signing key as revoked; restore newer `keys`, or run `keys rotate`".into())
+    } else if record.problems.contains_key(STORAGE) {
+        Err("its disk refuses writes".into())
     } else if let Some(recovery) = &record.recovery {
         Err(recovery.describe(&record.trust))
     } else if !record.caught_up {
@@ -42,8 +44,6 @@ pub fn health(state: &State, now: Timestamp) -> Result<String, String> {
         Err(format!(
             "period {used}, which starts at {start}, was used ahead of time; see \"Periods signed ahead of time\" in the manual"
         ))
-    } else if record.problems.contains_key(STORAGE) {
-        Err("its disk refuses writes".into())
     } else if !key.covers(schedule, round.max(Period(1))) {
         Err("its signing key is not certified for this period".into())
     } else if record.first_round.is_none() {

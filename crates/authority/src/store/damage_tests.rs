@@ -162,6 +162,32 @@ fn a_pledge_survives_a_flipped_bit() {
 }
 
 #[test]
+fn a_pledge_is_mended_whatever_is_cut_from_one_copy_or_added() {
+    let folders = Folders::in_memory();
+    let (keys, value) = (&folders.config.keys, b"a pledge");
+    fs::create_dir(keys).unwrap();
+    pledges::write(keys, "key", Some(value)).unwrap();
+    let path = keys.join("key.pledge");
+    let whole = fs::read(&path).unwrap();
+    for count in 1..=whole.len() / 2 {
+        let (cut, added) = (whole.len() - count, vec![0; count]);
+        for damaged in [
+            &whole[count..],
+            &whole[..cut],
+            &[&whole[..], &added].concat(),
+            &[&added, &whole[..]].concat(),
+        ] {
+            fs::write(&path, damaged).unwrap();
+            assert_eq!(
+                pledges::read_all(keys).unwrap(),
+                [("key".into(), Bytes::from_static(value))]
+            );
+            assert_eq!(fs::read(&path).unwrap(), whole);
+        }
+    }
+}
+
+#[test]
 fn a_pledge_with_both_copies_damaged_stops_the_start() {
     let folders = Folders::in_memory();
     drop(folders.fill());

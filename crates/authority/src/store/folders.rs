@@ -79,6 +79,11 @@ pub fn sync(folder: &Path) -> Result<(), FileError> {
         })
 }
 
+/// Makes this file's name durable.
+pub fn sync_parent(path: &Path) -> io::Result<()> {
+    File::open(path.with_file_name("."))?.sync_all()
+}
+
 /// Removes the file if it is there.
 pub fn remove(path: &Path) -> Result<(), FileError> {
     match fs::remove_file(path) {

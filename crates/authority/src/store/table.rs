@@ -1,25 +1,38 @@
 //! One file of keys and values, changed in durable transactions, and checked whole when opened.
+//!
+//! After a failed sync, Linux keeps the pages readable and never writes them. Later commits would rest on
+//! pages that a power cut takes away, and a new process can't tell that it happened. So a file is only ever
+//! changed by the run that made it, and until that run's first failure. Then a new one is written from memory.
 
 use std::{
     collections::BTreeMap,
+    fs,
     io::ErrorKind,
     panic::{AssertUnwindSafe, catch_unwind},
     path::{Path, PathBuf},
 };
 
 use bytes::Bytes;
-use lanternway_files::{checked, config::FileError, take_over};
+use lanternway_files::{checked, config::FileError};
 use lanternway_format::{Digest, PublicKey, Timestamp, binary};
 use redb::{
-    Database, DatabaseError, ReadableDatabase as _, ReadableTable as _, TableDefinition, TableError,
+    Database, ReadableDatabase as _, ReadableTable as _, StorageBackend as _, TableDefinition,
+    TableError, backends::InMemoryBackend,
 };
 use serde::{Deserialize, Serialize};
 use tracing::error;
+
+use super::folders;
 
 const RECORDS: TableDefinition<&str, &[u8]> = TableDefinition::new("records");
 const LABEL: TableDefinition<(), &[u8]> = TableDefinition::new("label");
 /// Files of release 0.1 have none.
 const SUMMARY: TableDefinition<(), &[u8]> = TableDefinition::new("summary");
+/// The count of commits, and the label's run, when this release last wrote the summary.
+const SUMMED_IN: TableDefinition<(), &[u8]> = TableDefinition::new("summed-in");
+
+/// The folder beside a file in which its successor is made.
+const NEW_FOLDER: &str = "new";
 
 /// Records are read once, at the start, so a cache would only hold copies.
 const CACHE_BYTES: usize = 1 << 20;
@@ -54,14 +67,12 @@ impl Summary {
 
 pub struct Table {
     path: PathBuf,
-    /// `None` after a failure: the library takes no more writes until it has checked the file.
+    /// `None` until the first write, and after a failure.
     database: Option<Database>,
     label: Option<Label>,
-    /// A copy of the file's content, from which a damaged file is written anew.
+    /// A copy of the file's content, from which it is written anew.
     records: BTreeMap<String, Bytes>,
     summary: Summary,
-    /// Whether the file was replaced, and doesn't have the records yet.
-    is_blank: bool,
     was_set_aside: bool,
 }
 
@@ -80,10 +91,9 @@ impl Table {
             label: None,
             records: BTreeMap::new(),
             summary: Summary::default(),
-            is_blank: false,
             was_set_aside: false,
         };
-        match with(path, &mut table.database, read) {
+        match attempt(|| read(path)) {
             Ok(content) => (table.label, table.records, table.summary) = content,
             Err(failure) => table.recover(failure)?,
         }
@@ -134,7 +144,7 @@ impl Table {
                 None => self.records.remove(*key),
             };
         }
-        (self.summary, self.is_blank) = (summary, false);
+        self.summary = summary;
         Ok(())
     }
 
@@ -150,26 +160,69 @@ impl Table {
         changes: &BTreeMap<&str, Option<&Bytes>>,
         summary: Summary,
     ) -> Result<(), Failure> {
-        let lacking = self.records.iter().take_while(|_| self.is_blank);
-        let lacking = lacking.map(|(key, value)| (&key[..], Some(value)));
-        let changes = changes.iter().map(|(key, value)| (*key, *value));
-        let label = self.label.as_ref().map(binary::seal);
-        with(&self.path, &mut self.database, |database| {
-            let transaction = database.begin_write()?;
-            let mut table = transaction.open_table(RECORDS)?;
-            for (key, value) in lacking.chain(changes) {
-                match value {
-                    Some(value) => table.insert(key, &value[..])?,
-                    None => table.remove(key)?,
-                };
+        let open = self.database.take();
+        let database = attempt(|| match open {
+            Some(database) => {
+                let changes = changes.iter().map(|(key, value)| (*key, *value));
+                self.commit(&database, changes, summary)?;
+                Ok(database)
             }
-            drop(table);
-            if let Some(label) = label {
-                transaction.open_table(LABEL)?.insert((), &label[..])?;
-            }
-            (transaction.open_table(SUMMARY)?).insert((), &binary::seal(&summary)[..])?;
-            Ok(transaction.commit()?)
-        })
+            None => self.write_anew(changes, summary),
+        })?;
+        self.database = Some(database);
+        Ok(())
+    }
+
+    /// The old file stays until the new one is durable.
+    fn write_anew(
+        &self,
+        changes: &BTreeMap<&str, Option<&Bytes>>,
+        summary: Summary,
+    ) -> Result<Database, redb::Error> {
+        let folder = self.path.with_file_name(NEW_FOLDER);
+        let new = folder.join(self.path.file_name().expect("it was joined to a folder"));
+        let write = || {
+            fs::create_dir(&folder)?;
+            let database = Database::builder()
+                .set_cache_size(CACHE_BYTES)
+                .create(&new)?;
+            let all = (self.records.iter()).map(|(key, value)| (&key[..], Some(value)));
+            let changes = changes.iter().map(|(key, value)| (*key, *value));
+            self.commit(&database, all.chain(changes), summary)?;
+            fs::rename(&new, &self.path)?;
+            Ok::<_, redb::Error>(database)
+        };
+        // Before, for what a crash has left. After, so that a failed try takes no room from the next.
+        let _ = fs::remove_dir_all(&folder);
+        let written = write();
+        let _ = fs::remove_dir_all(&folder);
+        let database = written?;
+        folders::sync_parent(&self.path)?;
+        Ok(database)
+    }
+
+    fn commit<'a>(
+        &self,
+        database: &Database,
+        changes: impl Iterator<Item = (&'a str, Option<&'a Bytes>)>,
+        summary: Summary,
+    ) -> Result<(), redb::Error> {
+        let transaction = database.begin_write()?;
+        let mut table = transaction.open_table(RECORDS)?;
+        for (key, value) in changes {
+            match value {
+                Some(value) => table.insert(key, &value[..])?,
+                None => table.remove(key)?,
+            };
+        }
+        drop(table);
+        if let Some(label) = &self.label {
+            (transaction.open_table(LABEL)?).insert((), &binary::seal(label)[..])?;
+            let summed_in = binary::seal(&(summary.commits, label.run));
+            (transaction.open_table(SUMMED_IN)?).insert((), &summed_in[..])?;
+        }
+        (transaction.open_table(SUMMARY)?).insert((), &binary::seal(&summary)[..])?;
+        Ok(transaction.commit()?)
     }
 
     /// Makes way for a new file if this one is damaged. Any other failure is an error.
@@ -181,7 +234,7 @@ impl Table {
         let aside = checked::set_aside(&self.path)?;
         let (path, aside) = (self.path.display(), aside.display());
         error!("{path} is damaged ({cause}), and was set aside as {aside}; check the hardware");
-        (self.is_blank, self.was_set_aside) = (true, true);
+        self.was_set_aside = true;
         Ok(())
     }
 
@@ -195,7 +248,20 @@ impl Table {
 
 type Content = (Option<Label>, BTreeMap<String, Bytes>, Summary);
 
-fn read(database: &Database) -> Result<Content, redb::Error> {
+/// Reads a copy in memory. The library writes to a file that it opens, which a full disk would refuse.
+fn read(path: &Path) -> Result<Content, redb::Error> {
+    let bytes = match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        read => read?,
+    };
+    let copy = InMemoryBackend::new();
+    copy.set_len(bytes.len() as u64)?;
+    copy.write(0, &bytes)?;
+    drop(bytes);
+    let database = Database::builder()
+        .set_cache_size(CACHE_BYTES)
+        .set_check_integrity_on_open(true)
+        .create_with_backend(copy)?;
     let damaged = |cause: &dyn ToString| redb::Error::Corrupted(cause.to_string());
     let transaction = database.begin_read()?;
     let single = |table| match transaction.open_table::<(), &[u8]>(table) {
@@ -206,7 +272,7 @@ fn read(database: &Database) -> Result<Content, redb::Error> {
     if label.is_none() && stated.is_none() {
         return Ok(Content::default());
     }
-    let label = binary::open(&label.unwrap_or_default()).map_err(|error| damaged(&error))?;
+    let label: Label = binary::open(&label.unwrap_or_default()).map_err(|error| damaged(&error))?;
     let (mut records, mut summary) = (BTreeMap::new(), Summary::default());
     for record in transaction.open_table(RECORDS)?.iter()? {
         let (key, value) = record?;
@@ -215,35 +281,23 @@ fn read(database: &Database) -> Result<Content, redb::Error> {
     }
     if let Some(stated) = stated {
         let stated: Summary = binary::open(&stated).map_err(|error| damaged(&error))?;
-        summary.commits = stated.commits;
-        if summary != stated {
+        // Release 0.1 changes the label and the records, and leaves the summary as it finds it.
+        let summed_in =
+            single(SUMMED_IN)?.and_then(|it| binary::open::<(u64, Timestamp)>(&it).ok());
+        let is_outdated =
+            summed_in.is_some_and(|(commits, run)| commits == stated.commits && run < label.run);
+        if summary.checksum == stated.checksum {
+            summary.commits = stated.commits;
+        } else if !is_outdated {
             return Err(damaged(&"its records' checksum is wrong"));
         }
     }
     Ok((Some(label), records, summary))
 }
 
-/// Does the work on the open file, which is left closed after any failure.
-fn with<T>(
-    path: &Path,
-    open_file: &mut Option<Database>,
-    work: impl FnOnce(&Database) -> Result<T, redb::Error>,
-) -> Result<T, Failure> {
-    let open = || {
-        Database::builder()
-            .set_cache_size(CACHE_BYTES)
-            .set_check_integrity_on_open(true)
-            .create(path)
-    };
-    let is_taken = |error: &_| matches!(error, DatabaseError::DatabaseAlreadyOpen);
-    let attempt = || {
-        let database = (open_file.take()).map_or_else(|| take_over(open, is_taken), Ok)?;
-        let outcome = work(&database)?;
-        *open_file = Some(database);
-        Ok(outcome)
-    };
+fn attempt<T>(work: impl FnOnce() -> Result<T, redb::Error>) -> Result<T, Failure> {
     // The library may panic on a page that was damaged after it checked the file.
-    match catch_unwind(AssertUnwindSafe(attempt)) {
+    match catch_unwind(AssertUnwindSafe(work)) {
         Ok(Ok(outcome)) => Ok(outcome),
         Ok(Err(error)) if is_damage(&error) => Err(Failure::Damaged(error.to_string())),
         Ok(Err(error)) => Err(Failure::Unusable(error)),
@@ -256,7 +310,8 @@ fn is_damage(error: &redb::Error) -> bool {
     match error {
         Io(error) => matches!(
             error.kind(),
-            ErrorKind::InvalidData | ErrorKind::UnexpectedEof
+            // The copy in memory answers a read past its end with the last of these.
+            ErrorKind::InvalidData | ErrorKind::UnexpectedEof | ErrorKind::InvalidInput
         ),
         DatabaseAlreadyOpen | PreviousIo | ValueTooLarge(_) => false,
         _ => true,

@@ -315,7 +315,7 @@ fn the_first_format_of_the_disk_opens() {
 }
 
 #[test]
-fn a_pledge_without_a_checksum_is_read_and_given_one() {
+fn a_pledge_without_a_checksum_is_read_and_given_one_once_there_is_no_way_back() {
     let folders = Folders::new();
     let path = folders.config.keys.join("pledge-1.pledge");
     fs::create_dir(&folders.config.keys).unwrap();
@@ -324,10 +324,112 @@ fn a_pledge_without_a_checksum_is_read_and_given_one() {
         (StoragePlace::Keys, "pledge-1".into()),
         vec![1, 7, 9].into(),
     )]);
-    assert_eq!(folders.open().unwrap().1, expected);
+    let (store, stored) = folders.open().unwrap();
+    assert_eq!(
+        (stored, fs::read(&path).unwrap()),
+        (expected.clone(), vec![1, 7, 9])
+    );
+    store.protect_old_pledges().unwrap();
+    drop(store);
     assert_eq!(
         fs::read(&path).unwrap(),
         checked::wrap(&[1, 7, 9]).repeat(2)
     );
     assert_eq!(folders.open().unwrap().1, expected);
+}
+
+/// Does to the data folder's table what a run of this release would do to it.
+fn run_release(folders: &Folders, keeps_summary_up: bool) {
+    let table = |name| redb::TableDefinition::<(), &[u8]>::new(name);
+    let path = folders.config.data_dir.join(DISK_FILE);
+    let mut label = Table::open(&path).unwrap().label().unwrap().clone();
+    label.run = label.run + Duration::from_secs(1);
+    let database = redb::Database::open(path).unwrap();
+    let transaction = database.begin_write().unwrap();
+    let insert = |name, value: Vec<u8>| {
+        transaction
+            .open_table(table(name))
+            .unwrap()
+            .insert((), &value[..])
+            .unwrap();
+    };
+    insert("label", binary::seal(&label));
+    if keeps_summary_up {
+        insert("summary", binary::seal(&(1000u64, [0u8; 32])));
+    }
+    let records = redb::TableDefinition::<&str, &[u8]>::new("records");
+    (transaction
+        .open_table(records)
+        .unwrap()
+        .insert("key", &b"changed"[..]))
+    .unwrap();
+    transaction.commit().unwrap();
+}
+
+#[test]
+fn what_release_0_1_wrote_after_this_one_is_no_damage_but_a_later_releases_wrong_checksum_is() {
+    for (keeps_summary_up, expected) in [(false, Some("changed".into())), (true, None)] {
+        let folders = Folders::new();
+        folders.run();
+        run_release(&folders, keeps_summary_up);
+        let mut stored = folders.open().unwrap().1;
+        assert_eq!(stored.remove(&(StoragePlace::Disk, "key".into())), expected);
+    }
+}
+
+/// A failed sync of an earlier run may have left pages that only seem to be on the disk.
+#[test]
+fn no_run_builds_on_the_file_of_another() {
+    let folders = Folders::new();
+    folders.run();
+    let path = folders.config.data_dir.join(DISK_FILE);
+    let other_name = path.with_file_name("before");
+    fs::hard_link(&path, &other_name).unwrap();
+    let before = fs::read(&path).unwrap();
+    folders.run();
+    assert!(fs::read(other_name).unwrap() == before && fs::read(path).unwrap() != before);
+}
+
+#[test]
+fn it_starts_on_a_disk_that_takes_no_writes_and_stores_once_it_does() {
+    let folders = Folders::new();
+    folders.run();
+    // No folder can be made in its place.
+    let obstacle = folders.config.data_dir.join("new");
+    fs::write(&obstacle, "").unwrap();
+    let (mut store, stored) = folders.open().unwrap();
+    assert_eq!(stored.len(), 3);
+    let changes = [change(StoragePlace::Journal, "other", Some("value"))];
+    assert!(store.apply(&changes).is_err());
+    fs::remove_file(obstacle).unwrap();
+    store.apply(&changes).unwrap();
+    drop(store);
+    assert_eq!(folders.open().unwrap().1.len(), 4);
+}
+
+#[test]
+fn a_write_to_a_folder_that_was_removed_fails_and_the_folder_is_named() {
+    let folders = Folders::new();
+    let (mut store, _) = folders.open().unwrap();
+    assert_eq!(store.missing_folder(), None);
+    let runtime_dir = folders.config.runtime_dir.as_deref().unwrap();
+    fs::remove_dir_all(runtime_dir).unwrap();
+    assert!(
+        store
+            .apply(&[change(StoragePlace::Journal, "key", None)])
+            .is_err()
+    );
+    assert_eq!(store.missing_folder(), Some(runtime_dir));
+}
+
+#[test]
+fn revocations_that_the_key_folder_does_not_take_stop_nothing() {
+    let folders = Folders::new();
+    let (mut store, _) = folders.open().unwrap();
+    for (key, is_stored) in [(REVOCATIONS_KEY, true), ("pledge-1", false)] {
+        fs::create_dir(folders.config.keys.join(format!("{key}.pledge"))).unwrap();
+        let outcome = store.apply(&[change(StoragePlace::Keys, key, Some("value"))]);
+        assert_eq!(outcome.is_ok(), is_stored);
+    }
+    assert!(store.check_key_folder().is_err());
 }

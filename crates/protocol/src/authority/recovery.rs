@@ -13,7 +13,20 @@ use crate::{
     witness,
 };
 
+/// How many pings may go unanswered before it stops voting.
+const PINGS_IN_TOUCH: u32 = 3;
+
 impl Authority {
+    /// Whether any peer has been heard lately. If all have turned to another host of our seat, none can tell
+    /// us so, and our vote would contradict that host's. It would be of no use without them anyway.
+    pub(super) fn is_in_touch(&self) -> bool {
+        let (cx, patience) = (&self.cx, PINGS_IN_TOUCH * self.cx.timing.ping);
+        cx.enough_peers() == 0
+            || self
+                .heard
+                .is_some_and(|at| cx.now.monotonic <= at + patience)
+    }
+
     pub(super) fn recover(&mut self) {
         // A new member catches up only once it is seated. Until then the old committee goes on
         // stamping uploads, and it would miss those.

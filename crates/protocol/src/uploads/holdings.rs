@@ -327,6 +327,11 @@ impl Holdings {
         }
     }
 
+    pub fn stamped_certificates(&self) -> impl Iterator<Item = Certificate> {
+        let stamped = self.proofs.values().filter(|it| it.stamped_from.is_some());
+        stamped.map(|proof| proof.certificate())
+    }
+
     pub fn get(&self, descriptor: &Digest) -> Option<&Upload> {
         self.uploads.get(descriptor)
     }

@@ -32,6 +32,14 @@ fn control_it_undoes_none_if_the_newcomer_has_followed_the_old_committee() {
     );
 }
 
+/// Its peers answer within its first 10 s, and the liars then fall silent.
+#[test]
+fn a_lost_authority_says_that_it_waits_for_peers_that_answered_too_early() {
+    let script = "1 0 down 6; 1 0 wipe 1; 1 5000 heal 6";
+    let faults = play(&script.parse().unwrap());
+    assert!(faults.contains_key(&Fault::AwaitsPeers), "{faults:?}");
+}
+
 // A voter that never saw the document which made its parent final.
 
 fn voter_loses(what: &str) -> String {

@@ -131,7 +131,11 @@ fn a_roll_that_liars_fill_with_the_same_uploads_starts_again_before_its_peers_ru
             let mut batch = rig.batch(some);
             batch.header.height = Height(START - 3 + height);
             batch.header.period = Period(START - 2 + period);
-            assert!(rig.hold(&rig.certify(batch)).unwrap().is_some());
+            // No one origin may have so many stamped again.
+            let origin = 1 + period as u8;
+            rig.forget();
+            rig.hear(origin, Message::Hold(rig.certify(batch))).unwrap();
+            assert_eq!(count!(rig.sent(origin), Message::Stamp { .. }), 1);
         }
         rig.wait(GRACE / 5);
         let end =

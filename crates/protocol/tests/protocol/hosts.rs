@@ -123,6 +123,17 @@ fn a_running_host_gives_way_to_one_that_started_later_until_it_is_restarted() {
 }
 
 #[test]
+fn a_host_that_its_peers_have_turned_from_does_not_vote() {
+    let mut rig = Rig::new();
+    rig.script(1..=8, |peer| peer.tells_time = false);
+    rig.wait_for_cut();
+    assert!(!rig.has_voted());
+    rig.script([5], |peer| peer.tells_time = true);
+    rig.wait(RESEND);
+    assert!(rig.has_voted());
+}
+
+#[test]
 fn it_takes_its_seat_back_from_a_thief_with_a_key_that_revokes_the_stolen_one() {
     let mut rig = Rig::new();
     displace(&mut rig);

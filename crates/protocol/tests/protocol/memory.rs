@@ -1,7 +1,7 @@
 //! How an authority finds out that it is lost, and what it then waits for.
 
-use lanternway_format::{Document, testing};
-use lanternway_protocol::{Input, Message, StoragePlace, Stored};
+use lanternway_format::{Document, Epoch, Handover, testing};
+use lanternway_protocol::{Action, Input, Message, StoragePlace, Stored};
 
 use crate::{
     relays::*,
@@ -232,4 +232,43 @@ fn a_stamp_from_just_before_a_loss_breaks_no_receipt() {
     assert!(nine.replies[&ticket].is_ok());
     nine.pass(2);
     assert!(nine.newest(1).period() == old.period() || shows_it(&nine.newest(1)));
+}
+
+/// The committee that it keeps links to beside the newest.
+fn epoch_in_reach(rig: &Rig) -> Option<Epoch> {
+    find!(rig.actions.iter().rev(), Action::Peers { epoch, .. } => *epoch)
+}
+
+#[test]
+fn a_leaver_stays_in_reach_for_one_more_document() {
+    let mut rig = Rig::new();
+    rig.publish_handover();
+    assert_eq!(epoch_in_reach(&rig), Some(Epoch(0)));
+    rig.pass(1);
+    assert_eq!(epoch_in_reach(&rig), Some(Epoch(1)));
+}
+
+/// Seat 8 is handed over while the newcomer is away, and seats 5 to 7 then go down.
+#[test]
+fn a_late_newcomer_keeps_its_leaver_in_reach_and_counts_it() {
+    let mut nine = Nine::with(|_| {});
+    let (rig, identity) = (Rig::new(), testing::key("newcomer", 0));
+    let handover = Handover {
+        member: testing::member(9, &identity),
+        approvals: Vec::new(),
+        ..rig.handover(START + 3, 0).handover
+    };
+    nine.give(0, Input::Handover(rig.approved(handover, 0)));
+    nine.pass(7);
+    assert_eq!(nine.newest(0).body().epoch(), Epoch(1));
+
+    let newcomer = nine.add(testing::signer(&identity, 1, 0), None);
+    nine.give(newcomer, Input::Document((*nine.newest(0)).clone()));
+    let six = [newcomer, 0, 1, 2, 3, 4];
+    assert!(!publish(&mut nine, &six));
+    assert_eq!(nine.hosts[newcomer].epoch_in_reach, Epoch(0));
+    nine.split(&[&six, &[newcomer, 8]]);
+    nine.wait(millis(3000));
+    assert!(publish(&mut nine, &six));
+    assert_eq!(nine.hosts[newcomer].epoch_in_reach, Epoch(1));
 }
