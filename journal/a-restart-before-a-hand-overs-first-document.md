@@ -13,3 +13,6 @@ the pledge, as `consents-EPOCH.pledge`. That is written only when a quorum is ne
 `the_six_confirmations_and_the_six_releases_outlast_its_disk`.
 
 **Cost.** About two more synced writes of 4 kB for each hand-over.
+
+**What is left.** The case as it was first played passed with this fix alone. A newcomer has since been made to catch up from six peers, or from five and its leaver, so that no upload is lost with the
+leaver's memory. With a dead leaver and three more down it therefore waits for a sixth, with or without a restart. The tests give it one that nobody else can reach.

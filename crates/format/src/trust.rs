@@ -7,8 +7,8 @@ use std::{
 
 use crate::{
     AnyDocument, Committee, Digest, Endorsement, Epoch, Format, Handover, HandoverError, Height,
-    KeyCertificate, Network, Period, PublicKey, Purpose, Revoked, Seat, Signature, Statement,
-    Verified, Word, keys::verify_all_by_zip_215, revocation::Revocations,
+    KeyCertificate, Member, Network, Period, PublicKey, Purpose, Revoked, Seat, Signature,
+    Statement, Verified, Word, keys::verify_all_by_zip_215, revocation::Revocations,
 };
 
 /// Signatures remembered as good. A key's certificate comes with all that it signs, and a whole
@@ -367,6 +367,15 @@ impl Trust {
     /// The committee of an epoch.
     pub fn committee_at(&self, epoch: Epoch) -> Option<&Arc<Committee>> {
         self.committees.get(epoch.index())
+    }
+
+    /// Whom an authority keeps links to, some of them repeated: the newest committee, that of `epoch`, and
+    /// the two after that. `epoch` may be the one before the committee that signs, and the next to sign may
+    /// not be the newest, if hand-overs are lined up.
+    pub fn members_to_link(&self, epoch: Epoch) -> impl Iterator<Item = &Member> {
+        let near = self.committees.iter().skip(epoch.index()).take(3);
+        let committees = [self.committee()].into_iter().chain(near);
+        committees.flat_map(|committee| committee.members())
     }
 
     /// Every hand-over known, oldest first.

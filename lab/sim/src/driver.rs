@@ -160,11 +160,7 @@ impl World<'_> {
                 self.facts.hosts[host].storage.synced.document = Some((*document).clone());
             }
             Action::Peers { trust, epoch } => {
-                let committees = trust
-                    .committee_at(epoch)
-                    .into_iter()
-                    .chain([trust.committee()]);
-                let members = committees.flat_map(|committee| committee.members());
+                let members = trust.members_to_link(epoch);
                 self.link(
                     host,
                     members

@@ -77,13 +77,7 @@ impl Roster {
     }
 
     fn others(&self) -> impl Iterator<Item = &Member> {
-        // `epoch` may be the one before the committee that signs, and the one after that may not be the
-        // newest, if hand-overs are lined up.
-        let near = [self.epoch, self.epoch.next(), self.epoch.next().next()];
-        let near = (near.into_iter()).filter_map(|epoch| self.trust.committee_at(epoch));
-        let committees = [self.trust.committee()].into_iter().chain(near);
-        committees
-            .flat_map(|committee| committee.members())
+        (self.trust.members_to_link(self.epoch))
             .filter(|member| member.identity != self.own_identity && !self.is_closed)
     }
 }
