@@ -45,6 +45,16 @@ impl Network {
         {
             return Err(NetworkError::Void(*void));
         }
+        // Clients would use one of two such lines, and the fingerprint would cover the other.
+        let mut keys = BTreeMap::new();
+        for (name, key) in &file.sealing_keys {
+            let url = name.strip_suffix(IDENTITY_SUFFIX);
+            let meaning = (plain_spelling(url.unwrap_or(name)), url.is_some());
+            let (first_name, first_key) = *keys.entry(meaning).or_insert((name, key));
+            if first_key != key {
+                return Err(NetworkError::TwoKeys(first_name.clone(), name.clone()));
+            }
+        }
         Ok(Self {
             id: Digest::of(file.identity_text().as_bytes()),
             schedule: Schedule {
@@ -308,6 +318,8 @@ pub enum NetworkError {
     Fallback(FieldError),
     #[error("`void` runs from period {} to {}; it must start at 1 or later, and not end before it starts", .0.first, .0.last)]
     Void(VoidPeriods),
+    #[error("`sealing_keys` gives one server two keys, as {0:?} and as {1:?}")]
+    TwoKeys(String, String),
     #[error("{0} is a private address, which the rest of a real network can't reach")]
     Private(String),
     #[error(transparent)]
