@@ -160,7 +160,7 @@ pub fn write_atomically(path: &Path, content: &[u8]) -> Result<(), FileError> {
 
 /// Only root can give a file away, and anyone else keeps it.
 #[cfg(unix)]
-fn give_to_owner(file: &File, of: &fs::Metadata) -> io::Result<()> {
+pub(crate) fn give_to_owner(file: &File, of: &fs::Metadata) -> io::Result<()> {
     use std::os::unix::fs::{MetadataExt as _, fchown};
     if file.metadata()?.uid() != of.uid() {
         let _ = fchown(file, Some(of.uid()), Some(of.gid()));

@@ -1,7 +1,7 @@
 //! Files that hold secrets.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, Write as _},
     path::Path,
 };
@@ -11,14 +11,28 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     checked,
-    config::{FileError, MAX_TOML_BYTES, folder_of, read_bytes, read_text},
+    config::{FileError, MAX_TOML_BYTES, folder_of, give_to_owner, read_bytes, read_text},
 };
 
 /// Durably creates a file that only its owner can read. Never replaces one.
+///
+/// It gets its folder's owner, so that a service can read what root makes for it.
 pub fn create_secret(path: &Path, content: &[u8]) -> Result<(), FileError> {
+    create(path, content, Owner::Folders)
+}
+
+enum Owner {
+    Folders,
+    Caller,
+}
+
+fn create(path: &Path, content: &[u8], owner: Owner) -> Result<(), FileError> {
     let folder = folder_of(path);
     let create = || -> io::Result<()> {
         let mut file = tempfile::NamedTempFile::new_in(folder)?;
+        if let Owner::Folders = owner {
+            give_to_owner(file.as_file(), &fs::metadata(folder)?)?;
+        }
         file.write_all(content)?;
         file.as_file().sync_all()?;
         file.persist_noclobber(path)?;
@@ -45,19 +59,18 @@ fn checksum(key: &SecretKey) -> String {
     hex::encode(&Digest::of(&key.expose_seed()).0[..4])
 }
 
-/// Saves a secret key with [`create_secret`].
+/// As [`create_secret`], for a key that stays the caller's wherever it is put, such as an identity key.
 pub fn create_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
+    create(path, key_text(key).as_bytes(), Owner::Caller)
+}
+
+fn key_text(key: &SecretKey) -> String {
     let file = KeyFile {
         format: 1,
         secret: hex::encode(key.expose_seed()),
         checksum: Some(checksum(key)),
     };
-    create_secret(
-        path,
-        toml::to_string(&file)
-            .expect("three plain fields")
-            .as_bytes(),
-    )
+    toml::to_string(&file).expect("three plain fields")
 }
 
 /// Reads what [`create_key`] wrote. No error quotes the file.
@@ -90,7 +103,7 @@ pub fn set_aside_damaged_key(path: &Path) -> Result<Option<FileError>, FileError
 /// Reads the key at `path`, first making one if there is none.
 pub fn read_or_create_key(path: &Path) -> Result<SecretKey, FileError> {
     if !path.exists() {
-        create_key(path, &SecretKey::generate())?;
+        create_secret(path, key_text(&SecretKey::generate()).as_bytes())?;
     }
     read_key(path)
 }
@@ -98,6 +111,20 @@ pub fn read_or_create_key(path: &Path) -> Result<SecretKey, FileError> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Only root can set this up, and only root could break it.
+    #[test]
+    fn a_services_key_gets_its_folders_owner_and_an_offline_key_does_not() {
+        use std::os::unix::fs::{MetadataExt as _, chown};
+        let folder = tempfile::tempdir().unwrap();
+        let owner = |path: &Path| fs::metadata(path).unwrap().uid();
+        let caller = owner(folder.path());
+        let _ = chown(&folder, Some(4002), None);
+        let [service, offline] = ["service", "offline"].map(|name| folder.path().join(name));
+        create_key(&offline, &read_or_create_key(&service).unwrap()).unwrap();
+        assert_eq!(owner(&service), owner(folder.path()));
+        assert_eq!(owner(&offline), caller);
+    }
 
     #[test]
     fn no_flipped_bit_makes_another_key() {

@@ -46,8 +46,7 @@ impl Output {
     /// Says why the command failed.
     pub fn refusal(&self, error: &anyhow::Error) -> ExitCode {
         let cause = format!("{error:#}");
-        // With both streams closed there is nobody left to tell, and the exit code remains.
-        let _ = writeln!(io::stderr(), "error: {cause}");
+        remark(format_args!("error: {cause}"));
         if self.json && !self.reported.load(Ordering::Relaxed) {
             let _ = print_line(json!({ "error": cause }));
         }
@@ -65,6 +64,11 @@ pub fn wrong_usage(error: &clap::Error) -> ExitCode {
         let _ = print_line(json!({ "error": error.to_string().trim_end() }));
     }
     ExitCode::from(2)
+}
+
+/// Prints a line to standard error. If that fails there is nobody left to tell, and the exit code remains.
+pub fn remark(line: impl Display) {
+    let _ = writeln!(io::stderr(), "{line}");
 }
 
 fn print_line(line: impl Display) -> anyhow::Result<()> {

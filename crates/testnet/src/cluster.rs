@@ -54,7 +54,11 @@ impl Cluster {
                     address,
                     cause,
                 };
-                self.ports.claim(address).map_err(taken)?;
+                // The nodes of a killed run may still be dying.
+                let is_taken =
+                    |error: &std::io::Error| error.kind() == std::io::ErrorKind::AddrInUse;
+                lanternway_files::take_over(|| self.ports.claim(address), is_taken)
+                    .map_err(taken)?;
             }
         }
         Ok(())

@@ -57,3 +57,18 @@ fn a_claimed_port_is_free_for_its_node_and_not_for_another_network() {
     drop(node);
     ours.claim(address).unwrap();
 }
+
+#[test]
+fn a_port_that_a_dying_node_still_holds_is_waited_for() {
+    let dir = tempfile::tempdir().unwrap();
+    let testnet = Testnet::found(dir.path(), &plan()).unwrap();
+    let nodes = testnet.authorities().to_vec();
+    let dying = TcpListener::bind(nodes[0].listens[0]).unwrap();
+    std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_millis(300));
+        drop(dying);
+    });
+    let mut cluster =
+        lanternway_testnet::Cluster::new(testnet, "unused".as_ref(), Ports::default());
+    cluster.claim_ports(&nodes).unwrap();
+}

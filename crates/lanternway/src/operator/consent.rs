@@ -1,8 +1,8 @@
 //! Shows an operator what their identity key is about to sign.
 
-use std::io::{self, IsTerminal};
+use std::io::{self, IsTerminal, Write as _};
 
-use anyhow::ensure;
+use anyhow::{Context as _, ensure};
 use clap::Args;
 
 #[derive(Args)]
@@ -15,11 +15,15 @@ pub struct Consent {
 impl Consent {
     /// Prints `terms` to standard error, and fails if a person at a terminal doesn't agree to them.
     pub fn ask(&self, terms: &str) -> anyhow::Result<()> {
-        eprintln!("Your identity key is to sign this:\n{terms}\n");
+        writeln!(
+            io::stderr(),
+            "Your identity key is to sign this:\n{terms}\n"
+        )
+        .context("nothing was signed, since the terms can't be shown")?;
         if self.yes || !io::stdin().is_terminal() || !io::stderr().is_terminal() {
             return Ok(());
         }
-        eprint!("Type yes to sign it: ");
+        write!(io::stderr(), "Type yes to sign it: ")?;
         let mut answer = String::new();
         io::stdin().read_line(&mut answer)?;
         ensure!(

@@ -4,7 +4,7 @@ use std::fmt::Write as _;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand};
 use lanternway_files::keyring::{
     CACHE_IDENTITY_FILE, CertificateFile, Keyring, create_private_dir,
@@ -19,7 +19,7 @@ use serde_json::json;
 use tracing::warn;
 
 use super::{check_absent, handover::Current};
-use crate::output::Output;
+use crate::output::{Output, remark};
 
 pub const EXAMPLE: &str = "Example:
   lanternway keys init --name alpha --url http://alpha.example.org:9030 \\
@@ -115,14 +115,14 @@ pub fn run(command: Command, output: &Output) -> anyhow::Result<()> {
             output.report(&object, format_args!("{key},{identity}"))
         }
         Command::Sealing { keys, replace } => {
-            if replace {
-                let retired = Keyring::new(&keys).retire_sealing_secret()?;
-                eprintln!(
+            let retired = replace.then(|| Keyring::new(&keys).retire_sealing_secret());
+            let (retired, key) = (retired.transpose()?, sealing_key(&keys)?);
+            if let Some(retired) = retired {
+                remark(format_args!(
                     "Restart the server to use the new key. Keep {} for as long as any network file in use names the old one.",
                     retired.display()
-                );
+                ));
             }
-            let key = sealing_key(&keys)?;
             output.report(&json!({ "sealing_key": key }), key)
         }
         Command::Rotate(renew) => renew.run(false, output),
@@ -178,8 +178,8 @@ impl Init {
         output.report(
             &json!({
                 "identity": identity.public(),
-                "public_file": public_file,
-                "signing_file": signing_file,
+                "public_file": public_file.to_string_lossy(),
+                "signing_file": signing_file.to_string_lossy(),
                 "until": until.to_string(),
             }),
             format_args!(
@@ -230,8 +230,8 @@ impl Renew {
         }
         output.report(
             &json!({
-                "signing_file": signing_file,
-                "revocation_file": revocation_file,
+                "signing_file": signing_file.to_string_lossy(),
+                "revocation_file": revocation_file.as_deref().map(Path::to_string_lossy),
                 "serial": serial,
                 "revokes_below": revokes_below,
                 "highest_earlier_serial": earlier.iter().map(|key| key.serial).max(),
@@ -246,19 +246,22 @@ impl Renew {
     /// document tell. Any of them may be lost or old.
     fn earlier_keys(&self, identity: &PublicKey) -> anyhow::Result<Vec<KeyCertificate>> {
         let (folder, record) = (&self.certify.keys, self.certify.record());
-        let mut earlier = Vec::new();
-        if let Some(signer) = Keyring::new(folder).find_signer()? {
-            ensure!(
-                signer.identity == *identity,
+        let signers = Keyring::new(folder).signers()?.into_iter();
+        let skip = |error: &_| warn!("{error}; going on without it");
+        let (own, others): (Vec<_>, Vec<_>) = signers
+            .filter_map(|signer| signer.inspect_err(skip).ok())
+            .partition(|signer| signer.identity == *identity);
+        if let ([], [.., other]) = (&own[..], &others[..]) {
+            bail!(
                 "{}: its keys are those of {}, and the identity key is {identity}",
                 folder.display(),
-                signer.identity,
+                other.identity,
             );
-            earlier.push(signer.certificate);
         }
+        let mut earlier: Vec<_> = own.iter().map(|signer| signer.certificate).collect();
         match record.exists().then(|| CertificateFile::read(&record)) {
             Some(Ok(file)) if file.identity == *identity => earlier.push(file.certificate),
-            Some(Err(error)) => warn!("{error}; going on without it"),
+            Some(Err(error)) => skip(&error),
             _ => {}
         }
         if let Some((network, document)) = self.network.clone().zip(self.document.clone()) {

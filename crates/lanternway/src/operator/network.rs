@@ -274,7 +274,7 @@ impl Assemble {
         let reachable = network.check_all_reachable();
         reachable.map_err(|error| anyhow::anyhow!("{error}; to rehearse, add --test-network"))?;
         config::write_atomically(&self.out, network.file().to_toml().as_bytes())?;
-        eprintln!("{FOUNDED_ONCE}\n");
+        crate::output::remark(format_args!("{FOUNDED_ONCE}\n"));
         Ok(network)
     }
 }

@@ -6,7 +6,7 @@ use lanternway_files::founding;
 use lanternway_files::keyring::Keyring;
 use tempfile::tempdir;
 
-use crate::support::{fail, run, succeed};
+use crate::support::{command, fail, run, succeed};
 
 #[path = "../support/ahead.rs"]
 mod ahead;
@@ -337,4 +337,54 @@ fn assembling_says_what_would_make_another_network() {
     let first = run(dir.path(), &line);
     assert!(first.stderr.contains("makes another network"), "{first:?}");
     fail(dir.path(), &line, 1, "makes another network");
+}
+
+#[test]
+fn a_file_that_gives_one_server_two_sealing_keys_is_refused() {
+    let dir = tempdir().unwrap();
+    found(dir.path());
+    let network = lanternway_files::read_network(&dir.path().join("network.toml")).unwrap();
+    let [own, other] = [0, 1].map(|seat| &network.founders().members()[seat].url);
+    let [own_key, other_key] = [own, other].map(|url| network.sealing_key(url).unwrap());
+    for (suffix, key) in [("", own_key), ("", other_key), (" identity", other_key)] {
+        let mut file = network.file().clone();
+        file.sealing_keys.insert(format!("{own}{suffix}"), own_key);
+        (file.sealing_keys).insert(format!("{}{suffix}", own.to_uppercase()), key);
+        fs::write(dir.path().join("two.toml"), file.to_toml()).unwrap();
+        let line = "network fingerprint two.toml";
+        match key == own_key {
+            true => drop(succeed(dir.path(), line)),
+            false => fail(dir.path(), line, 1, "gives one server two keys"),
+        }
+    }
+}
+
+#[test]
+fn a_standard_error_that_takes_no_writes_stops_no_command_halfway() {
+    let dir = tempdir().unwrap();
+    succeed(dir.path(), &init("a"));
+    for line in [
+        "keys sealing --keys a/keys --replace",
+        &format!("{ASSEMBLE} a.toml"),
+    ] {
+        let full = fs::OpenOptions::new().write(true).open("/dev/full");
+        let ended = command(dir.path(), line).stderr(full.unwrap()).output();
+        assert_eq!(ended.unwrap().status.code(), Some(0), "{line}");
+    }
+    assert!(dir.path().join("a/keys/sealing.key").exists());
+}
+
+#[test]
+fn a_key_is_renewed_beside_a_damaged_one_or_a_successors() {
+    let dir = tempdir().unwrap();
+    let file_of = |name| {
+        let made = succeed(dir.path(), &init(name));
+        dir.path().join(made["signing_file"].as_str().unwrap())
+    };
+    let (own, successors) = (file_of("a"), file_of("b"));
+    fs::write(own, "cut sh").unwrap();
+    let options = "--identity a/offline/identity.key --keys a/keys";
+    succeed(dir.path(), &format!("keys rotate {options}"));
+    fs::copy(successors, dir.path().join("a/keys/signing-4000000000.key")).unwrap();
+    succeed(dir.path(), &format!("keys revoke {options}"));
 }
