@@ -23,7 +23,8 @@ pub fn read_evidence(dir: &Path) -> Result<(SignedDescriptor, Receipt), FileErro
     Ok((descriptor, receipt))
 }
 
-pub(crate) fn write(
+/// Replaces what [`read_evidence`] reads.
+pub fn write(
     dir: &Path,
     descriptor: &SignedDescriptor,
     receipt: &Receipt,

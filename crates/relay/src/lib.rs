@@ -15,6 +15,6 @@ mod relay;
 mod settings;
 
 pub use error::RelayError;
-pub use evidence::read_evidence;
+pub use evidence::{read_evidence, write as write_evidence};
 pub use relay::{Outcome, Relay};
 pub use settings::Settings;

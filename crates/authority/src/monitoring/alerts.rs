@@ -1,7 +1,5 @@
 //! Decides what needs an operator's attention.
 
-use std::collections::BTreeSet;
-
 use lanternway_format::{Epoch, KeyRecord, Period, Timestamp};
 use lanternway_protocol::{Timing, Waiting};
 
@@ -125,16 +123,7 @@ pub fn raise(state: &State, status: &Status, record: &Record) -> Vec<Alert> {
         alerts.on_peer(status, peer, skew_ms);
     }
     alerts.on_revocations(state, status);
-    let accused: BTreeSet<_> = status.proofs.iter().map(|proof| &proof.accused).collect();
-    for name in accused {
-        let is_seated = status.authorities.iter().any(|peer| peer.name == *name);
-        let level = if is_seated {
-            Level::Critical
-        } else {
-            Level::Notice
-        };
-        alerts.add(level, format!("{name} signed two conflicting messages"));
-    }
+    alerts.0.extend(status.accusations());
     let lagging = status.caches.iter().filter(|cache| !cache.keeps_up());
     if let lagging @ 1.. = lagging.count() {
         let asked = status.caches.len();

@@ -1,7 +1,10 @@
 //! An authority's account of the network, from which the page, the metrics and `lanternway status`
 //! are all made. It is that authority's word, and is not signed.
 
-use std::{collections::BTreeMap, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use lanternway_format::{Digest, Handover, Period, PublicKey, Purpose, Timestamp, Word};
 use lanternway_protocol::{Step, Waiting};
@@ -75,6 +78,20 @@ impl Status {
     /// Whether to reboot the authority now, given what the network has to spare.
     pub fn reboot_advice(&self) -> String {
         self.reboot.advice(self.outlook.spare() > 0)
+    }
+
+    /// An alert for each authority that its proofs convict.
+    pub fn accusations(&self) -> Vec<Alert> {
+        let accused: BTreeSet<_> = self.proofs.iter().map(|proof| &proof.accused).collect();
+        let alert = |name: &Word| Alert {
+            level: match self.authorities.iter().any(|peer| peer.name == *name) {
+                true => Level::Critical,
+                false => Level::Notice,
+            },
+            own: false,
+            text: format!("{name} signed two conflicting messages"),
+        };
+        accused.into_iter().map(alert).collect()
     }
 
     /// How many of the caches that were asked give clients a current list, and what others give.

@@ -3,28 +3,19 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use clap::{Args, Subcommand};
-use lanternway_files::config;
+use clap::Subcommand;
 use lanternway_format::{
-    BatchHeader, Digest, Document, Entry, Epoch, Height, MAX_BATCH_LEAD, Period, Revoked, Standing,
-    Trust, Word, binary,
+    BatchHeader, Document, Entry, Height, MAX_BATCH_LEAD, Period, Revoked, Standing,
 };
-use lanternway_net::wire::PROOF_PREFIX;
-use lanternway_protocol::Equivocation;
-use serde::Serialize;
 use serde_json::json;
 
 use super::{
     merged::{self, Audited},
-    source::{self, Servers, Source},
-    table::{joined, printable},
+    proofs,
+    source::{self, Source},
+    table::joined,
 };
 use crate::output::Output;
-
-const MAX_PROOF_BYTES: u64 = 4096;
-
-/// Above what an authority keeps against a whole committee.
-const MAX_PROOFS_PER_SERVER: usize = 256;
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -50,7 +41,7 @@ pub enum Command {
     },
     /// Verify a proof that an authority signed two conflicting messages
     #[command(after_help = "Example:\n  lanternway audit proof --network network.toml proof")]
-    Proof(ProofOptions),
+    Proof(proofs::Options),
     /// Check that a relay was listed when its receipt promised
     #[command(after_help = "Example:\n  lanternway audit receipt --network network.toml relay-dir")]
     Receipt {
@@ -62,19 +53,11 @@ pub enum Command {
     },
 }
 
-#[derive(Args)]
-pub struct ProofOptions {
-    #[command(flatten)]
-    servers: Servers,
-    /// A proof, as a health page links to it; by default, all that the authorities hold
-    file: Option<PathBuf>,
-}
-
 pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     match command {
         Command::Merge { source, period } => merge(&source, period, output).await,
         Command::Chain { source, to } => chain(&source, to.map(Period), output).await,
-        Command::Proof(options) => proofs(&options, output).await,
+        Command::Proof(options) => proofs::run(&options, output).await,
         Command::Receipt { source, relay } => receipt(&source, &relay, output).await,
     }
 }
@@ -180,80 +163,15 @@ fn check_link(source: &Source<'_>, parent: &Document, child: &Document) -> anyho
         .with_context(broken)
 }
 
-#[derive(Serialize)]
-struct Conviction {
-    id: Digest,
-    accused: Word,
-    period: Period,
-    purpose: &'static str,
-    subjects: [Digest; 2],
-}
-
-async fn proofs(options: &ProofOptions, output: &Output) -> anyhow::Result<()> {
-    let mut trust = Trust::new(options.servers.network()?);
-    let (mut proofs, mut faults) = (Vec::<Conviction>::new(), Vec::new());
-    if let Some(file) = &options.file {
-        let refusal = || format!("{} proves nothing", file.display());
-        let proof =
-            read_proof(&config::read_bytes(file, MAX_PROOF_BYTES)?).with_context(refusal)?;
-        if proof.first.claim.epoch > Epoch(0) {
-            // Only to learn the hand-overs.
-            options.servers.statuses(&mut trust).await?;
-        }
-        proofs.push(convict(&proof, &trust).with_context(refusal)?);
-    } else {
-        for (server, status) in options.servers.statuses(&mut trust).await? {
-            let listed = status.iter().flat_map(|status| &status.proofs);
-            for id in listed.take(MAX_PROOFS_PER_SERVER).map(|proof| proof.id) {
-                if proofs.iter().any(|known| known.id == id) {
-                    continue;
-                }
-                let bytes = source::small(&server, &format!("{PROOF_PREFIX}{id}")).await;
-                match bytes.and_then(|bytes| convict(&read_proof(&bytes)?, &trust)) {
-                    Ok(conviction) => proofs.push(conviction),
-                    Err(error) => {
-                        faults.push(printable(format_args!(
-                            "{server} offers a bad proof: {error:#}"
-                        )));
-                        break;
-                    }
-                }
-            }
-        }
-    }
-    let verdicts = proofs.iter().map(|proof| {
-        let Conviction { accused, period, purpose, subjects: [first, second], .. } = proof;
-        format!("{accused} signed two different {purpose} messages for period {period}:\n  {first}\n  {second}")
-    });
-    let mut lines: Vec<_> = verdicts.chain(faults.clone()).collect();
-    if proofs.is_empty() {
-        lines.push("No authority that answered holds a good proof of equivocation".into());
-    }
-    output.report(
-        &json!({ "proofs": proofs, "faults": faults }),
-        lines.join("\n"),
-    )
-}
-
-fn read_proof(bytes: &[u8]) -> anyhow::Result<Equivocation> {
-    Ok(binary::open(bytes)?)
-}
-
-fn convict(proof: &Equivocation, trust: &Trust) -> anyhow::Result<Conviction> {
-    let (seat, claim) = (proof.verify(trust)?, proof.first.claim);
-    let committee = trust.committee_at(claim.epoch).expect("it was verified");
-    Ok(Conviction {
-        id: Digest::of_value(proof),
-        accused: committee.members()[seat.index()].name.clone(),
-        period: claim.period,
-        purpose: claim.purpose().label(),
-        subjects: [claim.subject, proof.second.claim.subject],
-    })
-}
-
 async fn receipt(options: &source::Options, relay: &Path, output: &Output) -> anyhow::Result<()> {
     let (descriptor, receipt) = lanternway_relay::read_evidence(relay)?;
     let (source, newest) = options.open().await?;
+    // The relay's own folder also has its secret key, so it can't be passed on.
+    if let Some(folder) = source.save
+        && folder.canonicalize()? != relay.canonicalize()?
+    {
+        lanternway_relay::write_evidence(folder, &descriptor, &receipt)?;
+    }
     let trust = source.trust_at(&newest);
     descriptor.verify(&source.network)?;
     let verify = |beside: &Document| {

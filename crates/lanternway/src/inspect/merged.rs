@@ -16,13 +16,13 @@ pub struct Audited {
 }
 
 impl Audited {
-    /// The document of `period`, or else `newest`.
+    /// The document of `period`, or else of the merge that was saved, or else `newest`.
     pub async fn find(
         source: &Source<'_>,
         newest: Document,
         period: Option<u64>,
     ) -> anyhow::Result<Self> {
-        let document = match period.map(Period) {
+        let document = match period.map(Period).or_else(|| source.saved_merge()) {
             Some(period) if period != newest.period() => source.document(period).await?,
             _ => newest,
         };

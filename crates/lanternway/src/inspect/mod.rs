@@ -1,8 +1,10 @@
 //! The commands that look into a running network: `status`, `explain` and `audit`.
 
+mod accounts;
 mod audit;
 mod explain;
 mod merged;
+mod proofs;
 mod sealing;
 mod source;
 mod status;

@@ -15,14 +15,13 @@ use anyhow::{Context, anyhow, bail, ensure};
 use bytes::Bytes;
 use clap::Args;
 use futures_util::future::join_all;
-use lanternway_authority::monitoring::{MAX_EVIDENCE_BYTES, Status, newest_period};
+use lanternway_authority::monitoring::{MAX_EVIDENCE_BYTES, newest_period};
 use lanternway_files::config;
 use lanternway_format::{
     Committee, Document, MAX_DOCUMENT_BYTES, Network, Period, Trust, UnverifiedDocument,
     UnverifiedLean,
 };
-use lanternway_net::wire::{BEFORE_PREFIX, NOW_QUERY};
-use lanternway_net::wire::{EVIDENCE_PREFIX, STATUS_PATH};
+use lanternway_net::wire::{BEFORE_PREFIX, EVIDENCE_PREFIX, NOW_QUERY};
 use lanternway_net::{
     Endpoint, Tcp,
     http::{self, StatusCode},
@@ -68,7 +67,8 @@ pub struct Options {
 
 pub struct Source<'a> {
     pub network: Arc<Network>,
-    options: &'a Options,
+    pub save: Option<&'a Path>,
+    saved: Option<&'a Path>,
     /// Those that answered, with the newest period that each claims, the furthest first.
     servers: Vec<(Endpoint, Period)>,
     faults: RefCell<Vec<String>>,
@@ -79,40 +79,8 @@ impl Servers {
         Ok(Arc::new(lanternway_files::read_network(&self.network)?))
     }
 
-    /// The status of each authority, found by following hand-overs from the founders.
-    pub async fn statuses(
-        &self,
-        trust: &mut Trust,
-    ) -> anyhow::Result<Vec<(Endpoint, anyhow::Result<Status>)>> {
-        let mut answers: Vec<(Endpoint, anyhow::Result<Status>)> = Vec::new();
-        loop {
-            let mut unasked = self.of(trust.committee());
-            unasked.retain(|server| answers.iter().all(|(asked, _)| asked != server));
-            if unasked.is_empty() {
-                break;
-            }
-            let asked =
-                join_all(unasked.iter().map(|server| status(server, trust.network()))).await;
-            for (server, status) in unasked.into_iter().zip(asked) {
-                let checked = status.and_then(|status| {
-                    *trust = trust.extended_as_recorded(&status.handovers)?;
-                    Ok(status)
-                });
-                answers.push((server, checked));
-            }
-        }
-        match &answers[..] {
-            [(server, Err(cause)), ..] if answers.iter().all(|(_, status)| status.is_err()) => {
-                bail!(
-                    "no authority gave its status; {server}: {}",
-                    printable(format_args!("{cause:#}"))
-                )
-            }
-            _ => Ok(answers),
-        }
-    }
-
-    fn of(&self, committee: &Committee) -> Vec<Endpoint> {
+    /// Where to ask the members of a committee.
+    pub fn of(&self, committee: &Committee) -> Vec<Endpoint> {
         match &self.from {
             Some(server) => vec![server.clone()],
             None => (committee.members().iter())
@@ -120,20 +88,18 @@ impl Servers {
                 .collect(),
         }
     }
-}
 
-async fn status(server: &Endpoint, network: &Network) -> anyhow::Result<Status> {
-    let status: Status = report(server, STATUS_PATH).await?;
-    ensure!(
-        status.format == Status::FORMAT,
-        "its status has format {}, which this release doesn't read",
-        status.format
-    );
-    ensure!(
-        status.network == network.id(),
-        "it belongs to another network"
-    );
-    Ok(status)
+    /// What the fallbacks' newest document says of the committee.
+    pub async fn trust_of_fallbacks(&self, network: Arc<Network>) -> anyhow::Result<Trust> {
+        let mut source = Source::new(network, None, None);
+        source.meet(&self.fallbacks(&source.network)).await;
+        Ok(source.trust_at(&source.newest().await?))
+    }
+
+    fn fallbacks(&self, network: &Network) -> Vec<Endpoint> {
+        let urls = network.fallbacks().iter().filter(|_| self.from.is_none());
+        urls.filter_map(|url| url.parse().ok()).collect()
+    }
 }
 
 /// One of an authority's JSON replies.
@@ -177,21 +143,14 @@ async fn get(server: &Endpoint, path: &str, limit_bytes: usize) -> anyhow::Resul
 impl Options {
     /// The source, and its newest document.
     pub async fn open(&self) -> anyhow::Result<(Source<'_>, Document)> {
-        let mut source = Source {
-            network: self.servers.network()?,
-            options: self,
-            servers: Vec::new(),
-            faults: RefCell::default(),
-        };
+        let network = self.servers.network()?;
+        let mut source = Source::new(network, self.save.as_deref(), self.saved.as_deref());
         if let Some(folder) = &self.saved {
-            let newest = source.document(newest_in(folder)?).await?;
+            let newest = source.document(newest_in(folder, DOCUMENT)?).await?;
             return Ok((source, newest));
         }
         let mut servers = self.servers.of(source.network.founders());
-        if self.servers.from.is_none() {
-            let fallbacks = source.network.fallbacks().iter();
-            servers.extend(fallbacks.filter_map(|url| url.parse().ok()));
-        }
+        servers.extend(self.servers.fallbacks(&source.network));
         source.meet(&servers).await;
         let newest = source.newest().await?;
         let mut successors = self.servers.of(source.trust_at(&newest).committee());
@@ -201,21 +160,36 @@ impl Options {
     }
 }
 
-fn newest_in(folder: &Path) -> anyhow::Result<Period> {
+fn newest_in(folder: &Path, kind: &str) -> anyhow::Result<Period> {
     let files = fs::read_dir(folder).with_context(|| folder.display().to_string())?;
     let periods = files.filter_map(|file| {
         let name = file.ok()?.file_name();
         name.to_str()?
-            .strip_suffix(DOCUMENT)?
+            .strip_suffix(kind)?
             .strip_suffix('.')?
             .parse()
             .ok()
     });
     let newest = periods.max().map(Period);
-    newest.with_context(|| format!("{} has no PERIOD.{DOCUMENT} file", folder.display()))
+    newest.with_context(|| format!("{} has no PERIOD.{kind} file", folder.display()))
 }
 
-impl Source<'_> {
+impl<'a> Source<'a> {
+    fn new(network: Arc<Network>, save: Option<&'a Path>, saved: Option<&'a Path>) -> Self {
+        Self {
+            network,
+            save,
+            saved,
+            servers: Vec::new(),
+            faults: RefCell::default(),
+        }
+    }
+
+    /// The newest period whose merge was saved. A saved folder also has whichever document was newest then.
+    pub fn saved_merge(&self) -> Option<Period> {
+        newest_in(self.saved?, EVIDENCE).ok()
+    }
+
     /// What a client knows once it holds this document.
     pub fn trust_at(&self, document: &Document) -> Trust {
         let mut trust = Trust::new(self.network.clone());
@@ -223,7 +197,7 @@ impl Source<'_> {
         trust
     }
 
-    /// The sources that gave something bad where another gave something good.
+    /// The sources that gave something bad, and were passed over.
     pub fn faults(&self) -> Vec<String> {
         self.faults.borrow().clone()
     }
@@ -275,7 +249,7 @@ impl Source<'_> {
                 named.period,
             )
         };
-        let parent = match self.options.saved {
+        let parent = match self.saved {
             Some(_) => self.document_if_held(named.period).await?,
             None => {
                 self.first_good(named.period, DOCUMENT, &path, rebuild)
@@ -347,7 +321,7 @@ impl Source<'_> {
         Ok(document)
     }
 
-    /// `None` only if every source says that it doesn't have it.
+    /// `None` if the sources don't have it.
     async fn first_good<T>(
         &self,
         period: Period,
@@ -360,7 +334,7 @@ impl Source<'_> {
         } else {
             MAX_DOCUMENT_BYTES
         };
-        if let Some(folder) = &self.options.saved {
+        if let Some(folder) = self.saved {
             let file = file_in(folder, period, kind);
             let read = || {
                 check(&config::read_bytes(&file, limit_bytes as u64)?)
@@ -373,34 +347,38 @@ impl Source<'_> {
     }
 
     /// The first reply that `check` accepts, given the newest period that its server claimed.
+    ///
+    /// `None` if most say that they don't have it, so that a few can neither fail an audit nor cut it short.
     async fn ask_in_turn<T>(
         &self,
         path: &str,
         limit_bytes: usize,
         check: impl Fn(&[u8], Period) -> anyhow::Result<T>,
     ) -> anyhow::Result<Option<T>> {
-        let mut faults = Vec::new();
+        let (mut faults, mut found) = (Vec::new(), None);
         for (server, claim) in &self.servers {
             let got = get(server, path, limit_bytes).await;
             match got.and_then(|bytes| bytes.map(|bytes| check(&bytes, *claim)).transpose()) {
-                Ok(Some(good)) => {
-                    for fault in faults {
-                        tracing::warn!("passed over {fault}");
-                        self.faults.borrow_mut().push(fault);
-                    }
-                    return Ok(Some(good));
-                }
                 Ok(None) => {}
+                Ok(good) => {
+                    found = good;
+                    break;
+                }
                 Err(error) if error.is::<config::FileError>() => return Err(error),
                 Err(error) => faults.push(printable(format_args!("{server}{path}: {error:#}"))),
             }
         }
-        ensure!(faults.is_empty(), "{}", faults.join("; "));
-        Ok(None)
+        let is_settled = faults.is_empty() || 2 * faults.len() < self.servers.len();
+        ensure!(found.is_some() || is_settled, "{}", faults.join("; "));
+        for fault in faults {
+            tracing::warn!("passed over {fault}");
+            self.faults.borrow_mut().push(fault);
+        }
+        Ok(found)
     }
 
     fn save(&self, period: Period, kind: &str, bytes: &[u8]) -> Result<(), config::FileError> {
-        let Some(folder) = &self.options.save else {
+        let Some(folder) = self.save else {
             return Ok(());
         };
         fs::create_dir_all(folder).map_err(|error| config::FileError::new(folder, error))?;

@@ -2,16 +2,17 @@
 
 use std::{collections::BTreeMap, fmt};
 
-use anyhow::Context;
 use clap::Args;
 use lanternway_authority::monitoring::{
-    Alert, Level, Outcome, Peer, Reboot, Round, SittingOut, Status,
+    Alert, Level, Peer, Proof, Reboot, Round, SittingOut, Status,
 };
-use lanternway_format::{Period, PublicKey, Span, Trust, Word};
+use lanternway_format::{Period, PublicKey, Span, Word};
 use lanternway_net::Endpoint;
 use serde::Serialize;
 
 use super::{
+    accounts::Accounts,
+    proofs,
     source::Servers,
     table::{joined, or_dash, printable, table},
 };
@@ -39,8 +40,9 @@ struct Report<'a> {
 struct Answer<'a> {
     server: &'a Endpoint,
     name: Option<&'a Word>,
+    /// The sitting member whose URL this is.
     #[serde(skip)]
-    identity: Option<PublicKey>,
+    seated: Option<PublicKey>,
     failure: Option<String>,
     newest: Option<Period>,
     sitting_out: Option<SittingOut>,
@@ -51,78 +53,55 @@ struct Answer<'a> {
 }
 
 pub async fn run(options: &Options, output: &Output) -> anyhow::Result<()> {
-    let mut trust = Trust::new(options.servers.network()?);
-    let asked = options.servers.statuses(&mut trust).await?;
-    let answered = asked
-        .iter()
-        .filter_map(|(server, status)| Some((server, status.as_ref().ok()?)));
-    let accounts: Vec<_> = answered.collect();
-    let (source, status) = most_agreed(&accounts).context("no authority has a URL")?;
-
-    let successors = trust.handovers().iter().map(|handover| &handover.member);
-    let members: Vec<_> = trust
-        .network()
-        .founders()
-        .members()
-        .iter()
-        .chain(successors)
-        .collect();
-    let answers = asked.iter().map(|(server, answer)| {
-        let member = members
-            .iter()
-            .rfind(|member| member.url.parse().ok().as_ref() == Some(server));
-        let alerts = answer.iter().flat_map(|status| &status.alerts);
+    let accounts = Accounts::gather(&options.servers).await?;
+    let (source, agreed) = accounts.most_agreed();
+    let answers = accounts.0.iter().map(|(server, answer)| {
+        let status = answer.as_ref().ok().map(|account| &account.status);
+        let alerts = status.iter().flat_map(|status| &status.alerts);
         Answer {
             server,
-            name: member.map(|member| &member.name),
-            identity: member.map(|member| member.identity),
+            name: agreed.member_at(server).map(|member| &member.name),
+            seated: agreed.sitting_at(server).map(|member| member.identity),
             failure: answer.as_ref().err().map(|cause| format!("{cause:#}")),
-            newest: answer.as_ref().ok().map(|status| status.newest),
-            sitting_out: answer.as_ref().ok().and_then(|status| status.sitting_out),
-            reboot: answer.as_ref().ok().map(|status| status.reboot),
-            reboot_advice: answer.as_ref().ok().map(Status::reboot_advice),
-            used_through: answer.as_ref().ok().map(|status| status.used_through),
+            newest: status.map(|status| status.newest),
+            sitting_out: status.and_then(|status| status.sitting_out),
+            reboot: status.map(|status| status.reboot),
+            reboot_advice: status.map(Status::reboot_advice),
+            used_through: status.map(|status| status.used_through),
             alerts: alerts.filter(|alert| alert.own).collect(),
         }
     });
     let wrong_sealing_keys = match options.servers.from {
         Some(_) => Vec::new(),
-        None => super::sealing::locked_out(trust.network(), trust.committee()).await,
+        None => super::sealing::locked_out(agreed.trust.network(), &agreed.sitting).await,
     };
     let report = Report {
         wrong_sealing_keys,
         source,
-        status,
+        status: &with_all_proofs(agreed.status.clone(), &accounts).await,
         answers: answers.collect(),
     };
     output.report(&report, &report)
 }
 
-/// One that was cut off blames everybody, and a liar anybody, so the account shown is the one whose
-/// verdicts on the rounds are shared most.
-fn most_agreed<'a>(accounts: &[(&'a Endpoint, &'a Status)]) -> Option<(&'a Endpoint, &'a Status)> {
-    let verdicts = |(_, status): &(_, &'a Status)| -> BTreeMap<_, _> {
-        let rounds = status.rounds.iter().take(Status::ROUNDS);
-        let seen = rounds.filter(|round| round.outcome != Outcome::Unseen);
-        seen.map(|round| {
-            let blamed: Vec<_> = round
-                .lapses()
-                .map(|(name, lapse)| (name, lapse.step))
-                .collect();
-            (round.period, (round.outcome, blamed))
-        })
-        .collect()
-    };
-    let all: Vec<_> = accounts.iter().map(verdicts).collect();
-    let support = |account: &(&'a Endpoint, &'a Status)| {
-        let own = verdicts(account);
-        let shared = all
+/// A proof speaks for itself, so one holder is enough.
+async fn with_all_proofs(mut status: Status, accounts: &Accounts) -> Status {
+    let is_news = |proof: &Proof| status.proofs.iter().all(|it| it.accused != proof.accused);
+    let (convictions, _) = proofs::collect(accounts, is_news).await;
+    status
+        .proofs
+        .extend(convictions.into_iter().map(|it| it.proof));
+    for accusation in status.accusations() {
+        if status
+            .alerts
             .iter()
-            .flatten()
-            .filter(|(period, verdict)| own.get(period) == Some(verdict));
-        shared.count()
-    };
-    accounts.iter().copied().rev().max_by_key(support)
+            .all(|it| it.own || it.text != accusation.text)
+        {
+            status.alerts.push(accusation);
+        }
+    }
+    status.alerts.sort_by_key(|alert| alert.level);
+    status
 }
 
 impl fmt::Display for Report<'_> {
@@ -220,9 +199,7 @@ impl Report<'_> {
         let mut alike: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for answer in &self.answers {
             let who = answer.who();
-            let mut peers = self.status.authorities.iter();
-            let is_seated = peers.any(|peer| Some(peer.identity) == answer.identity);
-            let failure = answer.failure.iter().filter(|_| is_seated);
+            let failure = answer.failure.iter().filter(|_| answer.seated.is_some());
             let failure = failure.map(|cause| (Level::Warning, format!("gave no status: {cause}")));
             let own = answer
                 .alerts
@@ -257,7 +234,7 @@ impl Report<'_> {
         let answer = self
             .answers
             .iter()
-            .rfind(|answer| answer.identity == Some(peer.identity));
+            .find(|answer| answer.seated == Some(peer.identity));
         let link = match peer.connected {
             _ if peer.identity == self.status.identity => "itself",
             true => "up",

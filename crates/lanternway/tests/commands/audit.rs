@@ -10,6 +10,7 @@ use lanternway_net::system_time;
 use lanternway_protocol::Evidence;
 
 use crate::saved::{PARENT, SAVED, Saved};
+use crate::stand_in::StandIn;
 use crate::support::{fail, succeed};
 
 /// A round that lists relay 1.
@@ -158,4 +159,45 @@ fn evidence_saved_in_format_1_is_still_checked() {
     let audit = succeed(dir, &format!("audit merge {SAVED}"));
     assert_eq!(audit["voters"].as_array().unwrap().len(), 9);
     assert!(audit["uploads"].as_u64() > Some(0));
+}
+
+/// Servers that hold the newest document alone. The first `failing` answer 500 to all else.
+fn serve(saved: &Saved, failing: usize) {
+    let mut file = saved.net.network.file().clone();
+    for (seat, member) in file.authorities.iter_mut().enumerate() {
+        let server = StandIn::start(PARENT + 1, if seat < failing { 500 } else { 404 });
+        server.serve_newest(&saved.child);
+        member.url = server.url;
+    }
+    file.fallbacks.clear();
+    saved.write("network.toml", file.to_toml());
+}
+
+#[test]
+fn a_few_failing_servers_are_named_and_fail_no_audit_but_most_do() {
+    let (saved, line) = (listing(), "audit chain --network network.toml");
+    serve(&saved, 4);
+    let faults = &succeed(saved.dir(), line)["faults"];
+    assert_eq!(faults.as_array().unwrap().len(), 4);
+    serve(&saved, 5);
+    fail(saved.dir(), line, 1, "it answered 500");
+}
+
+#[test]
+fn a_saved_folder_repeats_the_merge_that_was_saved() {
+    let saved = listing();
+    let later = Period(PARENT + 5);
+    saved.put(&saved.net.sign(saved.net.body(later, None, Vec::new())));
+    let audit = succeed(saved.dir(), &format!("audit merge {SAVED}"));
+    assert_eq!(audit["period"], PARENT + 1);
+}
+
+#[test]
+fn a_saved_folder_repeats_the_audit_of_a_receipt_without_the_relays_folder() {
+    let (saved, audit) = (listing(), "audit receipt --network network.toml");
+    serve(&saved, 0);
+    promise(&saved, 1, saved.child.period(), |_| {});
+    succeed(saved.dir(), &format!("{audit} --save kept ."));
+    let again = succeed(saved.dir(), &format!("{audit} --saved kept kept"));
+    assert_eq!(again["verdict"], "honoured");
 }

@@ -1,5 +1,6 @@
 //! The commands that need no running network.
 
+mod accounts;
 mod audit;
 mod explain;
 mod fixtures;
@@ -7,6 +8,7 @@ mod founding;
 mod handover;
 mod merge_order;
 mod saved;
+mod stand_in;
 #[path = "../support/mod.rs"]
 mod support;
 mod usage;

@@ -1,0 +1,241 @@
+//! `status` and `audit proof`, among authorities whose answers differ.
+
+use std::time::Duration;
+
+use lanternway_authority::monitoring::{Alert, Level, Outlook, Peer, Proof, Reboot, Status};
+use lanternway_format::testing::{self, TestNetwork};
+use lanternway_format::{Digest, Epoch, Handover, Period, Seat, binary};
+use lanternway_net::{system_time, wire};
+use lanternway_protocol::{Claim, Equivocation, Topic};
+use tempfile::TempDir;
+
+use crate::stand_in::{GONE, StandIn};
+use crate::support::{run, succeed};
+
+const STATUS: &str = "status --network network.toml";
+const PROOFS: &str = "audit proof --network network.toml";
+const WELL: &str = "Nothing needs attention";
+
+/// Nine founders, and a server to spare.
+struct Nine {
+    net: TestNetwork,
+    servers: Vec<StandIn>,
+    folder: TempDir,
+}
+
+impl Nine {
+    fn new() -> Self {
+        let nine = Self {
+            net: TestNetwork::new(system_time(), Duration::from_secs(60)),
+            servers: (0..10).map(|_| StandIn::start(5, 404)).collect(),
+            folder: tempfile::tempdir().unwrap(),
+        };
+        nine.write_network(|seat| &nine.servers[seat].url, &[]);
+        nine
+    }
+
+    fn write_network<'a>(&self, url: impl Fn(usize) -> &'a str, fallbacks: &[String]) {
+        let mut file = self.net.network.file().clone();
+        for (seat, member) in file.authorities.iter_mut().enumerate() {
+            member.url = url(seat).into();
+        }
+        file.fallbacks = fallbacks.into();
+        std::fs::write(self.folder.path().join("network.toml"), file.to_toml()).unwrap();
+    }
+
+    /// Gives the last seat to the authority of this number, which is 8 for a move.
+    fn handover(&self, epoch: u32, number: u8, url: &str) -> Handover {
+        let mut member = testing::member(number.into(), &testing::key("authority", number.into()));
+        member.url = url.into();
+        let mut handover = Handover {
+            epoch: Epoch(epoch),
+            from: Period(epoch.into()),
+            seat: Seat(8),
+            member,
+            approvals: Vec::new(),
+        };
+        for (seat, identity) in (0..6).zip(&self.net.identities) {
+            handover.approve(self.net.network.id(), Seat(seat), identity);
+        }
+        handover
+    }
+
+    /// Has a server say that all is well, after `epoch` of these hand-overs.
+    fn tell(
+        &self,
+        server: usize,
+        handovers: &[Handover],
+        epoch: usize,
+        edit: impl FnOnce(&mut Status),
+    ) {
+        let trust = self.net.trust().extended(&handovers[..epoch]).unwrap();
+        let peers = trust.committee().members().iter().map(|member| Peer {
+            name: member.name.clone(),
+            identity: member.identity,
+            connected: true,
+            clock_offset_ms: None,
+            round_trip_ms: None,
+            key_until: None,
+            key_due: false,
+            missed_rounds: 0,
+            merge_versions: Vec::new(),
+        });
+        let schedule = self.net.network.schedule();
+        let (period, authorities) = (Period(5), Vec::from_iter(peers));
+        let mut status = Status {
+            format: Status::FORMAT,
+            network: self.net.network.id(),
+            network_name: self.net.network.file().name.clone(),
+            identity: authorities[server.min(8)].identity,
+            now: schedule.valid_after(period),
+            period,
+            newest: period,
+            relays: 0,
+            merge_version: 4,
+            outlook: Outlook {
+                in_use: period,
+                valid_until: schedule.valid_until(period),
+                working: 9,
+                quorum: 6,
+                ..Outlook::default()
+            },
+            sitting_out: None,
+            reboot: Reboot::Costs(period),
+            used_through: period,
+            unhealthy: None,
+            alerts: Vec::new(),
+            authorities,
+            rounds: Vec::new(),
+            history: Vec::new(),
+            handovers: handovers.into(),
+            epoch,
+            caches: Vec::new(),
+            port: Vec::new(),
+            proofs: Vec::new(),
+            refusals: Vec::new(),
+        };
+        edit(&mut status);
+        self.servers[server].serve(wire::STATUS_PATH, serde_json::to_vec(&status).unwrap());
+    }
+
+    fn status(&self) -> String {
+        let outcome = run(self.folder.path(), STATUS);
+        assert_eq!(outcome.code, Some(0), "{outcome:#?}");
+        outcome.stdout
+    }
+}
+
+fn alert(own: bool, text: &str) -> Alert {
+    let (level, text) = (Level::Warning, text.into());
+    Alert { level, own, text }
+}
+
+#[test]
+fn one_that_missed_a_replaced_handover_discredits_nobody() {
+    let nine = Nine::new();
+    nine.tell(0, &[nine.handover(1, 9, GONE)], 0, |status| {
+        (status.newest, status.outlook) = (Period(1), Outlook::default());
+    });
+    (1..9).for_each(|seat| nine.tell(seat, &[nine.handover(1, 10, GONE)], 0, |_| {}));
+    let text = nine.status();
+    assert!(
+        text.contains(WELL) && text.contains("is of period 5"),
+        "{text}"
+    );
+}
+
+#[test]
+fn two_liars_in_the_first_seats_neither_hide_an_alert_nor_invent_one() {
+    let nine = Nine::new();
+    for seat in 0..9 {
+        let text = if seat < 2 { "invented" } else { "true" };
+        nine.tell(seat, &[], 0, |status| {
+            status.alerts.push(alert(false, text))
+        });
+    }
+    let text = nine.status();
+    assert!(
+        text.contains("warning: true") && !text.contains("invented"),
+        "{text}"
+    );
+}
+
+#[test]
+fn a_proof_is_shown_though_only_one_holds_it_and_the_accused_names_a_replaced_handover() {
+    let nine = Nine::new();
+    let vote = |subject: &[u8]| {
+        let claim = Claim {
+            topic: Topic::Vote { parent: Period(3) },
+            epoch: Epoch(0),
+            period: Period(4),
+            subject: Digest::of(subject),
+        };
+        claim.sign(&nine.net.network, &nine.net.signers[0], Seat(0))
+    };
+    let (first, second) = (vote(b"one"), vote(b"another"));
+    let proof = Equivocation { first, second };
+    let listed = |accused: &str| Proof {
+        id: Digest::of_value(&proof),
+        accused: accused.parse().unwrap(),
+        period: Period(4),
+        purpose: proof.first.claim.purpose(),
+    };
+    let pending = [nine.handover(1, 10, GONE)];
+    nine.tell(0, &[nine.handover(1, 9, GONE)], 0, |_| {});
+    (1..6).for_each(|seat| nine.tell(seat, &pending, 0, |_| {}));
+    nine.tell(6, &pending, 0, |it| it.proofs.push(listed("authority3")));
+    nine.tell(7, &pending, 0, |it| it.proofs.push(listed("authority0")));
+    let path = format!("{}{}", wire::PROOF_PREFIX, Digest::of_value(&proof));
+    nine.servers[7].serve(&path, binary::seal(&proof));
+
+    let text = nine.status();
+    assert!(text.contains("critical: authority0 signed two"), "{text}");
+    assert!(!text.contains("authority3 signed"), "{text}");
+    let audit = succeed(nine.folder.path(), PROOFS);
+    assert_eq!(audit["proofs"][0]["accused"], "authority0");
+    assert_eq!(audit["unanswered"], serde_json::json!(["authority8"]));
+}
+
+#[test]
+fn an_authority_that_moves_is_expected_only_where_it_sits() {
+    let nine = Nine::new();
+    (0..9).for_each(|seat| nine.tell(seat, &[nine.handover(1, 8, GONE)], 0, |_| {}));
+    assert!(nine.status().contains(WELL), "{}", nine.status());
+
+    let moved = [nine.handover(1, 8, &nine.servers[9].url)];
+    nine.servers[8].serve(wire::STATUS_PATH, "");
+    (0..8).for_each(|seat| nine.tell(seat, &moved, 1, |_| {}));
+    assert!(nine.status().contains("authority8 gave no status"));
+    nine.tell(9, &moved, 1, |_| {});
+    assert!(nine.status().contains(WELL), "{}", nine.status());
+}
+
+#[test]
+fn a_sitting_successor_is_asked_while_its_own_handover_is_pending() {
+    let nine = Nine::new();
+    let chain = [
+        nine.handover(1, 9, &nine.servers[9].url),
+        nine.handover(2, 10, GONE),
+    ];
+    (0..8).for_each(|seat| nine.tell(seat, &chain, 1, |_| {}));
+    nine.tell(9, &chain, 1, |it| it.alerts.push(alert(true, "trouble")));
+    assert!(
+        nine.status().contains("authority9 said: trouble"),
+        "{}",
+        nine.status()
+    );
+}
+
+#[test]
+fn a_fallback_tells_whom_to_ask_once_the_founders_have_gone() {
+    let nine = Nine::new();
+    let chain = [nine.handover(1, 9, &nine.servers[9].url)];
+    nine.tell(9, &chain, 1, |_| {});
+    let mut body = nine.net.body(Period(5), None, Vec::new());
+    body.handovers = chain.into();
+    let document = nine.net.trust().verify(nine.net.sign_by(body, 0..6));
+    nine.servers[0].serve_newest(&document.unwrap());
+    nine.write_network(|_| GONE, std::slice::from_ref(&nine.servers[0].url));
+    assert!(nine.status().contains("as authority9 sees it"));
+    succeed(nine.folder.path(), PROOFS);
+}
