@@ -4,8 +4,15 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 
 use lanternway_announce::{Description, Event};
+use lanternway_format::{Flags, Timestamp};
 use lanternway_server::{Archive, Checkup, Finding, Gate};
 use maud::{DOCTYPE, PreEscaped, html};
+
+const USABLE: Flags = Flags::RUNNING.union(Flags::VALID);
+
+/// The page loads itself again every half period, within these bounds.
+const MIN_REFRESH_S: u64 = 5;
+const MAX_REFRESH_S: u64 = 60;
 
 pub(crate) struct Status {
     pub(crate) network_name: String,
@@ -31,9 +38,11 @@ impl Status {
                 true => format!("the authorities refuse to list it: {error}"),
                 false => format!("it can't get listed: {error}"),
             }),
-            Event::Listed(..) => {
+            Event::Listed(_, flags, _) if flags.contains(USABLE) => {
                 Finding::good("it is listed, and the authorities' probes reach it")
             }
+            // The agent gives the reason, and doesn't repeat one that still holds.
+            Event::Listed(..) => return,
             Event::Unusable(_, reason) => {
                 Finding::bad(format!("it is listed, but clients don't use it: {reason}"))
             }
@@ -67,24 +76,33 @@ impl Status {
             1 => ("bad", "1 thing needs attention.".into()),
             count => ("bad", format!("{count} things need attention.")),
         };
+        let half_period_s = self.archive.schedule().length.as_secs() / 2;
+        let refresh_s = half_period_s.clamp(MIN_REFRESH_S, MAX_REFRESH_S);
+        // A browser shows the old page for as long as the next one doesn't come.
+        let expiry = format!("--expiry: {}s", 2 * refresh_s);
+        let now = Timestamp::from_secs(self.archive.now().as_secs());
         let page = html! {
             (DOCTYPE)
             html lang="en" {
                 head {
                     meta charset="utf-8";
                     meta name="viewport" content="width=device-width, initial-scale=1";
-                    meta http-equiv="refresh" content="60";
+                    meta http-equiv="refresh" content=(refresh_s);
                     title { (profile.nickname) " · " (self.network_name) " cache" }
                     link rel="icon" href="data:,";
                     style { (PreEscaped(include_str!("style.css"))) }
                 }
-                body {
+                body style=(expiry) {
                     h1 { (profile.nickname) }
                     p.note {
                         "A directory cache of the network " (self.network_name) ". It passes on "
                         "the signed list of relays, and carries nobody's traffic."
                     }
-                    p #verdict .(class) { (verdict) }
+                    div #headline {
+                        p #verdict .(class) { (verdict) }
+                        p #lost .bad { "This cache doesn't answer. What follows is out of date." }
+                    }
+                    p #seen .note { "As seen at " (now) "." }
                     @for (topic, findings) in &topics {
                         h2 { (topic) }
                         ul {
@@ -130,12 +148,14 @@ impl Status {
     }
 
     fn other_findings(&self) -> [(&'static str, Vec<Finding>); 3] {
-        let mut listing = vec![
-            self.listing
-                .lock()
-                .expect("no panic under the lock")
-                .clone(),
-        ];
+        let told = self
+            .listing
+            .lock()
+            .expect("no panic under the lock")
+            .clone();
+        // The agent speaks of receipts and of the newest list, and clients go by the one in use.
+        let disuse = self.disuse().filter(|_| told.is_good);
+        let mut listing = Vec::from_iter(disuse.into_iter().chain([told]));
         listing.extend(self.entry_findings());
         let mut reach = self.checkup.reach();
         if reach.is_empty() {
@@ -148,10 +168,27 @@ impl Status {
         ]
     }
 
+    /// Why the list in use sends no clients to it, if it lacks a usable entry.
+    fn disuse(&self) -> Option<Finding> {
+        let list = self.archive.document_in_use()?;
+        let lack = match list.body().entry(&self.description.get().profile.identity) {
+            Some(entry) if entry.is_usable() => return None,
+            Some(entry) => format!("doesn't give it {}", USABLE - entry.flags),
+            None => "doesn't have it".into(),
+        };
+        let period = list.period();
+        Some(Finding::bad(format!(
+            "clients don't pick it now: the list in use, of period {period}, {lack}"
+        )))
+    }
+
     /// What the authorities, which are outside the firewall, have found of a running cache.
     fn entry_findings(&self) -> Vec<Finding> {
-        let (own, newest) = (self.description.get().profile, self.archive.newest());
-        let entry = newest
+        let (own, in_use) = (
+            self.description.get().profile,
+            self.archive.document_in_use(),
+        );
+        let entry = in_use
             .as_ref()
             .and_then(|list| list.body().entry(&own.identity));
         let Some(entry) = entry.filter(|entry| entry.is_usable()) else {

@@ -191,6 +191,8 @@ async fn a_cache_with_an_old_disk_answers_no_client_until_it_has_caught_up() {
             StatusCode::SERVICE_UNAVAILABLE
         );
     }
+    let health = text(cache.address, "/health").await;
+    assert!(health.contains("; 0 turned away as busy"), "{health}");
     let _authority = authority(address, &test, &documents);
     assert_eq!(
         cache.first_answer("/v1/document").await.body(),
@@ -392,7 +394,7 @@ async fn a_cache_that_the_authorities_refuse_says_why_and_their_words_stay_text(
         let way = format!("ok: {} answers over {protocol}", cache.address);
         cache.says(&way).await;
     }
-    cache.says("ok: 1 downloads").await;
+    cache.says("ok: 1 download and").await;
     let page = cache.says("problem: the authorities refuse").await;
     for part in [
         "1 thing needs attention",
@@ -463,4 +465,31 @@ async fn a_listed_cache_says_if_it_fails_its_test_downloads() {
     entries[0].weight = 0;
     let _authority = authority(address, &test, &chain(&test, 1..=2, entries));
     cache.says("problem: no clients are sent to it").await;
+}
+
+#[tokio::test]
+async fn a_cache_is_not_well_while_the_list_in_use_keeps_clients_away() {
+    use lanternway_format::Flags;
+    for (flags, lack) in [(Flags::VALID, "Running"), (Flags::RUNNING, "Valid")] {
+        let address = free_address();
+        // Nothing answers its uploads, so its agent has nothing to tell.
+        let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let test = network(2, silent.local_addr().unwrap(), &[address]);
+        let cache = Cache::start(&test, &[]);
+        cache.first_answer("/metrics").await;
+        let key = read_key(&cache.folder.path().join("keys/identity.key")).unwrap();
+        let mut entries = relays(1);
+        let profile = &mut entries[0].profile;
+        (profile.role, profile.identity) = (lanternway_format::Role::Cache, key.public());
+        let next = test.body(Period(3), None, entries.clone());
+        entries[0].flags = flags;
+        let mut documents = chain(&test, 1..=2, entries);
+        documents.push(test.sign(test.body(next.period, documents.last(), next.entries)));
+        let _fallback = authority(address, &test, &documents);
+        let problem = "problem: clients don't pick it now: the list in use, of period 2";
+        let page = cache
+            .says(&format!("{problem}, doesn't give it {lack}"))
+            .await;
+        assert!(!page.contains("Nothing needs attention"), "{page}");
+    }
 }

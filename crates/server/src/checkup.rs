@@ -131,8 +131,9 @@ impl Checkup {
     pub fn served(&self) -> Finding {
         let recent = self.recent();
         Finding::good(format!(
-            "{} downloads and {:.1} MB in the last {}; {} turned away as busy",
+            "{} download{} and {:.1} MB in the last {}; {} turned away as busy",
             recent.replies,
+            if recent.replies == 1 { "" } else { "s" },
             recent.bytes as f64 / 1e6,
             Span::from(recent.at.elapsed()),
             recent.shed,

@@ -213,6 +213,12 @@ impl Archive {
         self.shared.index().in_use(current)
     }
 
+    /// The document that clients use now, if it is in memory.
+    pub fn document_in_use(&self) -> Option<Document> {
+        let (current, index) = (self.schedule().period_at(self.now()), self.shared.index());
+        index.recent.get(&index.in_use(current)?).cloned()
+    }
+
     /// What a client that holds `held` is sent during `current`: the document in use, else the next.
     pub(crate) fn update(&self, held: Period, current: Period) -> Option<Item> {
         let index = self.shared.index();

@@ -141,7 +141,7 @@ impl Downloads {
                     "that document or its parent is not held",
                 ),
             },
-            _ if !self.has_caught_up() => self.shed("catching up", true),
+            _ if !self.has_caught_up() => self.too_early(true),
             Download::Update(held) => match self.update(held, self.archive.now()) {
                 Some(item) => self.send(item, Lifetime::WhileInUse, request).await,
                 None => self.unchanged(),
@@ -252,7 +252,7 @@ impl Downloads {
         }
         match self.archive.after(held) {
             // Authorities that lost their disks would take either answer for all that we have.
-            _ if self.archive.hides_a_newer_document() => self.shed("catching up", false),
+            _ if self.archive.hides_a_newer_document() => self.too_early(false),
             Some(item) => self.send(item, Lifetime::None, request).await,
             None if self.gate.is_open() => self.unchanged(),
             None => self.shed("catching up", false),
@@ -426,9 +426,19 @@ impl Downloads {
         reply
     }
 
-    /// A swamped server sends thousands of these a second, so they have no needless header.
     pub(super) fn shed(&self, cause: &'static str, with_hints: bool) -> Response<Paced> {
         self.metrics.shed.inc();
+        self.unavailable(cause, with_hints)
+    }
+
+    /// Counted apart, since it says nothing of the load.
+    fn too_early(&self, with_hints: bool) -> Response<Paced> {
+        self.metrics.early.inc();
+        self.unavailable("catching up", with_hints)
+    }
+
+    /// A swamped server sends thousands of these a second, so they have no needless header.
+    fn unavailable(&self, cause: &'static str, with_hints: bool) -> Response<Paced> {
         let mut reply = Response::new(Paced::at_once(Bytes::from_static(cause.as_bytes())));
         *reply.status_mut() = StatusCode::SERVICE_UNAVAILABLE;
         if with_hints {

@@ -8,7 +8,7 @@ use lanternway_format::Period;
 use lanternway_net::datagram::{self, MAX_PARTS, OLD_MAX_PARTS, PART_BYTES};
 use lanternway_net::pull::Token;
 use lanternway_net::seal::{
-    Answer, AnswerKind, Ask, Blocks, Extent, Hint, Opened, Outline, ReplyWriter, SealingKey,
+    Answer, AnswerKind, Ask, Blocks, Extent, Opened, Outline, ReplyWriter, SealingKey,
 };
 
 use super::body::Paced;
@@ -72,7 +72,7 @@ pub(super) async fn reply(
                 let body = Paced::new(Content::Memory(delta.bytes), Some(transfer), sent_bytes);
                 return Response::new(body.sealed(start));
             }
-            Err(_) => (busy(downloads, Vec::new()), Bytes::new()),
+            Err(_) => (busy(downloads), Bytes::new()),
         },
         Offer::Word(kind) => (kind, Bytes::new()),
     };
@@ -121,7 +121,7 @@ pub(super) async fn reply_for_datagrams(
     let wait = match wait {
         _ if outline.length as usize <= room_bytes => Duration::ZERO,
         Ok(wait) => wait,
-        Err(_) => return reply(busy(downloads, Vec::new()), &[]),
+        Err(_) => return reply(busy(downloads), &[]),
     };
     downloads.metrics.deltas.inc();
     let sent_bytes = match wait > MAX_WAIT_WITH_START {
@@ -154,7 +154,9 @@ async fn offer(downloads: &Downloads, ask: &Ask, is_short: impl Fn(usize) -> boo
         archive, metrics, ..
     } = downloads;
     if !downloads.has_caught_up() {
-        return Offer::Word(busy(downloads, downloads.hints()));
+        metrics.early.inc();
+        let hints = downloads.hints();
+        return Offer::Word(AnswerKind::Busy { hints });
     }
     let Some(item) = item(downloads, ask) else {
         metrics.unchanged.inc();
@@ -162,7 +164,7 @@ async fn offer(downloads: &Downloads, ask: &Ask, is_short: impl Fn(usize) -> boo
         return Offer::Word(AnswerKind::Unchanged { newest });
     };
     let Some(finished) = archive.finished(item).await else {
-        return Offer::Word(busy(downloads, Vec::new()));
+        return Offer::Word(busy(downloads));
     };
     if item.form == Form::Snapshot {
         let outline = downloads.outline(item.target, &finished);
@@ -221,9 +223,9 @@ impl Delta {
     }
 }
 
-fn busy(downloads: &Downloads, hints: Vec<Hint>) -> AnswerKind {
+fn busy(downloads: &Downloads) -> AnswerKind {
     downloads.metrics.shed.inc();
-    AnswerKind::Busy { hints }
+    AnswerKind::Busy { hints: Vec::new() }
 }
 
 fn answer(downloads: &Downloads, kind: AnswerKind) -> Answer {
