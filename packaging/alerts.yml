@@ -50,7 +50,7 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "The clocks of {{ $labels.instance }} and {{ $labels.authority }} differ by {{ $value }} s; 10 s are tolerated" }
       - alert: LanternwayKeyExpiring
-        expr: max by (authority) (lanternway_peer_key_expiry_timestamp_seconds) - time() < 30 * 86400
+        expr: min by (authority) (lanternway_peer_key_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: { severity: warning }
         annotations: { summary: "The signing key of {{ $labels.authority }} expires in {{ $value | humanizeDuration }}" }
       - alert: LanternwayAuthorityTrouble

@@ -139,7 +139,12 @@ impl Committer {
                     "a write took {took:.1?}, and messages and receipts waited for it; check the disk under data_dir"
                 );
             }
-            if self.state.record().note("storage", outcome).is_some() {
+            if self
+                .state
+                .record()
+                .note(crate::record::STORAGE, outcome)
+                .is_some()
+            {
                 return Ok(());
             }
             if let Some(folder) = self.store.missing_folder() {

@@ -20,11 +20,7 @@ use lanternway_protocol::Input;
 use tokio::sync::watch;
 use tracing::{info, warn};
 
-use self::{
-    keys::KeyFolder,
-    scanner::Scanner,
-    version::{Version, version},
-};
+use self::{keys::KeyFolder, scanner::Scanner, version::LastRead};
 use crate::{
     Config,
     inbox::Source,
@@ -40,7 +36,7 @@ pub struct Files {
     links: Arc<Links>,
     config_file: PathBuf,
     started_with: Config,
-    config_version: Option<Version>,
+    config_read: LastRead,
     scanner: Scanner,
     keys: KeyFolder,
     order_given: Option<MergeOrder>,
@@ -67,7 +63,7 @@ impl Files {
             config_file: config_file.into(),
             keys: KeyFolder::new(started_with.keys.clone()),
             started_with,
-            config_version: None,
+            config_read: LastRead::default(),
             scanner: Scanner::default(),
 
             order_given: None,
@@ -104,12 +100,9 @@ impl Files {
     }
 
     fn poll_config(&mut self, policy: &mut Policy) -> bool {
-        let version = version(&self.config_file);
-        if version.is_some() && version == self.config_version {
+        let Some(loaded) = self.config_read.if_changed(&self.config_file, Config::load) else {
             return false;
-        }
-        self.config_version = version;
-        let loaded = Config::load(&self.config_file);
+        };
         let Some(config) = self.state.record().note("configuration", loaded) else {
             return false;
         };

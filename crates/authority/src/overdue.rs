@@ -14,7 +14,10 @@ pub async fn watch(state: Arc<State>) {
         let wait = schedule.deadline(period).since(state.clock.now());
         tokio::time::sleep(wait.min(schedule.length * 2) + Duration::from_millis(1)).await;
         let served = state.newest_period();
-        if served < period && state.clock.now() >= schedule.deadline(period) {
+        if served < period
+            && !state.network.is_void(period)
+            && state.clock.now() >= schedule.deadline(period)
+        {
             let round = rounds::round(&state.record(), period, state.clock.now());
             warn!(%period, "no document by the deadline{}", round.hindrance());
         }

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use lanternway_format::{Body, Epoch, Member, Network, Period, Signer};
 use lanternway_net::Clock;
 use lanternway_server::{Checkup, Finding};
-use tokio::{sync::watch, time::Instant};
+use tokio::sync::watch;
 
 use crate::{
     Config,
@@ -27,7 +27,6 @@ pub struct State {
     pub findings: Arc<Findings>,
     /// The judge's view, which shares `policy`, `list` and `findings`.
     pub knowledge: Arc<Knowledge>,
-    pub started: Instant,
     /// Set once the public port is open.
     pub checkup: OnceLock<Arc<Checkup>>,
     record: Mutex<Record>,
@@ -44,7 +43,6 @@ impl State {
             policy: knowledge.policy.clone(),
             list: knowledge.list.clone(),
             inbox: Arc::default(),
-            started: Instant::now(),
             findings: knowledge.findings.clone(),
             knowledge,
             checkup: OnceLock::new(),

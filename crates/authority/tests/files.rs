@@ -170,3 +170,24 @@ fn a_range_names_the_relays_inside_it_however_it_is_written() {
         assert_eq!(config.reject.name(&profile), is_named, "{ipv4} {ipv6}");
     }
 }
+
+#[test]
+fn keys_inside_the_data_folder_are_refused_however_they_are_spelled() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::create_dir(folder.path().join("data")).unwrap();
+    std::os::unix::fs::symlink("data", folder.path().join("link")).unwrap();
+    let file = folder.path().join("authority.toml");
+    for (keys, is_inside) in [
+        ("other/../data/keys", true),
+        ("link/keys", true),
+        ("data/../keys", false),
+    ] {
+        fs::write(&file, REQUIRED.replace("'keys'", &format!("'{keys}'"))).unwrap();
+        let refusal = Config::load(&file).err().map(|error| error.cause);
+        assert_eq!(
+            refusal.is_some_and(|it| it.contains("outside")),
+            is_inside,
+            "{keys}"
+        );
+    }
+}

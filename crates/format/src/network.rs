@@ -170,8 +170,13 @@ impl Network {
     /// Whether the period has no document, whatever was signed for it. Operators declare so of
     /// periods that authorities with wrong clocks used up ahead of time.
     pub fn is_void(&self, period: Period) -> bool {
+        self.void_around(period).is_some()
+    }
+
+    /// A run of [void](Self::is_void) periods that includes this one.
+    pub fn void_around(&self, period: Period) -> Option<&VoidPeriods> {
         let mut void = self.file.void.iter();
-        void.any(|void| (void.first..=void.last).contains(&period))
+        void.find(|void| (void.first..=void.last).contains(&period))
     }
 
     /// Whether private addresses are allowed, and the limits on an address lifted.

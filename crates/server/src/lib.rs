@@ -22,5 +22,5 @@ pub use follow::history::fill_history;
 pub use follow::sources::{FOLLOWERS_PER_AUTHORITY, Kind, Sources, search_step};
 pub use metrics::Metrics;
 pub use open_files::raise_open_files_limit;
-pub use sealing_key::read_sealing_key;
+pub use sealing_key::{read_sealing_key, temporary_sealing_key};
 pub use server::{Carrier, Gate, Limits, MAX_HEAD_BYTES, Server, text_reply};

@@ -6,7 +6,7 @@ use lanternway_files::config::FileError;
 use lanternway_format::Timestamp;
 use tracing::warn;
 
-use super::version::{Version, version};
+use super::version::LastRead;
 use crate::judge::BandwidthFile;
 
 const UNMEASURED: &str =
@@ -16,7 +16,7 @@ const UNMEASURED: &str =
 /// replacing it in two steps moves no weight.
 #[derive(Default)]
 pub struct Scanner {
-    version: Option<Version>,
+    last_read: LastRead,
     refusal: Option<String>,
     /// The last content that could be read.
     file: Option<Arc<BandwidthFile>>,
@@ -29,10 +29,11 @@ impl Scanner {
             *self = Self::default();
             return Ok(());
         };
-        let version = version(path);
-        if version.is_none() || version != self.version {
-            self.version = version;
-            self.refusal = self.read(path).err().map(|error| error.cause);
+        if let Some(loaded) = self.last_read.if_changed(path, BandwidthFile::load) {
+            self.refusal = loaded
+                .map(|file| self.take_up(path, file))
+                .err()
+                .map(|error| error.cause);
         }
         let is_stale = self.file.as_ref().is_some_and(|file| !file.is_fresh(now));
         let faults = [
@@ -61,14 +62,12 @@ impl Scanner {
         self.file.clone().filter(|file| !file.is_empty())
     }
 
-    fn read(&mut self, path: &Path) -> Result<(), FileError> {
-        let file = BandwidthFile::load(path)?;
+    fn take_up(&mut self, path: &Path, file: BandwidthFile) {
         let path = path.display();
         if let Some((first, count)) = file.skipped() {
             warn!("{path}: {first} (lines skipped: {count})");
         }
         self.file = Some(Arc::new(file));
-        Ok(())
     }
 }
 

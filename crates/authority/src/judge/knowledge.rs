@@ -21,8 +21,8 @@ pub(crate) struct Knowledge {
     pub list: watch::Sender<Option<Arc<Body>>>,
     pub findings: Arc<Findings>,
     pub unlisted: Arc<Unlisted>,
-    /// The thresholds behind the latest vote.
-    pub thresholds: watch::Sender<Thresholds>,
+    /// The thresholds behind the latest vote, if this run has voted.
+    pub thresholds: watch::Sender<Option<Thresholds>>,
     /// Why that vote gave an entry less weight than its age allows.
     pub held_back: watch::Sender<HashMap<PublicKey, &'static str>>,
     /// What this authority's port opens questions with.
@@ -42,7 +42,7 @@ impl Knowledge {
             list: watch::Sender::new(None),
             findings: Arc::default(),
             unlisted: Arc::default(),
-            thresholds: watch::Sender::new(Thresholds::ENOUGH),
+            thresholds: watch::Sender::default(),
             held_back: watch::Sender::default(),
             sealing_key: watch::Sender::default(),
             history: Mutex::default(),

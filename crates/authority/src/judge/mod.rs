@@ -220,7 +220,7 @@ impl lanternway_protocol::Judge for Judge {
             }
         }
         debug!(%period, ?thresholds);
-        self.knowledge.thresholds.send_replace(thresholds);
+        self.knowledge.thresholds.send_replace(Some(thresholds));
         opinions
     }
 

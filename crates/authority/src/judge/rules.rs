@@ -192,12 +192,13 @@ impl fmt::Display for Demand {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { has, needs, .. } = *self;
         let percent = |permille| f64::from(permille) / 10.0;
+        let periods = if has == 1 { "period" } else { "periods" };
         match self.measure {
             Measure::Measured => write!(f, "the scanner hasn't measured it"),
             Measure::Weight => write!(f, "weight {has} kB/s, needs {needs}"),
-            Measure::MeanRun => write!(f, "mean run of {has} periods, needs {needs}"),
+            Measure::MeanRun => write!(f, "mean run of {has} {periods}, needs {needs}"),
             Measure::Age => write!(f, "not yet listed for long enough"),
-            Measure::Known => write!(f, "known for {has} periods, needs {needs}"),
+            Measure::Known => write!(f, "known for {has} {periods}, needs {needs}"),
             Measure::Up => write!(f, "up {}%, needs {}%", percent(has), percent(needs)),
         }
     }

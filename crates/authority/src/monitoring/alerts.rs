@@ -1,26 +1,28 @@
 //! Decides what needs an operator's attention.
 
-use lanternway_format::{Epoch, KeyRecord, Period, Timestamp};
+use lanternway_format::{Epoch, KeyRecord, Period, PublicKey, Timestamp};
 use lanternway_protocol::{Timing, Waiting};
 
 use super::{
     Alert, Freshness, Level, Outcome, Peer, SittingOut, Span, Status, gather::STALE_PINGS,
+    participation::last_owed,
 };
 use crate::{
-    record::{MAX_PERIODS, Record},
+    record::{MAX_PERIODS, Record, STORAGE},
     state::State,
 };
 
-/// The part that [`Record::problems`] names while the disk refuses writes.
-const STORAGE: &str = "storage";
-
 /// Whether the authority serves the current list and can take part. Cheap enough for any rate.
-pub fn health(state: &State, now: Timestamp) -> Result<String, String> {
+///
+/// `linked` names the peers to which it has a link.
+pub fn health(state: &State, linked: &[PublicKey], now: Timestamp) -> Result<String, String> {
     seat(state, now)?;
     let newest = state.newest_period();
     let schedule = state.network.schedule();
     let (current, round) = (schedule.period_at(now), schedule.round_at(now));
     let key = state.signer.borrow().certificate;
+    let isolation = isolation(state, linked);
+    let owed = last_owed(&state.network, current);
     let record = state.record();
     let sitting_out = SittingOut::of(&record, now);
     let used = newest.max(record.entered_before_start);
@@ -44,12 +46,21 @@ pub fn health(state: &State, now: Timestamp) -> Result<String, String> {
         ))
     } else if !key.covers(schedule, round.max(Period(1))) {
         Err("its signing key is not certified for this period".into())
+    } else if key.serial < record.trust.revoked_below(&record.identity) {
+        Err(
+            "every signing key that it has is revoked; give it the new one, or run `keys rotate`"
+                .into(),
+        )
     } else if record.first_round.is_none() {
         Err("it doesn't vote until it has checked its clock against its peers'".into())
     } else if let Some(out) = sitting_out.filter(|out| newest < out.through) {
         Err(out.to_string())
-    } else if newest < current && now >= schedule.deadline(current) {
-        Err(format!("no document for period {current}"))
+    } else if newest < owed && now >= schedule.deadline(owed) {
+        Err(format!("no document for period {owed}"))
+    } else if let Some(isolation) = isolation {
+        Err(isolation)
+    } else if owed < current {
+        Ok(format!("serving period {newest}; period {current} is void"))
     } else if let Some(out) = sitting_out {
         Ok(format!("serving period {newest}; {out}"))
     } else if newest == Period(0) {
@@ -60,6 +71,22 @@ pub fn health(state: &State, now: Timestamp) -> Result<String, String> {
     } else {
         Ok(format!("serving period {newest}"))
     }
+}
+
+/// One link is enough to copy each document, and it takes a quorum's to help make one.
+fn isolation(state: &State, linked: &[PublicKey]) -> Option<String> {
+    let list = state.list.borrow().clone()?;
+    let record = state.record();
+    let committee = record.trust.committee_at(list.epoch())?;
+    let own = committee.seat_of(&record.identity)?;
+    let seats = linked.iter().filter_map(|peer| committee.seat_of(peer));
+    let (peers, needed) = (
+        seats.filter(|seat| *seat != own).count(),
+        committee.quorum() - 1,
+    );
+    (peers < needed && !list.voters.contains(&own)).then(|| {
+        format!("it reaches {peers} of its peers and needs {needed}, so the newest document lacks its vote; check its network and firewall")
+    })
 }
 
 /// Whether the network has this authority as a member.
@@ -101,9 +128,14 @@ pub fn peer_port(state: &State, status: &Status) -> Result<(), String> {
         .filter(|peer| peer.identity != status.identity);
     let linked: Vec<_> = others.filter(|peer| peer.connected).collect();
     let patience = Timing::new(state.network.schedule()).ping * STALE_PINGS;
+    // While its disk refuses writes it asks nothing, so no answer is to be expected.
+    let has_asked = {
+        let record = state.record();
+        !record.problems.contains_key(STORAGE) && record.speaks_since.elapsed() > patience
+    };
     let is_unreached = linked.len() > state.network.founders().liars()
         && linked.iter().all(|peer| peer.clock_offset_ms.is_none())
-        && state.started.elapsed() > patience;
+        && has_asked;
     match state.own_member() {
         Some(own) if is_unreached => Err(format!(
             "it reaches its peers, and none reaches it at {}; check `peer_listen` and the firewall",
@@ -211,14 +243,23 @@ impl Alerts {
                 ),
             );
         }
-        let waiting = status.rounds.first().and_then(|round| round.waiting);
+        let waiting = status.rounds.first().and_then(|round| {
+            round.waiting.filter(|reason| match reason {
+                // Once the round is over nothing says that these have passed. `health` knows if they haven't.
+                Waiting::Clock | Waiting::CatchingUp | Waiting::NoDocument | Waiting::Lost => {
+                    round.digest.is_none()
+                }
+                Waiting::SittingOut | Waiting::Void => false,
+                Waiting::NotSeated | Waiting::Key | Waiting::Displaced => true,
+            })
+        });
         if let Some(text) = status
             .sitting_out
             .map(|out| out.to_string())
             .filter(is_unsaid)
         {
             add(Level::Notice, text);
-        } else if let Some(reason) = waiting.filter(|reason| *reason != Waiting::SittingOut) {
+        } else if let Some(reason) = waiting {
             add(Level::Warning, format!("not voting: {reason}"));
         }
     }
@@ -238,6 +279,10 @@ impl Alerts {
                 );
             }
             Outcome::Late => self.add(Level::Warning, format!("period {period} was late")),
+            Outcome::Void => self.add(
+                Level::Notice,
+                format!("the network file declares period {period} void"),
+            ),
             _ => {}
         }
     }
@@ -327,7 +372,11 @@ impl Alerts {
                 left @ Span(1..) => (Level::Warning, format!("expires in {left}")),
                 _ => (Level::Critical, "has expired".into()),
             };
-            self.add(level, format!("the signing key of {name} {when}; its operator must run `lanternway keys rotate`"));
+            self.0.push(Alert {
+                level,
+                own: peer.identity == status.identity,
+                text: format!("the signing key of {name} {when}; its operator must run `lanternway keys rotate`"),
+            });
         }
     }
 

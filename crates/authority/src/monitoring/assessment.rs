@@ -11,7 +11,10 @@ use lanternway_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{judge::earned, state::State};
+use crate::{
+    judge::{Thresholds, earned},
+    state::State,
+};
 
 const MAX_REFUSED_UPLOADS: usize = 512;
 
@@ -34,6 +37,9 @@ pub struct Assessment {
     pub mean_run_periods: u32,
     /// The share of time that it was up, in thousandths.
     pub up_permille: u32,
+    /// Whether it hasn't voted since its start. The next five are then the figures that are always enough.
+    #[serde(default)]
+    pub is_before_first_vote: bool,
     /// The weight that its latest vote needed for `Fast`.
     pub fast_weight: u32,
     /// The mean run for `Stable`.
@@ -103,7 +109,8 @@ pub fn of(state: &State, refused: &RefusedUploads, identity: &PublicKey) -> Asse
     let rules = state.knowledge.rules();
     let cap = earned(&rules, rules.age(entry), policy.cap(role));
     let cap = file.map_or(cap, |_| cap.min(rules.get(UNMEASURED_WEIGHT)));
-    let thresholds = *state.knowledge.thresholds.borrow();
+    let voted_by = *state.knowledge.thresholds.borrow();
+    let thresholds = voted_by.unwrap_or(Thresholds::ENOUGH);
     let (uptime, own_figure) = {
         let history = state.history();
         (history.of(identity), history.own_figure(identity))
@@ -117,6 +124,7 @@ pub fn of(state: &State, refused: &RefusedUploads, identity: &PublicKey) -> Asse
         known_periods: uptime.known_periods(),
         mean_run_periods: uptime.mean_run_periods(),
         up_permille: uptime.up_permille(),
+        is_before_first_vote: voted_by.is_none(),
         fast_weight: thresholds.fast_weight,
         stable_run_periods: thresholds.stable_run_periods,
         guard_weight: thresholds.guard_weight,

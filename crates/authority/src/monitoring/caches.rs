@@ -30,8 +30,8 @@ pub(crate) async fn watch(state: Arc<State>) {
         let Some(list) = list else { continue };
         let sample = known(&state.network, &list).into_iter();
         let sample = sample.choose_multiple(&mut rand::rng(), MAX_ASKED);
+        let now = state.clock.now();
         let asked = sample.into_iter().map(async |(address, nickname)| {
-            let now = state.clock.now();
             let newest = newest_at(&address).await;
             CacheReading {
                 periods_behind: newest.map(|at| list.period.0.saturating_sub(at.0)),
@@ -42,7 +42,8 @@ pub(crate) async fn watch(state: Arc<State>) {
         });
         let mut readings = join_all(asked).await;
         readings.sort_by(|a, b| (a.keeps_up(), &a.address).cmp(&(b.keeps_up(), &b.address)));
-        state.record().caches = readings;
+        let mut record = state.record();
+        (record.caches, record.caches_asked_at) = (readings, Some(now));
     }
 }
 

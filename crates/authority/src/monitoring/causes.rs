@@ -39,7 +39,13 @@ pub fn of(state: &State, entry: &Entry, flag: Flags, now: Timestamp) -> Option<S
             let (weight, age) = (entry.weight, rules.age(Some(entry)));
             let measurement = Measurement::of(&profile.identity, file);
             let merits = Merits::new(weight, uptime, age, measurement, &rules);
-            let demands = state.knowledge.thresholds.borrow().demands(&merits);
+            let Some(thresholds) = *state.knowledge.thresholds.borrow() else {
+                return Some("no opinion until its first vote since it started".into());
+            };
+            if thresholds.undecided(&merits).contains(flag) {
+                return Some("no opinion until it has watched the relay for longer".into());
+            }
+            let demands = thresholds.demands(&merits);
             let unmet = demands
                 .iter()
                 .filter(|it| it.flags.contains(flag) && !it.is_met());

@@ -24,6 +24,7 @@ pub const STALE_PINGS: u32 = 4;
 
 /// `linked` names the peers to which this authority has a link.
 pub fn status(state: &State, linked: &[PublicKey], now: Timestamp) -> Status {
+    note_missing_links(&mut state.record(), linked, now);
     let record = state.record().clone();
     let list = state.list.borrow().clone();
     let schedule = state.network.schedule();
@@ -44,7 +45,16 @@ pub fn status(state: &State, linked: &[PublicKey], now: Timestamp) -> Status {
         let is_self = member.identity == record.identity;
         let mut keys = list.iter().flat_map(|list| &list.keys);
         let listed_key = keys.find(|key| key.seat == seat).map(|key| key.certificate);
-        let key = (is_self.then(|| state.signer.borrow().certificate)).or(listed_key);
+        // The `key` line keeps the highest serial, though a restored authority is back at an earlier key.
+        let publications = record
+            .periods
+            .values()
+            .rev()
+            .filter_map(|it| it.published.as_ref());
+        let used_key = (publications.filter(|it| it.epoch == committee.epoch()))
+            .find_map(|it| it.signers.get(&seat).copied());
+        let own_key = is_self.then(|| state.signer.borrow().certificate);
+        let key = own_key.or(used_key).or(listed_key);
         let clock = (record.clocks.get(&member.identity))
             .filter(|clock| now.since(clock.at) < Timing::new(schedule).ping * STALE_PINGS);
         Peer {
@@ -67,10 +77,20 @@ pub fn status(state: &State, linked: &[PublicKey], now: Timestamp) -> Status {
     let voters = rounds
         .first()
         .and_then(|round| voters_if_stalled(round, schedule, now));
+    let has_returned = |(seat, peer): &(usize, &Peer)| {
+        let missed = rounds.iter().find(|round| is_missing(round, *seat));
+        let unlinked = record.last_unlinked.get(&peer.identity);
+        let was_away = missed
+            .zip(unlinked)
+            .is_some_and(|(round, at)| *at >= round.cut);
+        peer.connected && !peer.is_working() && was_away
+    };
+    let returned = authorities.iter().enumerate().filter(has_returned).count();
     let outlook = outlook(
         schedule,
         list.as_deref(),
         &authorities,
+        returned,
         voters,
         committee.quorum(),
         now,
@@ -96,7 +116,7 @@ pub fn status(state: &State, linked: &[PublicKey], now: Timestamp) -> Status {
         newest,
         relays: list.as_ref().map_or(0, |list| list.relays().count()),
         merge_version: lanternway_merge::plan_after(list.as_deref()).next,
-        unhealthy: alerts::health(state, now).err(),
+        unhealthy: alerts::health(state, linked, now).err(),
         outlook,
         sitting_out: SittingOut::of(&record, now),
         reboot: Reboot::of(&record, newest, now),
@@ -108,6 +128,7 @@ pub fn status(state: &State, linked: &[PublicKey], now: Timestamp) -> Status {
         handovers: record.trust.handovers().to_vec(),
         epoch,
         caches: record.caches.clone(),
+        caches_asked_at: record.caches_asked_at,
         proofs: proofs
             .filter_map(|proof| describe(&record.trust, proof))
             .collect(),
@@ -117,11 +138,20 @@ pub fn status(state: &State, linked: &[PublicKey], now: Timestamp) -> Status {
     status
 }
 
+fn note_missing_links(record: &mut Record, linked: &[PublicKey], now: Timestamp) {
+    let successors = record.trust.handovers().iter().map(|it| &it.member);
+    let members = record.trust.network().founders().members().iter();
+    let identities = members.chain(successors).map(|member| member.identity);
+    let unlinked = identities.filter(|identity| !linked.contains(identity));
+    (record.last_unlinked).extend(unlinked.map(|identity| (identity, now)));
+}
+
 /// `voters` is how many have voted, if the open round should have had its votes by now.
 fn outlook(
     schedule: &Schedule,
     list: Option<&Body>,
     peers: &[Peer],
+    returned: usize,
     voters: Option<usize>,
     quorum: usize,
     now: Timestamp,
@@ -132,17 +162,16 @@ fn outlook(
     });
     let in_use = in_use.filter(|period| *period <= schedule.period_at(now));
     let in_use = in_use.unwrap_or_default();
+    let working = peers.iter().filter(|peer| peer.is_working()).count();
     let unreached = peers.iter().filter(|peer| !peer.connected).count();
     Outlook {
         now,
         in_use,
         valid_until: schedule.valid_until(in_use),
         usable_until: schedule.usable_until(in_use),
-        working: peers
-            .iter()
-            .filter(|peer| peer.is_working())
-            .count()
-            .min(voters.unwrap_or(usize::MAX)),
+        working: working.min(voters.unwrap_or(usize::MAX)),
+        // While a round lacks votes, whoever is back has had the chance to give one.
+        returned: voters.map_or(returned, |_| 0),
         quorum,
         is_cut_off: unreached >= quorum,
     }
@@ -164,12 +193,17 @@ fn is_due(key: &KeyCertificate, now: Timestamp) -> bool {
     now + KEY_NOTICE.min(life / 3) >= Timestamp::from_secs(key.until)
 }
 
+fn is_missing(round: &Round, seat: usize) -> bool {
+    round.seats[seat].lapse.is_some_and(|lapse| lapse.missing)
+}
+
 fn missed_rounds(newest_first: &[Round], seat: usize) -> usize {
-    let is_missing = |round: &&Round| round.seats[seat].lapse.is_some_and(|lapse| lapse.missing);
+    let mut rounds = (newest_first.iter())
+        .filter(|it| it.outcome != Outcome::Void)
+        .peekable();
     // The newest round may be too young to tell.
-    let is_untold = |round: &&Round| !is_missing(round) && !round.seats[seat].signed;
-    let untold = newest_first.iter().take(1).filter(is_untold).count();
-    newest_first[untold..].iter().take_while(is_missing).count()
+    rounds.next_if(|round| !is_missing(round, seat) && !round.seats[seat].signed);
+    rounds.take_while(|round| is_missing(round, seat)).count()
 }
 
 fn sample(record: &Record, round: &Round) -> Sample {
@@ -181,7 +215,7 @@ fn sample(record: &Record, round: &Round) -> Sample {
         relays: published.map(|published| published.relays),
         margin_ms: published
             .filter(|_| round.outcome != Outcome::Unseen)
-            .map(|published| Span::between(published.at, deadline).0),
+            .and_then(|published| Some(Span::between(published.at?, deadline).0)),
     }
 }
 

@@ -4,16 +4,18 @@
 const main = document.querySelector("main");
 const pauseMs = 1000 * Number(document.body.dataset.refreshSeconds);
 
-function replace(old, fresh) {
-  for (const details of old.querySelectorAll("details[id]")) {
-    fresh.querySelector(`#${CSS.escape(details.id)}`)?.toggleAttribute("open", details.open);
+// Changes only what differs, so that the rest keeps its selection, its focus and its place in a table that scrolls.
+function update(old, fresh) {
+  if (old.isEqualNode(fresh)) return;
+  if (old.nodeType !== Node.ELEMENT_NODE || old.nodeName !== fresh.nodeName || old.id !== fresh.id) {
+    return old.replaceWith(fresh);
   }
-  // A part that is the same keeps its selection and its place in a table that scrolls.
-  const next = [...fresh.children];
-  if (next.length !== old.children.length) return old.replaceChildren(...next);
-  [...old.children].forEach((part, index) => {
-    if (!part.isEqualNode(next[index])) part.replaceWith(next[index]);
-  });
+  if (old.nodeName === "DETAILS") fresh.open = old.open;
+  for (const name of old.getAttributeNames()) if (!fresh.hasAttribute(name)) old.removeAttribute(name);
+  for (const { name, value } of fresh.attributes) if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+  const [before, after] = [[...old.childNodes], [...fresh.childNodes]];
+  before.forEach((part, index) => (index < after.length ? update(part, after[index]) : part.remove()));
+  old.append(...after.slice(before.length));
 }
 
 async function refresh() {
@@ -21,8 +23,8 @@ async function refresh() {
   try {
     const reply = await fetch(location.href, { signal: AbortSignal.timeout(Math.max(pauseMs, 10000)) });
     const page = new DOMParser().parseFromString(await reply.text(), "text/html");
-    replace(main, page.querySelector("main"));
-    document.querySelector("#seen").replaceWith(page.querySelector("#seen"));
+    update(main, page.querySelector("main"));
+    update(document.querySelector("#seen"), page.querySelector("#seen"));
   } catch {
     isLost = true;
   }

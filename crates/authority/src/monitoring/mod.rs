@@ -184,7 +184,7 @@ impl Monitor {
 
     fn health(&self) -> Response<Bytes> {
         let (now, newest) = (self.state.clock.now(), self.state.newest_period());
-        let (code, verdict) = match alerts::health(&self.state, now) {
+        let (code, verdict) = match alerts::health(&self.state, &self.links.linked(), now) {
             Ok(serving) => (StatusCode::OK, serving),
             Err(cause) => (StatusCode::SERVICE_UNAVAILABLE, cause),
         };

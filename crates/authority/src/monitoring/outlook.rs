@@ -20,6 +20,9 @@ pub struct Outlook {
     pub usable_until: Timestamp,
     /// How many authorities have a link to the reporter, and weren't missing in the last round.
     pub working: usize,
+    /// How many more were away in that round, and have a link again.
+    #[serde(default)]
+    pub returned: usize,
     /// How many it takes to publish.
     pub quorum: usize,
     /// Whether the others could be publishing without the reporter's knowing.
@@ -36,10 +39,15 @@ impl Outlook {
     pub fn level(&self) -> Option<Level> {
         match self.spare() {
             _ if !self.is_current() => Some(Level::Critical),
-            ..0 => Some(Level::Critical),
-            0 => Some(Level::Warning),
+            _ if self.lacks_quorum() => Some(Level::Critical),
+            ..=0 => Some(Level::Warning),
             1.. => None,
         }
+    }
+
+    /// One that is back may have yet to catch up, so it is no spare. But nor is it known to be failing.
+    fn lacks_quorum(&self) -> bool {
+        self.working.saturating_add(self.returned) < self.quorum
     }
 
     /// Whether clients have the current period's document.
@@ -87,9 +95,14 @@ impl fmt::Display for Outlook {
             2.. => write!(f, " The network can take {} more failures.", self.spare()),
             1 => write!(f, " The network can take 1 more failure."),
             0 => write!(f, " The network can take no more failures."),
+            _ if !self.lacks_quorum() => write!(
+                f,
+                " The next list depends on authorities that are back, and have yet to take part in a round."
+            ),
             _ => write!(
                 f,
-                " Nothing can be published: it takes {quorum} authorities, and {working} are working."
+                " Nothing can be published: it takes {quorum} authorities, and {working} {} working.",
+                if working == 1 { "is" } else { "are" }
             ),
         }
     }
@@ -106,10 +119,16 @@ mod tests {
             valid_until: Timestamp(60_000),
             usable_until: Timestamp(240_000),
             working,
+            returned: 0,
             quorum: 6,
             is_cut_off: false,
         };
         outlook.to_string().replace("1970-01-01T00:", "")
+    }
+
+    #[test]
+    fn one_authority_is_singular() {
+        assert!(line(0, 1).ends_with("and 1 is working."));
     }
 
     #[test]

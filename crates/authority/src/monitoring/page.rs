@@ -21,6 +21,9 @@ const MAX_REFUSALS: usize = 8;
 pub fn query(uri: &Uri) -> String {
     let mut pairs = form_urlencoded::parse(uri.query().unwrap_or("").as_bytes());
     let (_, query) = pairs.find(|(name, _)| name == "q").unwrap_or_default();
+    // These would turn round the page's own text after the query.
+    let sets_direction = |c: &char| matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+    let query: String = query.chars().filter(|c| !sets_direction(c)).collect();
     query.trim().chars().take(MAX_QUERY_CHARS).collect()
 }
 
@@ -146,7 +149,7 @@ fn tone(outcome: Outcome) -> &'static str {
         Outcome::OnTime => "good",
         Outcome::Late => "warning",
         Outcome::Overdue | Outcome::Missed => "critical",
-        Outcome::Open | Outcome::Unseen => "notice",
+        Outcome::Open | Outcome::Unseen | Outcome::Void => "notice",
     }
 }
 

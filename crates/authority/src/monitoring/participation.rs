@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use lanternway_format::{Period, Timestamp};
+use lanternway_format::{Network, Period, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::record::Record;
@@ -54,9 +54,9 @@ impl Reboot {
         let schedule = record.trust.network().schedule();
         let round = schedule.round_at(now);
         let first = record.first_round.unwrap_or_default();
-        let next = round.next().max(first);
+        let next = next_owed(record.trust.network(), round.next().max(first));
         let back_by = schedule.cut(next) - schedule.skew() * SKEWS_BEFORE_CUT;
-        if newest < round && first <= round {
+        if newest < round && first <= round && !record.trust.network().is_void(round) {
             Self::Costs(round)
         } else if back_by <= now {
             Self::Costs(next)
@@ -64,6 +64,20 @@ impl Reboot {
             Self::SafeIfBackBy(Timestamp::from_secs(back_by.as_secs()))
         }
     }
+}
+
+/// The latest period up to this one that isn't void.
+pub(super) fn last_owed(network: &Network, period: Period) -> Period {
+    let void = network.void_around(period);
+    void.map_or(period, |void| last_owed(network, void.first.previous()))
+}
+
+/// The first period from this one on that isn't void, unless all are.
+fn next_owed(network: &Network, period: Period) -> Period {
+    let after = network
+        .void_around(period)
+        .and_then(|void| void.last.0.checked_add(1));
+    after.map_or(period, |after| next_owed(network, Period(after)))
 }
 
 impl fmt::Display for SittingOut {

@@ -30,7 +30,7 @@ pub fn render(
     };
     html! {
         section #results {
-            h2 { "Relays that match “" (query) "”" @if let Some(list) = list { " in the list of period " (list.period) } }
+            h2 { "Relays that match “" bdi { (query) } "”" @if let Some(list) = list { " in the list of period " (list.period) } }
             @if found.is_empty() {
                 p { @if list.is_some() { "None." } @else { "This authority has no list." } }
                 @if let Some(identity) = named_key(query) { (why(identity, false)) }
@@ -74,12 +74,13 @@ fn reasons(
                         tr {
                             th { (tally.flag) } td { @if tally.set { "yes" } @else { "no" } }
                             td {
-                                @if let Some(cause) = cause_of(flag) { "By this authority: " (cause) "." }
+                                @if let Some(cause) = cause_of(flag) { "This authority's view now: " (cause) "." }
                                 small { (tally.yes) " for, " (tally.no) " against; " (tally.reason) }
                             }
                         }
                     }
                 } }
+                p.note { "A flag follows the votes behind this list. One authority's view may differ from them, and counts only in later lists." }
                 p { "Weight " (weight.value) " kB/s: " (weight.reason) "." }
                 @for limit in &explanation.limits { p { (limit) "." } }
             }

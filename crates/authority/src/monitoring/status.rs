@@ -58,6 +58,9 @@ pub struct Status {
     pub epoch: usize,
     /// The caches that it asked last, the worst first.
     pub caches: Vec<CacheReading>,
+    /// When it asked them.
+    #[serde(default)]
+    pub caches_asked_at: Option<Timestamp>,
     /// Whether its public port can be reached, and how much that serves.
     #[serde(default)]
     pub port: Vec<lanternway_server::Finding>,
@@ -94,7 +97,7 @@ impl Status {
         accused.into_iter().map(alert).collect()
     }
 
-    /// How many of the caches that were asked give clients a current list, and what others give.
+    /// How many of the caches that were asked gave clients a current list, what others gave, and when.
     pub fn cache_summary(&self) -> String {
         let having = |list| {
             self.caches
@@ -103,7 +106,7 @@ impl Status {
                 .count()
         };
         let (current, asked) = (having(Freshness::Current), self.caches.len());
-        let mut text = format!("{current} of {asked} asked are current");
+        let mut text = format!("{current} of {asked} asked had a current list");
         for (list, words) in [
             (Freshness::Stale, "a stale"),
             (Freshness::Expired, "no usable"),
@@ -111,6 +114,9 @@ impl Status {
             if let count @ 1.. = having(list) {
                 text += &format!(", {count} with {words} list");
             }
+        }
+        if let Some(at) = self.caches_asked_at {
+            text += &format!(", {} ago", Span::between(at, self.now));
         }
         text
     }
@@ -208,6 +214,15 @@ pub enum Outcome {
     Missed,
     /// The reporter was down or catching up, and can't tell.
     Unseen,
+    /// The network file declares that the period has no document.
+    Void,
+}
+
+impl Outcome {
+    /// Whether the reporter can say who fell behind in such a round.
+    pub fn is_judged(self) -> bool {
+        !matches!(self, Self::Unseen | Self::Void)
+    }
 }
 
 /// What one authority did in a round.
@@ -339,6 +354,7 @@ impl fmt::Display for Outcome {
             Self::Overdue => "overdue",
             Self::Missed => "missed",
             Self::Unseen => "unseen",
+            Self::Void => "void",
         })
     }
 }

@@ -10,7 +10,9 @@ use lanternway_net::Clock;
 use lanternway_protocol::{Claim, Equivocation, Event, Topic};
 
 use super::{CacheReading, Freshness, Refusal, Status, causes, gather, page, results};
-use crate::{Config, prober::Question, state::State};
+use crate::{Config, judge::Thresholds, prober::Question, state::State};
+
+mod present;
 
 const PERIOD: Period = Period(7);
 const WELL: &str = "Nothing needs attention";
@@ -23,16 +25,23 @@ struct Scene {
     now: Timestamp,
 }
 
+fn hourly() -> TestNetwork {
+    TestNetwork::new(
+        Timestamp::from_secs(1_800_000_000),
+        Duration::from_secs(3600),
+    )
+}
+
 impl Scene {
     fn new() -> Self {
         Self::signing_with(|signer| signer)
     }
 
     fn signing_with(change: impl FnOnce(Signer) -> Signer) -> Self {
-        let net = TestNetwork::new(
-            Timestamp::from_secs(1_800_000_000),
-            Duration::from_secs(3600),
-        );
+        Self::of(hourly(), change)
+    }
+
+    fn of(net: TestNetwork, change: impl FnOnce(Signer) -> Signer) -> Self {
         let (schedule, any) = (
             *net.network.schedule(),
             SocketAddr::from(([127, 0, 0, 1], 1)),
@@ -129,10 +138,13 @@ fn a_signing_key_is_named_for_its_last_30_days_and_after() {
     assert!(with_hours_left(31 * 24).page().contains(WELL));
     with_hours_left(30 * 24).assert_alert(
         "warning",
-        "the signing key of authority0 expires in 30 days",
+        "This authority: the signing key of authority0 expires in 30 days",
     );
     let expired = with_hours_left(-2);
-    expired.assert_alert("critical", "the signing key of authority0 has expired");
+    expired.assert_alert(
+        "critical",
+        "This authority: the signing key of authority0 has expired",
+    );
     expired.assert_alert(
         "critical",
         "This authority: its signing key is not certified",
@@ -278,10 +290,16 @@ fn a_flag_that_a_relay_lacks_comes_with_its_cause() {
     let asked = (identity, entry.profile.address().unwrap(), Question::First);
     scene.state.findings.record(asked, false);
     let cause = |flag| causes::of(&scene.state, &entry, flag, scene.now);
+    assert!(
+        cause(Flags::GUARD)
+            .unwrap()
+            .starts_with("no opinion until its first vote")
+    );
+    (scene.state.knowledge.thresholds).send_replace(Some(Thresholds::ENOUGH));
     assert_eq!(cause(Flags::FAST), None);
     assert_eq!(
         cause(Flags::GUARD).unwrap(),
-        "mean run of 1 periods, needs 168; known for 3 periods, needs 192; up 66.6%, needs 98%"
+        "mean run of 1 period, needs 168; known for 3 periods, needs 192; up 66.6%, needs 98%"
     );
     assert!(
         cause(Flags::RUNNING)

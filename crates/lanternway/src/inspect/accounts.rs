@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, bail, ensure};
 use futures_util::future::join_all;
-use lanternway_authority::monitoring::{Outcome, Status};
+use lanternway_authority::monitoring::Status;
 use lanternway_format::{Committee, Epoch, Member, Trust};
 use lanternway_net::{Endpoint, wire::STATUS_PATH};
 
@@ -160,7 +160,7 @@ fn news(status: &Status) -> BTreeSet<String> {
 /// By period, how the round went and who was blamed at which step.
 fn verdicts(status: &Status) -> BTreeMap<u64, impl PartialEq> {
     let rounds = status.rounds.iter().take(Status::ROUNDS);
-    let seen = rounds.filter(|round| round.outcome != Outcome::Unseen);
+    let seen = rounds.filter(|round| round.outcome.is_judged());
     seen.map(|round| {
         let blamed = round.lapses().map(|(name, lapse)| (name, lapse.step));
         (round.period.0, (round.outcome, Vec::from_iter(blamed)))

@@ -110,6 +110,7 @@ impl Nine {
             handovers: handovers.into(),
             epoch,
             caches: Vec::new(),
+            caches_asked_at: None,
             port: Vec::new(),
             proofs: Vec::new(),
             refusals: Vec::new(),

@@ -122,7 +122,16 @@ fn guard_needs_192_documents_and_newcomers_do_not_lower_the_bar() {
         [young, old].map(|relay| opinions[relay].on(Flags::GUARD)),
         [Some(false), Some(true)]
     );
-    assert_eq!(court.judge.knowledge.thresholds.borrow().guard_weight, 1000);
+    assert_eq!(
+        court
+            .judge
+            .knowledge
+            .thresholds
+            .borrow()
+            .unwrap()
+            .guard_weight,
+        1000
+    );
 }
 
 #[test]

@@ -24,7 +24,7 @@ pub fn round(record: &Record, period: Period, now: Timestamp) -> Round {
     let outcome = timeline.outcome(record);
     // Until then, a step that hasn't been seen may only be on its way.
     let is_settled = match &seen.published {
-        Some(published) => now >= published.at + Timing::new(schedule).view,
+        Some(published) => (published.at).is_none_or(|at| now >= at + Timing::new(schedule).view),
         None => outcome != Outcome::Open,
     };
     let name = |seat: Seat| committee.members()[seat.index()].name.clone();
@@ -35,10 +35,10 @@ pub fn round(record: &Record, period: Period, now: Timestamp) -> Round {
             name: name(seat),
             steps_ms: steps.map(|((_, step), at)| (*step, *at)).collect(),
             voted: published.is_some_and(|document| document.voters.contains(&seat)),
-            signed: published.is_some_and(|document| document.signers.contains(&seat)),
+            signed: published.is_some_and(|document| document.signers.contains_key(&seat)),
             lapse: None,
         };
-        if outcome != Outcome::Unseen {
+        if outcome.is_judged() {
             let missing = timeline.missing(seat, &part).filter(|_| is_settled);
             part.lapse = missing.or_else(|| timeline.late(seat, &part));
         }
@@ -55,10 +55,11 @@ pub fn round(record: &Record, period: Period, now: Timestamp) -> Round {
         period,
         cut: schedule.cut(period),
         outcome,
-        published_ms: (seen.published.as_ref()).map(|published| timeline.ms(published.at)),
+        published_ms: (seen.published.as_ref())
+            .and_then(|published| Some(timeline.ms(published.at?))),
         digest: seen.published.as_ref().map(|published| published.digest),
         leaders: timeline.views.iter().map(|(seat, _)| name(*seat)).collect(),
-        stalled_at: (timeline.stalled_at()).filter(|_| outcome != Outcome::Unseen),
+        stalled_at: (timeline.stalled_at()).filter(|_| outcome.is_judged()),
         waiting,
         seats: committee.seats().map(part).collect(),
     }
@@ -122,9 +123,10 @@ impl<'a> Timeline<'a> {
         let next_document = later
             .filter_map(|(_, later)| later.published.as_ref())
             .next();
-        match &self.seen.published {
-            Some(published) if published.at <= deadline => Outcome::OnTime,
-            Some(_) if self.steps.is_empty() => Outcome::Unseen,
+        match self.seen.published.as_ref().map(|published| published.at) {
+            _ if record.trust.network().is_void(self.period) => Outcome::Void,
+            Some(Some(at)) if at <= deadline => Outcome::OnTime,
+            Some(_) if self.steps.is_empty() || self.seen.is_joined_late => Outcome::Unseen,
             Some(_) => Outcome::Late,
             // The others published it without this authority.
             None if next_document.is_some_and(|next| next.parent >= self.period) => Outcome::Unseen,
@@ -144,7 +146,7 @@ impl<'a> Timeline<'a> {
         // An authority that learns of the decision first rightly skips its prepare and commit.
         let is_owed = |step: &Step| match step {
             Step::Vote => !part.voted && (self.due(seat, *step).is_some() || self.is_unheard(seat)),
-            Step::Propose => self.failed_to_lead(seat),
+            Step::Propose => self.failed_to_lead(seat) && !self.seen.is_joined_late,
             Step::Sign if self.seen.published.is_some() => !part.signed,
             _ => self.stalled_at() == Some(*step) && self.due(seat, *step).is_some(),
         };
@@ -191,6 +193,10 @@ impl<'a> Timeline<'a> {
 
     /// The first step that was late enough to matter, since one delay carries over to the rest.
     fn late(&self, seat: Seat, part: &Part) -> Option<Lapse> {
+        // What was said before its start reaches an authority again, long after it was first said.
+        if self.seen.is_joined_late {
+            return None;
+        }
         let tolerance = self.schedule.skew() + Timing::new(self.schedule).grace;
         let is_published = self.seen.published.is_some();
         part.steps_ms.iter().find_map(|(&step, at)| {

@@ -114,22 +114,29 @@ fn witness(
     }: &Witness,
 ) -> Vec<String> {
     let percent = |permille: u32| f64::from(permille) / 10.0;
+    let needs = |figure: f64| or_dash((!assessment.is_before_first_vote).then_some(figure));
     vec![
         authority.to_string(),
         weight_source(assessment),
-        format!("{}/{}", assessment.fast_weight, assessment.guard_weight),
         format!(
-            "{} ({})",
-            assessment.mean_run_periods, assessment.stable_run_periods
+            "{}/{}",
+            needs(assessment.fast_weight.into()),
+            needs(assessment.guard_weight.into())
         ),
         format!(
             "{} ({})",
-            assessment.known_periods, assessment.guard_known_periods
+            assessment.mean_run_periods,
+            needs(assessment.stable_run_periods.into())
+        ),
+        format!(
+            "{} ({})",
+            assessment.known_periods,
+            needs(assessment.guard_known_periods.into())
         ),
         format!(
             "{} ({})",
             percent(assessment.up_permille),
-            percent(assessment.guard_up_permille)
+            needs(percent(assessment.guard_up_permille))
         ),
     ]
 }

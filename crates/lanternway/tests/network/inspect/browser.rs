@@ -256,7 +256,7 @@ fn a_page_left_open_follows_an_outage_through_expiry_and_recovery() {
     browser.run("document.querySelector('#steps').open = true");
     browser.await_text("#outlook", "The network can take 3 more failures");
     browser.await_text("#outlook.good", "current until");
-    browser.await_text("#caches", "1 of 1 asked are current");
+    browser.await_text("#caches", "1 of 1 asked had a current list");
     browser.photograph("well");
 
     net.cluster.kill(&all[5..]);
@@ -268,7 +268,10 @@ fn a_page_left_open_follows_an_outage_through_expiry_and_recovery() {
         "#outlook.critical",
         "Clients have no usable list: that of period",
     );
-    browser.await_text("#caches", "0 of 1 asked are current, 1 with no usable list");
+    browser.await_text(
+        "#caches",
+        "0 of 1 asked had a current list, 1 with no usable list",
+    );
     browser.await_text("#plots figure:last-child b", "period");
     browser.photograph("expired");
     assert_eq!(
@@ -347,4 +350,42 @@ fn each_alert_appears_on_the_page_and_a_mended_fault_leaves_it() {
     browser.await_text("#conduct", "authority7 signed two different");
     browser.photograph("alerts");
     stop();
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn an_update_keeps_the_scroll_the_selection_and_the_focus() {
+    let net = Net::start(0);
+    let browser = Browser::open(&net);
+    browser.show(&net.authorities[0].url);
+    browser.run("document.querySelector('#steps').open = true");
+    browser.run("document.querySelector('#steps .scroll').scrollLeft = 30");
+    browser.run("document.querySelector('#steps summary').focus()");
+    browser.run("getSelection().selectAllChildren(document.querySelector('#rounds h2'))");
+    let rounds = || browser.run("document.querySelector('#seats').innerText");
+    let before = rounds();
+    await_some("an update", || (rounds() != before).then_some(()));
+    let kept = "[document.querySelector('#steps .scroll').scrollLeft, document.activeElement.nodeName, String(getSelection())]";
+    assert_eq!(browser.run(kept), json!([30, "SUMMARY", "Rounds"]));
+}
+
+#[test]
+#[ignore = "needs chromium and chromedriver"]
+fn a_caches_page_gives_no_verdict_once_it_is_old() {
+    let net = Net::start(1);
+    let browser = Browser::open(&net);
+    browser.show(&net.testnet.caches()[0].url);
+    // The driver would wait for a reload that hangs, so the reload is called off instead.
+    browser.run("window.stop()");
+    browser.await_text("#seen", "As seen at 2");
+    assert!(
+        !browser
+            .await_text("#headline", "attention")
+            .contains("out of date")
+    );
+    assert!(
+        !browser
+            .await_text("#headline", "out of date")
+            .contains("attention")
+    );
 }

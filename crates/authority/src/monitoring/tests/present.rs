@@ -1,0 +1,217 @@
+//! What is said follows from what is true now, whatever happened before.
+
+use std::ops::Range;
+
+use lanternway_format::{Body, Document, KeyCertificate, Network, VoidPeriods};
+use lanternway_protocol::{Step, Waiting};
+
+use super::*;
+use crate::{
+    monitoring::{Level, Outcome, Reboot},
+    record::STORAGE,
+};
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+impl Scene {
+    fn document(&self, period: Period, seats: Range<u8>, edit: fn(&mut Body)) -> Document {
+        let mut body = self.net.body(period, None, Vec::new());
+        body.voters = seats.clone().map(Seat).collect();
+        edit(&mut body);
+        self.net
+            .trust()
+            .verify(self.net.sign_by(body, seats))
+            .unwrap()
+    }
+
+    /// The next round, in which these seats take part. The time is then just after its period starts.
+    fn play_round(&mut self, seats: Range<u8>, edit: fn(&mut Body)) {
+        self.now = self.now + HOUR;
+        let schedule = self.net.network.schedule();
+        let period = schedule.period_at(self.now);
+        let document = self.document(period, seats.clone(), edit);
+        self.state.list.send_replace(Some(document.body().clone()));
+        let mut record = self.state.record();
+        for (seat, step) in seats.map(|seat| (Seat(seat), Step::Vote)) {
+            record.add_event(Event::Step { period, seat, step }, schedule.cut(period));
+        }
+        record.add_publication(&document, schedule.cut(period));
+        record.trust.learn(&document);
+    }
+
+    /// Forgets the rounds, and starts again with this on the disk.
+    fn restart(&self, stored: Option<&Document>) {
+        let mut record = self.state.record();
+        record.periods.clear();
+        record.add_start(stored, self.now);
+        let (period, reason) = (PERIOD, Waiting::Clock);
+        record.add_event(Event::Waiting { period, reason }, self.now);
+    }
+
+    #[track_caller]
+    fn assert_well(&self) {
+        assert!(self.page().contains(WELL), "{:#?}", self.status().alerts);
+    }
+}
+
+#[test]
+fn a_restart_after_the_round_raises_no_alert() {
+    let scene = Scene::new();
+    scene.restart(Some(&scene.document(PERIOD, 0..9, |_| {})));
+    scene.assert_well();
+    assert_eq!(
+        scene.status().history.last().unwrap().outcome,
+        Outcome::Unseen
+    );
+    scene.restart(None);
+    scene.assert_alert("critical", "period 7 is overdue");
+}
+
+#[test]
+fn a_restart_within_the_round_makes_no_step_late() {
+    let mut scene = Scene::new();
+    scene.now = scene.net.network.schedule().cut(PERIOD) + HOUR / 10;
+    scene.restart(None);
+    let (period, step) = (PERIOD, Step::Vote);
+    (0..9)
+        .map(Seat)
+        .for_each(|seat| scene.tell(Event::Step { period, seat, step }));
+    let document = scene.document(PERIOD, 0..9, |_| {});
+    scene.state.record().add_publication(&document, scene.now);
+    scene.now = scene.now + HOUR / 2;
+    assert_eq!(scene.status().rounds[0].lapse_summary(), "");
+}
+
+#[test]
+fn an_authority_whose_keys_are_all_revoked_is_unhealthy() {
+    let mut scene = Scene::new();
+    scene.play_round(1..9, |body| body.keys[1].revoked_since = Height(1));
+    assert_eq!(scene.status().unhealthy, None);
+    scene.play_round(1..9, |body| {
+        (body.keys[0].revoked_below, body.keys[0].revoked_since) = (u32::MAX, Height(1));
+    });
+    scene.assert_alert(
+        "critical",
+        "This authority: every signing key that it has is revoked",
+    );
+}
+
+#[test]
+fn a_peers_key_is_the_one_that_it_signs_with() {
+    let mut scene = Scene::new();
+    let signer = &mut scene.net.signers[3];
+    let span = scene.now - HOUR * 9000..scene.now + HOUR * 3;
+    let (identity, serial) = (&scene.net.identities[3], signer.certificate.serial);
+    signer.certificate = KeyCertificate::issue(identity, signer.key.public(), serial, 0, span);
+    scene.play_round(0..9, |body| body.keys[3].certificate.until += 365 * 86_400);
+    scene.assert_alert(
+        "warning",
+        "the signing key of authority3 expires in 2 hours",
+    );
+}
+
+#[test]
+fn an_authority_that_reaches_too_few_peers_to_vote_is_unhealthy() {
+    let mut scene = Scene::new();
+    scene.linked.truncate(2);
+    assert_eq!(scene.status().unhealthy, None, "its vote still counted");
+    scene.play_round(1..9, |_| {});
+    scene.assert_alert(
+        "critical",
+        "This authority: it reaches 1 of its peers and needs 5",
+    );
+    scene.linked = (scene.net.signers[..6].iter().map(|it| it.identity)).collect();
+    assert_eq!(scene.status().unhealthy, None);
+}
+
+#[test]
+fn authorities_that_are_back_are_not_said_to_be_failing() {
+    for (were_away, level, words) in [
+        (true, Level::Warning, "depends on authorities that are back"),
+        (false, Level::Critical, "Nothing can be published"),
+    ] {
+        let mut scene = Scene::new();
+        let all = scene.linked.clone();
+        scene.play_round(0..6, |_| {});
+        if were_away {
+            scene.linked.truncate(6);
+            scene.status();
+        }
+        scene.linked = [&all[..5], &all[6..]].concat();
+        let outlook = scene.status().outlook;
+        assert!(outlook.to_string().contains(words), "{outlook}");
+        assert_eq!((outlook.level(), outlook.spare()), (Some(level), -1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_disk_is_not_taken_for_a_closed_port() {
+    let scene = Scene::new();
+    let blames_port = || scene.page().contains("none reaches it");
+    scene.state.record().note(STORAGE, Err::<(), _>("no space"));
+    tokio::time::sleep(HOUR).await;
+    assert!(!blames_port());
+    scene.state.record().note(STORAGE, Ok::<_, &str>(()));
+    assert!(!blames_port());
+    tokio::time::sleep(HOUR).await;
+    assert!(blames_port());
+}
+
+#[test]
+fn nobody_is_blamed_for_a_void_period() {
+    let mut net = hourly();
+    let mut file = net.network.file().clone();
+    let (first, last) = (Period(8), Period(9));
+    file.void.push(VoidPeriods { first, last });
+    net.network = Arc::new(Network::new(file).unwrap());
+    let mut scene = Scene::of(net, |signer| signer);
+    scene.now = scene.now + HOUR;
+    scene.tell(Event::Waiting {
+        period: first,
+        reason: Waiting::Void,
+    });
+    let status = scene.status();
+    let alerts: Vec<_> = status.alerts.iter().map(|it| &it.text).collect();
+    assert_eq!(alerts, ["the network file declares period 8 void"]);
+    assert_eq!(
+        (status.outlook.working, status.rounds[0].lapses().count()),
+        (9, 0)
+    );
+    let void_cut = scene.net.network.schedule().cut(last);
+    assert!(matches!(status.reboot, Reboot::SafeIfBackBy(time) if time > void_cut));
+    scene.now = scene.now + HOUR * 2;
+    scene.assert_alert("critical", "This authority: no document for period 10");
+}
+
+#[test]
+fn the_count_of_caches_says_how_old_it_is() {
+    let scene = Scene::new();
+    scene.state.record().caches_asked_at = Some(scene.now - HOUR * 3 / 4);
+    assert!(
+        scene
+            .page()
+            .contains("asked had a current list, 45 minutes ago.")
+    );
+}
+
+#[test]
+fn no_shortfall_is_quoted_for_a_flag_on_which_it_abstains() {
+    let mut scene = Scene::new();
+    scene.play_round(0..9, |body| body.height = Height(1000));
+    let entry = Entry {
+        weight: 5000,
+        ..testing::entry(0)
+    };
+    (scene.state.history()).record(Period(1), [(entry.profile.identity, true)]);
+    (scene.state.knowledge.thresholds).send_replace(Some(Thresholds::ENOUGH));
+    assert_eq!(
+        causes::of(&scene.state, &entry, Flags::GUARD, scene.now).unwrap(),
+        "no opinion until it has watched the relay for longer"
+    );
+}
+
+#[test]
+fn a_search_cannot_turn_the_pages_text_round() {
+    let uri = "/?q=%E2%81%A9a%E2%80%AEb".parse().unwrap();
+    assert_eq!(page::query(&uri), "ab");
+}
