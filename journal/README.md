@@ -323,3 +323,34 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A range of an empty body underflowed](a-range-of-an-empty-body.md).
 
 ### Commands and pages
+
+- [Two network files with one fingerprint gave clients different keys](two-files-had-one-fingerprint.md).
+- [One cut-off authority made `status` discard the other eight](one-answer-discredited-eight.md).
+- [A liar in the first seat hid the proof against itself](a-liar-hid-its-proof.md).
+- [`status` blamed an authority at an address that wasn't its own](status-blamed-an-authority-that-moves.md).
+- [`status` skipped a sitting authority whose hand-over was pending](status-skipped-a-sitting-authority.md).
+- [`status` and `audit proof` failed once the founders had gone](status-needed-a-founder.md).
+- [One failing server failed an audit](one-server-failed-an-audit.md).
+- [A saved audit couldn't be repeated](a-saved-audit-could-not-be-repeated.md).
+- [`keys sealing --replace` as root stopped the server](root-replaced-a-key-and-stopped-the-server.md).
+- [A full standard error left no sealing key](a-full-log-left-no-sealing-key.md).
+- [`keys rotate` refused a folder whose only key was damaged](rotate-refused-a-damaged-key.md).
+- [A successor's signing key stopped the next start](a-successors-key-stopped-the-start.md).
+- [`up` failed right after it was killed](up-failed-after-a-kill.md).
+- [A damaged sealing key turned clients away, and all looked well](a-damaged-sealing-key-went-unseen.md).
+- [A configuration whose read failed once was never read again](a-failed-read-was-never-repeated.md).
+- [The check that `keys` is outside `data_dir` went by spelling](keys-inside-the-data-folder.md).
+- [`/health` gave 200 while the only key was revoked](healthy-with-a-revoked-key.md).
+- [A restored signing key expired with no warning](a-restored-key-expired-unseen.md).
+- [An authority with one link was healthy and in no vote](healthy-with-one-link.md).
+- [A full disk blamed the firewall](a-full-disk-blamed-the-firewall.md).
+- [In a void period `status` blamed whoever reported](a-void-period-blamed-the-reporter.md).
+- [A plain restart raised a critical alert](a-restart-raised-a-critical-alert.md).
+- [A rejected cache turned green](a-rejected-cache-turned-green.md).
+- [A restarted cache was green while no client used it](a-restarted-cache-was-green-and-unused.md).
+- [A hung cache's page stayed green](a-hung-caches-page-stayed-green.md).
+- [Reasons contradicted their flags](reasons-contradicted-their-flags.md).
+- ["Nothing can be published" was false](a-false-nothing-can-be-published.md).
+- [The count of caches contradicted the headline](the-count-of-caches-had-no-time.md).
+- [An idle cache had turned requests away as busy](an-idle-cache-was-busy.md).
+- [Small faults of the health page](small-faults-of-the-health-page.md).
