@@ -150,6 +150,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A removed runtime folder silenced an authority until its restart](a-removed-folder-silenced-for-good.md).
 - [A liar's stamps grew without bound in an outage](a-liars-stamps-grew-in-an-outage.md).
 - [The outgoing authority reported an outage](the-leaver-reported-an-outage.md).
+- [A kept journal hid a restore of both folders](a-kept-journal-hid-a-restore.md).
 
 ### Uploads and relays
 

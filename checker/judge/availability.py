@@ -1,6 +1,7 @@
 """Which honest authorities could reach each other, going by the faults that were caused."""
 
 import math
+from dataclasses import dataclass
 from itertools import combinations
 
 from .events import Fault, Started, Vote
@@ -16,6 +17,16 @@ TOLERATED_DELAY = 1 / 240
 ROUND_BYTES_PER_ENTRY = 256
 # Two by the protocol's rule, and one for the process to start and for its peers' clocks.
 SIT_OUT_SKEWS = 3
+# One that has lost its disk or is new to its seat asks a quorum of peers after this long, unless all answer.
+RECEIPT_WINDOW_MS = 10_000
+
+
+@dataclass
+class Loss:
+    node: str
+    time_ms: float
+    # By when it has voted again, or must have caught up.
+    end_ms: float
 
 
 class Availability:
@@ -30,6 +41,7 @@ class Availability:
         self._handovers = history.standing_handovers
         if unknown := {f.kind for f in history.all(Fault)} - DOWN - HARMLESS - GRADED:
             raise HistoryError(f"can't tell what these faults excuse: {sorted(unknown)}")
+        self._losses = self._find_losses()
 
     def connected(self, period: int, start_ms: int, end_ms: int) -> set[str]:
         """Those in some quorum of honest authorities that were up and fully linked all this time."""
@@ -42,6 +54,7 @@ class Availability:
             for name, own in faults.items()
             if not any(map(self._is_down, own))
             and not self._sits_out(name, period, end_ms)
+            and not self._is_lost(name, period, start_ms, end_ms)
             and self._is_seated(name, period, start_ms, end_ms)
         ]
         links = {
@@ -69,6 +82,49 @@ class Availability:
             start.node == name and earliest_ms <= start.time_ms <= end_ms and voted_ms < start.time_ms
             for start in self._forgetful_starts
         )
+
+    def _is_lost(self, name: str, period: int, start_ms: int, end_ms: int) -> bool:
+        voted_ms = self._last_vote_ms.get((name, period), 0)
+        return any(
+            loss.node == name and voted_ms < loss.time_ms <= end_ms and start_ms < loss.end_ms
+            for loss in self._losses
+        )
+
+    def _find_losses(self) -> list[Loss]:
+        """A loss ends beside all the other authorities, or beside a quorum of honest ones that aren't lost."""
+        history, network = self._history, self._network
+        starts = {h.seat: network.cut_ms(h.starts) for h in self._handovers}
+        times = [(s.node, s.time_ms) for s in self._forgetful_starts if s.disk in ("old", "empty")] + [
+            (f.node, max(f.time_ms, starts.get(f.node, 0))) for f in history.all(Fault) if f.kind == "take-over"
+        ]
+        votes = [(name, voted_ms) for (name, _), voted_ms in self._last_vote_ms.items()]
+        losses = [
+            Loss(node, ms, min((at for name, at in votes if name == node and at > ms), default=math.inf))
+            for node, ms in times
+            if node in history.honest_authorities
+        ]
+        chances = {
+            *history.fault_ends(0, history.end_ms),
+            *(ms for it in losses for ms in (it.time_ms, it.end_ms)),
+        }
+        while (now_ms := min(chances, default=math.inf)) < math.inf:
+            chances.remove(now_ms)
+            all_ms = now_ms + SIT_OUT_SKEWS * network.skew_ms
+            quorum_ms = all_ms + RECEIPT_WINDOW_MS
+            for loss in (it for it in losses if it.time_ms <= now_ms < it.end_ms):
+                lost = {it.node for it in losses if it.time_ms <= quorum_ms and now_ms < it.end_ms}
+                if len(self._peers(loss.node, now_ms, all_ms)) == len(network.names) - 1:
+                    loss.end_ms = min(loss.end_ms, all_ms)
+                elif len(self._peers(loss.node, now_ms, quorum_ms) - lost) >= network.quorum:
+                    loss.end_ms = min(loss.end_ms, quorum_ms)
+                chances.add(loss.end_ms)
+        return losses
+
+    def _peers(self, name: str, start_ms: float, end_ms: float) -> set[str]:
+        """The honest authorities that this one could reach from just after the start."""
+        faults = {it: self._history.faults(it, start_ms + 1, end_ms) for it in self._history.honest_authorities}
+        up = {it for it, own in faults.items() if not any(map(self._is_down, own))}
+        return {it for it in up - {name} if name in up and self._is_linked(name, faults[name], it, faults[it])}
 
     def _is_seated(self, name: str, period: int, start_ms: int, end_ms: int) -> bool:
         """The outgoing authority counts before its hand-over starts, and the newcomer after that period."""

@@ -59,12 +59,18 @@ def test_nodes_answer_nobody_until_they_have_caught_up_and_are_then_relied_on(ne
     for node in back:
         assert net.fetch("client", "--from", node.url, expect=1)["file"] is None
 
-    # Three stay away, so no document comes without its vote, and that must name the right parent.
+    # Five peers can't vouch for all that it has lost.
     for node in others[3:]:
         node.send(signal.SIGCONT)
+    sleep_until(now_ms() + 12_000)
+    assert back[0].ask("/v1/document")[0] == 503
+    assert b"it waits for 1 of" in back[0].ask("/health")[1]
+    others[2].send(signal.SIGCONT)
     for node in back:
         first = wait_for(f"{node.name}'s first answer", node.document)
         assert net.verified(first).period >= last
+    # Three stay away, so no document comes without its vote, and that must name the right parent.
+    others[2].send(signal.SIGSTOP)
     file = net.on_time(net.next_round(), [back[0], *others[3:8]])
     assert 0 in net.verified(file).voters
     assert receipt["id"] in read_ids(file)

@@ -92,6 +92,30 @@ def test_an_authority_that_must_sit_out_is_down(run: Sample, before_ms: int, jou
     assert ("on-time" in run.failures()) == due
 
 
+@pytest.mark.parametrize(
+    ("lost", "down", "before_ms", "due"),
+    [(4, 0, 6001, True), (2, 1, 16_000, True), (2, 2, 30_000, False), (1, 3, 30_000, False)],
+)
+def test_one_that_lost_its_disk_is_down_until_it_has_had_six_peers_or_all_eight(
+    run: Sample, lost: int, down: int, before_ms: int, due: bool
+) -> None:
+    run.unpublish(4)
+    run.remove(event="vote", period=4)
+    run.fault(NAMES[9 - down :], "silence", run.cut(4) - 31_000, run.cut(5))
+    run.restart(NAMES[:lost], run.cut(4) - before_ms, "lost", "empty")
+    assert ("on-time" in run.failures()) == due
+
+
+@pytest.mark.parametrize(("before_ms", "due"), [(16_000, True), (15_999, False)])
+def test_six_peers_end_a_loss_after_ten_seconds_and_three_skews(run: Sample, before_ms: int, due: bool) -> None:
+    run.unpublish(4)
+    run.remove(event="vote", period=4)
+    run.fault(NAMES[7:], "silence", run.cut(4) - 31_000, run.cut(5))
+    run.fault(NAMES[6:7], "silence", run.cut(4) + 10, run.cut(5))
+    run.restart(NAMES[:1], run.cut(4) - before_ms, "lost", "empty")
+    assert ("on-time" in run.failures()) == due
+
+
 @pytest.mark.parametrize(("by_ms", "due"), [(-2000, True), (-2001, False)])
 def test_a_wrong_clock_excuses_only_those_that_started_with_it(run: Sample, by_ms: int, due: bool) -> None:
     run.unpublish(4)

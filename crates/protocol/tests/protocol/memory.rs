@@ -90,6 +90,23 @@ fn peers_expose_a_whole_disk_restore_however_long_it_was_away() {
     }
 }
 
+#[test]
+fn the_journal_exposes_a_restore_of_both_folders_even_within_the_period() {
+    for periods in [0, 3] {
+        let mut nine = nine();
+        let (mut old, documents) = back_up(&nine, 0);
+        nine.receipt(0, &retirement(&nine, 1)).unwrap();
+        nine.pass(periods);
+        nine.split(&[&ALL[..6]]);
+        let own = &mut nine.hosts[0];
+        (own.stored).retain(|(place, _), _| *place == StoragePlace::Journal);
+        old.append(&mut own.stored);
+        (own.stored, own.documents) = (old, documents);
+        nine.restart(0);
+        assert_waits_for_a_sixth_peer(&mut nine);
+    }
+}
+
 /// Seat 0 is lost, and seats 1 to 5 are its only peers.
 #[track_caller]
 fn assert_waits_for_a_sixth_peer(nine: &mut Nine) {

@@ -67,7 +67,7 @@ impl Facts<'_> {
         honest.count() + self.plan.liars.count() >= QUORUM
     }
 
-    /// Those that owe a document whose cut was then, or a receipt for an upload that was posted then.
+    /// Those that owe a document whose cut was then.
     pub fn owing_since(&self, time: Duration) -> Hosts {
         self.connected(
             Hosts::ALL,
