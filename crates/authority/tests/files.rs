@@ -191,3 +191,20 @@ fn keys_inside_the_data_folder_are_refused_however_they_are_spelled() {
         );
     }
 }
+
+#[test]
+fn an_ipv4_address_is_rejected_in_its_ipv6_spelling_too() {
+    let mut profile = testing::entry(0).profile;
+    profile.ipv4 = Some("192.0.2.1:9001".parse().unwrap());
+    for (pattern, is_named) in [
+        ("192.0.2.1", true),
+        ("192.0.2.0/120", true),
+        ("192.0.2.2", false),
+    ] {
+        let config = load(
+            &format!("{REQUIRED}reject = ['::ffff:{pattern}']"),
+            Config::load,
+        );
+        assert_eq!(config.unwrap().reject.name(&profile), is_named, "{pattern}");
+    }
+}

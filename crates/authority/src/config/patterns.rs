@@ -55,6 +55,7 @@ impl From<Vec<Pattern>> for Patterns {
                     patterns.families.insert(key);
                 }
                 Pattern::Range(range) => {
+                    let range = unmapped(range);
                     patterns.ranges.insert(range.trunc());
                     patterns.prefix_lengths.insert(range.prefix_len());
                 }
@@ -62,6 +63,13 @@ impl From<Vec<Pattern>> for Patterns {
         }
         Self { given, ..patterns }
     }
+}
+
+/// Logs of servers that listen on IPv6 spell an IPv4 address as `::ffff:192.0.2.1`, and no entry does.
+fn unmapped(range: IpNet) -> IpNet {
+    let ip = range.addr().to_canonical();
+    let length = range.prefix_len().checked_sub(96).filter(|_| ip.is_ipv4());
+    length.map_or(range, |length| IpNet::new_assert(ip, length))
 }
 
 impl From<Patterns> for Vec<Pattern> {

@@ -44,7 +44,7 @@ impl Reboot {
     pub(crate) fn advice(self, can_be_spared: bool) -> String {
         match self {
             Self::SafeIfBackBy(_) if !can_be_spared => {
-                "not safe to reboot while the network has no authority to spare".into()
+                "not safe to reboot while it knows of no authority to spare".into()
             }
             _ => self.to_string(),
         }

@@ -388,3 +388,16 @@ fn a_key_is_renewed_beside_a_damaged_one_or_a_successors() {
     fs::copy(successors, dir.path().join("a/keys/signing-4000000000.key")).unwrap();
     succeed(dir.path(), &format!("keys revoke {options}"));
 }
+
+#[test]
+fn a_key_is_renewed_into_a_folder_whose_name_is_not_utf8() {
+    use std::os::unix::ffi::OsStrExt as _;
+    let dir = tempdir().unwrap();
+    succeed(dir.path(), &init("a"));
+    let mut revoke = command(
+        dir.path(),
+        "keys revoke --identity a/offline/identity.key --keys",
+    );
+    let ended = revoke.arg(std::ffi::OsStr::from_bytes(b"caf\xe9")).output();
+    assert_eq!(ended.unwrap().status.code(), Some(0));
+}
