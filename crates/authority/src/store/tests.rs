@@ -433,3 +433,14 @@ fn revocations_that_the_key_folder_does_not_take_stop_nothing() {
     }
     assert!(store.check_key_folder().is_err());
 }
+
+#[test]
+fn a_first_start_that_ends_before_the_journal_is_counted_leaves_nothing_damaged() {
+    let folders = Folders::new();
+    let count = folders.journal().with_file_name(COUNT_FILE);
+    folders::claim(count.parent().unwrap()).unwrap();
+    fs::create_dir(&count).unwrap();
+    folders.open().unwrap();
+    fs::remove_dir(&count).unwrap();
+    assert!(folders.open().unwrap().0.set_aside().is_empty());
+}
