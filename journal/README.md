@@ -355,3 +355,6 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [The count of caches contradicted the headline](the-count-of-caches-had-no-time.md).
 - [An idle cache had turned requests away as busy](an-idle-cache-was-busy.md).
 - [Small faults of the health page](small-faults-of-the-health-page.md).
+- [A kill in the first start blamed the hardware](a-killed-first-start-blamed-the-hardware.md).
+- [An IPv4 address in its IPv6 spelling matched no relay](a-mapped-address-matched-nothing.md).
+- [A folder's name made `keys rotate` panic](a-folders-name-made-rotate-panic.md).
