@@ -151,6 +151,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A liar's stamps grew without bound in an outage](a-liars-stamps-grew-in-an-outage.md).
 - [The outgoing authority reported an outage](the-leaver-reported-an-outage.md).
 - [A kept journal hid a restore of both folders](a-kept-journal-hid-a-restore.md).
+- [The order to go on was taken and then dropped](go-on-was-dropped.md).
+- [An old host that no peer reaches is never told to stop](an-old-host-that-no-peer-reaches.md).
+- [Catching up can miss the deadline](catching-up-can-miss-the-deadline.md).
 
 ### Uploads and relays
 

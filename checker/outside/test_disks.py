@@ -64,7 +64,7 @@ def test_nodes_answer_nobody_until_they_have_caught_up_and_are_then_relied_on(ne
         node.send(signal.SIGCONT)
     sleep_until(now_ms() + 12_000)
     assert back[0].ask("/v1/document")[0] == 503
-    assert b"it waits for 1 of" in back[0].ask("/health")[1]
+    assert b"it waits for 1 of" in back[0].ask("/v1/status")[1]
     others[2].send(signal.SIGCONT)
     for node in back:
         first = wait_for(f"{node.name}'s first answer", node.document)

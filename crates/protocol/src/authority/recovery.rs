@@ -191,7 +191,12 @@ impl Authority {
     }
 
     pub(super) fn begin_catch_up(&mut self) {
-        self.catch_up = Some(CatchUp::new(self.nonces.next(), self.memory.recall()));
+        let mut catch_up = CatchUp::new(self.nonces.next(), self.memory.recall());
+        // The operator may have given the order before we knew that we were lost.
+        if self.catch_up.as_ref().is_some_and(CatchUp::has_given_up) {
+            catch_up.give_up_peers();
+        }
+        self.catch_up = Some(catch_up);
         self.sign_tenure();
     }
 

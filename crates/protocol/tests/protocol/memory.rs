@@ -131,6 +131,17 @@ fn the_operator_can_have_it_go_on_with_five_peers_but_only_once() {
 }
 
 #[test]
+fn the_order_to_go_on_holds_though_it_finds_out_only_later_that_it_is_lost() {
+    let mut nine = nine();
+    nine.split(&[&ALL[1..6]]);
+    nine.hosts[0].stored.clear();
+    nine.wipe(0);
+    nine.give(0, Input::GoOnWithoutPeers);
+    nine.wait(RESEND);
+    assert!(publish(&mut nine, &ALL[..6]));
+}
+
+#[test]
 fn once_it_has_caught_up_a_restart_needs_five_peers_again() {
     let mut nine = nine();
     nine.wipe(0);
