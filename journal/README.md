@@ -262,6 +262,13 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Readers got half a list through a link](half-a-list-behind-a-link.md).
 - [`--out` went back a period](out-went-back-a-period.md).
 - [`follow` ended when its standard output was full](follow-ended-when-its-log-was-full.md).
+- [A host that became a daemon kept the state folder's lock](a-daemon-kept-the-state-folders-lock.md).
+- [`--out` waited for another program's lock on its folder](out-waited-for-a-lock-on-its-folder.md).
+- [A paused client could set a shared `--out` back](a-paused-client-set-out-back.md).
+- [A kill left a draft beside `--out`](a-kill-left-a-draft-beside-out.md).
+- [`fetch --out /dev/stdout` added its report to a list in a pipe](a-report-after-the-list-in-a-pipe.md).
+- [A stalled reader of a pipe got half a list joined to the next](half-a-list-joined-to-the-next.md).
+- [`follow` stopped when nobody read what it printed](follow-stopped-when-nobody-read-its-log.md).
 - [`with_annex` gave an expired list](an-expired-list-with-its-annex.md).
 - [Another list's annex lay beside `--out`](another-lists-annex-beside-out.md).
 - [The annex never came on a slow link](the-annex-on-a-slow-link.md).

@@ -12,7 +12,7 @@ The age was checked before a blocking `open` on the only thread.
 
 ## Fix
 
-The pipe is opened and written without blocking. The list is chosen once there is a reader, and is cut short if it expires on the way. Bytes that a reader leaves in a pipe that it has opened can't be taken back.
+The pipe is opened and written without blocking. The list is chosen once there is a reader. At first it was also cut short if it expired on the way, which [joined half a list to the next](half-a-list-joined-to-the-next.md). Bytes that a reader leaves in a pipe that it has opened can't be taken back.
 
 ## Test
 

@@ -12,7 +12,7 @@ The file was written without a look at it.
 
 ## Fix
 
-A later list in the file stays if it verifies and is usable. Clients take turns by a lock on the folder. The proposal was to start the client from the list in `--out`, but then a request could have named a stale list that one cache had chosen.
+A later list in the file stays if it verifies and is usable. Clients take turns by a lock. The proposal was to start the client from the list in `--out`, but then a request could have named a stale list that one cache had chosen.
 
 ## Test
 
@@ -20,4 +20,4 @@ A later list in the file stays if it verifies and is usable. Clients take turns 
 
 ## Cost
 
-A lock that another program holds on that folder is waited for three seconds at each look. A client that is paused for longer between its look and its write can still set the file back until the next delivery.
+The first form of this fix [locked the user's folder](out-waited-for-a-lock-on-its-folder.md), and [a paused client could still set the file back](a-paused-client-set-out-back.md).

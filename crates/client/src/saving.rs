@@ -11,13 +11,14 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::PoisonError;
 
 use lanternway_download::Guards;
+use lanternway_files::Lock;
 use lanternway_files::config::FileError;
 use lanternway_format::{LeanDocument, Period};
 
 use crate::Client;
 use crate::lists::Lists;
 use crate::memory::{Base, Memory, is_stored_alike};
-use crate::store::{Lock, Store};
+use crate::store::Store;
 
 /// What this client knows of the folder.
 #[derive(Default)]

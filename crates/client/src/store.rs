@@ -12,13 +12,13 @@
 //! | `partial` | The start of a download that was cut short |
 //! | `lock` | Nothing. It is locked while guards are read, drawn and written |
 
-use std::fs::{File, TryLockError};
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use lanternway_download::Prefix;
-use lanternway_files::checked;
 use lanternway_files::config::{self, FileError};
+use lanternway_files::{Lock, checked};
 use lanternway_format::{
     Digest, LeanDocument, MAX_DOCUMENT_BYTES, Period, Purpose, Statement, Timestamp, Trust,
     UnverifiedLean, VerifyError, binary,
@@ -41,15 +41,6 @@ const MAX_MEMORY_BYTES: u64 = 1 << 20;
 #[derive(Clone, Debug)]
 pub(crate) struct Store {
     folder: PathBuf,
-}
-
-pub(crate) struct Lock(File);
-
-impl Drop for Lock {
-    /// Closing it isn't enough, if the host has forked meanwhile.
-    fn drop(&mut self) {
-        let _ = self.0.unlock();
-    }
 }
 
 impl Store {
@@ -75,16 +66,11 @@ impl Store {
         }
     }
 
-    /// `None` where no lock is to be had, or if another client has been paused with it. The list must
-    /// not wait for that, and each file is still written whole.
+    /// `None` where no lock is to be had. The list must not wait for that, and each file is still
+    /// written whole.
     pub fn lock(&self) -> Option<Lock> {
         self.make_folder().ok()?;
-        let mut options = File::options();
-        let options = options.write(true).create(true).truncate(false);
-        let file = options.open(self.folder.join(LOCK_FILE)).ok()?;
-        let is_taken = |error: &TryLockError| matches!(error, TryLockError::WouldBlock);
-        lanternway_files::take_over(|| file.try_lock(), is_taken).ok()?;
-        Some(Lock(file))
+        Lock::take(&self.folder.join(LOCK_FILE))
     }
 
     /// The newest good document and, unless that has come into use, the one before it.

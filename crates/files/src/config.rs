@@ -2,9 +2,8 @@
 
 use std::{
     fmt,
-    fs::{self, File},
-    hash::{BuildHasher as _, RandomState},
-    io::{self, Read as _, Write as _},
+    fs::File,
+    io::{self, Read as _},
     path::{Path, PathBuf},
 };
 
@@ -130,37 +129,15 @@ pub fn read_bytes(path: &Path, max_bytes: u64) -> Result<Vec<u8>, FileError> {
 /// It keeps its owner, and a new file gets its folder's. Otherwise a command that root runs in a service's
 /// folder would leave files that the service can't read.
 pub fn write_atomically(path: &Path, content: &[u8]) -> Result<(), FileError> {
-    let (folder, name) = (folder_of(path), path.file_name().unwrap_or_default());
-    let unique = RandomState::new().hash_one(()) as u32;
-    let draft = folder.join(format!(".{}.{unique:08x}", name.display()));
-    let mut file = File::create_new(&draft).map_err(|error| FileError::new(path, error))?;
-    let write = move |draft: &Path| -> io::Result<()> {
-        #[cfg(unix)]
-        give_to_owner(
-            &file,
-            &fs::metadata(path).or_else(|_| fs::metadata(folder))?,
-        )?;
-        if let Ok(old) = fs::metadata(path) {
-            file.set_permissions(old.permissions())?;
-        }
-        file.write_all(content)?;
-        file.sync_all()?;
-        drop(file);
-        fs::rename(draft, path)?;
-        // Windows can't open a folder as a file.
-        #[cfg(unix)]
-        File::open(folder)?.sync_all()?;
-        Ok(())
-    };
-    write(&draft).map_err(|error| {
-        let _ = fs::remove_file(&draft);
-        FileError::new(path, error)
-    })
+    match crate::Draft::write(path, content)?.commit()? {
+        true => Ok(()),
+        false => Err(FileError::new(path, "another program removed its draft")),
+    }
 }
 
 /// Only root can give a file away, and anyone else keeps it.
 #[cfg(unix)]
-pub(crate) fn give_to_owner(file: &File, of: &fs::Metadata) -> io::Result<()> {
+pub(crate) fn give_to_owner(file: &File, of: &std::fs::Metadata) -> io::Result<()> {
     use std::os::unix::fs::{MetadataExt as _, fchown};
     if file.metadata()?.uid() != of.uid() {
         let _ = fchown(file, Some(of.uid()), Some(of.gid()));
@@ -182,6 +159,8 @@ pub fn read_network(path: &Path) -> Result<Network, FileError> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[test]

@@ -4,12 +4,14 @@
 
 pub mod checked;
 pub mod config;
+mod draft;
 #[cfg(feature = "operator")]
 pub mod founding;
 #[cfg(feature = "operator")]
 pub mod go_on;
 #[cfg(feature = "operator")]
 pub mod keyring;
+mod lock;
 #[cfg(feature = "operator")]
 pub mod merge_order;
 #[cfg(feature = "operator")]
@@ -17,4 +19,6 @@ mod secrets;
 mod takeover;
 
 pub use config::read_network;
+pub use draft::Draft;
+pub use lock::Lock;
 pub use takeover::take_over;

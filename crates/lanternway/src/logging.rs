@@ -5,6 +5,8 @@ use std::io::{self, IsTerminal};
 use clap::{Args, ValueEnum};
 use tracing::level_filters::LevelFilter;
 
+use crate::spool::Stream;
+
 #[derive(Args)]
 #[command(next_help_heading = "Output", about = None)]
 pub struct Options {
@@ -32,7 +34,7 @@ impl Options {
     pub fn install(&self) {
         let logs = tracing_subscriber::fmt()
             .with_max_level(self.log_level)
-            .with_writer(io::stderr)
+            .with_writer(|| Stream::Error)
             // Reporting a failed write would panic, and a full log disk must not stop a node.
             .log_internal_errors(false);
         match self.log_format {

@@ -9,6 +9,7 @@ mod operator;
 mod output;
 mod relay;
 mod signals;
+mod spool;
 mod up;
 mod values;
 
@@ -75,10 +76,12 @@ fn main() -> ExitCode {
     };
     cli.logging.install();
     let output = Output::new(cli.json);
-    match run(cli.command, &output) {
+    let code = match run(cli.command, &output) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => output.refusal(&error),
-    }
+    };
+    spool::finish();
+    code
 }
 
 fn run(command: Command, output: &Output) -> anyhow::Result<()> {

@@ -1,13 +1,15 @@
 //! What a command prints: text for people, or exactly one JSON object, whatever the outcome.
 
 use std::fmt::Display;
-use std::io::{self, Write};
+use std::io::Write;
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Context;
 use serde::Serialize;
 use serde_json::json;
+
+use crate::spool::Stream;
 
 /// Standard output, in the form that the user asked for.
 pub struct Output {
@@ -68,13 +70,10 @@ pub fn wrong_usage(error: &clap::Error) -> ExitCode {
 
 /// Prints a line to standard error. If that fails there is nobody left to tell, and the exit code remains.
 pub fn remark(line: impl Display) {
-    let _ = writeln!(io::stderr(), "{line}");
+    let _ = Stream::Error.write_all(format!("{line}\n").as_bytes());
 }
 
 fn print_line(line: impl Display) -> anyhow::Result<()> {
-    match writeln!(io::stdout().lock(), "{line}") {
-        // A reader such as `head` has seen all that it wants.
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-        result => result.context("cannot write to standard output"),
-    }
+    let written = Stream::Output.write_all(format!("{line}\n").as_bytes());
+    written.context("cannot write to standard output")
 }

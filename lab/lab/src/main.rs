@@ -37,6 +37,9 @@ mod scenario;
 #[path = "../../../crates/lanternway/src/signals.rs"]
 mod signals;
 mod simulation;
+#[expect(dead_code, reason = "the lab writes directly")]
+#[path = "../../../crates/lanternway/src/spool.rs"]
+mod spool;
 mod stage;
 mod supervisor;
 

@@ -185,6 +185,32 @@ async fn two_prompt_denials_do_not_cost_a_client_a_second_period() {
     assert_eq!(refresh(&client).await.0, Some(100));
 }
 
+/// A known issue: a client that lacks only the newest list stops waiting once two servers have denied
+/// it. So two guards that lie at once keep it a period behind, while every honest server takes 3 s.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "two liars kept the client a period behind")]
+async fn two_prompt_denials_do_not_cost_a_client_the_newest_list() {
+    for lies in [false, true] {
+        let stage = Stage::new(HOUR, 10..14);
+        let caches = [0, 1, 2, 3].map(|number| cache(number, true));
+        let [old, new] = [99, 100].map(|period| stage.list(period, &caches, 0..9));
+        for servers in [0..4, 10..14] {
+            stage.serve(servers.clone(), &holding(&[&old, &new]), NO_QUEUE);
+            stage.delay(servers, 3 * SECOND);
+        }
+        if lies {
+            stage.serve(0..2, &holding(&[&old]), NO_QUEUE);
+        }
+        let client = stage.client().holding(old).build().unwrap();
+        let period = refresh(&client).await.0;
+        assert!(
+            !lies || period != Some(99),
+            "two liars kept the client a period behind"
+        );
+        assert_eq!(period, Some(100));
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_usable_list_is_fetched_beside_an_endless_story() {
     let stage = Stage::new(HOUR, 10..18);

@@ -368,3 +368,17 @@ async fn damaged_guards_do_not_confirm_a_stale_list() {
     };
     assert!(!names_the_stale_list(damage).await);
 }
+
+/// As the child of a host that forked during a save does, or a paused client.
+#[test]
+fn whoever_keeps_the_folders_lock_holds_up_only_one_save() {
+    let (world, state) = (
+        World::new((0..2).map(address)),
+        tempfile::tempdir().unwrap(),
+    );
+    let path = state.path().join("lock");
+    let kept = fs::File::create(&path).unwrap();
+    kept.lock().unwrap();
+    world.client().state_dir(state.path()).build().unwrap();
+    fs::File::open(&path).unwrap().try_lock().unwrap();
+}

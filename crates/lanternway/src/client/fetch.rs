@@ -131,6 +131,8 @@ pub async fn once(options: &Options, output: &Output) -> anyhow::Result<()> {
 }
 
 pub async fn follow(options: &Options, output: &Output) -> anyhow::Result<()> {
+    // The list matters more than any line about it.
+    crate::spool::start()?;
     let client = options.client()?;
     let (out, delivered) = (options.out(&client), watch::Sender::new(None));
     tokio::select! {
@@ -173,10 +175,7 @@ async fn deliver_each(
         period = Some(document.period().min(own));
         expiry = Some(client.network().schedule().usable_until(document.period()));
         let summary = summarize(client, &document);
-        // The list matters more than the line about it.
-        if let Err(error) = report_beside(out, output, &summary, &summary) {
-            tracing::warn!("{error:#}");
-        }
+        report_beside(out, output, &summary, &summary)?;
         delivered.send_replace(Some(document));
     }
 }

@@ -1,6 +1,10 @@
 //! The file that `--out` names. A program that reads it gets a whole, usable list, or none.
+//!
+//! Clients that share it take turns. A paused one loses its turn, so the lock alone can't keep it from
+//! writing late. Thus a writer first has its draft, then cancels all others, and only then looks at
+//! the file: whoever changes the file after that look has cancelled the draft.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::fd::AsFd;
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
@@ -8,8 +12,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use lanternway_client::{Client, Directory};
-use lanternway_files::config;
+use lanternway_client::Client;
+use lanternway_files::{Draft, Lock, config};
 use lanternway_format::limits::MAX_ANNEX_BYTES;
 use lanternway_format::{Digest, Document, LeanDocument, Timestamp, Trust, UnverifiedLean};
 use tokio::io::AsyncWriteExt;
@@ -21,7 +25,7 @@ use super::{annex_beside, read_document};
 const MAX_LINKS: usize = 40;
 /// The error `ENXIO`, which opening a pipe gives while it has no reader.
 const NO_READER: i32 = 6;
-/// How often a pipe is tried for a reader, and a list on its way through one is checked for its age.
+/// How often a pipe is tried for a reader.
 const PIPE_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct Out<'a> {
@@ -36,32 +40,53 @@ impl Out<'_> {
     /// be a usable one.
     pub async fn deliver(&self) -> anyhow::Result<Option<LeanDocument>> {
         // A reader may be long in coming, so the list is chosen afterwards.
-        let pipe = open_if_pipe(self.path).await?;
-        let _turn = pipe.is_none().then(|| self.take_turn());
-        let Ok(directory) = self.client.directory() else {
-            return Ok(None);
-        };
-        let Ok(document) = directory.document() else {
-            return Ok(None);
-        };
-        let written = self.read();
-        if let Some(later) = written.clone().and_then(|it| self.later_than(document, it)) {
-            return Ok(Some(later));
-        }
-        if self.has_annex && !self.has_annex_of(document) {
-            remove(&annex_beside(self.path))?;
-        }
-        match pipe {
-            Some(mut pipe) => tokio::select! {
-                biased;
-                () = expiry_of(&directory) => return Ok(None),
-                sent = pipe.write_all(document.text()) => sent.with_context(|| name(self.path))?,
-            },
+        let mut pipe = open_if_pipe(self.path).await?;
+        let mut draft: Option<(Digest, Draft)> = None;
+        loop {
+            let turn = self.take_turn(draft.as_ref().map(|(_, draft)| draft));
+            let Ok(directory) = self.client.directory() else {
+                return Ok(None);
+            };
+            let Ok(document) = directory.document() else {
+                return Ok(None);
+            };
+            let written = self.read();
+            if let Some(later) = written.clone().and_then(|it| self.later_than(document, it)) {
+                return Ok(Some(later));
+            }
             // That it is there already matters on a full disk.
-            None if written.is_some_and(|it| it.text() == document.text()) => {}
-            None => replace(self.path, document.text())?,
+            let is_there = written.is_some_and(|it| it.text() == document.text());
+            let drafted = draft.take().filter(|(of, _)| *of == document.digest());
+            if !is_there
+                && drafted.is_none()
+                && let Some(file) = plain_file(self.path)?
+            {
+                // A slow disk must not cost the turn.
+                drop(turn);
+                draft = Some((document.digest(), Draft::write(&file, document.text())?));
+                continue;
+            }
+            if self.has_annex && !self.has_annex_of(document) {
+                if turn.is_lost() {
+                    continue;
+                }
+                remove(&annex_beside(self.path))?;
+            }
+            if !is_there
+                && !put(
+                    self.path,
+                    &mut pipe,
+                    drafted.map(|it| it.1),
+                    document.text(),
+                )
+                .await?
+            {
+                continue;
+            }
+            // A pipe's reader may have taken so long that it needs another list.
+            let is_outdated = pipe.is_some() && directory.document().is_err();
+            return Ok((!is_outdated).then(|| document.clone()));
         }
-        Ok(Some(document.clone()))
     }
 
     pub fn has_annex_of(&self, document: &LeanDocument) -> bool {
@@ -74,19 +99,19 @@ impl Out<'_> {
     /// Returns `false` if the annex has come too late, when its list is no longer in the file.
     pub async fn deliver_annex(&self, whole: &Document) -> anyhow::Result<bool> {
         let path = annex_beside(self.path);
-        let pipe = open_if_pipe(&path).await?;
-        let _turn = pipe.is_none().then(|| self.take_turn());
-        let is_file = self.path.is_file() || !self.path.exists();
-        if is_file && self.read().is_none_or(|list| list.id() != whole.id()) {
-            return Ok(false);
-        }
-        match pipe {
-            Some(mut pipe) => {
-                (pipe.write_all(&whole.annex_text()).await).with_context(|| name(&path))?
+        let (mut pipe, text) = (open_if_pipe(&path).await?, whole.annex_text());
+        loop {
+            let draft = plain_file(&path)?.map(|file| Draft::write(&file, &text));
+            let draft = draft.transpose()?;
+            let _turn = pipe.is_none().then(|| self.take_turn(draft.as_ref()));
+            let is_file = self.path.is_file() || !self.path.exists();
+            if is_file && self.read().is_none_or(|list| list.id() != whole.id()) {
+                return Ok(false);
             }
-            None => replace(&path, &whole.annex_text())?,
+            if put(&path, &mut pipe, draft, &text).await? {
+                return Ok(true);
+            }
         }
-        Ok(true)
     }
 
     /// When the list in the file expires.
@@ -97,8 +122,11 @@ impl Out<'_> {
 
     /// Removes the file and its annex, if the list that is in it now has expired.
     pub fn withdraw_if_expired(&self) -> anyhow::Result<()> {
-        let _turn = self.take_turn();
+        let turn = self.take_turn(None);
         if self.expiry().is_some_and(|end| self.client.now() > end) {
+            if turn.is_lost() {
+                return self.withdraw_if_expired();
+            }
             remove(self.path)?;
             remove(&annex_beside(self.path))?;
             tracing::warn!("removed {}: its list has expired", self.path.display());
@@ -106,22 +134,23 @@ impl Out<'_> {
         Ok(())
     }
 
-    /// Whether standard output is this very file, so that a line printed there would damage the list.
+    /// Whether standard output is this very file or pipe, so that a line printed there would damage the list.
     pub fn is_standard_output(&self) -> bool {
         let stdout = io::stdout().as_fd().try_clone_to_owned();
         let stdout = stdout.and_then(|stdout| File::from(stdout).metadata());
         matches!((stdout, self.path.metadata()), (Ok(one), Ok(other))
-            if one.is_file() && (one.dev(), one.ino()) == (other.dev(), other.ino()))
+            if !one.file_type().is_char_device() && (one.dev(), one.ino()) == (other.dev(), other.ino()))
     }
 
     /// Keeps other clients from the file between a look at it and a change, until the result is dropped.
-    /// The file itself gets replaced, so the lock is on its folder. A paused holder isn't waited for long.
-    fn take_turn(&self) -> Option<File> {
-        let file = Path::new(".").join(plain_file_behind(self.path).ok()??);
-        let folder = File::open(file.parent()?).ok()?;
-        let is_taken = |error: &TryLockError| matches!(error, TryLockError::WouldBlock);
-        lanternway_files::take_over(|| folder.try_lock(), is_taken).ok()?;
-        Some(folder)
+    /// A client that has its `draft` ready cancels theirs, and so also clears what a kill has left.
+    fn take_turn(&self, draft: Option<&Draft>) -> Turn {
+        let files = [self.path, &annex_beside(self.path)].map(|it| plain_file(it).ok().flatten());
+        let turn = Turn::beside(files[0].as_deref());
+        if let Some(draft) = draft.filter(|it| !it.is_cancelled()) {
+            (files.iter().flatten()).for_each(|file| draft.cancel_others(file));
+        }
+        turn
     }
 
     /// The list in the file. A file with anything but this network's list isn't ours.
@@ -140,10 +169,45 @@ impl Out<'_> {
     }
 }
 
-async fn expiry_of(directory: &Directory) {
-    while directory.document().is_ok() {
-        tokio::time::sleep(PIPE_INTERVAL).await;
+/// The lock `.NAME.lock`, where one is to be had. The folder is the user's, so its file doesn't stay.
+struct Turn(Option<(Lock, PathBuf)>);
+
+impl Turn {
+    fn beside(file: Option<&Path>) -> Self {
+        Self(file.and_then(|file| {
+            let path = file.with_file_name(format!(".{}.lock", file.file_name()?.display()));
+            Some((Lock::take(&path)?, path))
+        }))
     }
+
+    fn is_lost(&self) -> bool {
+        self.0.as_ref().is_some_and(|(lock, _)| !lock.is_held())
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        if let Some((_, path)) = self.0.as_ref().filter(|_| !self.is_lost()) {
+            let _ = fs::remove_file(path);
+        }
+    }
+}
+
+/// Gives `text` to a pipe, a plain file or a device. Returns `false` if the draft had been cancelled.
+///
+/// Nothing is cut short in a pipe: its reader would see no end, and take the next list for the rest.
+async fn put(
+    path: &Path,
+    pipe: &mut Option<pipe::Sender>,
+    draft: Option<Draft>,
+    text: &[u8],
+) -> anyhow::Result<bool> {
+    let written = match (pipe, draft) {
+        (Some(pipe), _) => pipe.write_all(text).await,
+        (None, Some(draft)) => return Ok(draft.commit()?),
+        (None, None) => fs::write(path, text),
+    };
+    written.map(|()| true).with_context(|| name(path))
 }
 
 /// Waits for a reader, without blocking the thread that follows the list and takes signals.
@@ -159,12 +223,9 @@ async fn open_if_pipe(path: &Path) -> anyhow::Result<Option<pipe::Sender>> {
     Ok(None)
 }
 
-/// Readers of a plain file never see half of it, through a link either. A link or a device stays.
-fn replace(path: &Path, text: &[u8]) -> anyhow::Result<()> {
-    match plain_file_behind(path).with_context(|| name(path))? {
-        Some(file) => Ok(config::write_atomically(&file, text)?),
-        None => fs::write(path, text).with_context(|| name(path)),
-    }
+/// The file to replace, so that readers never see half of it, through a link either.
+fn plain_file(path: &Path) -> anyhow::Result<Option<PathBuf>> {
+    plain_file_behind(path).with_context(|| name(path))
 }
 
 /// Where the links from `path` end, if that is at a plain file or at nothing.
@@ -193,7 +254,10 @@ fn plain_file_behind(path: &Path) -> anyhow::Result<Option<PathBuf>> {
 fn remove(path: &Path) -> anyhow::Result<()> {
     match (path.is_file(), path.is_symlink()) {
         (false, _) => Ok(()),
-        (true, true) => replace(path, b"").or_else(|_| fs::write(path, "")),
+        (true, true) => match plain_file(path) {
+            Ok(Some(file)) if config::write_atomically(&file, b"").is_ok() => Ok(()),
+            _ => fs::write(path, ""),
+        },
         (true, false) => fs::remove_file(path),
     }
     .or_else(|error| if path.exists() { Err(error) } else { Ok(()) })

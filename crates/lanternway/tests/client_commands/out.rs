@@ -1,12 +1,15 @@
 //! What a reader of `--out` gets.
 
 use std::fs::{self, File};
-use std::io::Read;
+use std::io::{Read, Write};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::{MetadataExt, symlink};
+use std::os::unix::net::UnixStream;
 use std::process::{Command, Stdio};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use lanternway_files::Draft;
 use lanternway_format::{Period, UnverifiedLean};
 use lanternway_net::system_time;
 
@@ -166,7 +169,7 @@ fn a_client_looks_at_the_file_only_when_another_has_finished_with_it() {
     succeed(dir, FETCH);
     let later = site.test.sign(site.test.body(Period(10), None, Vec::new()));
     fs::remove_file(dir.join("list.txt")).unwrap();
-    let turn = File::open(dir).unwrap();
+    let turn = File::create(dir.join(".list.txt.lock")).unwrap();
     turn.lock().unwrap();
     let mut fetch = Running(command(dir, FETCH).stdout(Stdio::null()).spawn().unwrap());
     sleep(Duration::from_secs(1));
@@ -174,4 +177,102 @@ fn a_client_looks_at_the_file_only_when_another_has_finished_with_it() {
     fs::write(dir.join("list.txt"), later.text()).unwrap();
     turn.unlock().unwrap();
     assert!(fetch.0.wait().unwrap().success() && site.list() == later.text()[..]);
+}
+
+/// The test is a client that is paused between its look at the file and its write.
+#[test]
+fn a_paused_client_does_not_set_the_file_back() {
+    let site = Site::new(HOUR);
+    let dir = site.folder.path();
+    let [old, new] = [9, 10].map(|period| site.publish(period, 5));
+    let draft = Draft::write(&dir.join("list.txt"), old.text()).unwrap();
+    let turn = File::create(dir.join(".list.txt.lock")).unwrap();
+    turn.lock().unwrap();
+    succeed(dir, FETCH);
+    assert!(!draft.commit().unwrap() && site.list() == new.text()[..]);
+}
+
+#[test]
+fn what_a_kill_left_beside_the_file_is_removed_and_nothing_else() {
+    let site = Site::new(HOUR);
+    let dir = site.folder.path();
+    site.publish(10, 5);
+    for name in ["list.txt", "list.txt.annex"] {
+        std::mem::forget(Draft::write(&dir.join(name), b"half").unwrap());
+    }
+    for name in [".list.txt.lock", ".list.txt.20270106"] {
+        fs::write(dir.join(name), "").unwrap();
+    }
+    succeed(dir, FETCH);
+    let names = fs::read_dir(dir).unwrap().map(|it| it.unwrap().file_name());
+    let hidden = Vec::from_iter(names.filter(|it| it.to_string_lossy().starts_with('.')));
+    assert_eq!(hidden, [".list.txt.20270106"]);
+}
+
+#[test]
+fn another_programs_lock_on_the_folder_is_not_waited_for() {
+    let site = Site::new(HOUR);
+    let dir = site.folder.path();
+    site.publish(10, 5);
+    let folder = File::open(dir).unwrap();
+    folder.lock().unwrap();
+    let start = Instant::now();
+    assert_eq!(succeed(dir, &format!("{FETCH} --annex"))["annex"], true);
+    // It would be waited for three times, for three seconds each.
+    assert!(start.elapsed() < Duration::from_secs(9));
+}
+
+#[test]
+fn a_list_sent_to_standard_output_in_a_pipe_is_all_that_is_there() {
+    let site = Site::new(HOUR);
+    let (dir, list) = (site.folder.path(), site.publish(10, 5));
+    let fetch = command(dir, &FETCH.replace("list.txt", "/dev/stdout")).output();
+    let fetch = fetch.unwrap();
+    assert!(fetch.status.success() && fetch.stdout == list.text()[..]);
+}
+
+#[test]
+fn a_stalled_reader_of_a_pipe_gets_no_part_of_a_list_joined_to_another() {
+    let site = Site::new(Duration::from_secs(1));
+    let (dir, pipe) = (site.folder.path(), site.folder.path().join("list.txt"));
+    // Each is longer than a pipe holds.
+    let lists = Vec::from_iter((1..60).map(|period| site.publish(period, 700)));
+    assert!(
+        Command::new("mkfifo")
+            .arg(&pipe)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let mut follow = command(dir, &FETCH.replace("fetch", "follow"));
+    let _follow = Running(follow.stdout(Stdio::null()).spawn().unwrap());
+    let (mut reader, mut read) = (File::open(&pipe).unwrap(), vec![0]);
+    reader.read_exact(&mut read).unwrap();
+    sleep(Duration::from_secs(6));
+    reader.read_to_end(&mut read).unwrap();
+    assert!(lists.iter().any(|list| read.starts_with(list.text())));
+}
+
+#[test]
+fn follow_goes_on_and_can_be_stopped_when_nobody_reads_what_it_prints() {
+    let site = Site::new(Duration::from_secs(1));
+    let dir = site.folder.path();
+    (1..90).for_each(|period| drop(site.publish(period, 5)));
+    let (mut full, _unread) = UnixStream::pair().unwrap();
+    full.set_nonblocking(true).unwrap();
+    while full.write(b"\n").is_ok() {}
+    full.set_nonblocking(false).unwrap();
+    let full = || OwnedFd::from(full.try_clone().unwrap());
+    let line = FETCH.replace("fetch", "follow") + " --log-level debug";
+    let follow = command(dir, &line).stdout(full()).stderr(full()).spawn();
+    let mut follow = Running(follow.unwrap());
+    assert!(eventually(|| dir.join("list.txt").exists()));
+    for _ in 0..2 {
+        let list = site.list();
+        assert!(eventually(|| site.list() != list));
+    }
+    let signal = format!("kill -TERM {}", follow.0.id());
+    Command::new("sh").args(["-c", &signal]).status().unwrap();
+    assert!(eventually(|| follow.0.try_wait().unwrap().is_some()));
+    assert!(follow.0.wait().unwrap().success());
 }

@@ -1,0 +1,80 @@
+//! A lock for short turns, which no holder can keep.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use crate::take_over;
+
+/// A turn among programs that share files. It ends when this is dropped.
+///
+/// A holder may be paused, or may have ended after a fork, which leaves the lock with its child. So
+/// after three seconds the lock's file is replaced, and that holder delays nobody again.
+pub struct Lock {
+    file: File,
+    path: PathBuf,
+}
+
+impl Lock {
+    /// Blocks for the turn. `None` where no lock is to be had, as in a read-only folder.
+    pub fn take(path: &Path) -> Option<Self> {
+        let is_taken = |error: &TryLockError| matches!(error, TryLockError::WouldBlock);
+        let wait = || take_over(|| Self::try_take(path), is_taken);
+        match wait() {
+            Err(TryLockError::WouldBlock) => match fs::remove_file(path) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => None,
+                _ => wait().ok(),
+            },
+            taken => taken.ok(),
+        }
+    }
+
+    /// Whether no other program has taken the turn away.
+    pub fn is_held(&self) -> bool {
+        let (Ok(own), Ok(named)) = (self.file.metadata(), self.path.metadata()) else {
+            return false;
+        };
+        is_same_file(&own, &named)
+    }
+
+    fn try_take(path: &Path) -> Result<Self, TryLockError> {
+        let file = match File::create_new(path) {
+            // NFS locks only what is open for writing, but another user's file can only be read.
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists && !is_odd(path) => {
+                (File::options().write(true).open(path))
+                    .or_else(|_| File::open(path))
+                    .map_err(|error| match error.kind() {
+                        io::ErrorKind::NotFound => TryLockError::WouldBlock,
+                        _ => TryLockError::Error(error),
+                    })
+            }
+            created => created.map_err(TryLockError::Error),
+        }?;
+        file.try_lock()?;
+        let path = path.to_owned();
+        (Some(Self { file, path }).filter(Self::is_held)).ok_or(TryLockError::WouldBlock)
+    }
+}
+
+impl Drop for Lock {
+    /// Closing it isn't enough, if the program has forked meanwhile.
+    fn drop(&mut self) {
+        let _ = self.file.unlock();
+    }
+}
+
+/// Opening a pipe would block, and a link may lead anywhere.
+fn is_odd(path: &Path) -> bool {
+    path.symlink_metadata().is_ok_and(|it| !it.is_file())
+}
+
+#[cfg(unix)]
+fn is_same_file(one: &fs::Metadata, other: &fs::Metadata) -> bool {
+    use std::os::unix::fs::MetadataExt as _;
+    (one.dev(), one.ino()) == (other.dev(), other.ino())
+}
+
+#[cfg(not(unix))]
+fn is_same_file(one: &fs::Metadata, other: &fs::Metadata) -> bool {
+    one.modified().ok() == other.modified().ok()
+}
