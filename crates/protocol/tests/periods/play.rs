@@ -8,10 +8,16 @@ use crate::{
     world::World,
 };
 
+/// A network that waits for peers publishes nothing, so that wait fails every test of publication.
 #[track_caller]
 pub fn assert_free_of(faults: &[Fault], script: &str) {
     let mut found = play(&script.parse().unwrap());
-    found.retain(|fault, _| faults.contains(fault));
+    let must_publish =
+        (faults.iter()).any(|it| matches!(it, Fault::Stopped | Fault::Late | Fault::RoundLost));
+    found.retain(|fault, _| {
+        faults.contains(fault)
+            || must_publish && matches!(fault, Fault::Stopped | Fault::AwaitsPeers)
+    });
     assert!(found.is_empty(), "{found:#?}");
 }
 

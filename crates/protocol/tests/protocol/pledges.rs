@@ -44,9 +44,12 @@ fn a_liars_ever_earlier_releases_cost_no_writes() {
     assert_eq!(count!(&rig.actions, Action::Store { place: Keys, .. }), 0);
 }
 
+const NEWCOMER: usize = 9;
+const LAST_SIX: &[usize] = &[0, 1, 2, 3, 4, NEWCOMER];
+
 /// Seat 8 is dead, and is handed over. Once that is released three more go down, which leaves five members
 /// and the newcomer. These seats then restart, before the new committee's first round.
-fn restarts_among_the_last_six(seats: &[usize], keeps_journal: bool) {
+fn last_six(seats: &[usize], keeps_journal: bool) -> twins::Nine {
     let mut nine = twins::Nine::with(|_| {});
     let (rig, identity) = (Rig::new(), testing::key("newcomer", 0));
     let handover = Handover {
@@ -55,26 +58,66 @@ fn restarts_among_the_last_six(seats: &[usize], keeps_journal: bool) {
         ..rig.handover(ROUND + 2, 0).handover
     };
     let first = nine.hosts[0].documents[0].clone();
-    let newcomer = nine.add(testing::signer(&identity, 1, 0), Some(first));
-    nine.split(&[&[0, 1, 2, 3, 4, 5, 6, 7, newcomer]]);
-    for host in [0, newcomer] {
+    nine.add(testing::signer(&identity, 1, 0), Some(first));
+    nine.split(&[&[0, 1, 2, 3, 4, 5, 6, 7, NEWCOMER]]);
+    for host in [0, NEWCOMER] {
         nine.give(host, Input::Handover(rig.approved(handover.clone(), 0)));
     }
     nine.wait(2 * PERIOD - PERIOD / 4);
     assert_eq!(nine.hosts[0].documents.len(), 3);
 
-    // The newcomer needs a sixth peer to catch up from, which helps nobody else.
-    nine.split(&[&[0, 1, 2, 3, 4, newcomer], &[5, newcomer]]);
+    nine.split(&[LAST_SIX]);
     for seat in seats {
         (nine.hosts[*seat].stored).retain(|(place, _), _| keeps_journal || *place != Journal);
         nine.restart(*seat);
     }
-    nine.wait(PERIOD);
-    let newest = nine.hosts[0].documents.last().unwrap();
-    assert_eq!(
-        (newest.period(), newest.body().epoch()),
-        (Period(ROUND + 2), Epoch(1))
+    nine
+}
+
+/// Seat 5 lets the newcomer catch up. It passes on nothing else, such as releases that the six had forgotten.
+fn add_sixth_peer(nine: &mut twins::Nine) {
+    nine.is_lost = |from, _, message| from == 5 && !matches!(message, Message::Holdings { .. });
+    nine.split(&[LAST_SIX, &[5, NEWCOMER]]);
+}
+
+/// The period and epoch of the newest document of each of the six.
+fn newest_of_six(nine: &twins::Nine) -> Vec<(u64, Epoch)> {
+    let newest = LAST_SIX.iter().map(|host| nine.newest(*host));
+    Vec::from_iter(newest.map(|it| (it.period().0, it.body().epoch())))
+}
+
+/// With five peers the newcomer waits. With a sixth, at once or after such a wait, the next round is published.
+fn restarts_among_the_last_six(seats: &[usize], keeps_journal: bool) {
+    for waited in [0, 2] {
+        let mut nine = last_six(seats, keeps_journal);
+        for _ in 0..waited {
+            nine.pass(1);
+            assert_eq!(nine.hosts[NEWCOMER].awaited, Some(1));
+            assert_eq!(newest_of_six(&nine), [(ROUND + 1, Epoch(0)); 6]);
+        }
+        add_sixth_peer(&mut nine);
+        nine.pass(1);
+        assert_eq!(nine.hosts[NEWCOMER].awaited, None);
+        assert_eq!(newest_of_six(&nine), [(ROUND + 2 + waited, Epoch(1)); 6]);
+    }
+}
+
+/// A known issue: the newcomer holds none of its dead leaver's stamps, so it needs six peers, as after a lost disk.
+#[test]
+#[should_panic(expected = "nothing is published, and the newcomer awaits Some(1)")]
+fn a_newcomer_whose_leaver_is_dead_publishes_while_three_others_are_down() {
+    let mut nine = last_six(&[], true);
+    nine.pass(3);
+    assert!(
+        nine.newest(0).period().0 > ROUND + 1,
+        "nothing is published, and the newcomer awaits {:?}",
+        nine.hosts[NEWCOMER].awaited
     );
+}
+
+#[test]
+fn control_it_publishes_once_a_sixth_peer_has_answered_it() {
+    restarts_among_the_last_six(&[], true);
 }
 
 #[test]
