@@ -315,22 +315,40 @@ fn unhurried_desk() -> Desk {
     desk
 }
 
-#[test]
-fn a_hundred_wide_ranges_that_share_a_long_policy_leave_room_for_a_newcomer() {
-    let (mut desk, mut next, policy) = (unhurried_desk(), 0, long_policy());
+/// So many wide ranges take their whole shares, with a long policy. They may then top them up with the shortest.
+/// Returns how many newcomers another range then gets in, and why no more.
+fn room_after(wide_ranges: u32, tops_up: bool) -> (usize, OverBudget) {
+    let (mut desk, mut next) = (unhurried_desk(), 0);
     let template = relay(0, 0, 0);
-    for (wide, narrow) in (0..100).flat_map(|wide| (0..4).map(move |narrow| (wide, narrow))) {
-        let (_, refusal) = desk.fill(&mut next, |number| Profile {
-            identity: PublicKey(lanternway_format::Digest::of_value(&number).0),
-            ipv4: Some(SocketAddrV4::new(Ipv4Addr::new(127, wide, narrow, 1), 9001)),
-            policy: policy.clone(),
-            ..template.clone()
-        });
-        assert!(matches!(refusal, OverBudget::Share { .. }), "{refusal}");
+    let policies = [long_policy(), template.policy.clone()];
+    for policy in &policies[..1 + usize::from(tops_up)] {
+        for (wide, narrow) in (0..wide_ranges).flat_map(|wide| (0..4).map(move |it| (wide, it))) {
+            let ip = Ipv4Addr::from_bits((0x2000 + wide) << 16 | narrow << 8 | 1);
+            let (_, refusal) = desk.fill(&mut next, |number| Profile {
+                identity: PublicKey(lanternway_format::Digest::of_value(&number).0),
+                ipv4: Some(SocketAddrV4::new(ip, 9001)),
+                policy: policy.clone(),
+                ..template.clone()
+            });
+            assert!(matches!(refusal, OverBudget::Share { .. }), "{refusal}");
+        }
     }
     desk.publish();
-    let (newcomers, _) = desk.fill(&mut next, |number| relay(number, 200, 0));
+    desk.fill(&mut next, |number| relay(number, 200, 0))
+}
+
+#[test]
+fn a_hundred_wide_ranges_that_share_a_long_policy_leave_room_for_a_newcomer() {
+    let (newcomers, _) = room_after(100, false);
     assert!(newcomers > 50, "{newcomers}");
+}
+
+/// A known issue: shares shrink as the list fills, until no entry fits into one.
+#[test]
+#[should_panic(expected = "no newcomer fits")]
+fn four_hundred_wide_ranges_leave_room_for_a_newcomer() {
+    let (newcomers, refusal) = room_after(400, true);
+    assert!(newcomers > 0, "no newcomer fits: {refusal}");
 }
 
 #[test]

@@ -1,9 +1,11 @@
 //! Whose clock opens a round, and which jumps of the system clock are believed.
 
+use std::time::Duration;
+
 use lanternway_format::{Period, Timestamp};
 use lanternway_protocol::{Event, Input, Message, StoragePlace::Journal, Waiting};
 
-use crate::{restarts::first_round, rig::*};
+use crate::{restarts::first_round, rig::*, rounds::DEADLINE};
 
 const DAY_MS: i64 = 86_400_000;
 const ROUND: Period = Period(START + 1);
@@ -306,6 +308,56 @@ fn after_a_pause_it_follows_its_system_clock_though_its_peers_restarted_meanwhil
         rig.clock_ahead_ms = PAUSE_MS;
         assert_eq!(told(&mut rig).0 == PAUSE_MS, is_followed, "{age_ms}");
     }
+}
+
+const PAUSE: Duration = PERIOD.saturating_mul(2);
+
+/// So many seats run. Seat 0 is paused, and all its peers restart as the pause ends.
+/// Its monotonic clock stood still, so to it every system clock has stepped.
+fn paused_while_peers_restart(running: u8) -> Nine {
+    let mut nine = Nine::without(&Vec::from_iter(running..9), |_| 0);
+    nine.wait(PERIOD);
+    assert_eq!(nine.newest_periods()[0], ROUND.0);
+    (0..running).for_each(|seat| nine.host(seat).clock_ahead_ms = PAUSE.as_millis() as i64);
+    (1..running).for_each(|seat| nine.start(seat, nine.net.signers[usize::from(seat)].clone()));
+    nine.heal();
+    nine
+}
+
+/// The first six seats serve the fifth period from now by its deadline.
+#[track_caller]
+fn assert_six_are_on_time(nine: &mut Nine) {
+    let period = nine.schedule().round_at(nine.time + PAUSE).0 + 5;
+    nine.wait_until(nine.cut(period) + DEADLINE - PAUSE);
+    assert_eq!(
+        nine.newest_periods()[..6],
+        [period; 6],
+        "the six are behind the time"
+    );
+}
+
+/// A known issue: to the paused authority this looks like a bad time server, which it must not follow.
+/// No round opens before its clock has reached the cut, so every list is late by the pause.
+#[test]
+#[should_panic(expected = "the six are behind the time")]
+fn one_of_the_last_six_goes_on_after_a_pause_at_whose_end_its_peers_all_restarted() {
+    assert_six_are_on_time(&mut paused_while_peers_restart(6));
+}
+
+#[test]
+fn control_it_goes_on_after_that_pause_once_it_is_restarted() {
+    let mut nine = paused_while_peers_restart(6);
+    nine.wait(2 * PERIOD);
+    nine.start(0, nine.net.signers[0].clone());
+    assert_six_are_on_time(&mut nine);
+}
+
+#[test]
+fn control_it_goes_on_after_that_pause_once_six_others_have_published() {
+    let mut nine = paused_while_peers_restart(7);
+    nine.wait(2 * PERIOD);
+    nine.stop(6);
+    assert_six_are_on_time(&mut nine);
 }
 
 #[test]

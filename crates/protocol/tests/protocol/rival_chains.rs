@@ -1,6 +1,8 @@
 //! Revocations and hand-overs that only some authorities have seen.
 
-use lanternway_format::{Body, Period, RankedHandover, testing};
+use std::time::Duration;
+
+use lanternway_format::{Body, Epoch, Period, RankedHandover, testing};
 use lanternway_protocol::{Input, Message, Topic};
 
 use crate::{rig::*, rounds::*};
@@ -211,7 +213,7 @@ fn control_one_that_is_three_deep_divides_nobody() {
 // Honest authorities that have confirmed different hand-overs.
 
 /// Seats 0 to 3 confirm one hand-over, and seats 4 to 6 its replacement. The liars may then confirm the first.
-fn rival_handovers(liars_confirm: bool) {
+fn rival_handovers(liars_confirm: bool) -> Nine {
     let handover = |rank| -> RankedHandover { Rig::new().handover(ROUND + 2, rank) };
     let mut nine = Nine::without(&[], |_| 0);
     nine.connect(|from, to, _| !(4..=6).contains(&from) && !(4..=6).contains(&to));
@@ -230,6 +232,7 @@ fn rival_handovers(liars_confirm: bool) {
         nine.send(8, 0, message);
     }
     assert_publishes_again(&mut nine, SEVEN);
+    nine
 }
 
 #[test]
@@ -240,6 +243,33 @@ fn authorities_that_are_divided_between_two_handovers_go_on_publishing() {
 #[test]
 fn control_they_go_on_publishing_if_the_liars_confirm_neither() {
     rival_handovers(false);
+}
+
+/// Operators then give every honest member a third hand-over, of a still higher rank.
+fn divided_committee_hands_over(liars_confirm: bool) {
+    let mut nine = rival_handovers(liars_confirm);
+    let from = nine.schedule().round_at(nine.time).0 + 2;
+    let third = Rig::new().handover(from, 3);
+    (SEVEN.iter()).for_each(|seat| nine.give(*seat, Input::Handover(third.clone())));
+    assert_publishes_again(&mut nine, SEVEN);
+    let epoch = nine.hosts[0].newest.as_ref().unwrap().body().epoch();
+    assert_eq!(
+        epoch,
+        Epoch(1),
+        "the committee publishes, and has not handed over"
+    );
+}
+
+/// A known issue: a confirmation can't be taken back, and neither hand-over gets six.
+#[test]
+#[should_panic(expected = "the committee publishes, and has not handed over")]
+fn a_committee_that_is_divided_between_two_handovers_can_still_hand_over() {
+    divided_committee_hands_over(false);
+}
+
+#[test]
+fn control_it_hands_over_if_the_liars_confirm_one() {
+    divided_committee_hands_over(true);
 }
 
 // A hand-over that is cut off from some members, as in `lanternway-sim handovers --first 7008`.
@@ -285,4 +315,77 @@ fn a_handover_that_one_or_two_of_the_last_six_have_released_loses_no_period() {
 fn control_one_that_three_or_six_of_nine_have_released_loses_none() {
     handover_cut_off(3, &[]);
     handover_cut_off(6, &[]);
+}
+
+/// Only the first `pledgers` seats hear of the confirmations until 6 s into the hand-over's first round. Seats 7 and 8 lie:
+/// they say nothing in that round, but may vote. Returns how long after its cut the seven have published.
+fn handover_cut_off_beside_liars(pledgers: u8, liars_vote: bool) -> Option<Duration> {
+    let mut nine = Nine::without(&[], |_| 0);
+    let hears = move |to, it: &Message| to < pledgers || !matches!(it, Message::Handover { .. });
+    nine.connect(move |_, to, it| hears(to, it));
+    nine.give(0, Input::Handover(Rig::new().handover(ROUND + 2, 0)));
+    nine.wait_until(nine.cut(ROUND + 2) - secs(20));
+    assert_eq!(nine.newest_periods(), [ROUND + 1; 9]);
+    nine.connect(move |from, to, it| {
+        let is_vote = matches!(it, Message::Vote(_) | Message::VoteInBrief(_));
+        hears(to, it) && (from < 7 || liars_vote && is_vote)
+    });
+    nine.wait(secs(26));
+    [7, 8].into_iter().for_each(|liar| nine.stop(liar));
+    nine.heal();
+    nine.wait_until(nine.cut(ROUND + 3) + DEADLINE);
+    assert!(nine.served_after(SEVEN, ROUND + 3).is_some());
+    nine.served_after(SEVEN, ROUND + 2)
+}
+
+/// A known issue: fewer than four releases end the old committee's round only after its deadline.
+#[test]
+#[should_panic(expected = "it is late")]
+fn a_handover_that_two_have_released_beside_silent_liars_is_on_time() {
+    let time = handover_cut_off_beside_liars(2, false).unwrap();
+    assert!(time <= DEADLINE, "it is late, after {time:?}");
+}
+
+/// A known issue: the five can't tell that the liars' votes will lead to nothing, so they never leave the round.
+#[test]
+#[should_panic(expected = "the period is lost")]
+fn a_handover_that_two_have_released_loses_no_period_to_liars_that_vote_and_stall() {
+    let time = handover_cut_off_beside_liars(2, true);
+    assert!(time.is_some(), "the period is lost");
+}
+
+#[test]
+fn control_one_that_four_have_released_is_on_time_beside_either_kind_of_liar() {
+    for liars_vote in [false, true] {
+        let time = handover_cut_off_beside_liars(4, liars_vote).unwrap();
+        assert!(time <= DEADLINE, "{time:?}");
+    }
+}
+
+// A document that only liars can complete.
+
+/// So many honest seats run. Seats 7 and 8 take part in the round, and keep their signatures to themselves.
+fn liars_keep_their_signatures(honest: u8) {
+    let mut nine = Nine::without(&Vec::from_iter(honest..7), |_| 0);
+    nine.connect(|from, _, message| from < 7 || !shows_document(ROUND, message));
+    nine.wait_until(nine.cut(ROUND + 1) - SKEW);
+    assert_eq!(nine.newest_periods()[7..], [ROUND; 2]);
+    assert!(
+        nine.served_after(&Vec::from_iter(0..honest), ROUND)
+            .is_some(),
+        "the liars have a document that honest signers lack: {:?}",
+        nine.newest_periods()
+    );
+}
+
+/// A known issue: whoever adds the sixth signature chooses who sees the document.
+#[test]
+#[should_panic(expected = "the liars have a document that honest signers lack")]
+fn five_honest_signers_get_the_document_that_liars_complete() {
+    liars_keep_their_signatures(5);
+}
+
+#[test]
+fn control_six_honest_signers_get_it() {
+    liars_keep_their_signatures(6);
 }
