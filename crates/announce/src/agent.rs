@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use lanternway_format::admission::MAX_DATE_ERROR;
 use lanternway_format::{
-    Advice, Descriptor, Document, Flags, Network, Period, Profile, PublicKey, Role, Schedule,
+    Advice, Descriptor, Document, Flags, Network, Period, Profile, Role, Schedule,
     SignedDescriptor, Standing, Timestamp, Trust, Word,
 };
 use lanternway_net::{Tcp, Transport, system_time};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 use crate::listing::{self, Listing, Truce};
 use crate::{
@@ -27,6 +28,8 @@ const MAX_LOOK_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_WAIT_PERIODS: u32 = 24;
 /// How many revisions it skips on the word of authorities that may be lying.
 const MAX_DOUBTFUL_STEP: u32 = 1024;
+
+type NoteReceipt = dyn Fn(&SignedDescriptor, &Acknowledgement) + Send + Sync;
 
 /// Uploads a descriptor until it has a receipt, and again when it changes or a document lacks it.
 ///
@@ -47,8 +50,11 @@ pub struct Agent {
     doubtful_conflicts: u32,
     note_revision: Box<dyn Fn(u32) + Send + Sync>,
     noted: Option<u32>,
-    /// The last onion key that got a receipt without the rest of its description.
-    key_alone: Option<PublicKey>,
+    note_receipt: Box<NoteReceipt>,
+    /// The last profile that got a receipt, in this run or an earlier one.
+    promised: Option<Profile>,
+    /// The first document on which an onion key may be uploaded alone.
+    key_alone_from: Period,
 }
 
 impl Agent {
@@ -75,7 +81,9 @@ impl Agent {
             doubtful_conflicts: 0,
             note_revision: Box::new(|_| {}),
             noted: None,
-            key_alone: None,
+            note_receipt: Box::new(|_, _| {}),
+            promised: None,
+            key_alone_from: Period(0),
         }
     }
 
@@ -101,6 +109,21 @@ impl Agent {
     pub fn noting_revisions(self, note: impl Fn(u32) + Send + Sync + 'static) -> Self {
         Self {
             note_revision: Box::new(note),
+            ..self
+        }
+    }
+
+    /// Tells `note` of each receipt, also of one for an onion key that went ahead of other changes, which
+    /// is no [`Event`]. `last` is the last profile that an earlier run was told of.
+    #[must_use]
+    pub fn noting_receipts(
+        self,
+        last: Option<Profile>,
+        note: impl Fn(&SignedDescriptor, &Acknowledgement) + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            promised: last,
+            note_receipt: Box::new(note),
             ..self
         }
     }
@@ -156,7 +179,7 @@ impl Agent {
             }
             let error = match self.upload().await {
                 Ok(acknowledgement) => {
-                    (self.acknowledged, self.doubtful_conflicts) = (Some(self.revision()), 0);
+                    self.doubtful_conflicts = 0;
                     report(Event::Acknowledged(&self.signed, &acknowledgement))?;
                     return ControlFlow::Continue(acknowledgement.listed_from);
                 }
@@ -168,7 +191,8 @@ impl Agent {
                 match self.stand_down(Event::Retired, newest, report).await? {}
             }
             let mut pause = retry.pause(rand::random());
-            if let Some(told) = error.wait(&self.trust) {
+            let wait = error.wait(&self.trust);
+            if let Some(told) = wait {
                 self.upload_key_alone(newest()).await;
                 pause += told.min(period_length * MAX_WAIT_PERIODS);
                 let later = past_round(self.trust.network().schedule(), system_time() + pause);
@@ -181,10 +205,32 @@ impl Agent {
                 is_refusal: error.is_refusal(&self.trust),
                 retry_at: Timestamp::from_secs((system_time() + pause).0.div_ceil(1000)),
             })?;
-            if self.changes_within(pause).await {
+            let has_changed = match wait {
+                Some(_) => self.wait_for_room(pause, newest).await,
+                None => self.changes_within(pause).await,
+            };
+            if has_changed {
                 self.revise_above(self.revision());
             }
         }
+    }
+
+    /// Waits for `time`, or until the description changes, and says whether it has. The document that shows an
+    /// onion key to be new may come meanwhile, as it does after a start.
+    async fn wait_for_room(
+        &mut self,
+        time: Duration,
+        newest: &impl Fn() -> Option<Document>,
+    ) -> bool {
+        let end = Instant::now() + time;
+        while Instant::now() < end {
+            let look = self.look_interval().min(end - Instant::now());
+            if self.changes_within(look).await {
+                return true;
+            }
+            self.upload_key_alone(newest()).await;
+        }
+        false
     }
 
     /// Watches the documents from period `unseen` on, until another upload is needed.
@@ -306,7 +352,12 @@ impl Agent {
     async fn upload(&mut self) -> Result<Acknowledgement, NoReceipt> {
         // Sign again if the date is off in either direction, since the clock may have been ahead before.
         let (now, published) = (system_time(), self.signed.descriptor().published);
-        if now.since(published).max(published.since(now)) > MAX_DATE_ERROR / 8 {
+        let most = match self.signed.profile().standing {
+            // A stopped relay can repeat its farewell, but a new revision would need a probe.
+            Standing::Leaving => MAX_DATE_ERROR - MAX_DATE_ERROR / 8,
+            _ => MAX_DATE_ERROR / 8,
+        };
+        if now.since(published).max(published.since(now)) > most {
             self.revise_above(self.revision());
         }
         let error = match self.try_each_committee().await {
@@ -333,44 +384,48 @@ impl Agent {
         self.try_each_committee().await
     }
 
-    /// Uploads a new onion key with what else is listed, while the other changes must wait for room. Clients
+    /// Uploads a new onion key with what else stands, while the other changes must wait for room. Clients
     /// would go on using the old key meanwhile, and a new key alone needs no room.
     async fn upload_key_alone(&mut self, newest: Option<Document>) {
-        let own = self.signed.profile().clone();
-        let listed = newest
-            .as_ref()
-            .and_then(|it| it.body().entry(&own.identity));
-        let Some(listed) = listed.map(|entry| entry.profile.clone()) else {
+        let Some(document) = newest.filter(|it| it.period() >= self.key_alone_from) else {
             return;
         };
-        let is_new_key = listed.onion_key != own.onion_key
-            && self.key_alone != Some(own.onion_key)
-            && (listed.address(), own.standing) == (own.address(), Standing::Active);
+        let Some(profile) = self.with_key_alone(&document) else {
+            return;
+        };
+        let whole = self.signed.descriptor().clone();
+        let alone = Descriptor {
+            profile,
+            ..whole.clone()
+        };
+        self.sign_above(alone, self.revision());
+        match self.try_each_committee().await {
+            Ok(Acknowledgement { listed_at, .. }) => tracing::info!(
+                "the new onion key is listed from {listed_at}, and the other changes wait"
+            ),
+            // Each try takes a revision, and only a new document refills a budget.
+            Err(_) => self.key_alone_from = document.period().next(),
+        }
+        self.sign_above(whole, self.revision());
+    }
+
+    /// Its profile without the changes that need room, if it has those and a new onion key.
+    fn with_key_alone(&self, document: &Document) -> Option<Profile> {
+        let own = self.signed.profile();
+        let listed = &document.body().entry(&own.identity)?.profile;
+        // A document lags the receipts, and its entry would bring back what one of them has withdrawn.
+        let promised = (self.promised.as_ref()).filter(|it| it.revision > listed.revision);
+        let last = promised.unwrap_or(listed).clone();
+        let is_new_key = last.onion_key != own.onion_key
+            && (last.address(), own.standing) == (own.address(), Standing::Active);
         let profile = Profile {
-            nickname: listed.nickname,
-            version: listed.version,
-            policy: listed.policy,
-            contact: listed.contact,
+            nickname: last.nickname,
+            version: last.version,
+            policy: last.policy,
+            contact: last.contact,
             ..own.clone()
         };
-        if !is_new_key || profile == own {
-            return;
-        }
-        let descriptor = self.signed.descriptor().clone();
-        self.sign_above(
-            Descriptor {
-                profile,
-                ..descriptor
-            },
-            own.revision,
-        );
-        if let Ok(Acknowledgement { listed_at, .. }) = self.try_each_committee().await {
-            tracing::info!(
-                "the new onion key is listed from {listed_at}, and the other changes wait"
-            );
-            (self.key_alone, self.acknowledged) = (Some(own.onion_key), Some(self.revision()));
-        }
-        self.revise_above(self.revision());
+        (is_new_key && profile != *own && !self.is_withdrawn(document)).then_some(profile)
     }
 
     /// Tries every authority, and once more if their receipts are from a committee that is new to us.
@@ -378,12 +433,16 @@ impl Agent {
         if self.noted.replace(self.revision()) != self.noted {
             (self.note_revision)(self.revision());
         }
-        match self.try_each_authority().await {
+        let acknowledgement = match self.try_each_authority().await {
             Err(error) if succession::learn(&*self.transport, &mut self.trust, &error).await => {
                 self.try_each_authority().await
             }
             outcome => outcome,
-        }
+        }?;
+        (self.note_receipt)(&self.signed, &acknowledgement);
+        self.acknowledged = Some(self.revision());
+        self.promised = Some(self.signed.profile().clone());
+        Ok(acknowledgement)
     }
 
     async fn try_each_authority(&self) -> Result<Acknowledgement, NoReceipt> {

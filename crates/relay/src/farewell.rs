@@ -29,6 +29,7 @@ impl Known<'_> {
             .listed
             .filter(is_newer)
             .map(|entry| self.as_listed(entry));
+        let has_left = (listed.as_ref()).is_some_and(|it| it.profile.standing == Standing::Leaving);
         let mut descriptor = listed
             .or_else(|| self.last.clone())
             .or_else(|| self.made_up())?;
@@ -36,9 +37,10 @@ impl Known<'_> {
         if !self.addresses.is_empty() {
             set_addresses(profile, self.addresses);
         }
-        // One that has left says again what is listed, since a new revision would need a probe.
+        // One that has left says again what is listed, since a new revision would need a probe. So
+        // would any that was sent in vain, which a liar therefore can't have listed in its place.
         let used = profile.revision.max(self.sent.unwrap_or(0));
-        if profile.standing != standing || used > profile.revision {
+        if profile.standing != standing || used > profile.revision && !has_left {
             profile.revision = used.saturating_add(1);
         }
         profile.standing = standing;
@@ -46,7 +48,10 @@ impl Known<'_> {
         if standing == Standing::Retired {
             (profile.policy, profile.contact) = (ExitPolicy::reject_all(), None);
         }
-        descriptor.published = system_time();
+        // Until a farewell is listed, only the very same descriptor gets a receipt again.
+        if standing != Standing::Leaving || self.last.as_ref() != Some(&descriptor) {
+            descriptor.published = system_time();
+        }
         Some(descriptor)
     }
 
@@ -144,5 +149,30 @@ mod tests {
         let mut entry = testing::entry(1);
         entry.profile.standing = Standing::Leaving;
         assert_eq!(farewell(None, &entry, &[]).profile, entry.profile);
+    }
+
+    #[test]
+    fn a_revision_that_was_sent_in_vain_is_passed_only_until_the_relay_is_listed_as_leaving() {
+        let revisions = [Standing::Active, Standing::Leaving].map(|standing| {
+            let mut entry = testing::entry(1);
+            (entry.profile.standing, entry.profile.revision) = (standing, 2);
+            let known = Known {
+                identity: entry.profile.identity,
+                last: None,
+                sent: Some(3),
+                listed: Some(&entry),
+                addresses: &[],
+            };
+            known.farewell(Standing::Leaving).unwrap().profile.revision
+        });
+        assert_eq!(revisions, [4, 2]);
+    }
+
+    #[test]
+    fn a_farewell_that_is_not_listed_yet_is_repeated_with_its_date() {
+        let entry = testing::entry(1);
+        let mut last = testing::descriptor(1, system_time() - Duration::from_secs(1800));
+        last.profile = leaving(&entry.profile);
+        assert_eq!(farewell(Some(last.clone()), &entry, &[]), last);
     }
 }

@@ -76,15 +76,17 @@ impl Folder {
     /// The highest revision of this key that was sent, with a receipt or without. The authorities know
     /// all but those that liars have kept, so a file that can't be read stops nothing.
     pub fn highest_sent(&self, key: PublicKey) -> Option<u32> {
-        let text = config::read_text(&self.dir.join(REVISION), 1024).ok()?;
-        let revision = text.strip_prefix(&key.id().to_string())?;
-        revision.trim().parse().ok()
+        read_revision(&self.dir.join(REVISION), key)
     }
 
     /// What keeps [`highest_sent`](Self::highest_sent) up to date.
     pub fn revision_writer(&self, key: PublicKey) -> impl Fn(u32) + Send + Sync + use<> {
         let path = self.dir.join(REVISION);
         move |revision| {
+            // A farewell may repeat a listed revision that is below one that was sent.
+            if read_revision(&path, key) >= Some(revision) {
+                return;
+            }
             let line = format!("{} {revision}\n", key.id());
             if let Err(error) = config::write_atomically(&path, line.as_bytes()) {
                 tracing::warn!("the revision is not saved: {error}");
@@ -92,11 +94,35 @@ impl Folder {
         }
     }
 
-    /// Saves a receipt and what it is for, as evidence for `audit`. The upload has taken effect, so a full
+    /// What saves a receipt and what it is for, as evidence for `audit`. The upload has taken effect, so a full
     /// disk costs only the evidence.
-    pub fn keep(&self, descriptor: &SignedDescriptor, acknowledgement: &Acknowledgement) {
-        if let Err(error) = evidence::write(&self.dir, descriptor, &acknowledgement.receipt) {
-            tracing::warn!("the receipt is not saved: {error}");
+    pub fn receipt_writer(
+        &self,
+    ) -> impl Fn(&SignedDescriptor, &Acknowledgement) + Send + Sync + use<> {
+        let dir = self.dir.clone();
+        move |descriptor, acknowledgement| {
+            if let Err(error) = evidence::write(&dir, descriptor, &acknowledgement.receipt) {
+                tracing::warn!("the receipt is not saved: {error}");
+            }
         }
+    }
+}
+
+fn read_revision(path: &Path, key: PublicKey) -> Option<u32> {
+    let text = config::read_text(path, 1024).ok()?;
+    let revision = text.strip_prefix(&key.id().to_string())?;
+    revision.trim().parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_highest_revision_that_was_sent_never_falls() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, key) = (Folder::open(dir.path()).unwrap(), PublicKey([7; 32]));
+        [3, 2].into_iter().for_each(folder.revision_writer(key));
+        assert_eq!(folder.highest_sent(key), Some(3));
     }
 }

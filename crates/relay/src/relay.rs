@@ -123,7 +123,6 @@ impl Relay {
         let handle = |event: Event<'_>| {
             match event {
                 Event::Acknowledged(signed, acknowledgement) => {
-                    self.folder.keep(signed, acknowledgement);
                     report(Outcome::new(signed.descriptor(), acknowledgement));
                 }
                 Event::Retired(_) => {
@@ -180,7 +179,7 @@ impl Relay {
             addresses: &addresses,
         };
         let farewell = known.farewell(standing);
-        let agent = self.agent(farewell.ok_or(RelayError::Unknown(self.id()))?.into());
+        let agent = self.agent(farewell.ok_or(RelayError::Unknown(self.id()))?.into())?;
         let outcome = tokio::select! {
             never = documents.follow() => match never {},
             outcome = self.first_receipt(agent, limit) => outcome,
@@ -223,7 +222,7 @@ impl Relay {
         let addresses = Addresses::resolve(self.network.clone(), endpoints).await?;
         let description =
             Description::from(self.descriptor(settings, addresses.current(), listening)?);
-        let agent = self.agent(description.clone());
+        let agent = self.agent(description.clone())?;
         let (key, announced, log) = (self.key.clone(), description.clone(), agent.probe_log());
         let probes = probe::serve(listener, self.network.clone(), move |probed, prober| {
             (*probed == key.public() && log.withheld().is_none()).then(|| log.record(prober))?;
@@ -302,17 +301,20 @@ impl Relay {
         RelayError::Retired { id, note: path }
     }
 
-    fn agent(&self, description: Description) -> Agent {
-        Agent::new(self.network.clone(), self.key.clone(), description)
-            .prefer(self.authority.clone())
-            .noting_revisions(self.folder.revision_writer(self.key.public()))
+    fn agent(&self, description: Description) -> Result<Agent, RelayError> {
+        let last = self.folder.last(&self.network, self.key.public())?;
+        Ok(
+            Agent::new(self.network.clone(), self.key.clone(), description)
+                .prefer(self.authority.clone())
+                .noting_revisions(self.folder.revision_writer(self.key.public()))
+                .noting_receipts(last.map(|it| it.profile), self.folder.receipt_writer()),
+        )
     }
 
     async fn first_receipt(&self, agent: Agent, limit: Duration) -> Result<Outcome, RelayError> {
         let mut cause = "no authority answered".to_owned();
         let handle = |event: Event<'_>| match event {
             Event::Acknowledged(signed, acknowledgement) => {
-                self.folder.keep(signed, acknowledgement);
                 ControlFlow::Break(Ok(Outcome::new(signed.descriptor(), acknowledgement)))
             }
             Event::Failed {
