@@ -114,6 +114,8 @@ enum Outcome {
     /// This host couldn't ask, which says nothing of the relay.
     NotAsked,
     Failed,
+    /// It has failed, and its host has said so.
+    Refused,
     Passed,
     /// It has passed if the signature is good.
     Answered(Answer),
@@ -186,6 +188,7 @@ impl Prober {
                 Outcome::Answered((target.identity, statement, signature))
             }
             Ok(Err(NoConnection::NotAsked)) => Outcome::NotAsked,
+            Ok(Err(NoConnection::Refused)) => Outcome::Refused,
             _ => Outcome::Failed,
         }
     }

@@ -32,7 +32,7 @@ pub(super) struct Case<'a> {
 #[derive(Clone, Copy)]
 pub(super) struct Wanted {
     pub weight: Option<u32>,
-    /// Whether our own scanner gives it, or `None` if it rests on the listed measurement.
+    /// Whether a scanner gives it, or `None` if it rests on the parent's mark, which it leaves as it is.
     pub measured: Option<bool>,
 }
 
@@ -65,7 +65,10 @@ impl Policy {
             ),
             // Without this, the loss of one scanner too many would cut every fast relay down at once.
             (Role::Relay, Measurement::NoFile) => {
-                measured = measured.filter(|_| measured_above_cap.is_none());
+                if measured_above_cap.is_some() {
+                    // A parent of version 3 has no mark to keep, so the move to version 4 must set it.
+                    measured = case.was_measured.is_none().then_some(true);
+                }
                 up_to(case.own_figure, measured_above_cap.unwrap_or(earned))
             }
         };

@@ -37,7 +37,7 @@ use crate::prober::{MIN_SUSPICIOUS_FAILURES, Question, sweep_time};
 const MIN_HISTORY_PERIODS: u64 = 24;
 
 /// When many running relays fail at once, with most of the weight, the fault may be ours. The failures
-/// are believed once others have been answering for this many periods.
+/// are believed once others have been answering, or refusing, for this many periods.
 const DOUBT_PERIODS: u64 = 3;
 
 pub(crate) struct Judge {
@@ -70,7 +70,8 @@ impl Judge {
             let profile = listed.map_or(*profile, |entry| &entry.profile);
             Some((profile.identity, question.address(profile)?, question))
         });
-        let mut answers = findings.fresh(sweep_time(network, subjects.len()), asked);
+        let sweep = sweep_time(network, subjects.len());
+        let mut answers = findings.fresh(sweep, asked);
 
         let passed_before = |entry: &Entry| match question {
             Question::First => entry.flags.contains(Flags::RUNNING),
@@ -92,7 +93,7 @@ impl Judge {
             self.doubting_since.remove(&question);
             return answers;
         }
-        if !answers.contains(&Some(true)) {
+        if !answers.contains(&Some(true)) && !findings.was_refused(sweep, question) {
             self.doubting_since.remove(&question);
         } else if question == Question::Download {
             // Clients can't wait while we doubt, and the caches that pass are the ones to send them to.

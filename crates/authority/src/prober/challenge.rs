@@ -28,6 +28,8 @@ const MAX_READS: usize = 64;
 pub enum NoConnection {
     /// This host sent nothing, for want of a port, a file descriptor or a route.
     NotAsked,
+    /// Nothing listens there. It has failed, but its host's reply shows that our own network works.
+    Refused,
     /// The error came from the network, where the far side can choose any that it likes.
     Failed,
 }
@@ -38,6 +40,9 @@ pub async fn connect(to: SocketAddr) -> Result<TcpStream, NoConnection> {
     let stream = start_connecting(to).map_err(|_| NoConnection::NotAsked)?;
     match stream.writable().await.and_then(|()| stream.take_error()) {
         Ok(None) => Ok(stream),
+        Ok(Some(error)) if error.kind() == io::ErrorKind::ConnectionRefused => {
+            Err(NoConnection::Refused)
+        }
         _ => Err(NoConnection::Failed),
     }
 }

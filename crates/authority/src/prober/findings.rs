@@ -37,7 +37,7 @@ struct State {
     silences: [Silence; 3],
 }
 
-/// The time since anybody passed a question. If many begin to fail in it, this authority was probably
+/// The time since anybody passed or refused a question. If many begin to fail in it, this authority was probably
 /// cut off, and those failures say nothing of a relay.
 #[derive(Clone, Copy, Default)]
 struct Silence {
@@ -47,6 +47,7 @@ struct Silence {
     new_failures: usize,
     /// When the last outage began and ended.
     last_outage: Option<(Instant, Instant)>,
+    last_refusal: Option<Instant>,
 }
 
 impl Silence {
@@ -92,10 +93,10 @@ impl Finding {
     fn began_failing(&self, since: Instant) -> bool {
         self.failing_since.is_some_and(|first| first >= since)
     }
+}
 
-    fn is_fresh(&self, now: Instant, sweep: Duration) -> bool {
-        now - self.at <= sweep * 5 / 2
-    }
+fn is_fresh(at: Instant, now: Instant, sweep: Duration) -> bool {
+    now - at <= sweep * 5 / 2
 }
 
 impl Findings {
@@ -124,6 +125,19 @@ impl Findings {
         state.latest.insert(key, finding);
     }
 
+    /// Records a failure that came as a refused connection, which shows that our own network works.
+    pub fn record_refusal(&self, asked: Asked) {
+        self.heard(asked.2);
+        self.record(asked, false);
+        self.lock().silences[asked.2 as usize].last_refusal = Some(Instant::now());
+    }
+
+    /// Whether any host has refused this question in the last two and a half sweeps.
+    pub fn was_refused(&self, sweep: Duration, question: Question) -> bool {
+        let last = self.lock().silences[question as usize].last_refusal;
+        last.is_some_and(|at| is_fresh(at, Instant::now(), sweep))
+    }
+
     /// Notes an answer whose signature is yet to be checked. It shows that our own network works.
     pub fn heard(&self, question: Question) {
         self.lock().end_silence(question, Instant::now());
@@ -149,8 +163,10 @@ impl Findings {
             let finding = state
                 .latest
                 .get(&key?)
-                .filter(|it| it.is_fresh(now, sweep))?;
+                .filter(|it| is_fresh(it.at, now, sweep))?;
             let outage = state.silences[finding.question as usize].outage_since(now);
+            // Once no answer from before it is fresh, the judge sees how much has failed, and decides.
+            let outage = outage.filter(|since| is_fresh(*since, now, sweep));
             let is_ours = finding.is_excused || outage.is_some_and(|it| finding.began_failing(it));
             (!is_ours).then_some(finding.answered())
         };
@@ -161,7 +177,7 @@ impl Findings {
         let now = Instant::now();
         self.lock()
             .latest
-            .retain(|_, finding| finding.is_fresh(now, sweep));
+            .retain(|_, finding| is_fresh(finding.at, now, sweep));
     }
 
     fn lock(&self) -> MutexGuard<'_, State> {

@@ -148,7 +148,7 @@ impl Sweep {
         drop(permit);
         let passed_before = findings.latest(asked).is_some_and(|(answered, _)| answered);
         // One lost packet shouldn't end a run of uptime.
-        if passed_before && matches!(outcome, Outcome::Failed) {
+        if passed_before && matches!(outcome, Outcome::Failed | Outcome::Refused) {
             sleep(self.prober.timeout() / 4).await;
             let _open = self.second_tries.acquire().await;
             outcome = self.try_once(target, asked).await;
@@ -156,6 +156,7 @@ impl Sweep {
         match outcome {
             Outcome::NotAsked => {}
             Outcome::Failed => findings.record(asked, false),
+            Outcome::Refused => findings.record_refusal(asked),
             Outcome::Passed => findings.record(asked, true),
             // A false answer spoils a whole batch, so a key has to pass by itself first.
             Outcome::Answered(answer) if !passed_before => findings.record(asked, is_true(&answer)),
