@@ -79,7 +79,8 @@ pub fn merge<'a>(
     merge_by(Version::V4, network, period, parent, ballots, uploads)
 }
 
-fn merge_by<'a>(
+/// As [`merge`], by the rules of any version that this release has.
+pub fn merge_by<'a>(
     version: Version,
     network: &Network,
     period: Period,

@@ -6,7 +6,7 @@ use lanternway_format::{
     Body, Epoch, Handover, Height, KeyCertificate, KeyRecord, Period, Revocation, Revoked, Seat,
     UnverifiedDocument, testing,
 };
-use lanternway_merge::Vote;
+use lanternway_merge::{Version, Vote};
 use world::World;
 
 impl World {
@@ -119,6 +119,7 @@ fn a_sealing_key_stays_while_its_authority_is_away_but_not_for_a_newcomer() {
 #[test]
 fn a_revocation_leaves_the_seat_with_its_identity_and_comes_back_with_it() {
     let mut world = World::new([]);
+    world.only = Some(Version::V4);
     let revoked = world.revoke(2).keys[8];
     let founders = world.test.network.founders().clone();
     let stand_in = testing::member(9, &testing::key("newcomer", 0));

@@ -3,7 +3,9 @@ mod world;
 use std::collections::BTreeMap;
 
 use lanternway_format::{Entry, Flags, Height, Position, RequiredVersion, Timestamp, testing};
-use lanternway_merge::{Newcomer, Opinion, Vote, VoteError, position_weights, round_weight};
+use lanternway_merge::{
+    Newcomer, Opinion, Version, Vote, VoteError, position_weights, round_weight,
+};
 use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
 use world::{DOWN, UP, World, ballots, newcomer};
 
@@ -34,7 +36,7 @@ proptest! {
         uploads in vec((0..12_u32, 1..4_u32, 0..3_u8), 0..20),
         order in Just((0..20_usize).collect::<Vec<_>>()).prop_shuffle(),
     ) {
-        let world = World::new((0..RELAYS as u32).map(testing::entry));
+        let mut world = World::new((0..RELAYS as u32).map(testing::entry));
         let votes: Vec<_> = opinions.into_iter().map(|listed| world.vote(listed)).collect();
         let uploads: Vec<_> = uploads.iter().map(|(relay, revision, twin)| world.upload(*relay, |profile| {
             profile.revision = *revision;
@@ -43,7 +45,10 @@ proptest! {
         let (ballots, uploads) = (ballots(&votes), uploads.iter().collect::<Vec<_>>());
         let shuffled_ballots: Vec<_> = order.iter().filter_map(|index| ballots.get(*index).copied()).collect();
         let shuffled_uploads: Vec<_> = order.iter().filter_map(|index| uploads.get(*index).copied()).collect();
-        prop_assert_eq!(world.merge_ballots(&ballots, &uploads), world.merge_ballots(&shuffled_ballots, &shuffled_uploads));
+        for version in [Version::V3, Version::V4] {
+            world.only = Some(version);
+            prop_assert_eq!(world.merge_ballots(&ballots, &uploads), world.merge_ballots(&shuffled_ballots, &shuffled_uploads));
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddrV4, SocketAddrV6};
 use lanternway_format::{
     Body, Digest, Flags, Profile, Role, SignedDescriptor, Standing, UnverifiedDocument, testing,
 };
-use lanternway_merge::{MERGE_VERSION, Newcomer, Opinion, Vote};
+use lanternway_merge::{MERGE_VERSION, Newcomer, Opinion, Version, Vote};
 use world::{DOWN, UP, World, newcomer};
 
 const RELAYS: u32 = 400;
@@ -113,6 +113,7 @@ fn digest_after_forty_documents(
     merge: fn(&World, &[Vote], &[&SignedDescriptor]) -> Body,
 ) -> String {
     let mut world = World::new((0..RELAYS).map(testing::entry));
+    world.only = Some(Version::V4);
     let mut first = Body::clone(world.parent.unverified_body());
     // Second addresses then run out of room.
     (first.params).insert("narrow-snapshot-bytes".parse().unwrap(), 600);

@@ -8,7 +8,7 @@ use lanternway_format::{
     Body, Digest, Entry, Flags, Period, Seat, SignedDescriptor, Timestamp, UnverifiedDocument,
     testing::{self, TestNetwork},
 };
-use lanternway_merge::{Ballot, Merges, Newcomer, Opinion, Settings, Vote, merge};
+use lanternway_merge::{Ballot, Merges, Newcomer, Opinion, Settings, Version, Vote, merge_by};
 
 pub const UP: Opinion = Opinion {
     known: Flags::all(),
@@ -28,6 +28,8 @@ pub const DOWN: Opinion = Opinion {
 pub struct World {
     pub test: TestNetwork,
     pub parent: UnverifiedDocument,
+    /// The version that merges. With none, both do, and they must agree.
+    pub only: Option<Version>,
 }
 
 impl World {
@@ -41,7 +43,11 @@ impl World {
             test.body(Period(1), None, entries.into_iter().collect()),
             Vec::new(),
         );
-        Self { test, parent }
+        Self {
+            test,
+            parent,
+            only: None,
+        }
     }
 
     pub fn vote(&self, listed: Vec<Opinion>) -> Vote {
@@ -73,13 +79,27 @@ impl World {
     }
 
     pub fn merge_ballots(&self, ballots: &[Ballot<'_>], uploads: &[&SignedDescriptor]) -> Body {
-        merge(
-            &self.test.network,
-            self.parent.period().next(),
-            Some(&self.parent),
-            ballots,
-            uploads.iter().copied(),
-        )
+        let (network, period) = (&self.test.network, self.parent.period().next());
+        let by = |version| {
+            let uploads = uploads.iter().copied();
+            merge_by(
+                version,
+                network,
+                period,
+                Some(&self.parent),
+                ballots,
+                uploads,
+            )
+        };
+        if let Some(version) = self.only {
+            return by(version);
+        }
+        let newest = by(Version::V4);
+        assert!(
+            by(Version::V3) == as_version_3(newest.clone()),
+            "versions 3 and 4 disagree"
+        );
+        newest
     }
 
     /// By the version that the parent calls for, which is 3 after a parent that [`new`](Self::new) made.
@@ -102,6 +122,18 @@ impl World {
     pub fn entries(&self) -> &[Entry] {
         &self.parent.unverified_body().entries
     }
+}
+
+/// Without what only version 4 records.
+fn as_version_3(mut body: Body) -> Body {
+    (
+        body.merge_version,
+        body.final_before_gap,
+        body.founding_height,
+    ) = (3, None, None);
+    body.former_keys.clear();
+    (body.entries.iter_mut()).for_each(|entry| entry.set_measured(false));
+    body
 }
 
 pub fn ballots(votes: &[Vote]) -> Vec<Ballot<'_>> {
