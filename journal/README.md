@@ -171,11 +171,14 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [An agent with a fast clock saw no document](an-agent-with-a-fast-clock.md).
 - [Leaving from an empty folder was charged as a new key](leaving-from-an-empty-folder.md).
 - [A stopped relay could not leave](a-stopped-relay-could-not-leave.md).
+- [`--leave`, run twice in a period, was refused from then on](leaving-twice-was-refused-for-good.md).
 - [One liar kept out any new relay that asked it first](a-liar-borrowed-a-relays-probe.md).
 - [Sixteen ranges closed an origin through a rounding error](a-rounding-error-closed-an-origin.md).
 - [A relay that kept trying was refused after an outage](refused-after-an-outage.md).
 - [Floods kept out listed relays' keys, moves and retirements](floods-kept-out-listed-relays.md).
 - [A full range stopped a new onion key that came with a longer version](a-full-range-stopped-a-new-key.md).
+- [A new onion key brought back an exit policy that a receipt had withdrawn](a-new-key-brought-back-an-old-policy.md).
+- [A new onion key waited out a whole budget if the annex came late](a-new-key-waited-for-a-late-annex.md).
 - [The agent blamed reject lists for a crowded address](reject-lists-blamed-for-a-crowded-address.md).
 - [After `--leave` as root the agent never started again](leaving-as-root-stopped-the-agent.md).
 
@@ -226,11 +229,14 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A relay that kept moving escaped `BadExit` and its scanners](a-moving-relay-escaped-its-judges.md).
 - [An opinion on one revision was applied to another](an-opinion-on-another-revision.md).
 - [Authorities that came back voted their own outage as the relays'](an-authority-voted-its-own-outage.md).
+- [When all relays stopped, some stayed `Running` without end](stopped-relays-stayed-running.md).
 - [An authority that missed an upload voted the old bandwidth for good](an-old-bandwidth-was-voted-for-good.md).
 - [One abstention cost a healthy relay `Stable` and `Guard` for a week](one-abstention-cost-a-guard-a-week.md).
 - [A relay that moved was counted twice](a-moving-relay-was-counted-twice.md).
 - [Lowering the cap on weights freed relays from their range's share](a-lower-cap-freed-relays-from-their-share.md).
 - [Lowering the cap on weights did nothing](a-lower-cap-did-nothing.md).
+- [The move to merge version 4 cut measured weights to the cap](the-move-to-version-4-cut-measured-weights.md).
+- [The manual offered a way back to release 0.3 that was closed](the-manual-kept-a-closed-way-back.md).
 - [The founding window opened again](the-founding-opened-again.md).
 - [A latecomer became a guard when a test relay was dropped](a-latecomer-became-a-founder.md).
 - [A retirement was forgotten by the merge that added it](a-retirement-was-forgotten-at-once.md).
