@@ -1,6 +1,7 @@
 """Networks of earlier releases are stopped, and their folders are resumed with this release.
 
-`LANTERNWAY_0_1` names the binary built from commit 05360cc, and `LANTERNWAY_0_2` that from 17d6d49.
+`LANTERNWAY_0_1` names the binary built from commit 05360cc, `LANTERNWAY_0_2` that from 17d6d49, and
+`LANTERNWAY_0_3` that from dd19108.
 """
 
 import base64
@@ -18,8 +19,10 @@ from .testnet import Node, Testnet, lanternway, lines, sleep_until, wait_for
 
 FIRST_RELEASE = os.environ.get("LANTERNWAY_0_1", "")
 SECOND_RELEASE = os.environ.get("LANTERNWAY_0_2", "")
+THIRD_RELEASE = os.environ.get("LANTERNWAY_0_3", "")
 needs_0_1 = pytest.mark.skipif(not FIRST_RELEASE, reason="LANTERNWAY_0_1 is not set")
 needs_0_2 = pytest.mark.skipif(not SECOND_RELEASE, reason="LANTERNWAY_0_2 is not set")
+needs_0_3 = pytest.mark.skipif(not THIRD_RELEASE, reason="LANTERNWAY_0_3 is not set")
 
 
 @contextmanager
@@ -274,3 +277,54 @@ def test_clients_and_servers_of_0_2_and_this_release_work_together(bare: Testnet
     let_pass(7)
     fetch("delta", "--annex")
     assert (net.folder / "client.txt.annex").read_bytes().startswith(b"lanternway-annex 2\n")
+
+
+@needs_0_3
+@pytest.mark.parametrize("journals", ["kept", "lost"])
+def test_release_0_3_is_upgraded_and_gone_back_to_with_no_receipt_lost(bare: Testnet, journals: str) -> None:
+    net, this_release, acknowledged = bare, testnet.PRODUCT, set()
+    with release(THIRD_RELEASE):
+        net.up("--period", "16s", "--relays", "300", "--caches", "2")
+        revoker = net.authorities[1].home
+        succeed("keys", "revoke", "--identity", revoker / "identity.key", "--keys", revoker / "keys")
+        net.published(net.authorities[0])
+        net.fetch("client")
+        last = net.published(net.authorities[0])
+    assert lines(last, "key")[1][1] != "0", "the revocation is on record"
+
+    # While one authority is away, the merge version doesn't move, and operators may go back.
+    for binary, count in ((this_release, 8), (THIRD_RELEASE, 8), (this_release, 9)):
+        period = period_of(last)
+        # Acknowledged after the last vote, so only the stored certificates have them.
+        receipts = [net.upload(f"relay-{period}-{seat}", net.authorities[seat]) for seat in (0, 4, 7)]
+        assert [receipt["listed_from"] for receipt in receipts] == [period + 1] * 3
+        acknowledged |= {receipt["id"] for receipt in receipts}
+        for node in net.authorities:
+            node.kill() if journals == "kept" else node.reboot()
+        for node in net.authorities[:count]:
+            node.command[0] = binary
+            net.restart(node)
+        first = net.on_time(period + 1, net.authorities[:8])
+        assert lines(first, "merge") == [["3"]]
+        assert lines(first, "parent") == [[str(period), net.verified(last).digest]]
+        assert lines(first, "key") == lines(last, "key")
+        listed = {words[0] for words in lines(first, "relay")}
+        assert acknowledged | {words[0] for words in lines(last, "relay")} <= listed
+        last = first
+
+    wait_for("the merge to move", lambda: lines(newest(net, net.authorities), "merge") == [["4"]], 60)
+    last = newest(net, net.authorities)
+    assert acknowledged <= {words[0] for words in lines(last, "relay")}
+    sleep_until(net.network.valid_after_ms(period_of(last)))
+    assert net.caches[0].command[0] == THIRD_RELEASE
+    shutil.copytree(net.folder / "client", net.folder / "upgraded-client")
+    with release(THIRD_RELEASE):
+        old = net.fetch("client")
+    for answer in (old, net.fetch("upgraded-client")):
+        assert answer["via"] == "delta" and answer["period"] >= period_of(last)
+        assert answer["file"] in [node.document(answer["period"]) for node in net.nodes]
+
+    assert not list(net.folder.rglob("*.damaged"))
+    for period in filter(net.caches[0].document, range(1, period_of(last) + 1)):
+        assert net.run("audit merge", "--period", period)["repeated"], period
+    succeed("audit", "chain", "--network", net.network_file)
