@@ -299,7 +299,7 @@ def test_release_0_3_is_upgraded_and_gone_back_to_with_no_receipt_lost(bare: Tes
         receipts = [net.upload(f"relay-{period}-{seat}", net.authorities[seat]) for seat in (0, 4, 7)]
         assert [receipt["listed_from"] for receipt in receipts] == [period + 1] * 3
         acknowledged |= {receipt["id"] for receipt in receipts}
-        for node in net.authorities:
+        for node in filter(Node.is_running, net.authorities):
             node.kill() if journals == "kept" else node.reboot()
         for node in net.authorities[:count]:
             node.command[0] = binary
