@@ -212,8 +212,6 @@ impl Server {
     {
         let mut http = http1::Builder::new();
         http.max_buf_size(MAX_HEAD_BYTES).header_read_timeout(None);
-        // Hyper's date never follows a clock back, and isn't by the clock that an authority believes.
-        http.auto_date_header(false);
         let service = Arc::new(Service {
             key: self.key,
             downloads: self.downloads,
@@ -279,6 +277,7 @@ where
             // Even this takes a turn, or a flood of requests for nothing much would fill the link.
             let mut notice = self.downloads.uplink.join(progress.party, Class::Notice);
             notice.turn(bytes).await;
+            // Hyper's own date never follows a clock back, and isn't by the clock that an authority believes.
             let now = Duration::from_secs(self.downloads.archive.now().as_secs());
             (reply.headers_mut()).typed_insert(Date::from(UNIX_EPOCH + now));
             progress.set_snapshot(reply.extensions_mut().remove());

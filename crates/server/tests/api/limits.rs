@@ -408,3 +408,10 @@ async fn sealed_replies_to_peers_that_close_their_side_go_no_faster_than_the_cap
         "{bytes} of {allowed}"
     );
 }
+
+#[tokio::test]
+async fn a_request_that_is_not_http_is_refused_with_a_date() {
+    let (host, _) = host(Limits::default());
+    let reply = raw(host.address, b"not HTTP\r\n\r\n").await;
+    assert!(reply.contains("\r\ndate: "), "{reply}");
+}
