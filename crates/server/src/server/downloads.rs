@@ -29,6 +29,7 @@ use crate::archive::{Finished, Form, Item};
 use crate::{Archive, Metrics};
 
 const LOST: &str = "a stored document was lost; ask again";
+const OTHER_TAG: &str = "the entity tag differs";
 const FOR_EVER: HeaderValue = HeaderValue::from_static("max-age=31536000, immutable");
 
 pub(super) struct Downloads {
@@ -146,7 +147,7 @@ impl Downloads {
                 Some(item) => self.send(item, Lifetime::WhileInUse, request).await,
                 None => self.unchanged(),
             },
-            Download::Outline => self.plain_outline().await,
+            Download::Outline => self.plain_outline(head).await,
             Download::TextInUse => {
                 let (schedule, now) = (self.archive.schedule(), self.archive.now());
                 let Some(period) = self.archive.in_use(schedule.period_at(now)) else {
@@ -215,13 +216,22 @@ impl Downloads {
     }
 
     /// It is never shed, since it is how a client learns of other caches.
-    async fn plain_outline(&self) -> Response<Paced> {
+    async fn plain_outline(&self, head: &Parts) -> Response<Paced> {
         let Some(item) = self.update(Period(0), self.archive.now()) else {
             return self.unchanged();
         };
         let Some(snapshot) = self.archive.finished(item).await else {
             return self.shed(LOST, false);
         };
+        // Its hints are drawn afresh, so it has no tag, and only `*` matches.
+        match conditions::select(head, &HeaderValue::from_static("\"\""), 0) {
+            Selection::NoMatch => return self.refuse(StatusCode::PRECONDITION_FAILED, OTHER_TAG),
+            Selection::NotModified => {
+                let headers = HeaderMap::from_iter([(CACHE_CONTROL, NO_STORE)]);
+                return self.without_body(StatusCode::NOT_MODIFIED, headers);
+            }
+            _ => {}
+        }
         let outline = self.outline(item.target, &snapshot).to_bytes();
         let mut reply = Response::new(Paced::at_once(outline.into()));
         reply.headers_mut().insert(CACHE_CONTROL, NO_STORE);
@@ -316,7 +326,7 @@ impl Downloads {
                 return self.without_body(StatusCode::NOT_MODIFIED, headers);
             }
             Selection::NoMatch => {
-                return self.refuse(StatusCode::PRECONDITION_FAILED, "the entity tag differs");
+                return self.refuse(StatusCode::PRECONDITION_FAILED, OTHER_TAG);
             }
             Selection::PastTheEnd => {
                 let cause = "the range is past the end";
@@ -441,6 +451,7 @@ impl Downloads {
     fn unavailable(&self, cause: &'static str, with_hints: bool) -> Response<Paced> {
         let mut reply = Response::new(Paced::at_once(Bytes::from_static(cause.as_bytes())));
         *reply.status_mut() = StatusCode::SERVICE_UNAVAILABLE;
+        reply.headers_mut().insert(CACHE_CONTROL, NO_STORE);
         if with_hints {
             self.add_hints(reply.headers_mut());
         }

@@ -303,16 +303,14 @@ where
             Some(value) => value.as_bytes().eq_ignore_ascii_case(b"close"),
             None => head.version == Version::HTTP_10,
         };
-        if let Some(download) = Download::parse(&head.uri) {
-            progress.begin_reply(is_last && body.is_end_stream());
-            return self.downloads.reply(download, &head, progress).await;
-        }
-
         let body = match self.read(body).await {
             Ok(body) => body,
             Err(refusal) => return refusal,
         };
         progress.begin_reply(is_last);
+        if let Some(download) = Download::parse(&head.uri) {
+            return self.downloads.reply(download, &head, progress).await;
+        }
         if head.uri.path() == wire::SEALED_PATH {
             let (downloads, party) = (&self.downloads, progress.party);
             downloads.metrics.sealed_streams.inc();

@@ -200,3 +200,44 @@ async fn the_date_follows_the_servers_clock_back() {
     }
     serving.abort();
 }
+
+#[tokio::test]
+async fn the_outline_obeys_preconditions() {
+    let (host, _) = host(2000);
+    for (name, value, status) in [
+        ("if-match", "\"0123\"", 412),
+        ("if-match", "*", 200),
+        ("if-none-match", "*", 304),
+        ("if-none-match", "\"0123\"", 200),
+    ] {
+        let mut request = get(wire::OUTLINE_PATH);
+        request.headers_mut().insert(name, value.parse().unwrap());
+        assert_eq!(
+            ask(host.address, request).await.status(),
+            status,
+            "{name}: {value}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_download_with_too_long_a_body_is_refused() {
+    let (host, _) = host(2000);
+    for (length, status) in [(16_384, 200), (16_385, 413)] {
+        let request = get(wire::OUTLINE_PATH).map(|_| vec![0; length].into());
+        assert_eq!(ask(host.address, request).await.status(), status);
+    }
+}
+
+#[tokio::test]
+async fn a_refusal_without_hints_is_not_stored() {
+    let host = Host::closed(
+        free_address(),
+        &network_at(2, |_| {}),
+        &[],
+        Limits::default(),
+    );
+    let reply = fetch(host.address, "/v1/document").await;
+    assert_eq!(reply.status(), StatusCode::SERVICE_UNAVAILABLE);
+    assert_eq!(reply.headers()["cache-control"], "no-store");
+}
