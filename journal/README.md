@@ -338,6 +338,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [The `date` header stayed in the future](a-date-that-stayed-in-the-future.md).
 - [A gauge showed the period that a sealed client held](a-gauge-showed-the-period-held.md).
 - [A range of an empty body underflowed](a-range-of-an-empty-body.md).
+- [Three replies differed from the manual](three-replies-that-differed-from-the-manual.md).
 
 ### Commands and pages
 
