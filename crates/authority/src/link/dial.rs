@@ -175,10 +175,16 @@ impl Dialler<'_> {
             if let Some((ends, _)) = self.unfinished {
                 sleep_until(ends).await;
             }
-            let (address, socket) = self.reach().await;
+            // Another program may answer at an address that the peer has left, and if that is the nearer it
+            // would win every race. So after a failed handshake the other addresses have a head start.
+            let held_back = self.failed_at.take().filter(|_| self.addresses.len() > 1);
+            let head_start = held_back.as_ref().map_or(Duration::ZERO, |_| DIAL_TIMEOUT);
+            let (address, socket) = self.reach(held_back, Instant::now() + head_start).await;
             let now = Instant::now();
-            let allowed = match self.unfinished {
-                Some((ended, mut allowed)) if now < ended + allowed.current() => {
+            let earlier = self.unfinished;
+            let allowed = match earlier {
+                // The head start is our own delay, and no sign that the trouble is over.
+                Some((ended, mut allowed)) if now < ended + head_start + allowed.current() => {
                     allowed.fail();
                     allowed
                 }
@@ -188,12 +194,14 @@ impl Dialler<'_> {
             // It stays set if the old connection recovers, and this future is dropped.
             self.unfinished = Some((now + time, allowed));
             match timeout(time, authenticate(socket, self.channel, self.shared)).await {
-                Ok(outcome) => {
+                Ok(Ok(connection)) => {
                     self.unfinished = None;
-                    match outcome {
-                        Ok(connection) => return connection,
-                        Err(error) => self.complain(&error),
-                    }
+                    return connection;
+                }
+                Ok(Err(error)) => {
+                    // A refusal at one address says nothing of how slow another is.
+                    self.unfinished = earlier;
+                    self.complain(&error);
                 }
                 Err(elapsed) => self.complain(&elapsed.into()),
             }
@@ -202,12 +210,13 @@ impl Dialler<'_> {
     }
 
     /// Starts TCP connections at a steady rate, without waiting for earlier ones, until one opens.
-    async fn reach(&mut self) -> (Endpoint, Box<dyn Stream>) {
-        let mut attempts = FuturesUnordered::new();
-        // Another program may answer at an address that the peer has left, and if that is the nearer it
-        // would win every race. So after a failed handshake the other addresses have a head start.
-        let held_back = self.failed_at.take().filter(|_| self.addresses.len() > 1);
-        let (transport, head_start) = (self.transport, Instant::now() + DIAL_TIMEOUT);
+    /// It leaves out the address `held_back` until the time `head_start`.
+    async fn reach(
+        &mut self,
+        held_back: Option<Endpoint>,
+        head_start: Instant,
+    ) -> (Endpoint, Box<dyn Stream>) {
+        let (transport, mut attempts) = (self.transport, FuturesUnordered::new());
         let mut started = 0;
         loop {
             tokio::select! {

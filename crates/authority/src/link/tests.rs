@@ -413,3 +413,30 @@ async fn a_near_program_at_a_peers_old_address_does_not_hide_its_far_new_one() {
     let _dialling = AbortOnDropHandle::new(tokio::spawn(dialling));
     until(|| channel.traffic.up.load(Relaxed).then_some(())).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_peer_with_two_addresses_is_linked_though_its_handshake_is_slow() {
+    let net = network();
+    let ((a, b), other) = (pair(&net), End::start(&net, &net.signers[2]));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (slow, target) = (listener.local_addr().unwrap(), b.address);
+    let _forwarding = AbortOnDropHandle::new(tokio::spawn(async move {
+        while let Ok((mut near, _)) = listener.accept().await {
+            tokio::spawn(async move {
+                sleep(Duration::from_millis(2200)).await;
+                let mut far = TcpStream::connect(target).await.unwrap();
+                let _ = tokio::io::copy_bidirectional(&mut near, &mut far).await;
+            });
+        }
+    }));
+    let unused = tokio::net::TcpSocket::new_v4().unwrap();
+    unused.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    // Nothing answers at its second address, or another program does.
+    for second in [unused.local_addr().unwrap(), other.address] {
+        let channel = Channel::new(b.identity, &"slow".parse().unwrap(), Lane::Round);
+        let route = (Tcp, vec![slow.into(), second.into()]);
+        let dialling = dial::maintain(channel.clone(), route, a.links.shared.clone());
+        let _dialling = AbortOnDropHandle::new(tokio::spawn(dialling));
+        until(|| channel.traffic.up.load(Relaxed).then_some(())).await;
+    }
+}
