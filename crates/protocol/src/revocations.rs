@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use lanternway_format::{Document, KeyCertificate, PublicKey, Seat};
+use lanternway_format::{Digest, Document, KeyCertificate, Network, PublicKey, Seat};
 
 use crate::{
     Message, Signed, Stored,
@@ -30,10 +30,13 @@ pub(crate) struct Distrusted {
 }
 
 impl Distrusted {
-    pub fn restore(stored: &Stored) -> Result<Self, StartError> {
+    /// A key folder may have served in a rehearsal, whose serials say nothing of this network's keys.
+    pub fn restore(network: &Network, stored: &Stored) -> Result<Self, StartError> {
+        let record: Option<(Digest, _)> = records::read(stored, REVOKED)?;
+        let ours = record.filter(|(id, _)| *id == network.id());
         Ok(Self {
             heard: BTreeMap::new(),
-            recorded: records::read(stored, REVOKED)?.unwrap_or_default(),
+            recorded: ours.map(|(_, recorded)| recorded).unwrap_or_default(),
         })
     }
 
@@ -66,7 +69,7 @@ impl Context {
             }
         }
         if has_news {
-            effects.store(REVOKED, recorded);
+            effects.store(REVOKED, &(self.trust.network().id(), recorded));
         }
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use lanternway_format::{
     Committee, Digest, EndorsementError, Epoch, Handover, KeyCertificate, Network, Period, Revoked,
-    Seat, Trust,
+    Seat, Trust, VoidPeriods,
 };
 use serde::{Deserialize, Serialize};
 
@@ -126,8 +126,12 @@ impl Consents {
 /// A document of a void period may have named it, and operators may then still replace it. Whatever was
 /// signed on that document's word must never count again, so the subject includes those periods.
 pub(super) fn subject(network: &Network, handover: &Handover) -> Digest {
-    let void = network.file().void.iter();
-    let void = void.filter(|it| handover.may_be_named_in(it.last));
+    subject_under(&network.file().void, handover)
+}
+
+/// The [`subject`] under a network file with these void periods.
+pub(super) fn subject_under(void: &[VoidPeriods], handover: &Handover) -> Digest {
+    let void = void.iter().filter(|it| handover.may_be_named_in(it.last));
     let mut void = Vec::from_iter(void.map(|it| (it.first, it.last)));
     void.sort_unstable();
     match void.is_empty() {
