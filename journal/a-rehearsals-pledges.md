@@ -5,7 +5,7 @@
 **Cause.** A pledge was obeyed though its hand-over didn't verify.
 
 **Fix.** As each epoch begins, an authority checks the stored records of the next hand-over against the committee. It ignores those of another network, and its log names the files. It doesn't delete them,
-since the network file may be what is wrong. A pledge binds only the committee that it leaves, so one for a later epoch does nothing before it can be checked.
+since the network file may be what is wrong. This first fix missed [a second pledge](a-rehearsals-second-pledge.md).
 
 Refusing to start was proposed. A later epoch's records can't be checked at the start, so the same refusal could have come days later.
 

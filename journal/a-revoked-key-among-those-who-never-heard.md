@@ -5,17 +5,22 @@ are six, so one period has two documents. After the heal the others refuse that 
 
 **This is narrowed and not fixed.** Its three tests are kept as expected failures.
 
-## Why no rule can fix it
+## Why no rule can stop a thief who is also on the network path
 
 Call the three C, the two liars L, the stolen seat S, and the other three honest authorities H. Compare two runs.
 
 1. Nobody lies, and no key is stolen. H go down, and C, L and S stay connected. They are six honest authorities, so promise 2 makes C sign a document in each period.
 2. At the same moment C are cut off from H and S. S revokes its key, and H, S and L make that final. L and the thief send C just what L and S sent in the first run.
 
-The thief has all that S needs in the first run, since the identity key is offline there. So C receive the same bytes at the same times in both runs, and sign in the second too. That document has six
-signatures, each good by its own key lines. H, S and L sign another, since to H and S the run is one in which C are down. Only a key that expires sooner, or word that reaches C, tells the runs apart.
+The thief has all the keys that S needs in the first run, since the identity key is offline there, and it answers at S's address. So C receive the same bytes at the same times in both runs, and sign in the second too. That document has six
+signatures, each good by its own key lines. H, S and L sign another, since to H and S the run is one in which C are down. Against such a thief, only a key that expires sooner, or word that reaches C, tells the runs apart.
 
 The same argument covers a client that holds no document with the revocation. It counts the key until that expires.
+
+### An attempt to refute it
+
+A model that tested the fixes to keys and rounds on real processes found that the proof first claimed too much. "The same bytes" assumes that the thief also answers C's own dials to S, so it holds against a thief
+who is on the network path. It says nothing of one who has only the key. Counting a seat only while the outgoing link to it is up might stop that thief. This has been neither built nor tested.
 
 ## What was narrowed
 

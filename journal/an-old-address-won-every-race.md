@@ -20,4 +20,4 @@ After a failed handshake, the peer's other addresses have a head start of two se
 
 ## Cost
 
-While a peer has two addresses, a failed handshake at the right one delays the next by two seconds.
+While a peer has two addresses, a failed handshake at the right one delays the next by two seconds. At first that delay also kept [a slow peer](a-slow-peer-with-two-addresses.md) from ever being linked.

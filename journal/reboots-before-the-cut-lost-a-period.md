@@ -22,16 +22,21 @@ A round now opens when five peers are within a grace of the cut, and the same pr
 
 An authority whose clock is fast votes up to a skew less a grace later. Six votes exist no sooner than the sixth clock reaches the cut, as before.
 
-## What can't be fixed
+## What can't be fixed while a whole disk may come back old
 
 A reboot inside the margin or in the round still costs that authority the round. If it is one of the last six, the period is lost, as `a_reboot_at_the_cut_among_the_last_six_costs_no_period` shows.
 
-Any disk may come back old, so a rebooted authority X can't know from its own state whether it has committed. Take two runs, with honest A, B, C, D, E and F beside X, and liars L and M.
+Any disk may come back old and unnoticed, key folder included, so a rebooted authority X can't know from its own state whether it has committed. Take two runs, with honest A, B, C, D, E and F beside X, and liars L and M.
 
-1. X, A, B, C and the liars decide a document. X reboots on a disk from before the round. A, B and C are then cut off, and the liars tell D, E, F and X that nothing has happened.
+1. X, A, B, C and the liars decide a document. X reboots on a whole disk from before the round. A, B and C are then cut off, and the liars tell D, E, F and X that nothing has happened.
 2. Nobody lies, A, B and C are down from the start, and X reboots before it has said anything.
 
 X sees the same in both. In the second run six honest authorities are connected, so promise 2 has X take part. In the first that decides a second document. So one promise must give way, and it is time.
 The same holds for a start less than a skew before the cut, since the clocks of A, B and C may be that far ahead.
 
 Letting X in once six peers say that they haven't voted was considered. Those peers may have forgotten too, and it needs a seventh authority.
+
+## An attempt to refute it
+
+A model that tested the fixes to keys and rounds on real processes did not refute the proof, but found what it rests on. A whole disk, key folder included, must come back old unnoticed.
+If the key folder is never put back, its marker tells the two runs apart. So letting X in is not impossible outright. Its real cost is safety against the restore of a whole disk, which the project chooses to keep.

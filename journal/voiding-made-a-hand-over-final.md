@@ -7,8 +7,8 @@ After those periods were declared void, no true document named it, and yet it bl
 
 **Fix.** Forgetting those alone is unsafe. Liars keep the six releases, and could start the new committee on that date while the old one goes on. So a
 confirmation or release now signs the void periods that could have named its hand-over too, and voiding cancels all that were signed before.
-At its first start with such periods, an authority forgets a hand-over whose date is still too far off for a true document to have named it. It goes by the later of its
-own clock and its peers', as for sitting out. It keeps any other, and signs again.
+An authority forgets a hand-over whose date is still too far off for a true document to have named it. At first it kept any other and signed again,
+which [stopped publication](voiding-divided-a-hand-over.md).
 
 Dating each confirmation by the document behind it was considered. One that follows others has no such document, and a new key can't sign for an old date.
 
