@@ -1,18 +1,18 @@
-//! What a hand-over leaves in the key folder, through restarts, void periods and rehearsals.
+//! What a hand-over leaves in the key folder, through restarts and rehearsals.
 
 use lanternway_format::{
-    Epoch, Handover, Period, RankedHandover, Seat, VoidPeriods,
+    Epoch, Handover, RankedHandover,
     testing::{self, TestNetwork},
 };
 use lanternway_protocol::{
     Action, Event, Input, Message, Offence,
     StoragePlace::{Disk, Journal, Keys},
-    Topic::{Confirmation, Release},
+    Topic::Confirmation,
 };
 
 use crate::{handovers::*, rig::*, rounds::ROUND};
 
-fn voted_in(rig: &Rig) -> Option<Epoch> {
+pub fn voted_in(rig: &Rig) -> Option<Epoch> {
     rig.own_vote().map(|vote| vote.signed.claim.epoch)
 }
 
@@ -157,77 +157,58 @@ fn without_a_document_it_asks_the_newest_committee_that_it_knows_for_one() {
     assert_eq!(pings, 1);
 }
 
-/// It has pledged to a hand-over from this period, on a clock that was at period 600. It then restarts on
-/// the true time, with a network file that voids the periods around that one.
-fn voided(from: u64) -> (Rig, Handover) {
-    let mut rig = Rig::new();
-    rig.set_all_clocks(580 * PERIOD.as_millis() as i64);
-    rig.restart_without(&[Journal]);
-    let handover = rig.handover(from, 1);
-    install(&mut rig, &handover).unwrap();
-    hear_confirmations(&mut rig, &handover.handover, 1..=5);
-    assert_eq!(released(&rig), Some(601));
-
-    let (first, last) = (Period(590), Period(600));
-    rig.net = TestNetwork::with(GENESIS, PERIOD, |file| {
-        file.void = vec![VoidPeriods { first, last }]
-    });
-    rig.set_all_clocks(0);
-    rig.restart();
-    rig.wait(PING);
-    (rig, handover.handover)
-}
-
-#[test]
-fn a_handover_that_only_void_documents_named_can_be_replaced() {
-    let (mut rig, _) = voided(500);
-    assert_eq!(rig.records(Keys, "pledge-"), 0);
-    let urgent = rig.handover(ROUND + 2, 2);
-    assert_eq!(install(&mut rig, &urgent), Ok(()));
-    rig.wait_for_cut();
-    assert_eq!(rig.opened_vote().next_handover, Some(urgent.handover));
-}
-
-#[test]
-fn what_was_signed_for_it_before_the_voiding_counts_for_nothing() {
-    let (mut rig, handover) = voided(500);
-    let [confirmations, releases] =
-        [Confirmation, Release].map(|topic| claims(&rig, topic, &handover, 1..=6, 601));
-    let refusal = Err(Offence::ReleaseOfOtherHandover(Seat(1)));
-    assert_eq!(hear(&mut rig, &handover, confirmations, releases), refusal);
-    assert_eq!(rig.records(Keys, "confirmed-"), 0);
-}
-
-#[test]
-fn a_pledge_to_a_handover_that_a_true_document_may_have_named_outlasts_the_voiding() {
-    let (mut rig, handover) = voided(ROUND + 2);
-    assert_eq!(released(&rig), Some(ROUND + 2));
-    assert_ne!(own(&rig, Release).unwrap().subject, handover.digest());
-    let (later, epoch) = (rig.handover(ROUND + 9, 2), Epoch(1));
-    assert_eq!(
-        install(&mut rig, &later),
-        Err(Offence::HandoverSuperseded { epoch })
-    );
-}
-
-#[test]
-fn a_pledge_that_was_made_after_the_voiding_outlasts_clocks_that_are_behind() {
-    let (mut rig, handover) = voided(ROUND + 2);
-    rig.set_all_clocks(-10 * PERIOD.as_millis() as i64);
-    rig.newest = None;
-    rig.restart_without(&[Disk, Journal]);
-    rig.wait(PING);
-    assert_eq!(released(&rig), Some(handover.from.0));
-}
-
-#[test]
-pub fn a_pledge_from_another_network_binds_nothing_and_is_named() {
-    let (rehearsal, _) = pledged(PERIOD / 2);
+/// An authority of another network, with the key folder that the rehearsal left.
+fn after(rehearsal: Rig) -> Rig {
     let net = TestNetwork::with(GENESIS, PERIOD, |file| file.name = "real".parse().unwrap());
     let mut rig = Rig::stopped_in(net, START, |_| {});
     rig.stored = rehearsal.stored;
     rig.stored.retain(|(place, _), _| *place == Keys);
     rig.restart();
+    rig
+}
+
+#[test]
+fn a_rehearsals_second_pledge_does_not_keep_it_out_of_the_next_committee() {
+    for restarts in [false, true] {
+        let mut rehearsal = Rig::new();
+        rehearsal.publish_handover();
+        let second = rehearsal.handover(ROUND + 2, 0).handover;
+        hear_confirmations(&mut rehearsal, &second, 1..=5);
+        assert_eq!(rehearsal.records(Keys, "pledge-2"), 1);
+
+        let mut rig = after(rehearsal);
+        rig.pass(4);
+        let handover = rig.handover(ROUND + 4, 1).handover;
+        let message = Message::Handover {
+            confirmations: claims(&rig, Confirmation, &handover, 1..=5, ROUND),
+            releases: Vec::new(),
+            handover: handover.clone(),
+        };
+        rig.give_all([rig.message(1, &message)]);
+        let cause = find!(rig.events().rev(), Event::Refused { cause, .. } => cause.clone());
+        assert_eq!(cause, Some(Offence::ForeignPledge { epoch: Epoch(2) }));
+        hear_releases(&mut rig, &handover, 1..=5, ROUND + 4);
+        if restarts {
+            rig.restart();
+        }
+        rig.wait_for_cut();
+        assert_eq!(voted_in(&rig), Some(Epoch(1)));
+    }
+}
+
+#[test]
+fn a_rehearsals_revocation_says_nothing_of_the_real_networks_keys() {
+    let mut rehearsal = Rig::new();
+    rehearsal.publish_revocation(5);
+    let mut rig = after(rehearsal);
+    let handover = rig.handover(ROUND + 3, 1).handover;
+    hear_confirmations(&mut rig, &handover, 1..=5);
+    assert_eq!(released(&rig), Some(ROUND + 3));
+}
+
+#[test]
+pub fn a_pledge_from_another_network_binds_nothing_and_is_named() {
+    let mut rig = after(pledged(PERIOD / 2).0);
     let causes = find!(rig.events(), Event::Refused { cause, .. } => cause.clone());
     assert_eq!(causes, Some(Offence::ForeignPledge { epoch: Epoch(1) }));
     rig.wait_for_cut();

@@ -1,0 +1,150 @@
+//! What becomes of a hand-over's confirmations and pledges when periods are voided.
+
+use lanternway_format::{Epoch, Handover, Period, Seat, VoidPeriods, testing::TestNetwork};
+use lanternway_protocol::{
+    Offence,
+    StoragePlace::{Disk, Journal, Keys},
+    Topic::{Confirmation, Release},
+};
+
+use crate::{handovers::*, pledges::voted_in, rig::*, rounds::ROUND};
+
+/// It pledges to a hand-over from this period, on a clock that is this many periods ahead.
+fn pledged_ahead(periods: i64, from: u64) -> (Rig, Handover) {
+    let mut rig = Rig::new();
+    if periods > 0 {
+        rig.set_all_clocks(periods * PERIOD.as_millis() as i64);
+        rig.restart_without(&[Journal]);
+    }
+    let handover = rig.handover(from, 1);
+    install(&mut rig, &handover).unwrap();
+    hear_confirmations(&mut rig, &handover.handover, 1..=5);
+    assert_eq!(released(&rig), Some(from.max(ROUND + periods as u64)));
+    (rig, handover.handover)
+}
+
+/// So many periods later it restarts on the true time, with a network file that voids periods 590 to 600.
+fn void_after(rig: &mut Rig, periods: u32) {
+    let (first, last) = (Period(590), Period(600));
+    rig.net = TestNetwork::with(GENESIS, PERIOD, |file| {
+        file.void = vec![VoidPeriods { first, last }]
+    });
+    rig.set_all_clocks(0);
+    rig.stop_for(periods * PERIOD);
+    rig.restart();
+    rig.wait(PING);
+}
+
+fn voided(from: u64) -> (Rig, Handover) {
+    let (mut rig, handover) = pledged_ahead(580, from);
+    void_after(&mut rig, 0);
+    (rig, handover)
+}
+
+/// It pledged on the true time, and has seen no document of the five periods before its restart.
+fn in_doubt() -> (Rig, Handover) {
+    let (mut rig, handover) = pledged_ahead(0, ROUND + 2);
+    void_after(&mut rig, 5);
+    (rig, handover)
+}
+
+fn has_signed(rig: &Rig) -> bool {
+    own(rig, Confirmation).or(own(rig, Release)).is_some()
+}
+
+#[test]
+fn a_handover_that_only_void_documents_named_can_be_replaced() {
+    let (mut rig, _) = voided(500);
+    assert_eq!(rig.records(Keys, "pledge-"), 0);
+    let urgent = rig.handover(ROUND + 2, 2);
+    assert_eq!(install(&mut rig, &urgent), Ok(()));
+    rig.wait_for_cut();
+    assert_eq!(rig.opened_vote().next_handover, Some(urgent.handover));
+}
+
+#[test]
+fn what_was_signed_for_it_before_the_voiding_counts_for_nothing() {
+    let (mut rig, handover) = voided(500);
+    let [confirmations, releases] =
+        [Confirmation, Release].map(|topic| claims(&rig, topic, &handover, 1..=6, 601));
+    let refusal = Err(Offence::ReleaseOfOtherHandover(Seat(1)));
+    assert_eq!(hear(&mut rig, &handover, confirmations, releases), refusal);
+    assert_eq!(rig.records(Keys, "confirmed-"), 0);
+}
+
+#[test]
+fn before_or_after_the_handovers_date_it_stays_in_the_old_committee_and_signs_nothing() {
+    for late in [0, 3, 5, 6, 7, 12] {
+        let (mut rig, _) = pledged_ahead(580, ROUND + 5);
+        void_after(&mut rig, late);
+        let withdrawal = rig.handover(100_000, 2);
+        assert_eq!(install(&mut rig, &withdrawal), Ok(()));
+        rig.wait_for_cut();
+        assert_eq!(voted_in(&rig), Some(Epoch(0)), "{late} periods late");
+        assert_eq!(rig.opened_vote().next_handover, None);
+        rig.pass(1);
+        assert!(!has_signed(&rig));
+        assert_eq!(rig.records(Keys, "confirmed-"), 0);
+    }
+}
+
+#[test]
+fn a_pledge_to_a_handover_that_a_true_document_may_have_named_outlasts_the_voiding() {
+    let (mut rig, handover) = in_doubt();
+    for _ in 0..2 {
+        rig.wait_for_cut();
+        rig.wait(PERIOD / 4);
+        assert_eq!((voted_in(&rig), has_signed(&rig)), (None, false));
+        rig.restart();
+    }
+    publish_naming(&mut rig, &handover);
+    assert_eq!(released(&rig), Some(ROUND + 2));
+    assert_ne!(own(&rig, Release).unwrap().subject, handover.digest());
+    let (later, epoch) = (rig.handover(ROUND + 19, 2), Epoch(1));
+    assert_eq!(
+        install(&mut rig, &later),
+        Err(Offence::HandoverSuperseded { epoch })
+    );
+}
+
+#[test]
+fn such_a_pledge_keeps_it_from_following_five_to_a_rival() {
+    let (mut rig, _) = in_doubt();
+    // Its date is beyond the void periods, so they are not in what is signed for it.
+    let rival = rig.handover(700, 2).handover;
+    hear_confirmations(&mut rig, &rival, 1..=5);
+    assert!(!has_signed(&rig));
+    assert_eq!(rig.records(Keys, "pledge-"), 1);
+}
+
+#[test]
+fn such_a_pledge_ends_with_a_recent_document_that_does_not_name_the_handover() {
+    let (mut rig, _) = in_doubt();
+    rig.pass(1);
+    assert_eq!(rig.records(Keys, "pledge-"), 0);
+    rig.wait_for_cut();
+    rig.wait(PERIOD / 4);
+    assert_eq!((voted_in(&rig), has_signed(&rig)), (Some(Epoch(0)), false));
+}
+
+/// A known issue: without a recent document it can't tell a pledge that only void documents led to from a true
+/// one. If it is among the last six, nobody can make that document.
+#[test]
+#[should_panic(expected = "it sits out")]
+fn a_pledge_on_the_true_time_that_only_void_documents_led_to_costs_no_vote() {
+    let (mut rig, _) = in_doubt();
+    rig.wait_for_cut();
+    rig.wait(PERIOD / 4);
+    assert_eq!(voted_in(&rig), Some(Epoch(0)), "it sits out");
+}
+
+#[test]
+fn a_pledge_that_was_made_after_the_voiding_outlasts_clocks_that_are_behind() {
+    let (mut rig, handover) = in_doubt();
+    publish_naming(&mut rig, &handover);
+    rig.set_all_clocks(-10 * PERIOD.as_millis() as i64);
+    rig.newest = None;
+    rig.restart_without(&[Disk, Journal]);
+    rig.wait(PING);
+    assert_eq!(released(&rig), Some(handover.from.0));
+}
