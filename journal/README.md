@@ -193,11 +193,14 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Rival confirmations of a hand-over stopped publication for good](rival-confirmations-stopped-publication.md).
 - [Two liars and a stale key brought back a withdrawn hand-over](a-stale-key-brought-back-a-hand-over.md).
 - [Voiding periods made a withdrawn hand-over final](voiding-made-a-hand-over-final.md).
+- [Voiding stopped publication if operators restarted on both sides of a hand-over's date](voiding-divided-a-hand-over.md).
+- [Voiding stranded an operator who restarted late](voiding-stranded-a-late-operator.md).
 - [One restart before a hand-over's first document stopped publication](a-restart-before-a-hand-overs-first-document.md).
 - [Once the founders had gone, an authority without a document never found its peers](a-member-that-knew-only-the-founders.md).
 - [A late newcomer never found its peers](a-late-newcomer-that-never-joined.md).
 - [A hand-over that was cut off from some members lost a period](a-hand-over-lost-a-period.md).
 - [A rehearsal's pledges stopped the real network](a-rehearsals-pledges.md).
+- [A rehearsal's second pledge stopped the real network](a-rehearsals-second-pledge.md).
 - [`handover approve` refused honest drafts](an-honest-draft-was-refused.md).
 - [An address edited in the network file was ignored after a hand-over](an-edited-address-was-ignored.md).
 - [A pending hand-over silenced an authority's checks of its own ports](a-pending-hand-over-silenced-port-alerts.md).
@@ -218,6 +221,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A renamed peer was reported as down](a-renamed-peer-was-reported-down.md)
 - [A restored authority was never told that its key was revoked](a-restored-revoked-key-blamed-the-port.md)
 - [A program at a peer's old address won every race](an-old-address-won-every-race.md)
+- [A slow peer with two addresses was never linked](a-slow-peer-with-two-addresses.md)
 - [A journaled body could not be read after a restart](a-journaled-body-lost-its-base.md)
 - [An overdue hand-over makes the worst round late](an-overdue-hand-over-makes-the-worst-round-late.md)
 
