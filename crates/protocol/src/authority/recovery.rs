@@ -1,6 +1,6 @@
 //! Catching up, finding out that it is lost, and giving way to another host of its seat.
 
-use lanternway_format::{Committee, Digest, DocumentId, Epoch, Period, PublicKey, Trust};
+use lanternway_format::{Committee, Digest, DocumentId, Epoch, Period, PublicKey, Seat, Trust};
 
 use super::{Authority, messages::may_answer};
 use crate::{
@@ -31,8 +31,16 @@ impl Authority {
         // A new member catches up only once it is seated. Until then the old committee goes on
         // stamping uploads, and it would miss those.
         let Some((seated, leaver)) = self.cx.seated() else {
-            return;
+            return self.fetch_ahead();
         };
+        if self
+            .catch_up
+            .as_ref()
+            .and_then(CatchUp::ahead_since)
+            .is_some()
+        {
+            self.begin_catch_up();
+        }
         if self.memory.is_unready_for(seated) {
             self.lose(Loss::NewSeat);
         }
@@ -62,6 +70,29 @@ impl Authority {
             && let Some(first_round) = self.first_round
         {
             (self.memory).settle(&self.cx, &mut self.effects, first_round, seated);
+        }
+    }
+
+    /// Has a confirmed newcomer fetch what the old committee holds, again and again, so that little is left
+    /// for the cut. None of these answers counts towards its catching up.
+    fn fetch_ahead(&mut self) {
+        let (cx, effects) = (&self.cx, &mut self.effects);
+        // A round must have the links to itself.
+        if cx.trust.committee().seat_of(&cx.identity).is_none() || cx.is_round_running() {
+            return;
+        }
+        let knowledge = (&self.held, &self.witness);
+        let since = self.catch_up.as_ref().and_then(CatchUp::ahead_since);
+        let is_due = match (since, &mut self.catch_up) {
+            (Some(since), Some(ahead)) => {
+                ahead.tick(cx, effects, knowledge, &mut self.fetcher, None, false)
+                    && effects.wait_until(since + cx.timing.ping)
+            }
+            _ => true,
+        };
+        if is_due {
+            self.catch_up = Some(CatchUp::ahead(self.nonces.next(), cx.now.monotonic));
+            effects.wake_at_once();
         }
     }
 
@@ -203,13 +234,13 @@ impl Authority {
     /// Tells a member what it must hold to have caught up with us.
     pub(super) fn handle_catch_up(
         &mut self,
-        from: PublicKey,
+        (from, seat): (PublicKey, Option<Seat>),
         nonce: u64,
         tenure: Option<Tenure>,
     ) -> Result<(), Offence> {
         let (cx, effects) = (&self.cx, &mut self.effects);
         let next = &mut self.peers.entry(from).or_default().next_holdings;
-        let Some(seat) = (cx.committee.seat_of(&from)).filter(|_| *next <= cx.now.monotonic) else {
+        let Some(seat) = seat.filter(|_| *next <= cx.now.monotonic) else {
             return Ok(());
         };
         *next = cx.after(cx.timing.grace);

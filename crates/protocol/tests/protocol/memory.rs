@@ -300,3 +300,29 @@ fn a_late_newcomer_keeps_its_leaver_in_reach_and_counts_it() {
     assert!(publish(&mut nine, &six));
     assert_eq!(nine.hosts[newcomer].epoch_in_reach, Epoch(1));
 }
+
+#[test]
+fn a_confirmed_newcomer_fetches_ahead_and_counts_none_of_those_answers() {
+    let mut nine = Nine::with(|_| {});
+    let (rig, identity) = (Rig::new(), testing::key("newcomer", 0));
+    let handover = Handover {
+        member: testing::member(9, &identity),
+        approvals: Vec::new(),
+        ..rig.handover(START + 3, 0).handover
+    };
+    let newcomer = nine.add(testing::signer(&identity, 1, 0), None);
+    nine.split(&[&[ALL, &[newcomer]].concat()]);
+    for host in [0, newcomer] {
+        nine.give(host, Input::Handover(rig.approved(handover.clone(), 0)));
+    }
+    let cut = nine.net.network.schedule().cut(handover.from);
+    nine.wait_until(cut - millis(20_000));
+    nine.receipt(0, &retirement(&nine, 1)).unwrap();
+    nine.wait_until(cut - millis(5000));
+    let mut keys = nine.hosts[newcomer].stored.keys();
+    assert!(keys.any(|(_, key)| key.starts_with("certificate-")));
+
+    // Seats 5 to 8 have answered it, but not since it was seated.
+    let six = [newcomer, 0, 1, 2, 3, 4];
+    assert!(!publish(&mut nine, &six));
+}
