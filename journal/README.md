@@ -154,6 +154,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [The order to go on was taken and then dropped](go-on-was-dropped.md).
 - [An old host that no peer reaches is never told to stop](an-old-host-that-no-peer-reaches.md).
 - [Catching up can miss the deadline](catching-up-can-miss-the-deadline.md).
+- [An emptied data folder silenced an authority](an-emptied-data-folder-silenced-an-authority.md).
+- [Each start deleted a folder named `new`](a-start-deleted-a-folder-named-new.md).
+- [Voiding loses the receipts that were given among the void periods (open)](voiding-loses-receipts-given-among-void-periods.md).
 
 ### Uploads and relays
 
@@ -379,3 +382,4 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A kill in the first start blamed the hardware](a-killed-first-start-blamed-the-hardware.md).
 - [An IPv4 address in its IPv6 spelling matched no relay](a-mapped-address-matched-nothing.md).
 - [A folder's name made `keys rotate` panic](a-folders-name-made-rotate-panic.md).
+- [An authority was healthy with an expired list, among void periods](healthy-with-an-expired-list.md).

@@ -147,7 +147,7 @@ impl Committer {
             {
                 return Ok(());
             }
-            if let Some(folder) = self.store.missing_folder() {
+            if let Some(folder) = (self.store.missing_folder()).or(self.archive.missing_folder()) {
                 error!("{} is gone; start the authority again", folder.display());
                 return Err(Closed);
             }

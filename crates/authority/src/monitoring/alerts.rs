@@ -60,6 +60,12 @@ pub fn health(state: &State, linked: &[PublicKey], now: Timestamp) -> Result<Str
     } else if let Some(isolation) = isolation {
         Err(isolation)
     } else if owed < current {
+        if let Err(expired) = schedule.check_usable(newest, now)
+            && newest > Period(0)
+            && newest < current
+        {
+            return Err(format!("period {current} is void, and {expired}"));
+        }
         Ok(format!("serving period {newest}; period {current} is void"))
     } else if let Some(out) = sitting_out {
         Ok(format!("serving period {newest}; {out}"))

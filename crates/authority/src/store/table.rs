@@ -31,8 +31,8 @@ const SUMMARY: TableDefinition<(), &[u8]> = TableDefinition::new("summary");
 /// The count of commits, and the label's run, when this release last wrote the summary.
 const SUMMED_IN: TableDefinition<(), &[u8]> = TableDefinition::new("summed-in");
 
-/// The folder beside a file in which its successor is made.
-const NEW_FOLDER: &str = "new";
+/// The folder beside a file in which its successor is made. No operator would choose this name.
+pub(super) const NEW_FOLDER: &str = ".lanternway-draft";
 
 /// Records are read once, at the start, so a cache would only hold copies.
 const CACHE_BYTES: usize = 1 << 20;

@@ -391,11 +391,21 @@ fn no_run_builds_on_the_file_of_another() {
 }
 
 #[test]
+fn an_operators_folder_beside_the_records_is_left_alone() {
+    let folders = Folders::new();
+    let notes = folders.config.data_dir.join("new/notes.txt");
+    fs::create_dir_all(notes.parent().unwrap()).unwrap();
+    fs::write(&notes, "mine").unwrap();
+    folders.run();
+    assert_eq!(fs::read_to_string(notes).unwrap(), "mine");
+}
+
+#[test]
 fn it_starts_on_a_disk_that_takes_no_writes_and_stores_once_it_does() {
     let folders = Folders::new();
     folders.run();
     // No folder can be made in its place.
-    let obstacle = folders.config.data_dir.join("new");
+    let obstacle = folders.config.data_dir.join(super::table::NEW_FOLDER);
     fs::write(&obstacle, "").unwrap();
     let (mut store, stored) = folders.open().unwrap();
     assert_eq!(stored.len(), 3);

@@ -25,7 +25,7 @@ const HEADER_BYTES: usize = FIELDS_BYTES + 32;
 const EXTENSION: &str = ".snapshot";
 
 pub(super) struct Disk {
-    folder: PathBuf,
+    pub(super) folder: PathBuf,
     network: Digest,
 }
 

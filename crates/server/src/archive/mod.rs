@@ -178,6 +178,12 @@ impl Archive {
         })
     }
 
+    /// Its folder, if that was removed under it, so that no write can succeed again.
+    pub fn missing_folder(&self) -> Option<&Path> {
+        let folder = self.shared.disk.folder.as_path();
+        matches!(folder.try_exists(), Ok(false)).then_some(folder)
+    }
+
     /// The periods held, oldest first.
     pub fn periods(&self) -> Vec<Period> {
         self.shared.index().parents.keys().copied().collect()

@@ -184,6 +184,20 @@ fn nobody_is_blamed_for_a_void_period() {
 }
 
 #[test]
+fn it_is_not_healthy_once_its_last_list_expires_among_void_periods() {
+    let mut net = hourly();
+    let mut file = net.network.file().clone();
+    let (first, last) = (Period(8), Period(20));
+    file.void.push(VoidPeriods { first, last });
+    net.network = Arc::new(Network::new(file).unwrap());
+    let scene = Scene::of(net, |signer| signer);
+    let after =
+        |hours| super::super::alerts::health(&scene.state, &scene.linked, scene.now + HOUR * hours);
+    assert_eq!(after(3).unwrap(), "serving period 7; period 10 is void");
+    assert!(after(4).unwrap_err().contains("has expired"));
+}
+
+#[test]
 fn the_count_of_caches_says_how_old_it_is() {
     let scene = Scene::new();
     scene.state.record().caches_asked_at = Some(scene.now - HOUR * 3 / 4);
