@@ -157,6 +157,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [An emptied data folder silenced an authority](an-emptied-data-folder-silenced-an-authority.md).
 - [Each start deleted a folder named `new`](a-start-deleted-a-folder-named-new.md).
 - [Voiding loses the receipts that were given among the void periods (open)](voiding-loses-receipts-given-among-void-periods.md).
+- [A newcomer forgot its operator's `go-on`](a-newcomer-forgot-go-on.md).
 
 ### Uploads and relays
 
@@ -184,6 +185,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A new onion key waited out a whole budget if the annex came late](a-new-key-waited-for-a-late-annex.md).
 - [The agent blamed reject lists for a crowded address](reject-lists-blamed-for-a-crowded-address.md).
 - [After `--leave` as root the agent never started again](leaving-as-root-stopped-the-agent.md).
+- [A second `--leave` succeeded and was ignored](a-second-leave-was-ignored.md).
 
 ### Keys and committees
 
@@ -334,6 +336,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [One unreadable document stopped every start](one-unreadable-document-stopped-the-start.md).
 - [One fallback's old list ended the wait for another's](an-old-fallback-outran-the-current-one.md).
 - [A fallback that couldn't read its lists said that it had none](an-unreadable-list-passed-for-none.md).
+- [A killed server kept its half-written documents](drafts-with-a-new-ending-stayed.md).
 
 ### The public port
 

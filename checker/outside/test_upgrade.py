@@ -292,6 +292,7 @@ def test_release_0_3_is_upgraded_and_gone_back_to_with_no_receipt_lost(bare: Tes
         last = net.published(net.authorities[0])
     assert lines(last, "key")[1][1] != "0", "the revocation is on record"
 
+    running = net.authorities
     # While one authority is away, the merge version doesn't move, and operators may go back.
     for binary, count in ((this_release, 8), (THIRD_RELEASE, 8), (this_release, 9)):
         period = period_of(last)
@@ -299,9 +300,10 @@ def test_release_0_3_is_upgraded_and_gone_back_to_with_no_receipt_lost(bare: Tes
         receipts = [net.upload(f"relay-{period}-{seat}", net.authorities[seat]) for seat in (0, 4, 7)]
         assert [receipt["listed_from"] for receipt in receipts] == [period + 1] * 3
         acknowledged |= {receipt["id"] for receipt in receipts}
-        for node in filter(Node.is_running, net.authorities):
+        for node in running:
             node.kill() if journals == "kept" else node.reboot()
-        for node in net.authorities[:count]:
+        running = net.authorities[:count]
+        for node in running:
             node.command[0] = binary
             net.restart(node)
         first = net.on_time(period + 1, net.authorities[:8])

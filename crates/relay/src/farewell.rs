@@ -48,10 +48,8 @@ impl Known<'_> {
         if standing == Standing::Retired {
             (profile.policy, profile.contact) = (ExitPolicy::reject_all(), None);
         }
-        // Until a farewell is listed, only the very same descriptor gets a receipt again.
-        if standing != Standing::Leaving || self.last.as_ref() != Some(&descriptor) {
-            descriptor.published = system_time();
-        }
+        // The very same descriptor would get a receipt again, though a higher revision had overtaken it.
+        descriptor.published = system_time();
         Some(descriptor)
     }
 
@@ -169,10 +167,12 @@ mod tests {
     }
 
     #[test]
-    fn a_farewell_that_is_not_listed_yet_is_repeated_with_its_date() {
+    fn a_farewell_that_is_not_listed_yet_is_said_anew() {
         let entry = testing::entry(1);
         let mut last = testing::descriptor(1, system_time() - Duration::from_secs(1800));
         last.profile = leaving(&entry.profile);
-        assert_eq!(farewell(Some(last.clone()), &entry, &[]), last);
+        let said = farewell(Some(last.clone()), &entry, &[]);
+        assert_eq!(said.profile, last.profile);
+        assert!(said.published > last.published);
     }
 }

@@ -91,8 +91,9 @@ impl Authority {
             _ => true,
         };
         if is_due {
-            self.catch_up = Some(CatchUp::ahead(self.nonces.next(), cx.now.monotonic));
             effects.wake_at_once();
+            let ahead = CatchUp::ahead(self.nonces.next(), cx.now.monotonic);
+            self.replace_catch_up(ahead);
         }
     }
 
@@ -222,13 +223,17 @@ impl Authority {
     }
 
     pub(super) fn begin_catch_up(&mut self) {
-        let mut catch_up = CatchUp::new(self.nonces.next(), self.memory.recall());
-        // The operator may have given the order before we knew that we were lost.
+        let catch_up = CatchUp::new(self.nonces.next(), self.memory.recall());
+        self.replace_catch_up(catch_up);
+        self.sign_tenure();
+    }
+
+    fn replace_catch_up(&mut self, mut catch_up: CatchUp) {
+        // The operator may have given the order before we knew that we were lost, or had a seat.
         if self.catch_up.as_ref().is_some_and(CatchUp::has_given_up) {
             catch_up.give_up_peers();
         }
         self.catch_up = Some(catch_up);
-        self.sign_tenure();
     }
 
     /// Tells a member what it must hold to have caught up with us.

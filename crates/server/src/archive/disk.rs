@@ -177,8 +177,10 @@ impl Disk {
     }
 }
 
-/// Whether this is what a write leaves if a kill cuts it short: `.PERIOD.snapshot.RANDOM`.
+/// Whether this is what a write leaves if a kill cuts it short: `.PERIOD.snapshot.RANDOM.draft`.
 fn is_draft(name: &str) -> bool {
+    // Earlier releases left them without the ending.
+    let name = name.strip_suffix(".draft").unwrap_or(name);
     let parts = name
         .strip_prefix('.')
         .and_then(|name| name.rsplit_once('.'));

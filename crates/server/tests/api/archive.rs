@@ -121,6 +121,15 @@ fn a_file_that_cannot_be_read_costs_only_its_document() {
 }
 
 #[test]
+fn the_draft_that_a_kill_leaves_today_is_cleared_away() {
+    let (folder, _) = stored([1]);
+    let draft = lanternway_files::Draft::write(&folder.path().join("2.snapshot"), b"half");
+    std::mem::forget(draft.unwrap());
+    open(&folder).unwrap();
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
+}
+
+#[test]
 fn a_write_that_was_cut_short_is_cleared_away() {
     let (folder, _) = stored([1]);
     let (partial, other) = (
