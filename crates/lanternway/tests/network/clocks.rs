@@ -201,6 +201,8 @@ fn the_runbook_undoes_periods_that_were_signed_a_day_ahead() {
     let first = net.schedule().round_at(system_time() + HOUR * 24);
     hosts.reboot(&[&all[..6], &all[9..]].concat(), DAY_S);
     await_some("a client with a far-future list", || {
+        // A client whose witnesses include all three with right clocks rightly refuses it, and keeps them.
+        let _none_at_first = fs::remove_dir_all(net.dir().join("misled"));
         let fetched = run(net.dir(), &format!("{} --json", fetch("misled"))).stdout;
         (serde_json::from_str::<Value>(&fetched).ok()?["period"].as_u64()? >= first.0).then_some(())
     });
