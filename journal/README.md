@@ -296,6 +296,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [The Python verifier accepted a void period](the-verifier-took-a-void-period.md).
 - [Five small faults of `fetch`](small-faults-of-fetch.md).
 - [A silent fallback delayed a stale list](a-silent-fallback-delayed-a-stale-list.md).
+- [A test failed when its client drew the right witnesses](a-test-that-drew-honest-witnesses.md).
 
 ### Downloads
 
