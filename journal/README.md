@@ -186,6 +186,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [The agent blamed reject lists for a crowded address](reject-lists-blamed-for-a-crowded-address.md).
 - [After `--leave` as root the agent never started again](leaving-as-root-stopped-the-agent.md).
 - [A second `--leave` succeeded and was ignored](a-second-leave-was-ignored.md).
+- [`--leave` is refused after a failed return (open)](leaving-after-a-failed-return.md).
 
 ### Keys and committees
 
