@@ -158,6 +158,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Each start deleted a folder named `new`](a-start-deleted-a-folder-named-new.md).
 - [Voiding loses the receipts that were given among the void periods (open)](voiding-loses-receipts-given-among-void-periods.md).
 - [A newcomer forgot its operator's `go-on`](a-newcomer-forgot-go-on.md).
+- [An emptied runtime folder goes unnoticed (open)](an-emptied-runtime-folder-goes-unnoticed.md).
+- [A kill leaves a draft of `uptime` for good (open)](a-draft-of-uptime-stays.md).
 
 ### Uploads and relays
 
@@ -388,3 +390,4 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [An IPv4 address in its IPv6 spelling matched no relay](a-mapped-address-matched-nothing.md).
 - [A folder's name made `keys rotate` panic](a-folders-name-made-rotate-panic.md).
 - [An authority was healthy with an expired list, among void periods](healthy-with-an-expired-list.md).
+- [`/health` gives 200 just before the first list after a voiding (open)](healthy-before-the-first-list-after-a-voiding.md).
