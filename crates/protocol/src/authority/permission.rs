@@ -1,0 +1,80 @@
+//! When an authority may sign, vote and stamp, and what it tells its operator if it may not.
+
+use lanternway_format::Period;
+
+use super::Authority;
+use crate::{Event, Waiting};
+
+impl Authority {
+    /// Whether it may act in the open round at all, if only to sign.
+    pub(super) fn is_in_round(&self) -> bool {
+        let (epoch, period) = (self.round.epoch(), self.round.period());
+        // We never sign for a period after voting in a later one. That vote passed over this
+        // period's document, and completing it now would give two documents one parent. An earlier
+        // run may have voted in any round before `first_round`, so of those only the last is safe.
+        self.first_round
+            .is_some_and(|first_round| first_round <= period.next())
+            && self.entered <= period
+            && epoch == self.cx.committee.epoch()
+            && !self.cx.network().is_void(period)
+            && self.seating.allows(epoch, period)
+    }
+
+    /// Whether it may vote in the open round, and if not, the reason to give its operator.
+    pub(super) fn may_vote(&self) -> Result<(), Waiting> {
+        let require = |holds: bool, otherwise| holds.then_some(()).ok_or(otherwise);
+        let period = self.round.period();
+        require(!self.cx.network().is_void(period), Waiting::Void)?;
+        require(
+            self.first_round.ok_or(Waiting::Clock)? <= period && self.entered <= period,
+            Waiting::SittingOut,
+        )?;
+        require(
+            self.cx.seat().is_some() && self.is_in_round(),
+            Waiting::NotSeated,
+        )?;
+        require(
+            !self.seating.awaits_releases(&self.cx, period),
+            Waiting::NotSeated,
+        )?;
+        self.is_current()?;
+        require(self.is_in_touch(), Waiting::Clock)?;
+        require(self.cx.signer(period).is_some(), Waiting::Key)
+    }
+
+    /// Whether it knows enough of the past to vote or to stamp.
+    pub(super) fn is_current(&self) -> Result<(), Waiting> {
+        // A disk may have come back old, without uploads that we stamped. A vote without them would
+        // break their receipts (promise 3).
+        if self.memory.recall().is_lost() {
+            Err(Waiting::Lost)
+        } else if self.catch_up.is_some() {
+            Err(Waiting::CatchingUp)
+        } else if self.cx.newest().is_none() && !self.fallbacks_checked {
+            // If every authority has lost its disk, only the caches have the list. Voting on no
+            // parent then would start again from an empty one.
+            Err(Waiting::NoDocument)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// One past the highest period that it has voted in, sat out or seen published.
+    pub(super) fn first_unentered(&self) -> Option<Period> {
+        // A stamp promises that all our votes from this period on have the upload. So it must be past
+        // every round in which we have voted, or may have before a reboot.
+        let after = self.entered.max(self.cx.newest_period()).next();
+        Some(self.first_round?.max(after).max(self.round.period()))
+    }
+
+    /// The period from which all its votes will have an upload that it holds now, if it may stamp.
+    pub(super) fn next_vote(&self) -> Option<Period> {
+        self.is_current().ok().and(self.first_unentered())
+    }
+
+    pub(super) fn report(&mut self, period: Period, reason: Waiting) {
+        if period > Period(0) && self.reported.replace((period, reason)) != Some((period, reason)) {
+            self.effects.emit(Event::Waiting { period, reason });
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! What an authority restores when it starts.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use lanternway_format::{Period, Trust};
+
+use super::{Authority, seating::Seating};
+use crate::{
+    Start, Stored,
+    bodies::Coded,
+    clock::Clocks,
+    context::Context,
+    effects::Effects,
+    fetch::Fetcher,
+    memory::Memory,
+    message::SignedVote,
+    nonces::Nonces,
+    parts::Parts,
+    proofs::Proofs,
+    records::{self, ENTERED, FIRST_ROUND, SIGNED, StartError, VOTE},
+    revocations::{Distrusted, Revocations},
+    round::Round,
+    uploads::{Acceptor, Holdings, Ledger, Origin, Reserve, Spreader, Stamper},
+    witness::Witness,
+};
+
+impl Authority {
+    /// Restores an authority from what earlier runs stored.
+    pub fn new(start: Start) -> Result<Self, StartError> {
+        let Start {
+            network,
+            signer,
+            judge,
+            stored,
+            document,
+            seed,
+            now,
+        } = start;
+        let first_key = signer.certificate;
+        let mut cx = Context::new(Trust::new(network), signer, now);
+        let mut effects = Effects::new(cx.identity, judge, now.monotonic);
+        let mut stored = forget_void_rounds(&cx, &mut effects, stored)?;
+        let mut seating = Seating::restore(&cx, &mut effects, &stored)?;
+        cx.trust = seating.trust();
+        cx.distrusted = Distrusted::restore(cx.network(), &stored)?;
+        // Our own disk is trusted no more than a peer is. Without a good document we fetch one.
+        match document.map(|document| seating.verify(document)) {
+            Some(Ok(document)) => {
+                seating.learn(&mut effects, &document);
+                cx.trust = seating.trust();
+                cx.distrust_revoked(&mut effects, &document);
+                cx.push_document(document);
+            }
+            Some(Err(error)) => effects.refuse(None, error),
+            None => {}
+        }
+        cx.committee = seating.learned().committee().clone();
+        // The key that we start with may revoke earlier ones, and no document may have said so yet.
+        let (mut revocations, identity) = (Revocations::default(), cx.identity);
+        if let Err(error) = revocations.install(&mut cx, identity, first_key) {
+            effects.refuse(None, error);
+        }
+        let mut nonces = Nonces::new(seed);
+        let memory = Memory::restore(&cx, &mut effects, &mut stored, nonces.next())?;
+        let round = Round::restore(&cx, &mut effects, &stored)?;
+        let entered = records::read(&stored, ENTERED)?;
+        let (is_restart, entered) = (entered.is_some(), entered.unwrap_or(Period(0)));
+        // The disk may have come back older than the journal, so we take the later of the two. The
+        // journal's last vote counts even if a hand-over has since started its round again.
+        let last_vote = records::read::<SignedVote>(&stored, VOTE)?;
+        let entered = last_vote.map_or(entered, |vote| entered.max(vote.signed.claim.period));
+        let mut held = Holdings::restore(&cx, &mut effects, &stored)?;
+        let reserve = Reserve::restore(&cx, &mut effects, &stored, &mut held)?;
+        let ledger = Ledger::restore(&cx, &mut effects, &stored, &held)?;
+        let mut authority = Self {
+            clocks: Clocks::new(now, is_restart),
+            seating,
+            revocations,
+            memory,
+            tenure: None,
+            witness: Witness::restore(&stored)?,
+            started: now.wall,
+            rival: None,
+            heard: None,
+            catch_up: None,
+            fallbacks_checked: false,
+            has_told_first_round: false,
+            first_round: records::read(&stored, FIRST_ROUND)?,
+            entered,
+            signed: records::read(&stored, SIGNED)?,
+            round,
+            must_recount: false,
+            reported: None,
+            origin: Origin::default(),
+            acceptor: Acceptor::default(),
+            ledger,
+            held,
+            reserve,
+            stamper: Stamper::restore(&cx, &stored)?,
+            spreader: Spreader::default(),
+            fetcher: Fetcher::default(),
+            coded: Coded::default(),
+            parts: Parts::default(),
+            proofs: Proofs::restore(&mut effects, &stored)?,
+            peers: BTreeMap::new(),
+            nonces,
+            cx,
+            effects,
+        };
+        authority.begin_catch_up();
+        Ok(authority)
+    }
+
+    /// The same authority, able to run these versions of the merge in place of this release's.
+    #[must_use]
+    pub fn with_merges(mut self, merges: lanternway_merge::Merges) -> Self {
+        self.cx.merge_versions.merges = merges;
+        self
+    }
+
+    /// The same authority, which times its work by this clock and reports it in [`Event::Took`].
+    #[must_use]
+    pub fn with_stopwatch(mut self, read: fn() -> Duration) -> Self {
+        self.effects.stopwatch = Some(read);
+        self
+    }
+
+    /// The same authority, which never admits that it is lost. Tests run two of these with one key, as a liar.
+    #[cfg(feature = "testing")]
+    #[must_use]
+    pub fn with_false_memory(mut self) -> Self {
+        self.memory.pretend();
+        self.begin_catch_up();
+        self
+    }
+}
+
+/// What is stored, less all memory of rounds if any was in a void period.
+///
+/// Such a round was entered ahead of time, and would bar every round before it. Forgetting is as
+/// safe as losing the disk and the journal: the clocks then say which rounds to sit out, and
+/// nothing is ever signed for a void period again.
+fn forget_void_rounds(
+    cx: &Context,
+    effects: &mut Effects,
+    mut stored: Stored,
+) -> Result<Stored, StartError> {
+    if records::periods_used(&stored)?.any(|period| cx.network().is_void(period)) {
+        for record in records::take_rounds(&mut stored) {
+            effects.forget(record);
+        }
+    }
+    Ok(stored)
+}
