@@ -4,7 +4,8 @@ use lanternway_protocol::Offence;
 
 use crate::*;
 
-const _: fn(Offence) -> fn() = |offence| match offence {
+const _: fn(Offence) -> fn() = |offence| {
+    match offence {
     Offence::Message(_) => messages::each_kind_of_message_has_a_limit_on_its_size,
     Offence::Signature(_) => messages::a_claim_needs_its_seats_signature,
     Offence::Certificate(_) => {
@@ -15,7 +16,7 @@ const _: fn(Offence) -> fn() = |offence| match offence {
         signing::a_document_from_a_cache_needs_six_signatures_and_a_later_period
     }
     Offence::Delta(_) => fetching::a_fetched_document_must_decode_and_have_six_signatures,
-    Offence::Handover(_) => handovers::a_handover_and_its_rank_each_need_six_approvals,
+    Offence::Handover(_) => handovers::approvals::a_handover_and_its_rank_each_need_six_approvals,
     Offence::Proof(_) => messages::a_proof_needs_one_seats_two_answers_to_one_question,
     Offence::NotAStep(_) => messages::a_release_is_no_step_of_a_round,
     Offence::ParentNotEarlier { .. } => votes::a_vote_is_on_a_parent_of_an_earlier_period,
@@ -58,17 +59,18 @@ const _: fn(Offence) -> fn() = |offence| match offence {
     }
     Offence::AcceptsBeyondBatch => receipts::an_acceptance_covers_only_what_the_batch_holds,
     Offence::TooManyReleases(_) => {
-        handovers::a_peer_passes_on_at_most_32_confirmations_and_32_releases
+        handovers::confirmations::a_peer_passes_on_at_most_32_confirmations_and_32_releases
     }
     Offence::ReleaseOfOtherHandover(_) => {
-        handovers::a_confirmation_or_release_counts_only_as_that_and_for_its_own_handover
+        handovers::confirmations::a_confirmation_or_release_counts_only_as_that_and_for_its_own_handover
     }
     Offence::HandoverSuperseded { .. } => {
-        handovers::a_higher_rank_replaces_a_handover_until_a_document_names_it
+        handovers::approvals::a_higher_rank_replaces_a_handover_until_a_document_names_it
     }
     Offence::ForeignPledge { .. } => {
         pledges::a_pledge_from_another_network_binds_nothing_and_is_named
     }
     Offence::ForgedRevocation(_) => revocations::a_revocation_needs_the_identity_keys_signature,
     Offence::ForeignKey => revocations::it_takes_only_its_own_authoritys_signing_keys,
+}
 };

@@ -1,0 +1,115 @@
+//! Who reaches whom, and what the liars keep back.
+
+use bytes::Bytes;
+use lanternway_format::{PublicKey, Purpose};
+use lanternway_protocol::{Input, Message};
+
+use super::{Host, World};
+use crate::script::*;
+
+impl World {
+    fn reaches(&self, from: usize, to: usize) -> bool {
+        let (sender, receiver) = (&self.hosts[from], &self.hosts[to]);
+        let lets_in = |host: usize, other: &Host| {
+            FACES.has(host) || self.hosts[host].roster.contains(&other.id)
+        };
+        if sender.node.is_none()
+            || receiver.node.is_none()
+            || sender.id == receiver.id
+            || !lets_in(from, receiver)
+            || !lets_in(to, sender)
+        {
+            return false;
+        }
+        if self.outside.has(from) || self.outside.has(to) {
+            return false;
+        }
+        let (verb, away) = self.partition;
+        let talks = |face, other| {
+            let pair = usize::from(SECOND_FACES.has(face));
+            self.talk_to[pair].has(other) || [FIRST_FACES, SECOND_FACES][pair].has(other)
+        };
+        match (away.has(from), away.has(to)) {
+            _ if FACES.has(from) => talks(from, to),
+            _ if FACES.has(to) => talks(to, from),
+            (false, false) => true,
+            (true, true) => verb != Verb::Alone,
+            (true, false) => verb == Verb::Deaf,
+            (false, true) => verb == Verb::Mute,
+        }
+    }
+
+    /// Tells both ends of each link that has come up.
+    pub(super) fn relink(&mut self) {
+        for from in 0..HOSTS {
+            let now = Hosts::from_iter((0..HOSTS).filter(|to| self.reaches(from, *to)));
+            for to in now.without(self.links[from]).iter() {
+                self.give_after(1, from, Input::Connected(self.hosts[to].id));
+                self.give_after(1, to, Input::Connected(self.hosts[from].id));
+            }
+            self.links[from] = now;
+        }
+    }
+
+    pub(super) fn notice(&mut self, host: usize, message: &Message) {
+        if HONEST.has(host) {
+            self.record.said(host, message);
+            self.tap.iter_mut().for_each(|it| it.push(message.clone()));
+        }
+        let is_news = !matches!(message, Message::Pong { .. } | Message::Holdings { .. });
+        if let Some(step) = step_of(message).filter(|_| is_news) {
+            (self.due).extend(self.waiting.extract_if(.., |it| it.when == When::On(step)));
+        }
+    }
+
+    pub(super) fn send(&mut self, host: usize, to: PublicKey, bytes: &Bytes, message: &Message) {
+        for other in self.links[host].iter() {
+            if self.hosts[other].id != to {
+                continue;
+            }
+            if FACES.has(other) && HONEST.has(host) && matches!(message, Message::Handover { .. }) {
+                self.overheard = Some(bytes.clone());
+            }
+            let is_hidden = |step: Step| {
+                (FACES.has(host) || FACES.has(other)) && self.hidden[other] >> step as u64 & 1 == 1
+            };
+            let mut bytes = bytes.clone();
+            if step_of(message).is_some_and(is_hidden) {
+                let mut message = message.clone();
+                match &mut message {
+                    Message::Pong { newest, .. } | Message::Holdings { newest, .. } => {
+                        *newest = None
+                    }
+                    _ => continue,
+                }
+                bytes = message.encode();
+            }
+            let (from, latency_ms) = (self.hosts[host].id, [40, 40, 80][(host + other) % 3]);
+            self.give_after(latency_ms, other, Input::Message { from, bytes });
+        }
+    }
+}
+
+fn step_of(message: &Message) -> Option<Step> {
+    Some(match message {
+        Message::Vote(_) | Message::VoteInBrief(_) => Step::Vote,
+        Message::Propose(_) => Step::Propose,
+        Message::ViewChange(_) | Message::NewView(_) => Step::ViewChange,
+        Message::Decided(_) => Step::Decided,
+        Message::Claim(signed) => match signed.claim.purpose() {
+            Purpose::Vote => Step::Vote,
+            Purpose::Prepare | Purpose::Vouch => Step::Prepare,
+            Purpose::Commit => Step::Commit,
+            Purpose::Document => Step::Document,
+            _ => return None,
+        },
+        Message::Published { .. } | Message::Pong { .. } | Message::Holdings { .. } => {
+            Step::Document
+        }
+        Message::Body { signatures, .. } if !signatures.is_empty() => Step::Document,
+        Message::Handover { .. } | Message::Approved(_) => Step::Handover,
+        Message::Revocation { .. } => Step::Revocation,
+        Message::Stamp { .. } | Message::Told(_) => Step::Stamp,
+        _ => return None,
+    })
+}

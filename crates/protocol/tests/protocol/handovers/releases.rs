@@ -1,0 +1,148 @@
+//! From which period a member leaves the old committee.
+
+use lanternway_format::Epoch;
+use lanternway_protocol::{
+    Claim, Message, Offence,
+    StoragePlace::{Disk, Journal},
+    Topic::{self, Release},
+    Waiting,
+};
+
+use super::*;
+use crate::rounds::DEADLINE;
+
+#[test]
+fn by_itself_it_pledges_no_round_that_opens_within_three_skews() {
+    assert_eq!(released(&pledged(3 * SKEW + INSTANT).0), Some(ROUND));
+    assert_eq!(released(&pledged(3 * SKEW).0), Some(ROUND + 1));
+}
+
+#[test]
+fn each_release_of_a_round_gives_it_a_skew_and_a_grace_longer_to_follow() {
+    for releases in 1..=4 {
+        let time = u32::from(releases) * (SKEW + GRACE);
+        for (wait, period) in [(time - INSTANT, ROUND), (time, ROUND + 1)] {
+            let (mut rig, handover) = pledged(3 * SKEW);
+            // A release of a later round doesn't count, and one of an earlier round does.
+            hear_releases(&mut rig, &handover, 5..=8, ROUND + 1);
+            rig.wait(wait);
+            hear_releases(&mut rig, &handover, 1..=releases, ROUND - 1);
+            // Four leave the old committee no quorum, so it follows them even after its vote.
+            let expected = if releases == 4 { ROUND } else { period };
+            assert_eq!(released(&rig), Some(expected), "{releases} after {wait:?}");
+            assert_eq!(rig.has_voted(), releases == 4 && period > ROUND);
+        }
+    }
+}
+
+#[test]
+fn the_old_committee_votes_two_skews_late_in_a_period_whose_handover_has_not_started() {
+    let mut rig = Rig::new();
+    let handover = rig.handover(ROUND + 1, 0).handover;
+    publish_naming(&mut rig, &handover);
+    rig.wait_for_cut();
+    rig.assert_after(2 * SKEW, Rig::has_voted);
+}
+
+fn commit(rig: &mut Rig) {
+    rig.hear_votes(1..=5);
+    rig.hear_claims(1..=6, PREPARE, digest(1));
+    assert!(rig.said(COMMIT).is_some());
+}
+
+#[test]
+fn it_never_pledges_a_round_that_it_has_committed_in_or_sits_out() {
+    for lost in [None, Some(&[][..]), Some(&[Disk]), Some(&[Journal])] {
+        let (mut rig, handover) = pledged(std::time::Duration::ZERO);
+        commit(&mut rig);
+        lost.inspect(|lost| rig.restart_without(lost));
+        hear_releases(&mut rig, &handover, 1..=5, ROUND);
+        rig.wait(DEADLINE + PING);
+        assert_eq!(released(&rig), Some(ROUND + 1));
+    }
+}
+
+#[test]
+fn it_says_no_more_in_a_round_that_it_has_left_after_its_vote() {
+    let (mut rig, handover) = pledged(std::time::Duration::ZERO);
+    rig.hear_votes(1..=5);
+    hear_releases(&mut rig, &handover, 1..=4, ROUND);
+    assert_eq!((rig.has_voted(), released(&rig)), (true, Some(ROUND)));
+    rig.hear_claims(1..=6, PREPARE, digest(1));
+    assert_eq!(rig.said(COMMIT), None);
+}
+
+#[test]
+fn after_the_deadline_it_follows_three_releases_or_any_that_leave_too_few_voters() {
+    for (releases, voters, follows) in [(3, 8, true), (2, 7, false), (2, 6, true), (1, 5, true)] {
+        let (mut rig, handover) = pledged(std::time::Duration::ZERO);
+        rig.hear_votes(1..=voters);
+        hear_releases(&mut rig, &handover, 1..=releases, ROUND);
+        rig.wait(DEADLINE - INSTANT);
+        assert_eq!(released(&rig), Some(ROUND + 1));
+        rig.wait(RESEND);
+        assert_eq!(
+            released(&rig) == Some(ROUND),
+            follows,
+            "{releases} {voters}"
+        );
+    }
+}
+
+#[test]
+fn it_keeps_its_pledge_even_after_losing_its_disk() {
+    let (mut rig, _) = pledged(PERIOD / 4);
+    rig.restart_without(&[Disk, Journal]);
+    assert_eq!(released(&rig), Some(ROUND));
+    rig.wait_for_cut();
+    rig.hear(1, rig.decided(digest(1))).unwrap();
+    assert_eq!((rig.has_voted(), rig.said(Topic::Document)), (false, None));
+    assert_eq!(rig.waiting(), [Waiting::NotSeated]);
+}
+
+#[test]
+fn a_pledge_that_release_0_1_stored_outlasts_a_later_approval() {
+    let (mut rig, handover) = pledged(PERIOD / 4);
+    // That release stored no confirmation beside its pledge.
+    let records = rig.stored.len();
+    rig.stored
+        .retain(|(_, key), _| !key.starts_with("confirmed-"));
+    assert_eq!(rig.stored.len(), records - 1);
+    rig.restart_without(&[Disk, Journal]);
+    let later = rig.handover(ROUND, 1);
+    let superseded = Offence::HandoverSuperseded { epoch: Epoch(1) };
+    assert_eq!(install(&mut rig, &later), Err(superseded));
+    assert_eq!(own(&rig, Release).unwrap().subject, handover.digest());
+    hear_releases(&mut rig, &handover, 1..=5, ROUND);
+    rig.wait_for_cut();
+    assert!(rig.has_voted());
+}
+
+#[test]
+fn after_a_restart_it_releases_the_period_that_it_pledged_though_that_has_passed() {
+    let (mut rig, _) = pledged(PERIOD / 4);
+    rig.stop_for(2 * PERIOD);
+    rig.restart_without(&[Journal]);
+    assert_eq!(released(&rig), Some(ROUND));
+}
+
+#[test]
+fn its_journal_keeps_it_from_releasing_a_round_that_it_committed_in_before_the_committee_changed() {
+    let mut rig = Rig::voting();
+    commit(&mut rig);
+    let handover = rig.handover(ROUND, 0).handover;
+    // Without catching up it casts no second vote, and the journal's round is the new committee's.
+    rig.script(1..=8, |peer| peer.helps_catch_up = false);
+    rig.restart();
+    hear_confirmations(&mut rig, &handover, 1..=5);
+    hear_releases(&mut rig, &handover, 1..=6, ROUND);
+    let commit = Claim {
+        epoch: Epoch(1),
+        ..rig.claim(COMMIT, digest(1))
+    };
+    rig.hear(1, Message::Decided(rig.quorum(1..=6, commit)))
+        .unwrap();
+    rig.restart_without(&[Disk]);
+    hear_releases(&mut rig, &handover, 1..=6, ROUND);
+    assert_eq!(released(&rig), Some(ROUND + 1));
+}
