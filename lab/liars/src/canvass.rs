@@ -5,7 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use lanternway_format::{Digest, Seat};
+use bytes::Bytes;
+use lanternway_format::{Digest, MAX_BATCH_DESCRIPTORS, Seat, SignedDescriptor};
 use lanternway_protocol::{
     Message,
     message::{Acceptance, Batch, Certificate},
@@ -13,9 +14,13 @@ use lanternway_protocol::{
 
 use crate::cabal::{Cabal, Letter};
 
-/// The batches that wait for acceptances.
 #[derive(Default)]
-pub(crate) struct Canvass(BTreeMap<Digest, Accepted>);
+pub(crate) struct Canvass {
+    /// The uploads that are in no batch yet.
+    uploads: Vec<SignedDescriptor>,
+    /// The batches that wait for acceptances.
+    batches: BTreeMap<Digest, Accepted>,
+}
 
 /// A batch, and the honest acceptances of it.
 pub(crate) struct Accepted {
@@ -24,13 +29,25 @@ pub(crate) struct Accepted {
 }
 
 impl Canvass {
+    /// Keeps a relay's upload for [`open_uploads`](Self::open_uploads).
+    pub fn upload(&mut self, bytes: &Bytes) {
+        self.uploads.extend(SignedDescriptor::parse(bytes.clone()));
+    }
+
+    /// Opens batches of all the uploads that it has kept.
+    pub fn open_uploads(&mut self, cabal: &Cabal) -> Vec<Letter> {
+        let uploads = std::mem::take(&mut self.uploads);
+        let batches = (uploads.chunks(MAX_BATCH_DESCRIPTORS)).filter_map(|some| cabal.batch(some));
+        batches.flat_map(|batch| self.open(cabal, batch)).collect()
+    }
+
     /// Asks every honest authority to accept a batch.
     pub fn open(&mut self, cabal: &Cabal, batch: Batch) -> Vec<Letter> {
         let accepted = Accepted {
             batch: batch.clone(),
             acceptances: BTreeMap::new(),
         };
-        self.0.insert(batch.header.digest(), accepted);
+        self.batches.insert(batch.header.digest(), accepted);
         cabal.to_victims([Message::Admit(batch)])
     }
 
@@ -39,9 +56,9 @@ impl Canvass {
         let Message::Accept { batch, acceptance } = message else {
             return None;
         };
-        let acceptances = &mut self.0.get_mut(batch)?.acceptances;
+        let acceptances = &mut self.batches.get_mut(batch)?.acceptances;
         acceptances.insert(acceptance.endorsement.seat, *acceptance);
-        (acceptances.len() + 1 == cabal.quorum()).then(|| self.0.remove(batch))?
+        (acceptances.len() + 1 == cabal.quorum()).then(|| self.batches.remove(batch))?
     }
 }
 
@@ -55,6 +72,14 @@ impl Accepted {
         (0..self.batch.descriptors.len())
             .filter(is_accepted)
             .collect()
+    }
+
+    /// The certificate that proves the upload in this place, and carries no other.
+    pub fn alone(&self, cabal: &Cabal, place: usize) -> Option<Certificate> {
+        let mut certificate = self.certificate(cabal, 1 << place)?;
+        let slots = certificate.batch.descriptors.iter_mut().enumerate();
+        (slots.filter(|(other, _)| *other != place)).for_each(|(_, slot)| slot.clear());
+        Some(certificate)
     }
 
     /// The certificate that proves these descriptors and no others.

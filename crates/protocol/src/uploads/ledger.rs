@@ -1,26 +1,22 @@
 //! The rules of admission that need memory: revisions, quotas, crowding, budgets and probes.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+mod charges;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use lanternway_format::{
-    DescriptorError, Digest, Entry, Fingerprint, Flags, Height, MAX_BATCH_LEAD, Profile, Seat,
-    SignedDescriptor, Standing,
-    admission::{
-        self, AdmissionError, Crowding, Prefix,
-        params::{Rules, UNLIMITED},
-    },
+    DescriptorError, Digest, Entry, Fingerprint, Flags, Height, Profile, Seat, SignedDescriptor,
+    Standing,
+    admission::{self, AdmissionError, Crowding, params::Rules},
 };
 use lanternway_merge::{
-    budget::{Budgets, Change, Charge, Limits, OverBudget, Part},
-    continues, is_expired, outlasts_a_certificate,
+    budget::{Budgets, Change, Charge, OverBudget, Part},
+    is_expired, outlasts_a_certificate,
 };
 
 use super::{
     Holdings, Target,
-    probes::Probes,
+    probes::{Probes, needs_probe},
     retirements::Retirements,
     revisions::{self, Revisions},
     waiting::{WaitingList, WaitingUpload},
@@ -28,6 +24,7 @@ use super::{
 use crate::{
     Certified, Stored, UploadError, context::Context, effects::Effects, records::StartError,
 };
+use charges::{UnderWay, over_budget};
 
 /// New revisions of one relay that are accepted between two documents. Each document makes room again,
 /// or those that found no quorum in an outage would keep the relay out until they expired.
@@ -36,13 +33,6 @@ pub(super) const MAX_WAITING_REVISIONS: usize = 16;
 /// Uploads of one key that change nothing, which an origin takes between two documents. No budget
 /// pays for them, and a key can sign one profile under any number of dates.
 const MAX_RESTATEMENTS_OF_A_KEY: usize = 16;
-
-/// One origin's uncertified uploads may take this part of a prefix's burst. That is more than an honest
-/// origin has under way, and two liars leave two thirds.
-const UNCERTIFIED_SHARES: u32 = 6;
-
-/// Room in the list is freed only as entries leave, so relays are told to wait this much longer.
-const PERIODS_FOR_ROOM: u32 = 3;
 
 pub(crate) struct Ledger {
     waiting: WaitingList,
@@ -58,16 +48,6 @@ pub(crate) struct Ledger {
     /// What we have admitted as the origin and our peers may not have counted yet.
     under_way: BTreeMap<Digest, UnderWay>,
     pub probes: Probes,
-}
-
-struct UnderWay {
-    profile: Profile,
-    prefixes: Vec<Prefix>,
-    bytes: u32,
-    /// The height of our newest document when it was paid for.
-    paid_at: Height,
-    /// Whether our acceptance has left: to another origin, or in a certificate.
-    has_left: bool,
 }
 
 /// Who asks us to accept a descriptor.
@@ -296,101 +276,6 @@ impl Ledger {
         Ok(Admitted::Now)
     }
 
-    /// Accepts a waiting descriptor again. A relay that got no answer sends the same bytes, and that must
-    /// cost it nothing. But a later batch gives a certificate that lives longer, and if that were
-    /// free for ever, a liar could save up many budgets' worth of them.
-    fn repeat(
-        &mut self,
-        cx: &Context,
-        effects: &mut Effects,
-        descriptor: &SignedDescriptor,
-        waiting: WaitingUpload,
-        source: Source,
-    ) -> Result<Admitted, UploadError> {
-        let profile = descriptor.profile();
-        if waiting.height >= source.height(cx) && !waiting.is_refunded {
-            return Ok(Admitted::Now);
-        }
-        let change = Change {
-            listed: listed(cx, profile),
-            profile,
-            charge: waiting.charge,
-        };
-        if self.limited(change).next().is_none() {
-            let height = source.height(cx);
-            self.waiting.add(WaitingUpload { height, ..waiting });
-            return Ok(Admitted::Now);
-        }
-        (self.budgets.check(change, source.part()))
-            .map_err(|budget| over_budget(cx, profile.identity.id(), budget))?;
-        let has_room = match waiting.is_refunded {
-            true => self.take_room(cx, descriptor.digest(), change, source),
-            false => {
-                waiting.origin == source.origin(cx) || self.origin_has_room(cx, change, source)
-            }
-        };
-        if !has_room {
-            return Ok(Admitted::AfterNeighbours);
-        }
-        self.budgets.pay(change);
-        self.book(cx, effects, descriptor, change, source);
-        Ok(Admitted::Now)
-    }
-
-    fn book(
-        &mut self,
-        cx: &Context,
-        effects: &mut Effects,
-        descriptor: &SignedDescriptor,
-        change: Change<'_>,
-        source: Source,
-    ) {
-        let upload = WaitingUpload {
-            charge: change.charge,
-            ..unpaid(descriptor, source.height(cx).max(cx.height()))
-        };
-        if self.limited(change).next().is_none() {
-            return self.waiting.add(upload);
-        }
-        // The payment covers batches up to the greatest height that we would take now, so sending the upload
-        // again is free for a few documents.
-        let upload = WaitingUpload {
-            height: cx.height().after(MAX_BATCH_LEAD),
-            origin: source.origin(cx),
-            ..upload
-        };
-        self.waiting.add_paid(effects, &self.budgets, upload);
-    }
-
-    /// The prefixes whose budget a change draws on.
-    fn limited(&self, change: Change<'_>) -> impl Iterator<Item = Prefix> {
-        let is_paid = change.charge.prefix_bytes > 0;
-        (change.prefixes()).filter(move |prefix| is_paid && self.budgets.left(*prefix) != UNLIMITED)
-    }
-
-    /// Whether its origin may pass on one more upload of these prefixes. If we are that, it is now under way.
-    fn take_room(
-        &mut self,
-        cx: &Context,
-        digest: Digest,
-        change: Change<'_>,
-        source: Source,
-    ) -> bool {
-        self.origin_has_room(cx, change, source)
-            && (source.part() == Part::Peer || self.reserve_share(cx, digest, change))
-    }
-
-    /// Whether an origin may have one more uncertified upload. Without a limit, liars could fill
-    /// three authorities' budgets with different ones, and no other from that prefix would find a quorum.
-    fn origin_has_room(&self, cx: &Context, change: Change<'_>, source: Source) -> bool {
-        self.limited(change).all(|prefix| {
-            let taken = (source.origin(cx))
-                .map_or(0, |origin| self.waiting.uncertified_bytes(origin, prefix));
-            let burst = self.budgets.rules().get(Limits::of(prefix).burst);
-            taken == 0 || taken + change.charge.prefix_bytes <= burst / UNCERTIFIED_SHARES
-        })
-    }
-
     /// Takes note of a certificate whose signatures are good, however it came.
     pub fn handle_certificate(&mut self, cx: &Context, certified: &Certified) {
         let date = certified.date;
@@ -413,12 +298,6 @@ impl Ledger {
         self.retirements.handle_stamps(cx, held);
     }
 
-    fn handle_left(&mut self, descriptor: &SignedDescriptor) {
-        if let Some(upload) = self.under_way.get_mut(&descriptor.digest()) {
-            upload.has_left = true;
-        }
-    }
-
     /// A retirement needs no probe, budget or new revision, and no reject list stops it: the
     /// owner of a stolen key may have nothing else left. Nor is there a limit for the key, which the
     /// thief would use up.
@@ -437,59 +316,6 @@ impl Ledger {
             return Err(UploadError::Full);
         }
         Ok(Admitted::Now)
-    }
-
-    /// Counts a change as under way, unless that would pass this origin's share of what its
-    /// prefixes have left. Every other origin may be passing on as much at this moment.
-    fn reserve_share(&mut self, cx: &Context, digest: Digest, change: Change<'_>) -> bool {
-        let bytes = change.charge.prefix_bytes;
-        let origins = cx.committee.members().len() as u32;
-        let has_share = |prefix: Prefix| {
-            let ahead = self.bytes_under_way(prefix);
-            ahead == 0 || ahead + bytes <= (self.budgets.left(prefix) + ahead) / origins
-        };
-        let prefixes: Vec<_> = self.limited(change).collect();
-        if prefixes.is_empty() {
-            return true;
-        }
-        let may = prefixes.iter().copied().all(has_share);
-        if may {
-            let upload = UnderWay {
-                profile: change.profile.clone(),
-                prefixes,
-                bytes,
-                paid_at: cx.height(),
-                has_left: false,
-            };
-            self.under_way.insert(digest, upload);
-        }
-        may
-    }
-
-    fn bytes_under_way(&self, prefix: Prefix) -> u32 {
-        let all = self.under_way.values();
-        let its = all.filter(|upload| upload.prefixes.contains(&prefix));
-        its.map(|upload| upload.bytes).sum()
-    }
-
-    /// Forgets the uploads that are no longer under way. Returns whether there were any.
-    ///
-    /// One for which our acceptance never left can get no certificate from it, so its prefixes have their
-    /// bytes back. Otherwise a few uploads that only their origins accept would close a range.
-    pub fn settle(
-        &mut self,
-        cx: &Context,
-        effects: &mut Effects,
-        is_under_way: impl Fn(&Digest) -> bool,
-    ) -> bool {
-        let before = self.under_way.len();
-        for (digest, over) in (self.under_way).extract_if(.., |digest, _| !is_under_way(digest)) {
-            if !over.has_left && self.waiting.refund(effects, digest, &over.profile) {
-                let is_still_spent = over.paid_at == cx.height();
-                (self.budgets).refund(&over.profile, over.bytes, is_still_spent);
-            }
-        }
-        self.under_way.len() < before
     }
 
     /// Whether an admitted upload is a retirement, or is paid for by its entry's own allowance.
@@ -546,29 +372,6 @@ impl Ledger {
     }
 }
 
-/// Only a key that answers at an address may spend that address's budget. Otherwise a stranger or
-/// a former tenant could use it up. `Running` is the authorities' word that it still answers.
-fn needs_probe(listed: Option<&Entry>, earlier: &[(&Profile, Charge)], profile: &Profile) -> bool {
-    let oldest_first = || {
-        let listed = listed.into_iter().map(|entry| &entry.profile);
-        listed.chain(earlier.iter().map(|(known, _)| *known))
-    };
-    // A relay that has already stopped may say so, once each time that it has run.
-    let says_farewell = profile.standing == Standing::Leaving
-        && oldest_first().any(|known| continues(known, profile))
-        && (oldest_first().next_back()).is_some_and(|known| known.standing == Standing::Active);
-    !(is_running(listed, profile) || says_farewell)
-}
-
-/// Whether some authority may probe for this upload, whatever it has been sent before.
-pub(super) fn may_need_probe(cx: &Context, profile: &Profile) -> bool {
-    profile.standing != Standing::Retired && !is_running(listed(cx, profile), profile)
-}
-
-fn is_running(listed: Option<&Entry>, profile: &Profile) -> bool {
-    listed.is_some_and(|it| it.flags.contains(Flags::RUNNING) && continues(&it.profile, profile))
-}
-
 fn unpaid(descriptor: &SignedDescriptor, height: Height) -> WaitingUpload {
     WaitingUpload {
         digest: descriptor.digest(),
@@ -582,24 +385,4 @@ fn unpaid(descriptor: &SignedDescriptor, height: Height) -> WaitingUpload {
 
 pub(super) fn listed<'a>(cx: &'a Context, profile: &Profile) -> Option<&'a Entry> {
     cx.newest_body()?.entry(&profile.identity)
-}
-
-/// A refusal, with the time when the next document will have refilled the budget. Each relay has
-/// its own moment in the half period after that, so that they don't all come back at once.
-fn over_budget(cx: &Context, id: Fingerprint, budget: OverBudget) -> UploadError {
-    let (schedule, now) = (cx.network().schedule(), cx.now.wall);
-    let round = schedule.round_at(now);
-    let is_open = cx.is_round_running();
-    let refilled = schedule.deadline(if is_open { round } else { round.next() });
-    let spread = schedule.length / 512 * u32::from(id.0[0]);
-    let longer = match budget {
-        OverBudget::Delta { .. } => Duration::ZERO,
-        OverBudget::Snapshot { .. } | OverBudget::Share { .. } | OverBudget::List => {
-            schedule.length * PERIODS_FOR_ROOM
-        }
-    };
-    UploadError::Budget {
-        budget,
-        wait: refilled.since(now) + spread + longer,
-    }
 }

@@ -12,7 +12,8 @@ use lanternway_format::{BatchHeader, MAX_BATCH_DESCRIPTORS, Period, Seat, Signed
 
 use super::{
     Ledger, Target,
-    ledger::{Admitted, Source, listed, may_need_probe},
+    ledger::{Admitted, Source, listed},
+    probes::may_need_probe,
     queue::{Queue, Queued},
     quota::{OwnQuota, Purse},
     receipts::Receipts,

@@ -1,14 +1,15 @@
-//! The probes under way, and which origin waits for each.
+//! Which uploads need a probe, the probes under way, and which origin waits for each.
 //!
 //! The prober has a queue for each origin, and a liar can fill its own. So no origin waits for another's
 //! probe, and another's failure doesn't end its wait.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use lanternway_format::Seat;
+use lanternway_format::{Entry, Flags, Profile, Seat, Standing};
+use lanternway_merge::{budget::Charge, continues};
 
-use super::Target;
-use crate::{Action, effects::Effects};
+use super::{Target, ledger::listed};
+use crate::{Action, context::Context, effects::Effects};
 
 #[derive(Default)]
 pub(crate) struct Probes(BTreeMap<Target, VecDeque<Probe>>);
@@ -59,4 +60,31 @@ impl Probes {
             self.0.remove(target);
         }
     }
+}
+
+/// Only a key that answers at an address may spend that address's budget. Otherwise a stranger or
+/// a former tenant could use it up. `Running` is the authorities' word that it still answers.
+pub(super) fn needs_probe(
+    listed: Option<&Entry>,
+    earlier: &[(&Profile, Charge)],
+    profile: &Profile,
+) -> bool {
+    let oldest_first = || {
+        let listed = listed.into_iter().map(|entry| &entry.profile);
+        listed.chain(earlier.iter().map(|(known, _)| *known))
+    };
+    // A relay that has already stopped may say so, once each time that it has run.
+    let says_farewell = profile.standing == Standing::Leaving
+        && oldest_first().any(|known| continues(known, profile))
+        && (oldest_first().next_back()).is_some_and(|known| known.standing == Standing::Active);
+    !(is_running(listed, profile) || says_farewell)
+}
+
+/// Whether some authority may probe for this upload, whatever it has been sent before.
+pub(super) fn may_need_probe(cx: &Context, profile: &Profile) -> bool {
+    profile.standing != Standing::Retired && !is_running(listed(cx, profile), profile)
+}
+
+fn is_running(listed: Option<&Entry>, profile: &Profile) -> bool {
+    listed.is_some_and(|it| it.flags.contains(Flags::RUNNING) && continues(&it.profile, profile))
 }

@@ -1,0 +1,108 @@
+//! Leaving and retiring.
+
+use super::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_farewell_of_an_hour_ago_is_repeated_as_it_is() {
+    let mut farewell = testing::descriptor(0, system_time() - Duration::from_secs(3600));
+    farewell.profile.standing = Standing::Leaving;
+    let agent = Authorities::new(|_, _| GOOD).agent_for(farewell.into());
+    let report = |event: Event<'_>| match event {
+        Event::Acknowledged(signed, _) => ControlFlow::Break(signed.profile().revision),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(agent.run(|| None, report).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_document_that_retires_the_key_ends_its_uploads_whatever_the_authorities_say() {
+    let authorities = Authorities::new(|_, _| Answer::Status(503, "busy"));
+    let mut body = authorities.network.body(LISTED_FROM, None, Vec::new());
+    body.retired.insert(testing::entry(0).id(), 0);
+    let newest = authorities.network.sign(body);
+    let report = |event: Event<'_>| ControlFlow::Break(matches!(event, Event::Retired(_)));
+    assert!(
+        authorities
+            .agent()
+            .run(|| Some(newest.clone()), report)
+            .await
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaving_from_another_machine_is_not_undone() {
+    let authorities = Authorities::new(|_, _| GOOD);
+    let description = Description::from(testing::descriptor(0, system_time()));
+    let mut left = Entry {
+        flags: Flags::VALID,
+        ..testing::entry(0)
+    };
+    (left.profile.standing, left.profile.revision) = (Standing::Leaving, 2);
+    let (network, period) = (&authorities.network, Mutex::new(LISTED_FROM));
+    let newest = || {
+        let period = *period.lock().unwrap();
+        let entries = (period < Period(8)).then(|| left.clone());
+        Some(network.sign(network.body(period, None, entries.into_iter().collect())))
+    };
+    let report = |event: Event<'_>| match event {
+        Event::Acknowledged(signed, _) if signed.profile().revision == 1 => {
+            ControlFlow::Continue(())
+        }
+        Event::Withdrawn(Period(10)) => ControlFlow::Break(()),
+        // Neither a new description nor the entry's end, in period 8, may bring it back.
+        Event::Withdrawn(seen) => {
+            description.edit(|descriptor| descriptor.bandwidth += 1);
+            *period.lock().unwrap() = seen.next();
+            ControlFlow::Continue(())
+        }
+        other => panic!("{other:?}"),
+    };
+    let agent = authorities.agent_for(description.clone());
+    agent.run(newest, report).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_was_postponed_does_not_undo_leaving() {
+    let authorities = Authorities::new(|_, revision| match revision {
+        1 => GOOD,
+        _ => Answer::Wait { seconds: 600 },
+    });
+    let description = Description::from(testing::descriptor(0, system_time()));
+    let mut left = testing::entry(0);
+    (left.profile.standing, left.profile.revision) = (Standing::Leaving, 2);
+    let (network, newest) = (&authorities.network, Mutex::new(None::<Document>));
+    let report = |event: Event<'_>| {
+        match event {
+            Event::Acknowledged(..) => drop(description.edit(|edited| edited.bandwidth += 1)),
+            Event::Failed { .. } => {
+                let document = network.sign(network.body(LISTED_FROM, None, vec![left.clone()]));
+                let earlier = newest.lock().unwrap().replace(document);
+                assert!(earlier.is_none(), "it uploaded again");
+            }
+            Event::Withdrawn(period) => return ControlFlow::Break(period),
+            other => panic!("{other:?}"),
+        }
+        ControlFlow::Continue(())
+    };
+    let agent = authorities.agent_for(description.clone());
+    let seen = agent.run(|| newest.lock().unwrap().clone(), report).await;
+    assert_eq!(seen, LISTED_FROM);
+}
+
+#[tokio::test(start_paused = true)]
+async fn six_authorities_end_the_uploads_of_a_retired_key_and_five_do_not() {
+    const GONE: Answer = Answer::Status(410, "retired");
+    const BUSY: Answer = Answer::Status(503, "busy");
+    let five = Authorities::new(|seat, _| if seat < 5 { GONE } else { BUSY });
+    assert!(five.first_outcome().await.is_err());
+
+    let six = Authorities::new(|seat, _| if seat < 6 { GONE } else { BUSY });
+    let mut events = Vec::new();
+    let report = |event: Event<'_>| {
+        events.push(matches!(event, Event::Retired(_)));
+        ControlFlow::<()>::Continue(())
+    };
+    let run = six.agent().run(|| None, report);
+    let _ = tokio::time::timeout(Duration::from_secs(3600), run).await;
+    assert_eq!(events, [true]);
+}

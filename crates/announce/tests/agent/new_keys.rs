@@ -1,0 +1,96 @@
+//! A new onion key, while other changes wait for room.
+
+use super::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_new_onion_key_goes_alone_and_once_while_other_changes_wait_for_room() {
+    let authorities = Authorities::new(|_, revision| match revision {
+        2 => GOOD,
+        _ => Answer::Wait { seconds: 600 },
+    });
+    let network = &authorities.network;
+    let newest = network.sign(network.body(LISTED_FROM, None, vec![testing::entry(0)]));
+    let mut wanted = testing::descriptor(0, system_time());
+    wanted.profile.onion_key = PublicKey([7; 32]);
+    let mut alone = wanted.profile.clone();
+    wanted.profile.version = "0.1.10".parse().unwrap();
+    let report = |event: Event<'_>| match event {
+        Event::Failed { .. } => ControlFlow::<()>::Continue(()),
+        other => panic!("{other:?}"),
+    };
+    let run = (authorities.agent_for(wanted.clone().into())).run(|| Some(newest.clone()), report);
+    let _ = tokio::time::timeout(Duration::from_secs(3600), run).await;
+    let mut uploads = authorities.uploads.lock().unwrap().clone();
+    uploads.dedup();
+    let first = wanted.profile.clone();
+    (alone.revision, wanted.profile.revision) = (2, 3);
+    assert_eq!(uploads, [first, alone, wanted.profile]);
+}
+
+/// Revision 3, with a new onion key and a version that must wait for room.
+fn new_key_and_version() -> Description {
+    let mut wanted = testing::descriptor(0, system_time());
+    (wanted.profile.revision, wanted.profile.onion_key) = (3, PublicKey([7; 32]));
+    wanted.profile.version = "0.1.10".parse().unwrap();
+    wanted.into()
+}
+
+/// What gets a receipt within a minute, if the first document, which lists an exit at revision 1, comes
+/// after `delay`. `last` has a receipt from an earlier run.
+async fn goes_alone(last: Option<Profile>, delay: Duration) -> Vec<Profile> {
+    let authorities = Authorities::new(|_, revision| match revision {
+        4 => GOOD,
+        _ => Answer::Wait { seconds: 600 },
+    });
+    let (network, mut exit) = (&authorities.network, testing::entry(0));
+    exit.profile.policy = "accept:80,443".parse().unwrap();
+    let document = network.sign(network.body(LISTED_FROM, None, vec![exit]));
+    let (start, (sender, noted)) = (tokio::time::Instant::now(), std::sync::mpsc::channel());
+    let agent = (authorities.agent_for(new_key_and_version()))
+        .noting_receipts(last, move |it, _| {
+            sender.send(it.profile().clone()).unwrap()
+        });
+    let newest = || (start.elapsed() >= delay).then(|| document.clone());
+    let run = agent.run(newest, |_| ControlFlow::<()>::Continue(()));
+    let _ = tokio::time::timeout(Duration::from_secs(60), run).await;
+    noted.try_iter().collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_onion_key_that_goes_alone_brings_back_no_policy_that_a_receipt_has_withdrawn() {
+    for (revision, expected) in [(2, "reject:1-65535"), (0, "accept:80,443")] {
+        let last = Profile {
+            revision,
+            policy: "reject:1-65535".parse().unwrap(),
+            ..testing::entry(0).profile
+        };
+        let noted = goes_alone(Some(last), Duration::ZERO).await;
+        let policies = Vec::from_iter(noted.into_iter().map(|it| it.policy));
+        assert_eq!(policies, [expected.parse().unwrap()]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_onion_key_goes_alone_when_the_first_document_comes_during_the_wait() {
+    let noted = goes_alone(None, Duration::from_secs(5)).await;
+    let keys = Vec::from_iter(noted.iter().map(|it| it.onion_key));
+    assert_eq!(keys, [PublicKey([7; 32])]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_onion_key_that_is_refused_alone_is_tried_once_for_each_document() {
+    let authorities = Authorities::new(|_, _| Answer::Wait { seconds: 600 });
+    let (network, start) = (&authorities.network, tokio::time::Instant::now());
+    let documents = [LISTED_FROM, LISTED_FROM.next()]
+        .map(|period| network.sign(network.body(period, None, vec![testing::entry(0)])));
+    let newest = || Some(documents[usize::from(start.elapsed().as_secs() >= 60)].clone());
+    let agent = authorities.agent_for(new_key_and_version());
+    let run = agent.run(newest, |_| ControlFlow::<()>::Continue(()));
+    let _ = tokio::time::timeout(Duration::from_secs(120), run).await;
+    let mut uploads = authorities.uploads.lock().unwrap().clone();
+    uploads.dedup();
+    assert_eq!(
+        Vec::from_iter(uploads.iter().map(|it| it.revision)),
+        [3, 4, 6]
+    );
+}

@@ -1,0 +1,176 @@
+//! Whom it asks for a receipt, and what it makes of their answers.
+
+use super::*;
+
+#[tokio::test(start_paused = true)]
+async fn the_preferred_authority_is_asked_first() {
+    assert_eq!(
+        Authorities::new(|_, _| GOOD).first_outcome().await,
+        Ok(("authority0".into(), 1))
+    );
+}
+
+#[test]
+fn a_wide_range_has_one_order_and_the_ranges_spread_over_all_authorities() {
+    let trust = Trust::new(Authorities::new(|_, _| GOOD).network.network);
+    let order = |ip: [u8; 4]| {
+        let mut profile = testing::entry(ip[3].into()).profile;
+        profile.ipv4 = Some(std::net::SocketAddrV4::new(ip.into(), 9));
+        upload_order(&trust, &profile)
+    };
+    assert_eq!(order([127, 1, 2, 3]), order([127, 1, 200, 4]));
+    let orders: Vec<_> = (0..=255).map(|at| order([127, at, 0, 1])).collect();
+    for member in trust.committee().members() {
+        let its = || orders.iter().filter(|order| order[0] == member);
+        assert!((14..=56).contains(&its().count()), "28 would be even");
+        let next: std::collections::BTreeSet<_> = its().map(|order| &order[1].name).collect();
+        assert!(next.len() >= 5, "when it is down, others share its load");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_a_preference_it_asks_in_the_order_of_its_range() {
+    let authorities = Authorities::new(|_, _| GOOD);
+    let trust = Trust::new(authorities.network.network.clone());
+    for _ in 0..5 {
+        let report = |event: Event<'_>| match event {
+            Event::Acknowledged(signed, receipt) => ControlFlow::Break(
+                upload_order(&trust, signed.profile())[0].name == receipt.authority,
+            ),
+            other => panic!("{other:?}"),
+        };
+        assert!(authorities.agent().prefer(None).run(|| None, report).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_good_authority_among_silent_busy_and_lying_ones_is_found() {
+    let authorities = Authorities::new(|seat, _| match seat {
+        0..3 => Answer::Silence,
+        3 => Answer::Receipt { stamps: 5 },
+        4 => Answer::ReceiptForAnother,
+        5 => Answer::Status(400, "no"),
+        6 => Answer::Status(503, "busy"),
+        7 => Answer::Conflict(9),
+        _ => GOOD,
+    });
+    let start = tokio::time::Instant::now();
+    assert_eq!(
+        authorities.first_outcome().await,
+        Ok(("authority8".into(), 1))
+    );
+    assert!(
+        start.elapsed() < Duration::from_secs(7),
+        "each silent one costs two seconds"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn five_stamps_are_no_receipt() {
+    let (cause, is_refusal) = Authorities::new(|_, _| Answer::Receipt { stamps: 5 })
+        .first_outcome()
+        .await
+        .unwrap_err();
+    assert!(
+        cause.contains("needs signatures of 6 different authorities") && !is_refusal,
+        "{cause}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_liars_cannot_use_up_the_revisions() {
+    let authorities = Authorities::new(|seat, revision| match (seat, revision) {
+        (0 | 1, _) => Answer::Conflict(u32::MAX - 1),
+        (_, ..=40) => Answer::Conflict(40),
+        _ => GOOD,
+    });
+    assert_eq!(authorities.first_outcome().await.unwrap().1, 41);
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_conflict_that_leaves_no_quorum_is_followed_for_1024_revisions() {
+    let near = Authorities::new(|seat, revision| match (seat, revision) {
+        (0, ..=40) => Answer::Conflict(40),
+        (_, ..=40) => Answer::Status(503, "no quorum"),
+        _ => GOOD,
+    });
+    assert_eq!(near.first_outcome().await.unwrap().1, 41);
+    let far = Authorities::new(|seat, revision| match (seat, revision) {
+        (0, _) => Answer::Conflict(u32::MAX - 1),
+        (_, 1) => Answer::Status(503, "no quorum"),
+        _ => GOOD,
+    });
+    assert_eq!(far.first_outcome().await.unwrap().1, 1 + 1024 + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn four_refusals_are_final_and_three_are_not() {
+    const REFUSAL: Answer = Answer::Status(403, "rejected\n\x1b[2Jforged line");
+    const BUSY: Answer = Answer::Status(503, "busy");
+    let three = Authorities::new(|seat, _| if seat < 3 { REFUSAL } else { BUSY });
+    assert!(!three.first_outcome().await.unwrap_err().1);
+    let four = Authorities::new(|seat, _| if seat < 4 { REFUSAL } else { BUSY });
+    let (cause, is_refusal) = four.first_outcome().await.unwrap_err();
+    assert!(
+        is_refusal && cause.contains("authority2, authority3: refused: rejected  [2Jforged line"),
+        "{cause}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_stays_away_for_as_long_as_an_honest_authority_asks() {
+    let authorities = Authorities::new(|seat, _| Answer::Wait {
+        seconds: match seat {
+            0 | 1 => 100_000,
+            _ => 600,
+        },
+    });
+    let mut attempts = Vec::new();
+    let report = |event: Event<'_>| {
+        let Event::Failed {
+            retry_at,
+            is_refusal: false,
+            ..
+        } = event
+        else {
+            panic!("{event:?}")
+        };
+        assert!((599..=602).contains(&retry_at.since(system_time()).as_secs()));
+        attempts.push(tokio::time::Instant::now());
+        match attempts[..] {
+            [first, second] => ControlFlow::Break(second - first),
+            _ => ControlFlow::Continue(()),
+        }
+    };
+    assert_eq!(
+        authorities.agent().run(|| None, report).await.as_secs(),
+        600
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_descriptor_signed_while_the_clock_was_ahead_is_dated_again() {
+    let tomorrow = system_time() + Duration::from_secs(86_400);
+    let agent = Authorities::new(|_, _| GOOD).agent_for(testing::descriptor(0, tomorrow).into());
+    let report = |event: Event<'_>| match event {
+        Event::Acknowledged(signed, _) => ControlFlow::Break(signed.descriptor().published),
+        other => panic!("{other:?}"),
+    };
+    assert!(agent.run(|| None, report).await <= system_time());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_changed_description_is_uploaded() {
+    let description = Description::from(testing::descriptor(0, system_time()));
+    let agent = Authorities::new(|_, _| GOOD).agent_for(description.clone());
+    let report = |event: Event<'_>| match event {
+        Event::Acknowledged(signed, _) if signed.descriptor().bandwidth == 7 => {
+            ControlFlow::Break(signed.profile().revision)
+        }
+        _ => {
+            description.edit(|descriptor| descriptor.bandwidth = 7);
+            ControlFlow::Continue(())
+        }
+    };
+    assert_eq!(agent.run(|| None, report).await, 2);
+}

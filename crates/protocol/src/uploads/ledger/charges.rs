@@ -1,0 +1,205 @@
+//! What an accepted upload takes from its ranges' budgets, and how those are shared among origins.
+
+use std::time::Duration;
+
+use lanternway_format::{
+    Digest, Fingerprint, Height, MAX_BATCH_LEAD, Profile, SignedDescriptor,
+    admission::{Prefix, params::UNLIMITED},
+};
+use lanternway_merge::budget::{Change, Limits, OverBudget, Part};
+
+use super::{Admitted, Ledger, Source, WaitingUpload, listed, unpaid};
+use crate::{UploadError, context::Context, effects::Effects};
+
+/// One origin's uncertified uploads may take this part of a prefix's burst. That is more than an honest
+/// origin has under way, and two liars leave two thirds.
+const UNCERTIFIED_SHARES: u32 = 6;
+
+/// Room in the list is freed only as entries leave, so relays are told to wait this much longer.
+const PERIODS_FOR_ROOM: u32 = 3;
+
+pub(super) struct UnderWay {
+    profile: Profile,
+    prefixes: Vec<Prefix>,
+    bytes: u32,
+    /// The height of our newest document when it was paid for.
+    paid_at: Height,
+    /// Whether our acceptance has left: to another origin, or in a certificate.
+    has_left: bool,
+}
+
+impl Ledger {
+    /// Accepts a waiting descriptor again. A relay that got no answer sends the same bytes, and that must
+    /// cost it nothing. But a later batch gives a certificate that lives longer, and if that were
+    /// free for ever, a liar could save up many budgets' worth of them.
+    pub(super) fn repeat(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        descriptor: &SignedDescriptor,
+        waiting: WaitingUpload,
+        source: Source,
+    ) -> Result<Admitted, UploadError> {
+        let profile = descriptor.profile();
+        if waiting.height >= source.height(cx) && !waiting.is_refunded {
+            return Ok(Admitted::Now);
+        }
+        let change = Change {
+            listed: listed(cx, profile),
+            profile,
+            charge: waiting.charge,
+        };
+        if self.limited(change).next().is_none() {
+            let height = source.height(cx);
+            self.waiting.add(WaitingUpload { height, ..waiting });
+            return Ok(Admitted::Now);
+        }
+        (self.budgets.check(change, source.part()))
+            .map_err(|budget| over_budget(cx, profile.identity.id(), budget))?;
+        let has_room = match waiting.is_refunded {
+            true => self.take_room(cx, descriptor.digest(), change, source),
+            false => {
+                waiting.origin == source.origin(cx) || self.origin_has_room(cx, change, source)
+            }
+        };
+        if !has_room {
+            return Ok(Admitted::AfterNeighbours);
+        }
+        self.budgets.pay(change);
+        self.book(cx, effects, descriptor, change, source);
+        Ok(Admitted::Now)
+    }
+
+    pub(super) fn book(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        descriptor: &SignedDescriptor,
+        change: Change<'_>,
+        source: Source,
+    ) {
+        let upload = WaitingUpload {
+            charge: change.charge,
+            ..unpaid(descriptor, source.height(cx).max(cx.height()))
+        };
+        if self.limited(change).next().is_none() {
+            return self.waiting.add(upload);
+        }
+        // The payment covers batches up to the greatest height that we would take now, so sending the upload
+        // again is free for a few documents.
+        let upload = WaitingUpload {
+            height: cx.height().after(MAX_BATCH_LEAD),
+            origin: source.origin(cx),
+            ..upload
+        };
+        self.waiting.add_paid(effects, &self.budgets, upload);
+    }
+
+    /// The prefixes whose budget a change draws on.
+    fn limited(&self, change: Change<'_>) -> impl Iterator<Item = Prefix> {
+        let is_paid = change.charge.prefix_bytes > 0;
+        (change.prefixes()).filter(move |prefix| is_paid && self.budgets.left(*prefix) != UNLIMITED)
+    }
+
+    /// Whether its origin may pass on one more upload of these prefixes. If we are that, it is now under way.
+    pub(super) fn take_room(
+        &mut self,
+        cx: &Context,
+        digest: Digest,
+        change: Change<'_>,
+        source: Source,
+    ) -> bool {
+        self.origin_has_room(cx, change, source)
+            && (source.part() == Part::Peer || self.reserve_share(cx, digest, change))
+    }
+
+    /// Whether an origin may have one more uncertified upload. Without a limit, liars could fill
+    /// three authorities' budgets with different ones, and no other from that prefix would find a quorum.
+    fn origin_has_room(&self, cx: &Context, change: Change<'_>, source: Source) -> bool {
+        self.limited(change).all(|prefix| {
+            let taken = (source.origin(cx))
+                .map_or(0, |origin| self.waiting.uncertified_bytes(origin, prefix));
+            let burst = self.budgets.rules().get(Limits::of(prefix).burst);
+            taken == 0 || taken + change.charge.prefix_bytes <= burst / UNCERTIFIED_SHARES
+        })
+    }
+
+    /// Counts a change as under way, unless that would pass this origin's share of what its
+    /// prefixes have left. Every other origin may be passing on as much at this moment.
+    fn reserve_share(&mut self, cx: &Context, digest: Digest, change: Change<'_>) -> bool {
+        let bytes = change.charge.prefix_bytes;
+        let origins = cx.committee.members().len() as u32;
+        let has_share = |prefix: Prefix| {
+            let ahead = self.bytes_under_way(prefix);
+            ahead == 0 || ahead + bytes <= (self.budgets.left(prefix) + ahead) / origins
+        };
+        let prefixes: Vec<_> = self.limited(change).collect();
+        if prefixes.is_empty() {
+            return true;
+        }
+        let may = prefixes.iter().copied().all(has_share);
+        if may {
+            let upload = UnderWay {
+                profile: change.profile.clone(),
+                prefixes,
+                bytes,
+                paid_at: cx.height(),
+                has_left: false,
+            };
+            self.under_way.insert(digest, upload);
+        }
+        may
+    }
+
+    pub(super) fn bytes_under_way(&self, prefix: Prefix) -> u32 {
+        let all = self.under_way.values();
+        let its = all.filter(|upload| upload.prefixes.contains(&prefix));
+        its.map(|upload| upload.bytes).sum()
+    }
+
+    /// Forgets the uploads that are no longer under way. Returns whether there were any.
+    ///
+    /// One for which our acceptance never left can get no certificate from it, so its prefixes have their
+    /// bytes back. Otherwise a few uploads that only their origins accept would close a range.
+    pub fn settle(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        is_under_way: impl Fn(&Digest) -> bool,
+    ) -> bool {
+        let before = self.under_way.len();
+        for (digest, over) in (self.under_way).extract_if(.., |digest, _| !is_under_way(digest)) {
+            if !over.has_left && self.waiting.refund(effects, digest, &over.profile) {
+                let is_still_spent = over.paid_at == cx.height();
+                (self.budgets).refund(&over.profile, over.bytes, is_still_spent);
+            }
+        }
+        self.under_way.len() < before
+    }
+
+    pub(super) fn handle_left(&mut self, descriptor: &SignedDescriptor) {
+        if let Some(upload) = self.under_way.get_mut(&descriptor.digest()) {
+            upload.has_left = true;
+        }
+    }
+}
+
+/// A refusal, with the time when the next document will have refilled the budget. Each relay has
+/// its own moment in the half period after that, so that they don't all come back at once.
+pub(super) fn over_budget(cx: &Context, id: Fingerprint, budget: OverBudget) -> UploadError {
+    let (schedule, now) = (cx.network().schedule(), cx.now.wall);
+    let round = schedule.round_at(now);
+    let is_open = cx.is_round_running();
+    let refilled = schedule.deadline(if is_open { round } else { round.next() });
+    let spread = schedule.length / 512 * u32::from(id.0[0]);
+    let longer = match budget {
+        OverBudget::Delta { .. } => Duration::ZERO,
+        OverBudget::Snapshot { .. } | OverBudget::Share { .. } | OverBudget::List => {
+            schedule.length * PERIODS_FOR_ROOM
+        }
+    };
+    UploadError::Budget {
+        budget,
+        wait: refilled.since(now) + spread + longer,
+    }
+}
