@@ -28,6 +28,10 @@ pub trait Transport: Send + Sync {
 
     /// Whether datagrams may go straight to servers. By default they may not, so that nothing
     /// leaves by another way than a proxy or a circuit.
+    ///
+    /// Datagrams save a round trip. In three runs of a herd, the wait for a delta at p99 was 0.53
+    /// to 0.67 s with them, and 0.80 to 0.84 s without. Turn them on in a transport that connects
+    /// directly, as [`Tcp`] does. See journal/datagrams-or-streams.md.
     fn carries_datagrams(&self) -> bool {
         false
     }

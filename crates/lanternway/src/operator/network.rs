@@ -76,6 +76,7 @@ pub struct Assemble {
     #[arg(long = "fallback", value_name = "URL[=KEYS]", value_parser = fallback)]
     fallbacks: Vec<Fallback>,
     /// Accept relays at private addresses, and any number at one address
+    // It sets `NetworkFile::test_network`, which says what it gains and when to use it.
     #[arg(long)]
     test_network: bool,
     /// The file to write

@@ -40,6 +40,10 @@ pub struct Command {
     #[arg(long, value_name = "STEPS", default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=1000))]
     climb: u32,
     /// Run them in virtual time
+    // A simulation repeats exactly, and took 42 s of one core for 200,000 clients. It is off because
+    // it has no processors: 25 of 28 waits were within 15% of real ones, and one was twice as long.
+    // Turn it on to search many mixes, and confirm the worst on real sockets. See
+    // journal/simulating-the-herd.md.
     #[arg(long)]
     simulate: bool,
     /// How many to simulate at a time
