@@ -391,3 +391,6 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A folder's name made `keys rotate` panic](a-folders-name-made-rotate-panic.md).
 - [An authority was healthy with an expired list, among void periods](healthy-with-an-expired-list.md).
 - [`/health` gives 200 just before the first list after a voiding (open)](healthy-before-the-first-list-after-a-voiding.md).
+- [An authority wrote on to files that had been removed](an-emptied-runtime-folder-went-unseen.md).
+- [A kill left a draft of `uptime` for good](a-draft-of-uptime-stayed.md).
+- [A sanction by a family's id or an onion key named nobody](a-sanction-that-named-nobody.md).

@@ -147,8 +147,8 @@ impl Committer {
             {
                 return Ok(());
             }
-            if let Some(folder) = (self.store.missing_folder()).or(self.archive.missing_folder()) {
-                error!("{} is gone; start the authority again", folder.display());
+            if let Some(path) = (self.store.missing_path()).or(self.archive.missing_folder()) {
+                error!("{} is gone; start the authority again", path.display());
                 return Err(Closed);
             }
             if self.stop.is_cancelled() {

@@ -10,7 +10,7 @@ use std::{
 };
 
 use lanternway_files::config::{self, FileError};
-use lanternway_format::{Word, is_release};
+use lanternway_format::{Profile, Word, is_release};
 use lanternway_merge::Settings;
 use lanternway_net::Endpoint;
 use serde::{Deserialize, Serialize};
@@ -146,6 +146,23 @@ impl Config {
             Some((key, _)) => Err(format!("`{key}` must be above zero")),
             None => Ok(()),
         }
+    }
+
+    /// Finds a sanction that was meant for one of these relays, and misses it.
+    pub(crate) fn check_sanctions<'a>(
+        &self,
+        listed: impl Iterator<Item = &'a Profile> + Clone,
+    ) -> Result<(), String> {
+        let lists = [("reject", &self.reject), ("bad_exits", &self.bad_exits)];
+        for (list, patterns) in lists.into_iter().filter(|(_, it)| !it.is_empty()) {
+            if let Some(missed) = listed.clone().find(|it| patterns.miss_by_onion_key(it)) {
+                let (key, id) = (missed.onion_key, missed.identity.id());
+                return Err(format!(
+                    "`{list}` has the onion key {key}, and onion keys name no relay; the relay that states it has the id {id}"
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// The parameters that it sets, and that this release doesn't read.

@@ -90,6 +90,8 @@ impl Files {
         }
         let names = self.check_peer_names(&self.state.policy.borrow().config);
         self.state.record().note("peer addresses", names);
+        let sanctions = self.check_sanctions(&self.state.policy.borrow().config);
+        self.state.record().note("sanctions", sanctions);
         self.keys.poll(&self.state);
         if fs::remove_file(go_on::path(&self.started_with.keys)).is_ok() {
             warn!("its operator has told it to go on without any peers that it waits for");
@@ -165,6 +167,14 @@ impl Files {
                     format!("`peer_addresses` names {name}, but the authorities are {known}");
                 Err(FileError::new(&self.config_file, cause))
             })
+    }
+
+    /// Only an alert, since it takes the list to tell an onion key from any other.
+    fn check_sanctions(&self, config: &Config) -> Result<(), FileError> {
+        let list = self.list.borrow().clone();
+        let profiles = list.iter().flat_map(|body| &body.entries);
+        (config.check_sanctions(profiles.map(|entry| &entry.profile)))
+            .map_err(|cause| FileError::new(&self.config_file, cause))
     }
 
     fn poll_merge_order(&mut self) -> Result<(), FileError> {

@@ -19,7 +19,8 @@ impl Draft {
     /// Writes `.NAME.XXXXXXXX.draft` beside `target`, with the owner and permissions that it has.
     pub fn write(target: &Path, content: &[u8]) -> Result<Self, FileError> {
         let unique = RandomState::new().hash_one(()) as u32;
-        let path = folder_of(target).join(format!("{}{unique:08x}{SUFFIX}", prefix_for(target)));
+        let name = target.file_name().unwrap_or_default().display();
+        let path = folder_of(target).join(format!(".{name}.{unique:08x}{SUFFIX}"));
         let write = || -> io::Result<Self> {
             let mut file = File::create_new(&path)?;
             let target = target.to_owned();
@@ -46,17 +47,18 @@ impl Draft {
 
     /// Removes every other draft of `target`, whether its writer is slow, paused or dead.
     pub fn cancel_others(&self, target: &Path) {
-        let prefix = prefix_for(target);
-        let is_draft = |name: &str| {
-            let unique = (name.strip_prefix(&prefix)).and_then(|it| it.strip_suffix(SUFFIX));
-            unique.is_some_and(|it| it.len() == 8 && it.bytes().all(|it| it.is_ascii_hexdigit()))
-        };
-        let entries = fs::read_dir(folder_of(target)).into_iter().flatten();
-        for entry in entries.flatten() {
-            let name = entry.file_name();
-            if is_draft(&name.to_string_lossy()) && Some(&*name) != self.path.file_name() {
-                let _ = fs::remove_file(entry.path());
+        let name = target.file_name().unwrap_or_default().to_string_lossy();
+        for (path, of) in drafts_in(folder_of(target)) {
+            if of == name && path.file_name() != self.path.file_name() {
+                let _ = fs::remove_file(path);
             }
+        }
+    }
+
+    /// Removes every draft that a kill has left in `folder`. A write that is under way there fails.
+    pub fn remove_all(folder: &Path) {
+        for (path, _) in drafts_in(folder) {
+            let _ = fs::remove_file(path);
         }
     }
 
@@ -82,8 +84,15 @@ impl Drop for Draft {
     }
 }
 
-fn prefix_for(target: &Path) -> String {
-    format!(".{}.", target.file_name().unwrap_or_default().display())
+/// Each draft's path, with the name of the file that it is for.
+fn drafts_in(folder: &Path) -> impl Iterator<Item = (PathBuf, String)> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    entries.filter_map(|entry| {
+        let name = entry.file_name().to_string_lossy().into_owned();
+        let (of, unique) = (name.strip_prefix('.')?.strip_suffix(SUFFIX)?).rsplit_once('.')?;
+        (unique.len() == 8 && unique.bytes().all(|it| it.is_ascii_hexdigit()))
+            .then(|| (entry.path(), of.into()))
+    })
 }
 
 #[cfg(test)]
@@ -98,5 +107,23 @@ mod tests {
         late.cancel_others(&path);
         assert!(late.commit().unwrap() && !early.commit().unwrap());
         assert_eq!(fs::read(&path).unwrap(), b"2");
+    }
+
+    #[test]
+    fn only_drafts_are_cleared_away() {
+        let folder = tempfile::tempdir().unwrap();
+        let others = [
+            "list",
+            ".list.20270106",
+            ".list.my.draft",
+            "a.0123abcd.draft",
+        ];
+        for name in others {
+            fs::write(folder.path().join(name), b"mine").unwrap();
+        }
+        let left = Draft::write(&folder.path().join("list"), b"half").unwrap();
+        Draft::remove_all(folder.path());
+        assert!(left.is_cancelled());
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), others.len());
     }
 }

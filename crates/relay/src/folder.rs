@@ -7,7 +7,7 @@ use curve25519_dalek::MontgomeryPoint;
 use lanternway_announce::Acknowledgement;
 use lanternway_files::config::{self, FileError};
 use lanternway_files::keyring::create_private_dir;
-use lanternway_files::{checked, take_over};
+use lanternway_files::{Draft, checked, take_over};
 use lanternway_format::{Descriptor, MAX_DESCRIPTOR_BYTES, Network, PublicKey, SignedDescriptor};
 
 use crate::evidence;
@@ -27,6 +27,7 @@ impl Folder {
         take_over(|| lock.try_lock(), |_| true).map_err(|_| {
             FileError::new(dir, "another relay is using this folder; stop it first")
         })?;
+        Draft::remove_all(dir);
         Ok(Self {
             dir: dir.into(),
             _lock: lock,
@@ -124,5 +125,13 @@ mod tests {
         let (folder, key) = (Folder::open(dir.path()).unwrap(), PublicKey([7; 32]));
         [3, 2].into_iter().for_each(folder.revision_writer(key));
         assert_eq!(folder.highest_sent(key), Some(3));
+    }
+
+    #[test]
+    fn a_draft_that_a_kill_left_is_cleared_away() {
+        let dir = tempfile::tempdir().unwrap();
+        let left = Draft::write(&dir.path().join(REVISION), b"half").unwrap();
+        Folder::open(dir.path()).unwrap();
+        assert!(left.is_cancelled());
     }
 }

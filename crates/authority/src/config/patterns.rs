@@ -17,7 +17,6 @@ use serde::{Deserialize, Serialize};
 pub struct Patterns {
     given: Vec<Pattern>,
     ids: HashSet<Fingerprint>,
-    families: HashSet<PublicKey>,
     ranges: HashSet<IpNet>,
     prefix_lengths: BTreeSet<u8>,
 }
@@ -31,10 +30,14 @@ impl Patterns {
             around.any(|range| self.ranges.contains(&range.trunc()))
         };
         self.ids.contains(&profile.identity.id())
-            || profile
-                .family
-                .is_some_and(|key| self.families.contains(&key))
+            || (profile.family).is_some_and(|key| self.ids.contains(&key.id()))
             || profile.addresses().any(|address| is_in_range(address.ip()))
+    }
+
+    /// Whether the list has this relay's onion key, and doesn't name the relay. Anyone can state another's
+    /// onion key, so a sanction by it could be turned on an honest relay.
+    pub fn miss_by_onion_key(&self, profile: &Profile) -> bool {
+        self.ids.contains(&profile.onion_key.id()) && !self.name(profile)
     }
 
     /// Whether the list has no pattern.
@@ -50,10 +53,7 @@ impl From<Vec<Pattern>> for Patterns {
             match *pattern {
                 Pattern::Id(id) => patterns.ids.extend([id]),
                 // Two keys with one id are one relay, so the second must not escape the first's sanction.
-                Pattern::Key(key) => {
-                    patterns.ids.insert(key.id());
-                    patterns.families.insert(key);
-                }
+                Pattern::Key(key) => patterns.ids.extend([key.id()]),
                 Pattern::Range(range) => {
                     let range = unmapped(range);
                     patterns.ranges.insert(range.trunc());
@@ -82,7 +82,7 @@ impl From<Patterns> for Vec<Pattern> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub enum Pattern {
-    /// The relay with this id, which is all that the document shows of its key.
+    /// The same as a key, by its id, which is all that the document shows of a relay's.
     Id(Fingerprint),
     /// The relay with this identity key, or the relays of this family key.
     Key(PublicKey),

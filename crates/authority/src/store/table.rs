@@ -8,6 +8,7 @@ use std::{
     collections::BTreeMap,
     fs,
     io::ErrorKind,
+    os::unix::fs::MetadataExt as _,
     panic::{AssertUnwindSafe, catch_unwind},
     path::{Path, PathBuf},
 };
@@ -67,8 +68,8 @@ impl Summary {
 
 pub struct Table {
     path: PathBuf,
-    /// `None` until the first write, and after a failure.
-    database: Option<Database>,
+    /// With its file's inode. `None` until the first write, and after a failure.
+    database: Option<(Database, u64)>,
     label: Option<Label>,
     /// A copy of the file's content, from which it is written anew.
     records: BTreeMap<String, Bytes>,
@@ -118,6 +119,16 @@ impl Table {
         self.was_set_aside
     }
 
+    /// Its path, if the open file was removed or replaced. Writes to that would succeed, and be lost.
+    pub fn missing_file(&self) -> Option<&Path> {
+        let (_, inode) = self.database.as_ref()?;
+        let is_missing = match fs::metadata(&self.path) {
+            Ok(file) => file.ino() != *inode,
+            Err(error) => error.kind() == ErrorKind::NotFound,
+        };
+        is_missing.then_some(&self.path)
+    }
+
     pub fn set_label(&mut self, label: &Label) -> Result<(), FileError> {
         self.label = Some(label.clone());
         self.apply(&BTreeMap::new())
@@ -126,6 +137,10 @@ impl Table {
     /// Makes all the changes durable, with one sync; `None` forgets a record. After an error it
     /// may be called again.
     pub fn apply(&mut self, changes: &BTreeMap<&str, Option<&Bytes>>) -> Result<(), FileError> {
+        // It isn't written anew, since that would hide the loss of whatever went with it.
+        if let Some(path) = self.missing_file() {
+            return Err(FileError::new(path, "it was removed or replaced"));
+        }
         let mut summary = self.summary;
         summary.commits += 1;
         for (key, value) in changes {
@@ -162,10 +177,10 @@ impl Table {
     ) -> Result<(), Failure> {
         let open = self.database.take();
         let database = attempt(|| match open {
-            Some(database) => {
+            Some((database, inode)) => {
                 let changes = changes.iter().map(|(key, value)| (*key, *value));
                 self.commit(&database, changes, summary)?;
-                Ok(database)
+                Ok((database, inode))
             }
             None => self.write_anew(changes, summary),
         })?;
@@ -178,7 +193,7 @@ impl Table {
         &self,
         changes: &BTreeMap<&str, Option<&Bytes>>,
         summary: Summary,
-    ) -> Result<Database, redb::Error> {
+    ) -> Result<(Database, u64), redb::Error> {
         let folder = self.path.with_file_name(NEW_FOLDER);
         let new = folder.join(self.path.file_name().expect("it was joined to a folder"));
         let write = || {
@@ -189,8 +204,9 @@ impl Table {
             let all = (self.records.iter()).map(|(key, value)| (&key[..], Some(value)));
             let changes = changes.iter().map(|(key, value)| (*key, *value));
             self.commit(&database, all.chain(changes), summary)?;
+            let inode = fs::metadata(&new)?.ino();
             fs::rename(&new, &self.path)?;
-            Ok::<_, redb::Error>(database)
+            Ok::<_, redb::Error>((database, inode))
         };
         // Before, for what a crash has left. After, so that a failed try takes no room from the next.
         let _ = fs::remove_dir_all(&folder);

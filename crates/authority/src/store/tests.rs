@@ -421,7 +421,7 @@ fn it_starts_on_a_disk_that_takes_no_writes_and_stores_once_it_does() {
 fn a_write_to_a_folder_that_was_removed_fails_and_the_folder_is_named() {
     let folders = Folders::new();
     let (mut store, _) = folders.open().unwrap();
-    assert_eq!(store.missing_folder(), None);
+    assert_eq!(store.missing_path(), None);
     let runtime_dir = folders.config.runtime_dir.as_deref().unwrap();
     fs::remove_dir_all(runtime_dir).unwrap();
     assert!(
@@ -429,7 +429,40 @@ fn a_write_to_a_folder_that_was_removed_fails_and_the_folder_is_named() {
             .apply(&[change(StoragePlace::Journal, "key", None)])
             .is_err()
     );
-    assert_eq!(store.missing_folder(), Some(runtime_dir));
+    assert_eq!(store.missing_path(), Some(runtime_dir));
+}
+
+#[test]
+fn a_write_to_a_file_that_was_removed_or_replaced_fails_and_the_file_is_named() {
+    for (place, is_replaced) in [StoragePlace::Disk, StoragePlace::Journal]
+        .into_iter()
+        .flat_map(|place| [(place, false), (place, true)])
+    {
+        let folders = Folders::new();
+        let (mut store, _) = folders.open().unwrap();
+        let path = match place {
+            StoragePlace::Disk => folders.config.data_dir.join(DISK_FILE),
+            _ => (folders.config.runtime_dir.as_ref().unwrap()).join(JOURNAL_FILE),
+        };
+        let backup = fs::read(&path).unwrap();
+        fs::remove_file(&path).unwrap();
+        if is_replaced {
+            fs::write(&path, backup).unwrap();
+        }
+        for _ in 0..2 {
+            assert!(store.apply(&[change(place, "key", None)]).is_err());
+            assert_eq!(store.missing_path(), Some(&*path));
+        }
+    }
+}
+
+#[test]
+fn a_draft_that_a_kill_left_in_the_data_folder_is_cleared_away() {
+    let folders = Folders::new();
+    drop(folders.open().unwrap());
+    let left = Draft::write(&folders.config.data_dir.join("uptime"), b"half").unwrap();
+    folders.open().unwrap();
+    assert!(left.is_cancelled());
 }
 
 #[test]

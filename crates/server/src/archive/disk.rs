@@ -6,6 +6,7 @@ use std::io::{Read, Write as _};
 use std::path::{Path, PathBuf};
 
 use bytes::{Buf, BufMut, Bytes};
+use lanternway_files::Draft;
 use lanternway_files::checked;
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{Digest, Period, limits::MAX_DELTA_BYTES};
@@ -44,11 +45,12 @@ impl Disk {
         };
         let failed = |error| FileError::new(folder, error);
         fs::create_dir_all(folder).map_err(failed)?;
+        Draft::remove_all(folder);
         let mut index = Index::default();
         for entry in fs::read_dir(folder).map_err(failed)? {
             let entry = entry.map_err(failed)?;
             let name = entry.file_name().to_string_lossy().into_owned();
-            if is_draft(&name) {
+            if is_draft_of_earlier_release(&name) {
                 remove_file(&entry.path());
             } else if let Some(Ok(period)) = name.strip_suffix(EXTENSION).map(str::parse) {
                 match disk.read_header(Period(period)) {
@@ -177,10 +179,8 @@ impl Disk {
     }
 }
 
-/// Whether this is what a write leaves if a kill cuts it short: `.PERIOD.snapshot.RANDOM.draft`.
-fn is_draft(name: &str) -> bool {
-    // Earlier releases left them without the ending.
-    let name = name.strip_suffix(".draft").unwrap_or(name);
+/// Whether this is what a killed write left before release 0.4: `.PERIOD.snapshot.RANDOM`.
+fn is_draft_of_earlier_release(name: &str) -> bool {
     let parts = name
         .strip_prefix('.')
         .and_then(|name| name.rsplit_once('.'));

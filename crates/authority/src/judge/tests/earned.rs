@@ -312,6 +312,37 @@ fn a_sanction_on_a_key_holds_for_another_key_with_its_id() {
 }
 
 #[test]
+fn a_sanction_on_the_id_of_a_family_key_holds_for_its_relays() {
+    let mut court = Court::new(1);
+    let family = lanternway_format::PublicKey([7; 32]);
+    court.add(1, 1, 1000, |entry| entry.profile.family = Some(family));
+    court.set(|policy| policy.config.bad_exits = vec![crate::Pattern::Id(family.id())].into());
+    let votes = on(Flags::BAD_EXIT, &court.round());
+    assert_eq!(votes, [Some(false), Some(true)]);
+}
+
+#[test]
+fn a_sanction_on_an_onion_key_hits_nobody_and_is_reported_with_the_id_to_use() {
+    let mut court = Court::new(0);
+    let key = lanternway_format::PublicKey([7; 32]);
+    court.add(1, 1, 1000, |entry| entry.profile.onion_key = key);
+    let (profile, id) = (court.entries[0].profile.clone(), court.entries[0].id());
+    court.set(|policy| {
+        policy.config.bad_exits = vec![crate::Pattern::Key(key)].into();
+        let cause = policy.config.check_sanctions([&profile].into_iter());
+        assert!(cause.unwrap_err().contains(&format!("has the id {id}")));
+    });
+    assert_eq!(court.round()[0].on(Flags::BAD_EXIT), Some(false));
+    court.set(|policy| {
+        policy.config.bad_exits = vec![crate::Pattern::Key(key), crate::Pattern::Id(id)].into();
+        assert_eq!(
+            policy.config.check_sanctions([&profile].into_iter()),
+            Ok(())
+        );
+    });
+}
+
+#[test]
 fn a_spell_as_a_cache_does_not_lift_bad_exit() {
     let mut court = Court::new(0);
     for flags in [Flags::BAD_EXIT, Flags::empty()] {
