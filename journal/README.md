@@ -129,6 +129,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 ### Lost disks
 
 - [Three lost disks lost receipts and undid final documents](three-lost-disks-undid-final-documents.md).
+- [A lying origin gathered its stamps across a lost disk](a-lying-origin-gathered-stamps-across-a-loss.md).
 - [A wiped origin left its own receipts out of its next document](a-wiped-origin-missed-its-own-receipts.md).
 - [One lost disk brought a retired key back](one-lost-disk-revived-a-retired-key.md).
 - [A wiped authority recovered only a share of its own stamps](a-share-of-its-own-stamps.md).

@@ -31,7 +31,7 @@ Tests that demanded a list from a lost authority with five peers now demand that
 ## What remains
 
 - **Both folders go back to after the authority's last vote, with a reboot.** It stamps, and is restored from just before. Its five peers are two liars and three that never saw the stamp. Every byte on its disk and every message is then as after a reboot in which it never stamped and the liars are honest. There it must vote, so here it does. `a_whole_disk_restore_of_the_same_period_beside_two_liars_breaks_no_receipt` is expected to fail. Seven stamps would outlast this, and give no receipt with three down.
-- **A lying origin gathers its stamps slowly.** X stamps, is wiped, and catches up from six that hold nothing yet. Three more stamp afterwards, and with two liars that is a receipt with three honest holders. A stamp's date is a period, so no verifier can see the order. X would have to stay away for the six periods in which a batch can be stamped. The model shows it, and that seven stamps fall to it too.
+- A lying origin could gather its stamps slowly. [That has its own fix](a-lying-origin-gathered-stamps-across-a-loss.md).
 
 ## Wrong guesses
 

@@ -242,6 +242,7 @@ impl Authority {
         (from, seat): (PublicKey, Option<Seat>),
         nonce: u64,
         tenure: Option<Tenure>,
+        is_lost: bool,
     ) -> Result<(), Offence> {
         let (cx, effects) = (&self.cx, &mut self.effects);
         let next = &mut self.peers.entry(from).or_default().next_holdings;
@@ -252,6 +253,9 @@ impl Authority {
         if let Some(tenure) = tenure {
             require(tenure.identity == from, Offence::Tenure(tenure.identity))?;
             self.witness.handle_tenure(cx, effects, tenure)?;
+        }
+        if is_lost {
+            self.memory.note_loss(cx, effects);
         }
         let uploads = self.held.for_catch_up(cx, seat);
         // The peer asks each second until it has the answer, which can be megabytes. Copies would only

@@ -9,6 +9,7 @@
 //! Every limit on the way is divided: by seat among peers, and by address among [`senders`].
 
 mod acceptor;
+mod backing;
 mod holdings;
 mod lacking;
 mod ledger;

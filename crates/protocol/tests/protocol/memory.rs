@@ -1,7 +1,7 @@
 //! How an authority finds out that it is lost, and what it then waits for.
 
 use lanternway_format::{Document, Epoch, Handover, testing};
-use lanternway_protocol::{Action, Input, Message, StoragePlace, Stored};
+use lanternway_protocol::{Action, Input, Message, StoragePlace, Stored, UploadError};
 
 use crate::{
     relays::*,
@@ -241,7 +241,7 @@ fn two_lost_disks_beside_two_silent_peers_wait_until_one_operator_goes_on() {
 }
 
 /// Seats 7 and 8 lie. Seat 0 stamps and is wiped, and seats 5 and 6 get their `Hold` only at the origin's
-/// last repetition, 4.5 s after the upload. Seat 0 has asked them by then.
+/// last repetition, 4.5 s after the upload. Seat 0 has asked them by then, so they hold their stamps back.
 #[test]
 fn a_stamp_from_just_before_a_loss_breaks_no_receipt() {
     let mut nine = nine();
@@ -257,8 +257,8 @@ fn a_stamp_from_just_before_a_loss_breaks_no_receipt() {
     nine.is_lost = |_, _, _| false;
     nine.split(&[&[4, 5, 6, 7, 8], &[0, 1, 2, 3, seven, eight]]);
     nine.wait(millis(3000));
-    assert!(nine.replies[&ticket].is_ok());
     nine.pass(2);
+    assert_eq!(nine.replies[&ticket], Err(UploadError::NoQuorum));
     assert!(nine.newest(1).period() == old.period() || shows_it(&nine.newest(1)));
 }
 

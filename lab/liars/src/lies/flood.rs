@@ -27,6 +27,7 @@ impl Behaviour for Flood {
             Message::CatchUp {
                 nonce,
                 tenure: None,
+                is_lost: false,
             },
             Message::Ping { nonce },
         ];

@@ -1,0 +1,108 @@
+//! Holds a stamp back until peers say that they have stored the same uploads.
+//!
+//! A lying origin can keep one authority's stamp, wait until that authority has lost its disk and caught up,
+//! and only then gather the others. One of those others has helped it to catch up, and so
+//! [knows of the loss](crate::memory::Memory::may_predate_a_loss). That one does as an honest origin would: it
+//! signs only if a quorum has the uploads within one batch's time. Its stamp alone then shows four honest holders.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use lanternway_format::{Digest, Period, PublicKey};
+
+use crate::{Message, certified::Date, context::Context, effects::Effects, message::Question};
+
+/// How many of one origin's certificates are remembered. An honest one has far fewer under way.
+const MAX_REMEMBERED: usize = 256;
+
+/// One origin's certificates that we have lately stored, oldest first.
+#[derive(Default)]
+pub(super) struct Backing {
+    /// Each with the period from which our votes name it.
+    stored: VecDeque<(Digest, Period)>,
+    held_back: VecDeque<HeldBack>,
+}
+
+struct HeldBack {
+    question: Question,
+    date: Date,
+    give_up: Duration,
+    /// The peers that have it, each with the period from which its votes name it.
+    backers: BTreeMap<PublicKey, Period>,
+    ask_again: Duration,
+    /// It doubles, since a peer may be down, or may never get the certificate.
+    wait: Duration,
+}
+
+impl Backing {
+    pub fn note_stored(&mut self, selection: Digest, from: Period) {
+        push(&mut self.stored, (selection, from));
+    }
+
+    pub fn stored_from(&self, selection: Digest) -> Option<Period> {
+        let found = self.stored.iter().find(|(it, _)| *it == selection);
+        found.map(|(_, from)| *from)
+    }
+
+    pub fn hold_back(&mut self, cx: &Context, selection: Digest, date: Date) {
+        if (self.held_back.iter()).any(|it| it.question.selection == selection) {
+            return;
+        }
+        let asked = cx.now.wall;
+        let held_back = HeldBack {
+            question: Question { selection, asked },
+            date,
+            give_up: cx.after(cx.timing.upload),
+            backers: BTreeMap::new(),
+            ask_again: Duration::ZERO,
+            wait: cx.timing.grace / 4,
+        };
+        push(&mut self.held_back, held_back);
+    }
+
+    pub fn handle_backing(&mut self, peer: PublicKey, question: Question, from: Period) {
+        for each in &mut self.held_back {
+            if each.question == question {
+                each.backers.insert(peer, from);
+            }
+        }
+    }
+
+    /// Returns those that may now be stamped for `next`.
+    pub fn tick(
+        &mut self,
+        cx: &Context,
+        effects: &mut Effects,
+        next: Option<Period>,
+    ) -> Vec<(Digest, Date)> {
+        let mut backed = Vec::new();
+        self.held_back.retain_mut(|each| {
+            // A backer that has since lost its disk waits just this long before it counts its peers' answers.
+            if effects.wait_until(each.give_up) {
+                return false;
+            }
+            let timely = each.backers.values().filter(|from| Some(**from) <= next);
+            if next.is_some() && timely.count() >= cx.enough_peers() {
+                backed.push((each.question.selection, each.date));
+                return false;
+            }
+            if effects.every(&mut each.ask_again, each.wait) {
+                each.wait = (2 * each.wait).min(cx.timing.resend);
+                let mut others = cx.peers();
+                others.retain(|peer| !each.backers.contains_key(peer));
+                effects.send_to(&others, Message::AskBacking(each.question));
+            }
+            true
+        });
+        backed
+    }
+}
+
+fn push<T>(queue: &mut VecDeque<T>, item: T) {
+    if queue.len() == MAX_REMEMBERED {
+        queue.pop_front();
+    }
+    queue.push_back(item);
+}
