@@ -15,12 +15,29 @@ Its monotonic clock had stood still, so every peer seemed to have moved. Those t
 A peer now [tells how long its clock has run](late-starters-confirmed-a-bad-step.md). If that is longer than we have counted since it had another setting, our own clock stood still, and the peer is a witness.
 An authority also follows its system clock when a document of that clock's round arrives, since a quorum then goes by that time already.
 
+That left a peer whose restart fell in the last seconds of the pause, since every start counted as a setting of the clock. But a machine's time since its boot runs on through a restart.
+So the journal now keeps the system clock less that time, with the setting, and a start that finds the same difference tells the same setting. This costs one write to the journal at a start.
+
 Clearing the marks when an unrestarted peer seems to move too was rejected. Two liars can play that peer, and one honest restart under a bad server would then be the third witness.
 
 ## Test
 
-`after_a_pause_it_follows_its_system_clock_though_its_peers_restarted_meanwhile` and `a_step_that_no_peer_can_confirm_is_followed_once_a_document_of_the_new_time_comes`.
+`one_of_the_last_six_goes_on_after_a_pause_at_whose_end_its_peers_all_restarted`, `after_a_pause_it_follows_its_system_clock_though_its_peers_restarted_meanwhile` and
+`a_step_that_no_peer_can_confirm_is_followed_once_a_document_of_the_new_time_comes`.
+
+The first of these used to play the pause by stepping all six system clocks. That is a bad time server, and is now `five_that_start_under_a_bad_time_server_do_not_take_the_sixth_with_them`.
+The pause now stops one monotonic clock.
 
 ## What is left
 
-A peer whose restart falls in the last seconds of the pause, or that was down for longer than it has since run, looks just like one that restarted under a bad server. If fewer than three other peers are up, and too few to publish, the paused authority needs a restart. It raises an alert.
+A peer that *reboots*, and is back only in the last seconds of the pause or later, has nothing that ran through it. If fewer than three other peers are up, and too few to publish, the paused
+authority needs a restart. It raises an alert. `one_of_the_last_six_goes_on_after_a_pause_at_whose_end_its_peers_all_rebooted` is expected to fail.
+
+No rule can end that wait and still keep a running authority from a bad time server. Take two runs in which three are down.
+
+1. The machine of authority A is paused for a day. The other five reboot as it resumes, on the true time.
+2. Nothing is paused. A bad server steps all six clocks by a day, and the other five reboot under it.
+
+In both, A's system clock gains a day on its monotonic clock, and five peers with empty journals tell the new time. The disks can be made alike too, by having the five go down at the same instant.
+So A does the same in both. If it follows in the first run, it completes a quorum for tomorrow's period in the second. There, two of the five may be liars, so three reboots would be enough.
+That document would outrank every true one, whereas waiting costs only time. Following five peers unless three others disagree was considered, and fails on these same two runs.

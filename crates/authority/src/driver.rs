@@ -28,7 +28,6 @@ const MAX_WAIT: Duration = Duration::from_secs(1);
 
 pub struct Driver {
     pub node: Box<dyn Node>,
-    pub clock: MachineClocks,
     pub state: Arc<State>,
     pub links: Arc<Links>,
     pub prober: Arc<Prober>,
@@ -37,29 +36,17 @@ pub struct Driver {
     pub ordered: SyncSender<Vec<Action>>,
 }
 
-/// The machine's two clocks. The protocol takes any change between them for a jump.
-#[derive(Clone, Copy)]
-pub struct MachineClocks(Duration);
-
-impl MachineClocks {
-    pub fn start() -> Self {
-        Self(since_boot())
-    }
-
-    #[expect(
-        clippy::disallowed_methods,
-        reason = "the protocol decides whether to believe it"
-    )]
-    pub fn now(self) -> Now {
-        loop {
-            let (before, wall, after) = (since_boot(), lanternway_net::system_time(), since_boot());
-            // Otherwise the thread was put aside between the readings.
-            if after - before < Duration::from_millis(1) {
-                return Now {
-                    wall,
-                    monotonic: after - self.0,
-                };
-            }
+/// The machine's two clocks. The protocol takes any change between them for a jump, also across a restart.
+#[expect(
+    clippy::disallowed_methods,
+    reason = "the protocol decides whether to believe it"
+)]
+pub fn machine_clocks() -> Now {
+    loop {
+        let (before, wall, monotonic) = (since_boot(), lanternway_net::system_time(), since_boot());
+        // Otherwise the thread was put aside between the readings.
+        if monotonic - before < Duration::from_millis(1) {
+            return Now { wall, monotonic };
         }
     }
 }
@@ -78,13 +65,13 @@ impl Driver {
             let mut ordered = Vec::new();
             self.handle_inputs(wait, turn, &mut ordered)?;
             let started = since_boot();
-            self.node.handle(Input::Tick, self.clock.now());
+            self.node.handle(Input::Tick, machine_clocks());
             turn = (4 * (since_boot() - started)).clamp(SHORTEST_TURN, LONGEST_TURN);
             self.take_actions(Source::Uploads, &mut ordered)?;
             if !ordered.is_empty() {
                 self.ordered.send(ordered).map_err(|_| Closed)?;
             }
-            let until_wakeup = || (self.node.wakeup()).saturating_sub(self.clock.now().monotonic);
+            let until_wakeup = || (self.node.wakeup()).saturating_sub(since_boot());
             self.state.inbox.nap(until_wakeup().min(NAP));
             wait = until_wakeup().min(MAX_WAIT);
         }
@@ -100,12 +87,12 @@ impl Driver {
         while spent < turn
             && let Some(item) = self.state.inbox.pop(patience)?
         {
-            let now = self.clock.now();
+            let now = machine_clocks();
             for input in item.inputs {
                 self.node.handle(input, now);
             }
             self.take_actions(item.source, ordered)?;
-            let took = self.clock.now().monotonic - now.monotonic;
+            let took = since_boot() - now.monotonic;
             self.state.inbox.charge(item.source, took);
             spent += took;
             patience = Duration::ZERO;

@@ -22,10 +22,11 @@ use std::{
 use lanternway_format::{Period, PublicKey, Timestamp};
 
 use crate::{
-    Event, Message, Now,
+    Event, Message, Now, Stored,
     context::Context,
     effects::Effects,
     nonces::Nonces,
+    records::{self, CLOCK, StartError},
     steady_clock::{SteadyClock, offset},
 };
 
@@ -88,9 +89,19 @@ impl Offset {
 }
 
 impl Clocks {
-    pub fn new(now: Now, is_restart: bool) -> Self {
-        Self {
-            steady: SteadyClock::new(now),
+    pub fn restore(
+        cx: &Context,
+        effects: &mut Effects,
+        stored: &Stored,
+        is_restart: bool,
+    ) -> Result<Self, StartError> {
+        let (now, mut steady) = (cx.now, SteadyClock::new(cx.now));
+        let drift = millis(cx.network().schedule().skew()) / LEAST_JUMPS_IN_A_SKEW;
+        if !records::read(stored, CLOCK)?.is_some_and(|record| steady.resume(record, drift)) {
+            effects.store(CLOCK, &steady.record());
+        }
+        Ok(Self {
+            steady,
             reported_jump: None,
             newest_before_jump: None,
             started: now.monotonic,
@@ -100,7 +111,7 @@ impl Clocks {
             peers: BTreeMap::new(),
             is_shared: false,
             wrong: false,
-        }
+        })
     }
 
     /// Returns the time that the whole protocol goes by, from the machine's clocks.
@@ -113,6 +124,7 @@ impl Clocks {
                 || self.is_confirmed(cx, now));
         if is_confirmed {
             now = self.steady.confirm(machine.monotonic);
+            effects.store(CLOCK, &self.steady.record());
             self.restarted_on = self.restarted_on.map(|first| first.min(offset(now)));
             self.is_shared = false;
         }

@@ -37,6 +37,23 @@ impl SteadyClock {
         }
     }
 
+    /// What to journal whenever the clock is set.
+    pub fn record(&self) -> (i128, u64) {
+        (self.anchor, self.setting)
+    }
+
+    /// Takes over an earlier run's setting, if the system clock still tells the time that that run went by.
+    /// Returns whether it did.
+    ///
+    /// A peer whose machine was paused can then tell our restart from one under a bad time server.
+    pub fn resume(&mut self, (anchor, setting): (i128, u64), tolerance_ms: i128) -> bool {
+        let is_unset = (self.anchor - anchor).abs() <= tolerance_ms;
+        if is_unset {
+            self.setting = setting;
+        }
+        is_unset
+    }
+
     /// Takes a reading of the machine's clocks, and returns the one to go by.
     pub fn read(&mut self, machine: Now) -> Now {
         self.system = offset(machine);

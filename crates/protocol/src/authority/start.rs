@@ -73,7 +73,7 @@ impl Authority {
         let reserve = Reserve::restore(&cx, &mut effects, &stored, &mut held)?;
         let ledger = Ledger::restore(&cx, &mut effects, &stored, &held)?;
         let mut authority = Self {
-            clocks: Clocks::new(now, is_restart),
+            clocks: Clocks::restore(&cx, &mut effects, &stored, is_restart)?,
             seating,
             revocations,
             memory,

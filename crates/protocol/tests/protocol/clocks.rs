@@ -312,14 +312,20 @@ fn after_a_pause_it_follows_its_system_clock_though_its_peers_restarted_meanwhil
 
 const PAUSE: Duration = PERIOD.saturating_mul(2);
 
-/// So many seats run. Seat 0 is paused, and all its peers restart as the pause ends.
-/// Its monotonic clock stood still, so to it every system clock has stepped.
-fn paused_while_peers_restart(running: u8) -> Nine {
+/// Starts a seat again, without its journal if it reboots.
+fn start_again(nine: &mut Nine, seat: u8, reboots: bool) {
+    (nine.host(seat).stored).retain(|(place, _), _| !reboots || *place != Journal);
+    nine.start(seat, nine.net.signers[usize::from(seat)].clone());
+}
+
+/// So many seats run. Seat 0 is paused, and all its peers restart or reboot as the pause ends.
+fn paused_while_peers_start(running: u8, reboots: bool) -> Nine {
     let mut nine = Nine::without(&Vec::from_iter(running..9), |_| 0);
     nine.wait(PERIOD);
     assert_eq!(nine.newest_periods()[0], ROUND.0);
-    (0..running).for_each(|seat| nine.host(seat).clock_ahead_ms = PAUSE.as_millis() as i64);
-    (1..running).for_each(|seat| nine.start(seat, nine.net.signers[usize::from(seat)].clone()));
+    (1..running).for_each(|seat| nine.stop(seat));
+    nine.pause(0, PAUSE);
+    (1..running).for_each(|seat| start_again(&mut nine, seat, reboots));
     nine.heal();
     nine
 }
@@ -327,8 +333,8 @@ fn paused_while_peers_restart(running: u8) -> Nine {
 /// The first six seats serve the fifth period from now by its deadline.
 #[track_caller]
 fn assert_six_are_on_time(nine: &mut Nine) {
-    let period = nine.schedule().round_at(nine.time + PAUSE).0 + 5;
-    nine.wait_until(nine.cut(period) + DEADLINE - PAUSE);
+    let period = nine.schedule().round_at(nine.time).0 + 5;
+    nine.wait_until(nine.cut(period) + DEADLINE);
     assert_eq!(
         nine.newest_periods()[..6],
         [period; 6],
@@ -336,28 +342,69 @@ fn assert_six_are_on_time(nine: &mut Nine) {
     );
 }
 
-/// A known issue: to the paused authority this looks like a bad time server, which it must not follow.
+#[test]
+fn one_of_the_last_six_goes_on_after_a_pause_at_whose_end_its_peers_all_restarted() {
+    assert_six_are_on_time(&mut paused_while_peers_start(6, false));
+}
+
+/// A known issue: the paused authority sees just what it does in the next test, where it must not follow.
 /// No round opens before its clock has reached the cut, so every list is late by the pause.
 #[test]
 #[should_panic(expected = "the six are behind the time")]
-fn one_of_the_last_six_goes_on_after_a_pause_at_whose_end_its_peers_all_restarted() {
-    assert_six_are_on_time(&mut paused_while_peers_restart(6));
+fn one_of_the_last_six_goes_on_after_a_pause_at_whose_end_its_peers_all_rebooted() {
+    assert_six_are_on_time(&mut paused_while_peers_start(6, true));
+}
+
+#[test]
+fn five_that_start_under_a_bad_time_server_do_not_take_the_sixth_with_them() {
+    for reboots in [false, true] {
+        let mut nine = Nine::without(&[6, 7, 8], |_| 0);
+        nine.wait(PERIOD);
+        (0..6).for_each(|seat| nine.host(seat).clock_ahead_ms = PAUSE.as_millis() as i64);
+        (1..6).for_each(|seat| start_again(&mut nine, seat, reboots));
+        nine.heal();
+        nine.wait(5 * PERIOD);
+        let round = nine.schedule().round_at(nine.time).0;
+        assert!(nine.newest_periods().iter().all(|it| *it <= round));
+    }
 }
 
 #[test]
 fn control_it_goes_on_after_that_pause_once_it_is_restarted() {
-    let mut nine = paused_while_peers_restart(6);
+    let mut nine = paused_while_peers_start(6, true);
     nine.wait(2 * PERIOD);
-    nine.start(0, nine.net.signers[0].clone());
+    start_again(&mut nine, 0, false);
     assert_six_are_on_time(&mut nine);
 }
 
 #[test]
 fn control_it_goes_on_after_that_pause_once_six_others_have_published() {
-    let mut nine = paused_while_peers_restart(7);
+    let mut nine = paused_while_peers_start(7, true);
     nine.wait(2 * PERIOD);
     nine.stop(6);
     assert_six_are_on_time(&mut nine);
+}
+
+#[test]
+fn a_restart_tells_a_new_setting_only_once_its_clock_has_moved_by_an_eighth_of_a_skew() {
+    let mut rig = Rig::new();
+    let (_, first) = told(&mut rig);
+    for (ahead_ms, is_new) in [(0, false), (250, false), (-250, false), (-251, true)] {
+        rig.stop_for(PING);
+        rig.clock_ahead_ms = ahead_ms;
+        rig.restart();
+        assert_eq!(told(&mut rig).1 != first, is_new, "{ahead_ms}");
+    }
+}
+
+#[test]
+fn the_setting_of_a_step_that_it_has_followed_outlasts_a_restart() {
+    let mut rig = restarted(-DAY_MS, |_| {});
+    rig.clock_ahead_ms = 0;
+    let followed = told(&mut rig);
+    rig.stop_for(PING);
+    rig.restart();
+    assert_eq!((told(&mut rig), followed.0), (followed, 0));
 }
 
 #[test]
