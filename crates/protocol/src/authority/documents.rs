@@ -6,8 +6,20 @@ use super::Authority;
 use crate::{Action, Work};
 
 impl Authority {
-    /// Publishes a document, if it is valid and newer than ours.
+    /// Publishes a peer's document, unless the round puts it off.
     pub(super) fn adopt(&mut self, document: UnverifiedDocument) -> Result<(), VerifyError> {
+        match self.round.would_take(&self.cx, document.period()) {
+            true => self.adopt_at_once(document),
+            // Its sender is still to blame for a bad one.
+            false => self.seating.verify(document).map(drop),
+        }
+    }
+
+    /// Publishes a document, if it is valid and newer than ours.
+    pub(super) fn adopt_at_once(
+        &mut self,
+        document: UnverifiedDocument,
+    ) -> Result<(), VerifyError> {
         // Never going back a period is what makes a replayed old document harmless.
         if document.period() <= self.cx.newest_period() {
             return Ok(());
@@ -28,6 +40,7 @@ impl Authority {
         self.reserve.prepare_for(cx, effects, &self.held, &document);
         effects.act(Action::Publish(document.clone()));
         cx.push_document(document.clone());
+        self.round.note_taken(document.period());
         if document.period() == self.round.period() {
             self.round.handle_published(cx, effects, &document);
         }

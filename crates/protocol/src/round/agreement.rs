@@ -16,13 +16,8 @@ use crate::{
 impl Round {
     pub(super) fn propose(&mut self, cx: &Context, effects: &mut Effects) {
         let view = self.progress.view;
-        let proposed = self
-            .progress
-            .proposal
-            .as_ref()
-            .is_some_and(|proposal| proposal.signed.claim.view() >= view);
         // A second proposal in one view would be proof that we lie, even if a restart came between.
-        if proposed
+        if self.has_proposed()
             || self.is_leaving_view()
             || self.lacks_new_view()
             || cx.seat() != Some(self.leader(cx, view))
@@ -254,6 +249,11 @@ impl Round {
         }) {
             effects.send(peer, Message::Claim(*ours));
         }
+    }
+
+    pub(super) fn has_proposed(&self) -> bool {
+        (self.progress.proposal.as_ref())
+            .is_some_and(|proposal| proposal.signed.claim.view() >= self.progress.view)
     }
 
     pub(super) fn has_prepared(&self) -> bool {

@@ -15,6 +15,7 @@
 mod agreement;
 mod claims;
 mod merging;
+mod parents;
 mod signing;
 mod tally;
 mod views;
@@ -72,6 +73,8 @@ pub(crate) struct Round {
     own_ready: Option<Ready>,
     told_ready: Option<Ready>,
     ready: BTreeMap<Seat, Ready>,
+    /// The last view in which we took a document that each seat had voted on.
+    followed: BTreeMap<Seat, View>,
     /// When each seat last sent us a message of this round itself.
     heard: BTreeMap<Seat, Duration>,
     /// The peers whose answer for the decided or locked document was too long to read.
@@ -125,6 +128,7 @@ impl Round {
             own_ready: None,
             told_ready: None,
             ready: BTreeMap::new(),
+            followed: BTreeMap::new(),
             heard: BTreeMap::new(),
             answered_at_length: BTreeSet::new(),
             vouches: BTreeMap::new(),
@@ -222,7 +226,7 @@ impl Round {
             Message::Vote(vote) => {
                 crate::evidence::check_envelope(&vote, self.epoch(), self.period())?;
                 self.claims.record(cx, effects, from, &vote.signed)?;
-                self.votes.insert(from, vote, &self.wanted_votes());
+                self.votes.insert(from, vote, &self.wanted_votes(cx));
             }
             // Once the document is out, only claims and votes are of use: they may expose a liar.
             _ if self.is_published(cx) => {}
@@ -262,7 +266,7 @@ impl Round {
         }
         self.journal_prepared_bodies(cx, effects);
         if self.progress.decided.is_none() {
-            let (wanted, bodies) = (self.wanted_votes(), &self.bodies);
+            let (wanted, bodies) = (self.wanted_votes(cx), &self.bodies);
             let body = |digest| bodies.get(&digest).map(|(body, _)| body);
             effects.timed(self.progress.period, Work::Check, |effects| {
                 self.votes

@@ -28,6 +28,8 @@ pub(super) struct Wanted {
     pub leader: Option<Seat>,
     /// Whether its seat has told us of a vote itself. Until then the vote may be on its way.
     pub has_heard_voter: bool,
+    /// Whether we [wouldn't take](super::parents) its parent now.
+    pub is_parent_put_off: bool,
 }
 
 #[derive(Default)]
@@ -159,6 +161,7 @@ impl Votes {
                     Ok(parent) => {
                         (held.signed.open(&cx.trust, parent.as_ref())).map(|vote| (vote, parent))
                     }
+                    Err(_) if vote.is_parent_put_off && leader.is_none() => continue,
                     Err(digest) => {
                         fetcher.want(cx, effects, Item::Body(digest), source);
                         continue;

@@ -56,7 +56,7 @@ impl Round {
         let view = self.progress.view;
         // The first leader can't propose without six votes, so its time starts only when we hold
         // six.
-        if self.view_since.is_none() && (view > View::FIRST || self.votes_held_since.is_some()) {
+        if self.view_since.is_none() && (view > View::FIRST || self.has_votes_for_a_leader(cx)) {
             self.view_since = Some(cx.now.monotonic);
             effects.emit(Event::View {
                 period: self.period(),

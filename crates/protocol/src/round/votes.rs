@@ -3,7 +3,7 @@
 use lanternway_format::{Handover, KeyCertificate, Seat, SignedDescriptor, Standing};
 use lanternway_merge::{Newcomer, Opinion, Settings, Vote, continues};
 
-use super::{Round, tally::Wanted};
+use super::{Round, parents::parent_of, tally::Wanted};
 use crate::{
     Message, Signed, Step, Subject, Topic, Work,
     context::Context,
@@ -164,11 +164,12 @@ impl Round {
 
     /// The votes worth holding: those that are proposed, those that we have said we hold, and each
     /// authority's latest.
-    pub(super) fn wanted_votes(&self) -> Vec<Wanted> {
+    pub(super) fn wanted_votes(&self, cx: &Context) -> Vec<Wanted> {
         let wanted = |vote: &Signed, leader| Wanted {
             signed: *vote,
             leader,
             has_heard_voter: self.claims.has_heard_voter(vote.seat()),
+            is_parent_put_off: parent_of(vote).is_some_and(|it| !self.would_take(cx, it)),
         };
         let proposed = self.proposal.iter().flat_map(|proposal| {
             (proposal.votes.iter()).map(|vote| wanted(vote, Some(proposal.signed.seat())))
@@ -179,5 +180,5 @@ impl Round {
 }
 
 pub(super) fn is_on_older_parent(cx: &Context, vote: &Signed) -> bool {
-    matches!(vote.claim.topic, Topic::Vote { parent } if parent < cx.newest_period())
+    parent_of(vote).is_some_and(|parent| parent < cx.newest_period())
 }

@@ -1,9 +1,9 @@
 //! Documents that liars have hidden, and show one after another.
 
-use lanternway_format::{Document, UnverifiedDocument};
+use lanternway_format::{Document, Period, Seat, UnverifiedDocument};
 use lanternway_protocol::{
-    Message, Signed, Topic,
-    message::{Encoded, Item},
+    Input, Message, Signed, Topic, View,
+    message::{Encoded, Item, SignedVote},
 };
 
 use crate::{rig::*, rounds::*};
@@ -31,8 +31,8 @@ fn complete_in_secret(nine: &mut Nine, period: u64) -> Document {
 }
 
 /// Only five honest authorities run for some periods, and liars complete each document in secret. Then a sixth
-/// starts. In the next round the liars show each honest leader those documents, oldest first, one each 400 ms.
-fn shown_one_by_one(outage: u64) {
+/// starts. Returns at the next round's cut, with that round and the documents.
+fn after_an_outage(outage: u64) -> (Nine, u64, Vec<Document>) {
     let mut nine = Nine::without(&[7, 8], |_| 0);
     let is_honest = |seat| !LIARS.contains(&seat);
     nine.connect(move |from, to, it| !is_signature(it) || is_honest(from) && is_honest(to));
@@ -50,6 +50,12 @@ fn shown_one_by_one(outage: u64) {
     nine.start_afresh(7);
     nine.wait_until(nine.cut(period));
     nine.heard.clear();
+    (nine, period, hidden)
+}
+
+/// The liars show each honest leader the documents, oldest first, one each 400 ms.
+fn shown_one_by_one(outage: u64) {
+    let (mut nine, period, hidden) = after_an_outage(outage);
     for (document, liar) in hidden.iter().zip(LIARS.into_iter().cycle()) {
         let honest_leaders = |nine: &Nine| {
             let asked = |it: &Message| find!([it], Message::ViewChange(it) => it.request.signed.claim.view().0);
@@ -64,6 +70,11 @@ fn shown_one_by_one(outage: u64) {
         }
         nine.wait(millis(400));
     }
+    assert_on_time(&mut nine, period);
+}
+
+#[track_caller]
+fn assert_on_time(nine: &mut Nine, period: u64) {
     nine.wait_until(nine.cut(period + 1) - SKEW);
     let time = nine.served_after(SIX, period);
     assert!(
@@ -72,9 +83,7 @@ fn shown_one_by_one(outage: u64) {
     );
 }
 
-/// A known issue: each newer document makes all vote again, which takes about 0.4 s.
 #[test]
-#[should_panic(expected = "served after Some(")]
 fn thirty_five_hidden_documents_that_are_shown_one_by_one_cost_no_deadline() {
     shown_one_by_one(35);
 }
@@ -82,4 +91,92 @@ fn thirty_five_hidden_documents_that_are_shown_one_by_one_cost_no_deadline() {
 #[test]
 fn control_eight_of_them_cost_none() {
     shown_one_by_one(8);
+}
+
+/// The liars vote on each document in turn, and are the first two leaders, whom the others follow.
+#[test]
+fn hidden_documents_that_lying_leaders_vote_on_one_by_one_cost_no_deadline() {
+    let (mut nine, period, hidden) = after_an_outage(35);
+    for (at, document) in hidden.iter().enumerate() {
+        let (liar, parent) = (LIARS[at % 2], document.id());
+        let subject = SignedVote::subject(Seat(liar), Period(period), Some(parent), &[]);
+        let topic = Topic::Vote {
+            parent: parent.period,
+        };
+        let vote = SignedVote {
+            signed: nine.sign(liar, topic, subject),
+            parent: Some(parent),
+            content: Default::default(),
+        };
+        for seat in SIX {
+            nine.send(liar, *seat, Message::Vote(vote.clone()));
+            nine.send(liar, *seat, body_message(document));
+        }
+        nine.wait(millis(400));
+    }
+    assert_on_time(&mut nine, period);
+}
+
+#[test]
+fn six_of_whom_some_vote_on_a_hidden_document_are_on_time_after_two_silent_leaders() {
+    for holders in [1, 3, 4, 5] {
+        let (mut nine, period, hidden) = after_an_outage(8);
+        for seat in &SIX[..holders] {
+            nine.give(*seat, Input::Document((*hidden[3]).clone()));
+        }
+        assert_on_time(&mut nine, period);
+    }
+}
+
+/// It has voted in this round on the document of period [`START`]. Seat 0 leads round 27, and seat 1 the next.
+fn voting_in(round: u64) -> Rig {
+    let mut rig = Rig::new();
+    rig.wait_until(rig.schedule().cut(Period(round)));
+    rig
+}
+
+/// These seats vote on a document of this period, and the first gives it. Returns whether it was taken.
+fn takes(rig: &mut Rig, period: u64, voters: &[u8]) -> bool {
+    let document = rig.net.sign(rig.child(Period(period)));
+    for seat in voters {
+        let vote = rig.vote_on(Some(&document), *seat, |_| {});
+        rig.hear(*seat, Message::Vote(vote)).unwrap();
+    }
+    rig.wait(GRACE);
+    rig.hear(voters[0], body_message(&document)).unwrap();
+    rig.newest.as_ref().unwrap().period() == Period(period)
+}
+
+#[test]
+fn once_it_has_voted_it_takes_an_old_document_only_if_the_leader_or_four_vote_on_it() {
+    for (period, voters, is_taken) in [
+        (26, &[2, 3, 4][..], false),
+        (26, &[2, 3, 4, 5], true),
+        (26, &[1], true),
+        (27, &[2], true),
+    ] {
+        let mut rig = voting_in(28);
+        assert_eq!(takes(&mut rig, period, voters), is_taken, "{voters:?}");
+        assert_eq!(rig.fetched(voters[0]).is_empty(), !is_taken);
+    }
+}
+
+#[test]
+fn it_takes_a_document_that_it_has_put_off_once_the_deadline_has_passed() {
+    let mut rig = voting_in(28);
+    assert!(!takes(&mut rig, 26, &[2]));
+    rig.assert_after(DEADLINE - GRACE, |rig| !rig.fetched(2).is_empty());
+    assert!(takes(&mut rig, 26, &[2]));
+}
+
+#[test]
+fn a_leader_takes_one_old_document_from_each_peer_and_none_once_it_has_proposed() {
+    let mut rig = voting_in(27);
+    let shown = [(21, 1), (22, 1), (23, 2)];
+    let taken = shown.map(|(period, seat)| takes(&mut rig, period, &[seat]));
+    assert_eq!(taken, [true, false, true]);
+    rig.hear_votes(3..=7);
+    rig.wait(GRACE);
+    assert!(rig.said(Topic::Proposal(View::FIRST)).is_some());
+    assert!(!takes(&mut rig, 24, &[8]));
 }
