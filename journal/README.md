@@ -226,7 +226,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A reset connection missed the deadline](a-reset-connection-missed-the-deadline.md)
 - [A document that one authority held missed the deadline](one-holder-missed-the-deadline.md)
 - [A liar's answer for the decided document was expanded without limit](a-liars-answer-was-expanded-without-limit.md)
-- [Hidden documents, shown one by one, delay a round](hidden-documents-delay-a-round.md)
+- [Hidden documents, shown one by one, delayed a round](hidden-documents-delay-a-round.md)
 - [A renamed peer was reported as down](a-renamed-peer-was-reported-down.md)
 - [A restored authority was never told that its key was revoked](a-restored-revoked-key-blamed-the-port.md)
 - [A program at a peer's old address won every race](an-old-address-won-every-race.md)
