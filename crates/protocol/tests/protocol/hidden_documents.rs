@@ -31,7 +31,7 @@ fn complete_in_secret(nine: &mut Nine, period: u64) -> Document {
 }
 
 /// Only five honest authorities run for some periods, and liars complete each document in secret. Then a sixth
-/// starts. Returns at the next round's cut, with that round and the documents.
+/// starts. Returns just before the next cut, with its round and the documents.
 fn after_an_outage(outage: u64) -> (Nine, u64, Vec<Document>) {
     let mut nine = Nine::without(&[7, 8], |_| 0);
     let is_honest = |seat| !LIARS.contains(&seat);
@@ -48,14 +48,15 @@ fn after_an_outage(outage: u64) -> (Nine, u64, Vec<Document>) {
     let period = ROUND + outage + 1;
     nine.wait_until(nine.cut(period) - secs(30));
     nine.start_afresh(7);
-    nine.wait_until(nine.cut(period));
-    nine.heard.clear();
+    nine.wait_until(nine.cut(period) - INSTANT);
     (nine, period, hidden)
 }
 
 /// The liars show each honest leader the documents, oldest first, one each 400 ms.
 fn shown_one_by_one(outage: u64) {
     let (mut nine, period, hidden) = after_an_outage(outage);
+    nine.wait(INSTANT);
+    nine.heard.clear();
     for (document, liar) in hidden.iter().zip(LIARS.into_iter().cycle()) {
         let honest_leaders = |nine: &Nine| {
             let asked = |it: &Message| find!([it], Message::ViewChange(it) => it.request.signed.claim.view().0);
@@ -97,6 +98,7 @@ fn control_eight_of_them_cost_none() {
 #[test]
 fn hidden_documents_that_lying_leaders_vote_on_one_by_one_cost_no_deadline() {
     let (mut nine, period, hidden) = after_an_outage(35);
+    nine.wait(INSTANT);
     for (at, document) in hidden.iter().enumerate() {
         let (liar, parent) = (LIARS[at % 2], document.id());
         let subject = SignedVote::subject(Seat(liar), Period(period), Some(parent), &[]);
