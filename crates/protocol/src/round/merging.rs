@@ -212,6 +212,7 @@ impl Round {
 
     /// A later view may need this body from those who prepared it, even after they all restart.
     pub(super) fn journal_body(&mut self, cx: &Context, effects: &mut Effects, digest: Digest) {
+        self.keep_evidence(effects, digest);
         let record = BODY.of(digest);
         if self.journaled_bodies.get(&record) != Some(&cx.newest_period()) {
             let encode = |_: &mut Effects| bodies::encode(cx.newest(), &self.bodies[&digest].0);

@@ -14,6 +14,7 @@
 
 mod agreement;
 mod claims;
+mod kept_evidence;
 mod merging;
 mod parents;
 mod signing;
@@ -35,6 +36,7 @@ use lanternway_format::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::kept_evidence::KeptEvidence;
 use crate::{
     Checked, Claim, Message, Quorum, Signed, Step, Stored, Topic, View, Work, bodies,
     context::Context,
@@ -66,6 +68,7 @@ pub(crate) struct Round {
     bodies: BTreeMap<Digest, (UnverifiedDocument, Option<tally::Set>)>,
     /// Each with the period of our newest document when it was written, which it is coded against.
     journaled_bodies: BTreeMap<Record, Period>,
+    evidence: KeptEvidence,
     has_merged: bool,
     /// The votes on our newest document that we hold with all that they name.
     usable: BTreeMap<Seat, Signed>,
@@ -132,6 +135,7 @@ impl Round {
             heard: BTreeMap::new(),
             answered_at_length: BTreeSet::new(),
             vouches: BTreeMap::new(),
+            evidence: KeptEvidence::default(),
             votes_shared_since: None,
             votes_held_since: None,
             view_since: None,
@@ -161,6 +165,7 @@ impl Round {
             }
             round.journaled_bodies.insert(record, cx.newest_period());
         }
+        round.evidence = KeptEvidence::restore(cx, effects, stored)?;
         round.forget_revoked(cx);
         // We count our own claims as we do a peer's, so we must hear them again.
         round.repeat(cx, effects, &[cx.identity], true);
@@ -172,6 +177,7 @@ impl Round {
         for record in self.journaled_bodies.into_keys() {
             effects.forget(record);
         }
+        self.evidence.close(effects);
     }
 
     pub fn period(&self) -> Period {
@@ -413,11 +419,8 @@ impl Round {
 
     /// Reports what is known of the round's document, and lets go of what is large.
     pub fn handle_published(&mut self, cx: &Context, effects: &mut Effects, document: &Document) {
-        if let Some((_, Some(set))) = self.bodies.get(&document.digest()) {
-            effects.emit(crate::Event::Evidence(Arc::new(
-                set.evidence(self.period()),
-            )));
-        }
+        self.keep_evidence(effects, document.digest());
+        self.evidence.report(effects, document.digest());
         // Peers have compared the merged votes with the ones that they were sent. A liar whose vote
         // was left out would escape that, so we show them what it sent us.
         let voters = &document.body().voters;
