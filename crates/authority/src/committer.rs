@@ -14,7 +14,7 @@ use lanternway_format::{Document, Format};
 use lanternway_protocol::{Action, Event, StoragePlace, Work};
 use lanternway_server::Archive;
 use tokio_util::sync::CancellationToken;
-use tracing::{debug, error, warn};
+use tracing::{debug, error};
 
 use crate::{
     inbox::Closed,
@@ -27,7 +27,6 @@ use crate::{
 /// How many of the protocol's turns may wait for the disk before the protocol waits too.
 pub const MAX_WAITING_TURNS: usize = 1024;
 
-const SLOW_WRITE: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Committer {
@@ -130,15 +129,10 @@ impl Committer {
         mut write: impl FnMut(&mut Self) -> Result<(), E>,
     ) -> Result<(), Closed> {
         loop {
-            let started = Instant::now();
+            self.state.record().begin_write();
             let outcome = write(self)
                 .map_err(|error| format!("{error}; the authority is silent until it can write"));
-            let took = started.elapsed();
-            if took > SLOW_WRITE {
-                warn!(
-                    "a write took {took:.1?}, and messages and receipts waited for it; check the disk under data_dir"
-                );
-            }
+            self.state.record().end_write();
             if self
                 .state
                 .record()

@@ -129,6 +129,17 @@ impl MergeOrder {
         committee.check_approvals(&self.statement(network), &self.approvals)
     }
 
+    /// The same order without the approvals that are not by this committee's members. A hand-over
+    /// voids its leaver's, and the rest may still be enough.
+    #[must_use]
+    pub fn as_approved_by(&self, committee: &Committee, network: Digest) -> Self {
+        let (mut order, statement) = (self.clone(), self.statement(network));
+        order.approvals.retain(|(seat, signature)| {
+            (committee.member(*seat)).is_some_and(|it| it.identity.verify(&statement, signature))
+        });
+        order
+    }
+
     fn statement(&self, network: Digest) -> Statement {
         Statement {
             purpose: Purpose::MergeOrder,

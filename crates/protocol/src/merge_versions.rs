@@ -22,15 +22,16 @@ impl MergeVersions {
         // Peers refuse a vote with a bad order, and a hand-over can void one of its approvals, so
         // it is checked anew for each vote. We carry none that we can't run: if nobody could, it
         // would stop every round that it got into.
-        let is_good = |order: &&MergeOrder| {
+        let is_good = |order: &MergeOrder| {
             order.covers(period)
                 && plan_after(parent).allows(order, committee).is_ok()
                 && self.merges.can_run(order.version)
                 && order.check(committee, network).is_ok()
         };
+        let order = (self.order.as_ref()).map(|it| it.as_approved_by(committee, network));
         MergeOffer {
             versions: self.merges.versions(),
-            order: self.order.as_ref().filter(is_good).cloned(),
+            order: order.filter(is_good),
         }
     }
 }

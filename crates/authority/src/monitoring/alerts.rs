@@ -1,5 +1,7 @@
 //! Decides what needs an operator's attention.
 
+use std::time::Duration;
+
 use lanternway_format::{Epoch, KeyRecord, Period, PublicKey, Timestamp};
 use lanternway_protocol::{Timing, Waiting};
 
@@ -8,9 +10,12 @@ use super::{
     participation::last_owed,
 };
 use crate::{
-    record::{MAX_PERIODS, Record, STORAGE},
+    record::{MAX_PERIODS, Record, SLOW_WRITE, STORAGE},
     state::State,
 };
+
+/// A busy disk can take a second or two, and that should not fail a health check.
+const HUNG_WRITE: Duration = Duration::from_secs(5);
 
 /// Whether the authority serves the current list and can take part. Cheap enough for any rate.
 ///
@@ -30,6 +35,8 @@ pub fn health(state: &State, linked: &[PublicKey], now: Timestamp) -> Result<Str
         Err("its peers refuse its signing key as revoked; restore newer `keys`, or run `keys rotate`".into())
     } else if record.problems.contains_key(STORAGE) {
         Err("its disk refuses writes".into())
+    } else if record.write_lasts() > HUNG_WRITE {
+        Err("its disk has not finished a write, and it is silent until then".into())
     } else if let Some(recovery) = &record.recovery {
         Err(recovery.describe(&record.trust))
     } else if !record.caught_up {
@@ -134,10 +141,12 @@ pub fn peer_port(state: &State, status: &Status) -> Result<(), String> {
         .filter(|peer| peer.identity != status.identity);
     let linked: Vec<_> = others.filter(|peer| peer.connected).collect();
     let patience = Timing::new(state.network.schedule()).ping * STALE_PINGS;
-    // While its disk refuses writes it asks nothing, so no answer is to be expected.
+    // While its disk refuses or holds up writes it asks nothing, so no answer is to be expected.
     let has_asked = {
         let record = state.record();
-        !record.problems.contains_key(STORAGE) && record.speaks_since.elapsed() > patience
+        !record.problems.contains_key(STORAGE)
+            && record.write_lasts() <= SLOW_WRITE
+            && record.speaks_since.elapsed() > patience
     };
     let is_unreached = linked.len() > state.network.founders().liars()
         && linked.iter().all(|peer| peer.clock_offset_ms.is_none())
@@ -156,6 +165,7 @@ pub fn raise(state: &State, status: &Status, record: &Record) -> Vec<Alert> {
     alerts.on_itself(state, status, record);
     alerts.on_rounds(status);
     alerts.on_merge_versions(status);
+    alerts.on_planned_move(state);
     let skew_ms = record.trust.network().schedule().skew().as_millis() as u64;
     for peer in &status.authorities {
         alerts.on_peer(status, peer, skew_ms);
@@ -290,6 +300,18 @@ impl Alerts {
                 format!("the network file declares period {period} void"),
             ),
             _ => {}
+        }
+    }
+
+    /// The newest document's `merge` line still has the old version, so nothing else shows that it is too late.
+    fn on_planned_move(&mut self, state: &State) {
+        let list = state.list.borrow().clone();
+        let versions = list.and_then(|list| Some((list.merge_version, list.merge_plan?.next)));
+        if let Some((used, next)) = versions.filter(|(used, next)| used < next) {
+            let text = format!(
+                "the next document moves from merge version {used} to {next}; going back to a release that lacks {next} would stop publication"
+            );
+            self.add(Level::Notice, text);
         }
     }
 

@@ -109,6 +109,21 @@ fn its_own_vote_carries_only_an_order_that_is_good_pending_and_within_its_power(
 }
 
 #[test]
+fn an_approval_by_one_that_has_left_spoils_no_order_and_counts_for_nothing() {
+    let carried = |approvals| {
+        let mut rig = Rig::new();
+        let mut order = order(&rig, MERGE_VERSION, (6, ROUND), approvals);
+        let leaver = lanternway_format::testing::key("leaver", 0);
+        order.approve(rig.net.network.id(), Seat(8), &leaver);
+        rig.give(Input::MergeOrder(order)).unwrap();
+        rig.wait_for_cut();
+        let order = rig.opened_vote().settings.merge.order;
+        order.map(|order| order.approvals.len())
+    };
+    assert_eq!([carried(8), carried(5)], [Some(8), None]);
+}
+
+#[test]
 fn votes_that_order_an_unknown_version_can_not_be_recomputed() {
     let mut rig = Rig::voting();
     let votes = hear_unknown_order(&mut rig);

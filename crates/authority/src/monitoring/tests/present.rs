@@ -145,6 +145,47 @@ fn authorities_that_are_back_are_not_said_to_be_failing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_write_that_hangs_is_unhealthy_and_not_taken_for_a_closed_port() {
+    let scene = Scene::new();
+    let blames_port = || scene.page().contains("none reaches it");
+    scene.state.record().begin_write();
+    assert_eq!(scene.status().unhealthy, None);
+    tokio::time::sleep(HOUR).await;
+    scene.assert_alert(
+        "critical",
+        "This authority: its disk has not finished a write",
+    );
+    assert!(scene.status().unhealthy.is_some() && !blames_port());
+    scene.state.record().end_write();
+    assert!(scene.status().unhealthy.is_none() && !blames_port());
+}
+
+#[test]
+fn a_document_that_binds_the_next_to_a_higher_merge_version_says_so() {
+    let scene = Scene::new();
+    let set = |used, next| {
+        let mut body = lanternway_format::Body::clone(scene.state.list.borrow().as_ref().unwrap());
+        body.merge_version = used;
+        body.merge_plan = Some(lanternway_format::MergePlan {
+            next,
+            highest: 4,
+            ordered_from: Period(0),
+            before: None,
+        });
+        scene.state.list.send_replace(Some(body.into()));
+    };
+    set(3, 4);
+    scene.assert_alert(
+        "notice",
+        "the next document moves from merge version 3 to 4",
+    );
+    for version in [3, 4] {
+        set(version, version);
+        assert!(!scene.page().contains("the next document moves"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_full_disk_is_not_taken_for_a_closed_port() {
     let scene = Scene::new();
     let blames_port = || scene.page().contains("none reaches it");
