@@ -130,6 +130,11 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 
 - [Three lost disks lost receipts and undid final documents](three-lost-disks-undid-final-documents.md).
 - [A lying origin gathered its stamps across a lost disk](a-lying-origin-gathered-stamps-across-a-loss.md).
+- [A restored backup passed for a reboot](a-restored-backup-passed-for-a-reboot.md).
+- [A host on a copy of both folders didn't take the seat](a-copied-host-took-no-number.md).
+- [A host's number lapsed with its key](a-number-lapsed-with-its-key.md).
+- [Old disks passed over the list of a silent fallback](old-disks-outran-a-silent-fallback.md).
+- [A newcomer whose leaver is dead waits while three others are down](a-newcomer-whose-leaver-is-dead.md).
 - [A wiped origin left its own receipts out of its next document](a-wiped-origin-missed-its-own-receipts.md).
 - [One lost disk brought a retired key back](one-lost-disk-revived-a-retired-key.md).
 - [A wiped authority recovered only a share of its own stamps](a-share-of-its-own-stamps.md).

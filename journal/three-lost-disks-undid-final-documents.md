@@ -30,7 +30,7 @@ Tests that demanded a list from a lost authority with five peers now demand that
 
 ## What remains
 
-- **Both folders go back to after the authority's last vote, with a reboot.** It stamps, and is restored from just before. Its five peers are two liars and three that never saw the stamp. Every byte on its disk and every message is then as after a reboot in which it never stamped and the liars are honest. There it must vote, so here it does. `a_whole_disk_restore_of_the_same_period_beside_two_liars_breaks_no_receipt` is expected to fail. Seven stamps would outlast this, and give no receipt with three down.
+- Both folders could go back to after the authority's last vote, with a reboot. [A backup is now noticed, and a snapshot can't be](a-restored-backup-passed-for-a-reboot.md). Seven stamps would outlast that, and give no receipt with three down.
 - A lying origin could gather its stamps slowly. [That has its own fix](a-lying-origin-gathered-stamps-across-a-loss.md).
 
 ## Wrong guesses

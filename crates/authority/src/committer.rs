@@ -91,7 +91,15 @@ impl Committer {
             Action::Reply { ticket, result } => self.uploads.answer(ticket, result),
             Action::Publish(document) => self.publish(&document)?,
             Action::Event(event) => {
-                if matches!(event, Event::CaughtUp) {
+                // A fallback that has just started says that it has nothing newer only once an authority has.
+                if matches!(
+                    event,
+                    Event::CaughtUp
+                        | Event::Awaits {
+                            or_fallbacks: true,
+                            ..
+                        }
+                ) {
                     self.caught_up.cancel();
                 }
                 self.state.record().add_event(event, self.state.clock.now());

@@ -14,6 +14,8 @@ pub enum Recovery {
         needed: usize,
         /// Those that are silent, or lost themselves.
         peers: Vec<PublicKey>,
+        /// Whether all have answered, and only the fallbacks' word is lacking.
+        or_fallbacks: bool,
     },
     /// A host that started later has its seat.
     Displaced,
@@ -23,8 +25,11 @@ impl Recovery {
     /// The cause, and what ends it.
     pub fn describe(&self, trust: &Trust) -> String {
         match self {
+            Self::Lost { loss, or_fallbacks: true, .. } => format!(
+                "catching up, since {loss}; too many peers have lost their own data, so it waits for every fallback to say what it has, and its log names them; see \"A lost disk\" in the manual"
+            ),
             Self::Lost { loss, needed: 0, .. } => format!("catching up, since {loss}"),
-            Self::Lost { loss, needed, peers } => {
+            Self::Lost { loss, needed, peers, .. } => {
                 let names: Vec<_> = peers.iter().map(|peer| name(trust, peer)).collect();
                 format!(
                     "catching up, since {loss}; it waits for {needed} of {}, which are silent or have lost their own data; see \"A lost disk\" in the manual",

@@ -109,9 +109,13 @@ impl Context {
         self.signers.sort_by_key(|signer| signer.certificate.serial);
     }
 
-    /// Its key with the highest serial, whether or not that is good yet.
-    pub fn newest_key(&self) -> &Signer {
-        self.signers.last().expect("it starts with one")
+    /// Of its keys that aren't revoked, the one that expires last, whether or not that is good yet.
+    pub fn most_lasting_key(&self) -> &Signer {
+        let life = |signer: &&Signer| {
+            let key = &signer.certificate;
+            (!self.distrusted.has(&self.identity, key), key.until)
+        };
+        (self.signers.iter().max_by_key(life)).expect("it starts with one")
     }
 
     /// This authority's seat, and its newest key that is good for the period.

@@ -23,7 +23,7 @@ pub struct Number {
 
 impl Number {
     pub(crate) fn above(other: Option<Self>, cx: &Context, draw: u64) -> Self {
-        let expiry = Timestamp::from_secs(cx.newest_key().certificate.until);
+        let expiry = Timestamp::from_secs(cx.most_lasting_key().certificate.until);
         let least = other.map_or(0, |other| other.taken.0.saturating_add(1));
         let taken = cx.now.wall.min(expiry).max(Timestamp(least));
         Self { taken, draw }
@@ -45,7 +45,7 @@ pub struct Tenure {
 
 impl Tenure {
     pub(crate) fn sign(cx: &Context, number: Number) -> Self {
-        let signer = cx.newest_key();
+        let signer = cx.most_lasting_key();
         Self {
             identity: cx.identity,
             number,

@@ -26,16 +26,18 @@ impl Witness {
         Ok(records::read(stored, WITNESSED)?.unwrap_or_default())
     }
 
-    /// Stores a member's number, if it is the highest, or the same under a newer key.
+    /// Stores a member's number, if it is the highest, or the same under a newer or more lasting key.
     pub fn handle_tenure(
         &mut self,
         cx: &Context,
         effects: &mut Effects,
         tenure: Tenure,
     ) -> Result<(), Offence> {
-        let rank = |it: &Tenure| (it.number, it.certificate.serial);
-        let is_news =
-            (self.tenure_of(cx, &tenure.identity)).is_none_or(|it| rank(it) < rank(&tenure));
+        let by_serial = |it: &Tenure| (it.number, it.certificate.serial);
+        let by_expiry = |it: &Tenure| (it.number, it.certificate.until);
+        let is_news = (self.tenure_of(cx, &tenure.identity)).is_none_or(|it| {
+            by_serial(it) < by_serial(&tenure) || by_expiry(it) < by_expiry(&tenure)
+        });
         if is_news && is_member(cx, &tenure.identity) {
             require(tenure.is_good(cx), Offence::Tenure(tenure.identity))?;
             self.tenures.insert(tenure.identity, tenure);

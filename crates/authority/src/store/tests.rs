@@ -164,6 +164,39 @@ fn the_marker_outlives_a_lost_disk_and_a_damaged_one_is_none() {
 }
 
 #[test]
+fn a_marker_that_is_put_back_from_a_backup_is_known_for_a_copy_until_it_is_written() {
+    let folders = Folders::new();
+    let (path, name) = (
+        folders.config.keys.join(MARKER_KEY),
+        (StoragePlace::Keys, COPIED_KEY.into()),
+    );
+    let write = || {
+        let marker = change(StoragePlace::Keys, MARKER_KEY, Some("count"));
+        folders.open().unwrap().0.apply(&[marker]).unwrap();
+    };
+    let is_copy = || folders.open().unwrap().1.contains_key(&name);
+    write();
+    for is_in_place in [true, false] {
+        let (backup, modified) = (
+            fs::read(&path).unwrap(),
+            path.metadata().unwrap().modified(),
+        );
+        std::thread::sleep(Duration::from_millis(2 * marker::WRITING_TIME_MS as u64));
+        assert!(!is_copy());
+        if !is_in_place {
+            fs::remove_file(&path).unwrap();
+        }
+        fs::write(&path, backup).unwrap();
+        (File::open(&path).unwrap())
+            .set_modified(modified.unwrap())
+            .unwrap();
+        assert!(is_copy() && is_copy());
+        write();
+    }
+    assert!(!is_copy());
+}
+
+#[test]
 fn a_key_folder_that_takes_no_writes_is_reported_at_the_start() {
     let folders = Folders::new();
     assert_eq!(folders.open().unwrap().0.check_key_folder(), Ok(()));

@@ -47,6 +47,9 @@ impl Authority {
         self.hear_witnesses();
         let is_joining = self.seating.learned().committee().epoch() < seated;
         let (cx, effects) = (&self.cx, &mut self.effects);
+        // No document is newer than the open round's.
+        let has_newest = cx.newest_period() >= cx.network().schedule().round_at(cx.now.wall);
+        let may_lack_document = cx.newest().is_some() && !has_newest && !self.fallbacks_checked;
         let has_caught_up = |catch_up: &mut CatchUp| {
             let knowledge = (&self.held, &self.witness);
             catch_up.tick(
@@ -54,8 +57,8 @@ impl Authority {
                 effects,
                 knowledge,
                 &mut self.fetcher,
-                leaver,
-                is_joining,
+                (leaver, is_joining),
+                may_lack_document,
             )
         };
         if self.catch_up.take_if(has_caught_up).is_some() {
@@ -70,6 +73,8 @@ impl Authority {
             && let Some(first_round) = self.first_round
         {
             (self.memory).settle(&self.cx, &mut self.effects, first_round, seated);
+            // Its key may have changed while it was stopped.
+            self.spread_tenure();
         }
     }
 
@@ -85,8 +90,14 @@ impl Authority {
         let since = self.catch_up.as_ref().and_then(CatchUp::ahead_since);
         let is_due = match (since, &mut self.catch_up) {
             (Some(since), Some(ahead)) => {
-                ahead.tick(cx, effects, knowledge, &mut self.fetcher, None, false)
-                    && effects.wait_until(since + cx.timing.ping)
+                ahead.tick(
+                    cx,
+                    effects,
+                    knowledge,
+                    &mut self.fetcher,
+                    (None, false),
+                    false,
+                ) && effects.wait_until(since + cx.timing.ping)
             }
             _ => true,
         };
@@ -182,6 +193,10 @@ impl Authority {
             self.take_seat(None, Loss::OtherHost);
         }
         self.sign_tenure();
+        self.spread_tenure();
+    }
+
+    fn spread_tenure(&mut self) {
         if let Some(tenure) = self.tenure.filter(|_| self.memory.is_settled()) {
             (self.effects).send_to(&self.cx.peers(), Message::Tenure(tenure));
         }

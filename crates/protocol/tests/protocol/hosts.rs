@@ -1,13 +1,15 @@
 //! One seat on several hosts: a standby, a move, and a way back.
 
-use lanternway_format::{Committee, Digest, Period, Purpose, Signer, Timestamp, testing};
+use lanternway_format::{
+    Committee, Digest, KeyCertificate, Period, Purpose, SecretKey, Signer, Timestamp, testing,
+};
 use lanternway_protocol::{
     Event, Input, Loss, Message, Offence, StoragePlace, Waiting,
     message::{Number, Past, Tenure},
 };
 
 use crate::{
-    memory::{nine, publish},
+    memory::{mark_as_copy, nine, publish},
     relays::*,
     rig::{twins::Nine, *},
 };
@@ -81,6 +83,96 @@ fn a_peer_that_lost_its_disk_learns_the_numbers_again() {
     nine.wait(RESEND);
     let is_sat_out = !(nine.hosts[0].stored).contains_key(&(StoragePlace::Journal, "floor".into()));
     assert!(is_sat_out, "it still believes its journal");
+}
+
+/// A second host starts on both folders of seat 0, while the peers still reach the first.
+fn second_host_takes_the_seat(is_known_for_a_copy: bool) {
+    let mut nine = nine();
+    let new = nine.add(nine.net.signers[0].clone(), Some(nine.newest(0)));
+    nine.hosts[new].stored = nine.hosts[0].stored.clone();
+    (nine.hosts[new].stored).retain(|(place, _), _| *place != StoragePlace::Journal);
+    if is_known_for_a_copy {
+        mark_as_copy(&mut nine.hosts[new].stored);
+    }
+    nine.split(&[&[ALL, &[new]].concat()]);
+    nine.restart(new);
+    nine.pass(2);
+    let has_stopped = nine.newest(0).period() < nine.newest(1).period();
+    assert!(has_stopped, "the first host goes on");
+    assert!(publish(&mut nine, &[new, 1, 2, 3, 4, 5, 6]));
+    assert!(publish(&mut nine, &[new, 1, 2, 3, 4, 5]));
+}
+
+#[test]
+fn a_host_that_starts_on_a_copy_of_both_folders_takes_the_seat() {
+    second_host_takes_the_seat(true);
+}
+
+/// A known issue: a clone of the whole disk looks like a reboot, so it keeps the first host's number.
+#[test]
+#[should_panic(expected = "the first host goes on")]
+fn a_host_that_starts_on_a_clone_of_the_disk_takes_the_seat() {
+    second_host_takes_the_seat(false);
+}
+
+/// Seat 0 moves to a new host, and changes that host's key while it is stopped. The first host then returns.
+#[test]
+fn a_key_that_is_changed_while_the_host_is_stopped_registers_its_number_again() {
+    let mut nine = nine();
+    nine.stop(0);
+    let new = add_host(&mut nine, 0);
+    nine.split(&[&[new, 1, 2, 3, 4, 5, 6]]);
+    nine.wait(millis(12_000));
+    let key = testing::signer(&nine.net.identities[0], 3, 3);
+    nine.hosts[new].signer = key.clone();
+    nine.restart(new);
+    nine.wait(millis(3000));
+    nine.stop(new);
+    nine.hosts[0].signer = key;
+    nine.restart(0);
+    assert!(!publish(&mut nine, &[0, 4, 5, 6, 7, 8]));
+    assert!(publish(&mut nine, &ALL[..7]));
+}
+
+/// Its key with the highest serial has run out, and it signs with an older one that lasts.
+#[test]
+fn a_lost_authority_catches_up_beside_a_newer_key_that_has_expired() {
+    let mut nine = nine();
+    let (lasting, identity) = (nine.net.signers[0].clone(), &nine.net.identities[0]);
+    let until = nine.time() - 3 * PERIOD;
+    nine.hosts[0].signer = short_key(identity, until);
+    nine.wipe(0);
+    nine.give(0, Input::NewKey(lasting));
+    nine.wait(millis(3000));
+    assert!(publish(&mut nine, &ALL[..6]));
+}
+
+#[test]
+fn a_number_outlasts_a_newer_key_that_expires_first() {
+    let mut nine = nine();
+    nine.stop(0);
+    let new = nine.add(nine.net.signers[0].clone(), None);
+    let until = nine.time() + PERIOD;
+    nine.give(
+        new,
+        Input::NewKey(short_key(&nine.net.identities[0], until)),
+    );
+    nine.split(&[&[new, 1, 2, 3, 4, 5, 6]]);
+    nine.wait(millis(12_000));
+    nine.stop(new);
+    nine.split(&[&ALL[1..]]);
+    nine.pass(4);
+    nine.split(&[&[0, 4, 5, 6, 7, 8]]);
+    nine.restart(0);
+    nine.wait(millis(3000));
+    assert_eq!(nine.hosts[0].awaited, Some(1));
+}
+
+fn short_key(identity: &SecretKey, until: Timestamp) -> Signer {
+    let mut signer = testing::signer(identity, 2, 0);
+    signer.certificate =
+        KeyCertificate::issue(identity, signer.key.public(), 2, 0, Timestamp(0)..until);
+    signer
 }
 
 fn tenure(rig: &Rig, signer: &Signer, taken: Timestamp) -> Tenure {

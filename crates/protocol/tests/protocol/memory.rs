@@ -1,7 +1,7 @@
 //! How an authority finds out that it is lost, and what it then waits for.
 
 use lanternway_format::{Document, Epoch, Handover, testing};
-use lanternway_protocol::{Action, Input, Message, StoragePlace, Stored, UploadError};
+use lanternway_protocol::{Action, COPIED_KEY, Input, Message, StoragePlace, Stored, UploadError};
 
 use crate::{
     relays::*,
@@ -48,9 +48,10 @@ fn restore(nine: &mut Nine, host: usize, (mut old, documents): Backup, keeps_key
 }
 
 /// Seats 7 and 8 lie. Returns whether a document lacks the upload after the stamper is restored.
-fn restored_beside_liars(keeps_keys: bool) -> bool {
+fn restored_beside_liars(keeps_keys: bool, edit: fn(&mut Stored)) -> bool {
     let mut nine = nine();
-    let (old, backup) = (nine.newest(0), back_up(&nine, 0));
+    let (old, mut backup) = (nine.newest(0), back_up(&nine, 0));
+    edit(&mut backup.0);
     nine.split(&[&[0, 4, 5, 6, 7, 8]]);
     nine.receipt(4, &retirement(&nine, 1)).unwrap();
     let [seven, eight] = [7, 8].map(|seat| nine.twin(seat, &old));
@@ -62,15 +63,36 @@ fn restored_beside_liars(keeps_keys: bool) -> bool {
 
 #[test]
 fn the_marker_exposes_a_backup_of_the_same_period() {
-    assert!(!restored_beside_liars(true));
+    assert!(!restored_beside_liars(true, |_| {}));
 }
 
-/// A known issue: if both folders go back to after its last vote, the authority has signed nothing since
+pub fn mark_as_copy(stored: &mut Stored) {
+    stored.insert((StoragePlace::Keys, COPIED_KEY.into()), Default::default());
+}
+
+#[test]
+fn both_folders_that_are_copied_back_from_the_same_period_break_no_receipt() {
+    assert!(!restored_beside_liars(false, mark_as_copy));
+}
+
+#[test]
+fn a_copy_is_no_loss_beside_a_journal_that_it_fits() {
+    let mut nine = nine();
+    nine.split(&[&ALL[..6]]);
+    mark_as_copy(&mut nine.hosts[0].stored);
+    nine.restart(0);
+    assert!(publish(&mut nine, &ALL[..6]));
+}
+
+/// A known issue: if a snapshot of the disk goes back to after its last vote, the authority has signed nothing since
 /// that these peers hold. It can't tell the restore from a reboot.
 #[test]
 #[should_panic(expected = "a document lacks the upload")]
 fn a_whole_disk_restore_of_the_same_period_beside_two_liars_breaks_no_receipt() {
-    assert!(!restored_beside_liars(false), "a document lacks the upload");
+    assert!(
+        !restored_beside_liars(false, |_| {}),
+        "a document lacks the upload"
+    );
 }
 
 #[test]
@@ -325,4 +347,55 @@ fn a_confirmed_newcomer_fetches_ahead_and_counts_none_of_those_answers() {
     // Seats 5 to 8 have answered it, but not since it was seated.
     let six = [newcomer, 0, 1, 2, 3, 4];
     assert!(!publish(&mut nine, &six));
+}
+
+/// So many come back on disks of three periods ago, and the rest were cut off since. A fallback is silent.
+/// Returns the newest document, which only that fallback has.
+fn all_come_back_old(restored: usize) -> (Nine, Document) {
+    let mut nine = nine();
+    let backups = Vec::from_iter((0..9).map(|host| back_up(&nine, host)));
+    nine.split(&[&ALL[..restored]]);
+    nine.pass(3);
+    let newest = nine.newest(0);
+    nine.are_fallbacks_silent = true;
+    nine.split(&[ALL]);
+    for (host, backup) in backups.into_iter().enumerate().take(restored) {
+        restore(&mut nine, host, backup, true);
+    }
+    assert!(!publish(&mut nine, ALL), "the newest list is passed over");
+    (nine, newest)
+}
+
+#[test]
+fn authorities_that_all_come_back_old_build_on_the_list_of_a_fallback_that_was_silent() {
+    for restored in [9, 6] {
+        let (mut nine, newest) = all_come_back_old(restored);
+        nine.restart(1);
+        nine.give(0, Input::Document((*newest).clone()));
+        nine.wait(PING + RESEND);
+        (0..9).for_each(|host| nine.give(host, Input::FallbacksChecked));
+        assert!(publish(&mut nine, ALL));
+        let parents = nine.hosts[8].documents.iter().map(|it| it.body().parent);
+        assert!(Vec::from_iter(parents).contains(&Some(newest.id())));
+    }
+}
+
+#[test]
+fn six_operators_can_go_on_without_that_fallback_and_the_rest_follow() {
+    let (mut nine, _) = all_come_back_old(9);
+    (0..6).for_each(|host| nine.give(host, Input::GoOnWithoutPeers));
+    assert!(publish(&mut nine, ALL));
+    assert!(publish(&mut nine, &ALL[3..]));
+}
+
+#[test]
+fn three_that_are_lost_wait_for_no_fallback() {
+    let mut nine = nine();
+    nine.split(&[]);
+    nine.pass(2);
+    nine.are_fallbacks_silent = true;
+    (0..3).for_each(|host| nine.wipe(host));
+    nine.split(&[ALL]);
+    nine.wait(millis(3000));
+    assert!(publish(&mut nine, &ALL[..6]));
 }

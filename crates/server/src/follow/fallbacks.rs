@@ -17,7 +17,7 @@ use crate::{Archive, Gate};
 pub enum FallbackNews {
     /// It is newer than the archive's.
     Document(Document),
-    /// There is no document to build on: every fallback has said so, or the network is new.
+    /// There is none newer than the archive's: every fallback has said so, or the network is new or is publishing.
     Nothing,
 }
 
@@ -44,15 +44,21 @@ pub async fn ask_fallbacks(network: Arc<Network>, archive: Archive, tell: impl F
         if let Some(document) = newer.as_ref().filter(may_be_used) {
             tell(FallbackNews::Document(document.clone()));
         }
+        let is_stored = newer.is_none();
         let held = newer.or(stored);
         if held.is_some() && unheard.is_empty() {
-            return;
+            // The authority may yet refuse what was found.
+            if is_stored || newest.changed().await.is_err() {
+                break;
+            }
+            continue;
         }
         tokio::select! {
             newer = follower.ask_unheard(held.as_ref(), &mut unheard, &tell) => found = newer.or(found),
             _ = newest.changed() => {}
         }
     }
+    tell(FallbackNews::Nothing);
 }
 
 impl Follower {
@@ -79,7 +85,6 @@ impl Follower {
                 unheard.retain(|cache| !search.denials.contains(cache));
                 match (held, unheard.is_empty()) {
                     (Some(_), true) => return None,
-                    _ if self.archive.newest_period().is_some() => {}
                     _ if told.replace(unheard.len()) != Some(unheard.len()) => {
                         report(unheard, tell);
                     }
@@ -100,5 +105,5 @@ fn report(unheard: &BTreeSet<Endpoint>, tell: &impl Fn(FallbackNews)) {
         return tell(FallbackNews::Nothing);
     }
     let names = Vec::from_iter(unheard.iter().map(Endpoint::to_string)).join(", ");
-    tracing::info!("it has no document, and these fallbacks haven't said what they have: {names}");
+    tracing::info!("these fallbacks haven't said what they have: {names}");
 }

@@ -24,7 +24,7 @@ fn network(fallbacks: &[SocketAddr]) -> TestNetwork {
 }
 
 /// What an authority with an empty disk is told: a document's period, or that there is none.
-struct Told(UnboundedReceiver<Option<Period>>, #[allow(dead_code)] Host);
+struct Told(UnboundedReceiver<Option<Period>>, Host);
 
 impl Told {
     fn start(test: &TestNetwork) -> Self {
@@ -96,6 +96,26 @@ async fn one_fallbacks_old_list_is_not_used_while_another_is_silent() {
         told.assert_nothing_for(PERIOD).await;
         let _late = fallback(late, &test, at_the_other);
         assert_eq!(told.next().await, Some(Period(newest)));
+    }
+}
+
+#[tokio::test]
+async fn an_authority_with_an_old_list_is_told_of_nothing_newer_only_once_every_fallback_has_answered()
+ {
+    for at_the_other in [&[17][..], &[17, 19]] {
+        let (behind, late) = (free_address(), free_address());
+        let test = network(&[behind, late]);
+        let (_behind, mut told) = (fallback(behind, &test, &[17]), Told::start(&test));
+        let mut documents = chain(&test, [17, 19], relays(10));
+        told.1.archive.insert(documents.remove(0)).unwrap();
+        told.assert_nothing_for(PERIOD / 2).await;
+        let _late = fallback(late, &test, at_the_other);
+        if at_the_other.len() == 2 {
+            assert_eq!(told.next().await, Some(Period(19)));
+            told.assert_nothing_for(PERIOD / 4).await;
+            told.1.archive.insert(documents.remove(0)).unwrap();
+        }
+        assert_eq!(told.next().await, None);
     }
 }
 

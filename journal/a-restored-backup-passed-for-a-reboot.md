@@ -1,0 +1,43 @@
+# A restored backup passed for a reboot
+
+Found by a model that reviewed the design for lost disks. It was then held to have no fix, and a model that had not written that argument tried to refute it.
+
+## How it showed
+
+X stamps an upload beside A, B, C and two liars, while D, E and F are cut off. X reboots, and both its folders are restored from just before. It catches up from D, E, F and the liars, and these six make a document without the upload. If the backup is from before votes that D, E and F never saw, they pass over a final document in the same way.
+
+## Cause
+
+The marker went back with the data. The argument said that every byte is then as after a reboot. That is true of the files' contents only.
+
+## Fix
+
+The kernel sets a file's change time, and `cp`, `tar`, `rsync` and their like can't put it back. So the marker holds the change time that it was written at. If the file's is later, and no journal vouches for the data, the authority is lost, and waits for six peers.
+
+## Test
+
+`a_marker_that_is_put_back_from_a_backup_is_known_for_a_copy_until_it_is_written`, and `both_folders_that_are_copied_back_from_the_same_period_break_no_receipt`.
+
+## Cost
+
+An authority that reboots, and whose marker had its owner or mode changed since its last stamp or vote, is lost for nothing. That takes 10 s while six peers are up.
+
+## What remains, and why
+
+A snapshot of the whole file system or virtual disk keeps change times. A backup without the marker has none to check. `a_whole_disk_restore_of_the_same_period_beside_two_liars_breaks_no_receipt` and the two that `rival_chains.rs` expects to fail stand for those.
+
+No rule can cure that unless **every** reboot among the last six stops the list.
+
+1. Take any run in which X reboots with its disk, while A, B and C are out of reach of the other six. Nobody lies.
+2. Make a second run. From the moment at which X stopped, it is instead cut off from D, E and F, and reaches A, B and C. Two of its five peers, L and M, lie. They give A, B and C the newest document, and these six give a receipt, which takes a second. X's disk then goes back to that moment, and it boots when it did in the first run.
+3. L and M tell D, E, F and X what they told them in the first run. No more than three are ever cut off.
+
+X, D, E and F see the same bytes at the same times in both runs. If they vote in the first, they break the receipt in the second. These were tried against that:
+
+- **Peers count stamps or runs.** Only L, M, A, B and C saw any.
+- **X notes a clean stop, or how long it was away.** The snapshot may be of a stopped host, and the detour takes less time than a boot.
+- **Stampers pass on what they stamp.** They do, but with three down a receipt can't wait for D, E or F.
+- **X votes with five, and goes on asking a sixth.** The document is made before any sixth answers. Once one of A, B and C is back, its own vote names the upload anyway.
+- **Every start without a journal asks six peers.** That is a full cure for one snapshot at a time. But any reboot with three down or silent would then stop the list until an operator acts, and `one_reboot_among_the_last_six_costs_no_period` forbids that.
+
+A counter outside the disk, as in a TPM, would refute step 2. Virtual machines put theirs back with the snapshot. The manual says to empty `data_dir` after going back to one, which is always noticed.
