@@ -400,3 +400,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [An authority wrote on to files that had been removed](an-emptied-runtime-folder-went-unseen.md).
 - [A kill left a draft of `uptime` for good](a-draft-of-uptime-stayed.md).
 - [A sanction by a family's id or an onion key named nobody](a-sanction-that-named-nobody.md).
+- [Nobody kept a document's evidence after nine restarts](no-evidence-after-nine-restarts.md).
+- [A hung disk was healthy, and blamed the firewall](a-hung-disk-was-healthy.md).
+- [Going back to 0.3 after one document stopped publication](going-back-after-one-document.md).
+- [A leaver's approval spoiled a merge order in silence](a-leavers-approval-spoiled-an-order.md).
