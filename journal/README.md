@@ -194,7 +194,11 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [The agent blamed reject lists for a crowded address](reject-lists-blamed-for-a-crowded-address.md).
 - [After `--leave` as root the agent never started again](leaving-as-root-stopped-the-agent.md).
 - [A second `--leave` succeeded and was ignored](a-second-leave-was-ignored.md).
-- [`--leave` is refused after a failed return (open)](leaving-after-a-failed-return.md).
+- [`--leave` was refused after a failed return, and when it was repeated](leaving-after-a-failed-return.md).
+- [An overtaken upload waited ten seconds for a 503](an-overtaken-upload-waited-for-nothing.md).
+- [A relay stayed `Running` with an onion key that it had replaced](a-refused-onion-key-left-the-old-one-running.md).
+- [The keys in a relay's own folder weren't watched](the-folders-own-keys-were-not-watched.md).
+- [Agents raced to make a family's key](agents-raced-for-a-family-key.md).
 
 ### Keys and committees
 

@@ -12,7 +12,7 @@ Within one period a relay left from a second folder, came back, and left from th
 
 ## Fix
 
-That half of the fix is undone, since a wrong answer is worse than a refusal. A second `--leave` for a relay that has lost `Running` can therefore fail until a document shows the first.
+That half of the fix is undone, since a wrong answer is worse than a refusal. A second `--leave` for a relay that has lost `Running` could therefore fail until a document showed the first, which [a later fix](leaving-after-a-failed-return.md) ended.
 
 ## Test
 

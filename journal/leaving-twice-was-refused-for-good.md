@@ -15,9 +15,9 @@ The second run signed its revision with a new date, met a conflict, and went one
 A farewell that isn't listed yet is repeated with its date, for as long as authorities take that date. One that is listed is repeated whatever was sent since:
 a revision that a liar kept would need a probe too. The folder's highest revision never falls.
 
-Repeating the date [gave a wrong answer](a-second-leave-was-ignored.md), and was undone. So a second run may still fail until a document shows the first.
+Repeating the date [gave a wrong answer](a-second-leave-was-ignored.md), and was undone. A second run now [needs no probe](leaving-after-a-failed-return.md).
 
 ## Test
 
-`a_farewell_of_an_hour_ago_is_repeated_as_it_is`, `the_highest_revision_that_was_sent_never_falls` and
+`the_highest_revision_that_was_sent_never_falls` and
 `a_revision_that_was_sent_in_vain_is_passed_only_until_the_relay_is_listed_as_leaving`.

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::listing::{self, Listing, Truce};
+use crate::old_key::{self, OLD_KEY, OldKey};
 use crate::{
     Acknowledgement, Description, Event, Identity, NoReceipt, ProbeLog, Unusable, succession,
     upload_order, upload_to_any,
@@ -55,6 +56,7 @@ pub struct Agent {
     promised: Option<Profile>,
     /// The first document on which an onion key may be uploaded alone.
     key_alone_from: Period,
+    old_key: OldKey,
 }
 
 impl Agent {
@@ -84,6 +86,7 @@ impl Agent {
             note_receipt: Box::new(|_, _| {}),
             promised: None,
             key_alone_from: Period(0),
+            old_key: OldKey::default(),
         }
     }
 
@@ -191,7 +194,14 @@ impl Agent {
                 match self.stand_down(Event::Retired, newest, report).await? {}
             }
             let mut pause = retry.pause(rand::random());
+            self.heed_old_key(newest());
             let wait = error.wait(&self.trust);
+            if self.old_key.is_overdue() {
+                // Each try lets probes through, and the next vote must rest on a later one.
+                let (schedule, now) = (self.trust.network().schedule(), system_time());
+                let ends = schedule.deadline(schedule.round_at(now).next());
+                pause += ends.since(now).saturating_sub(wait.unwrap_or_default());
+            }
             if let Some(told) = wait {
                 self.upload_key_alone(newest()).await;
                 pause += told.min(period_length * MAX_WAIT_PERIODS);
@@ -228,9 +238,19 @@ impl Agent {
             if self.changes_within(look).await {
                 return true;
             }
+            self.heed_old_key(newest());
             self.upload_key_alone(newest()).await;
         }
         false
+    }
+
+    /// Takes the relay out of use once documents have gone on showing an onion key that it has replaced.
+    fn heed_old_key(&mut self, newest: Option<Document>) {
+        let (own, promised) = (self.signed.profile(), self.promised.as_ref());
+        if newest.is_some_and(|it| self.old_key.becomes_overdue(it.body(), own, promised)) {
+            tracing::error!("{OLD_KEY}, so probes go unanswered and the relay loses Running");
+        }
+        self.probes.withhold_for_old_key(self.old_key.is_overdue());
     }
 
     /// Watches the documents from period `unseen` on, until another upload is needed.
@@ -352,12 +372,7 @@ impl Agent {
     async fn upload(&mut self) -> Result<Acknowledgement, NoReceipt> {
         // Sign again if the date is off in either direction, since the clock may have been ahead before.
         let (now, published) = (system_time(), self.signed.descriptor().published);
-        let most = match self.signed.profile().standing {
-            // A stopped relay can repeat its farewell, but a new revision would need a probe.
-            Standing::Leaving => MAX_DATE_ERROR - MAX_DATE_ERROR / 8,
-            _ => MAX_DATE_ERROR / 8,
-        };
-        if now.since(published).max(published.since(now)) > most {
+        if now.since(published).max(published.since(now)) > MAX_DATE_ERROR / 8 {
             self.revise_above(self.revision());
         }
         let error = match self.try_each_committee().await {
@@ -412,12 +427,8 @@ impl Agent {
     /// Its profile without the changes that need room, if it has those and a new onion key.
     fn with_key_alone(&self, document: &Document) -> Option<Profile> {
         let own = self.signed.profile();
-        let listed = &document.body().entry(&own.identity)?.profile;
-        // A document lags the receipts, and its entry would bring back what one of them has withdrawn.
-        let promised = (self.promised.as_ref()).filter(|it| it.revision > listed.revision);
-        let last = promised.unwrap_or(listed).clone();
-        let is_new_key = last.onion_key != own.onion_key
-            && (last.address(), own.standing) == (own.address(), Standing::Active);
+        let last = old_key::last_known(document.body(), own, self.promised.as_ref())?.clone();
+        let is_new_key = old_key::is_rekeyed(&last, own);
         let profile = Profile {
             nickname: last.nickname,
             version: last.version,
@@ -433,12 +444,19 @@ impl Agent {
         if self.noted.replace(self.revision()) != self.noted {
             (self.note_revision)(self.revision());
         }
-        let acknowledgement = match self.try_each_authority().await {
+        // A relay that has lost `Running` must answer a probe before its upload is taken.
+        self.probes.withhold_for_old_key(false);
+        let outcome = match self.try_each_authority().await {
             Err(error) if succession::learn(&*self.transport, &mut self.trust, &error).await => {
                 self.try_each_authority().await
             }
             outcome => outcome,
-        }?;
+        };
+        if outcome.is_ok() {
+            self.old_key = OldKey::default();
+        }
+        self.probes.withhold_for_old_key(self.old_key.is_overdue());
+        let acknowledgement = outcome?;
         (self.note_receipt)(&self.signed, &acknowledgement);
         self.acknowledged = Some(self.revision());
         self.promised = Some(self.signed.profile().clone());

@@ -12,6 +12,7 @@ mod description;
 mod event;
 mod identity;
 mod listing;
+mod old_key;
 pub mod probe;
 mod reachability;
 mod succession;

@@ -204,8 +204,12 @@ impl Routes {
                     return text_reply(StatusCode::NOT_FOUND, "no such path on a directory cache");
                 };
                 let prober = request.headers().get(wire::PROBER);
-                self.probes
-                    .record(prober.and_then(|name| name.to_str().ok()));
+                if !self
+                    .probes
+                    .admit(prober.and_then(|name| name.to_str().ok()))
+                {
+                    return text_reply(StatusCode::NOT_FOUND, "its listed sealing key is old");
+                }
                 Response::new(Bytes::copy_from_slice(&signature))
             }
         }

@@ -103,7 +103,9 @@ pub fn set_aside_damaged_key(path: &Path) -> Result<Option<FileError>, FileError
 /// Reads the key at `path`, first making one if there is none.
 pub fn read_or_create_key(path: &Path) -> Result<SecretKey, FileError> {
     if !path.exists() {
-        create_secret(path, key_text(&SecretKey::generate()).as_bytes())?;
+        let created = create_secret(path, key_text(&SecretKey::generate()).as_bytes());
+        // The agents of a family share one file, and another may have made it meanwhile.
+        created.or_else(|error| path.exists().then_some(()).ok_or(error))?;
     }
     read_key(path)
 }
@@ -124,6 +126,25 @@ mod tests {
         create_key(&offline, &read_or_create_key(&service).unwrap()).unwrap();
         assert_eq!(owner(&service), owner(folder.path()));
         assert_eq!(owner(&offline), caller);
+    }
+
+    #[test]
+    fn all_that_make_a_missing_key_at_once_get_the_same() {
+        let (folder, start) = (tempfile::tempdir().unwrap(), std::sync::Barrier::new(8));
+        let make = || {
+            let each = (0..20).map(|file| {
+                start.wait();
+                let key = read_or_create_key(&folder.path().join(file.to_string()));
+                key.map(|key| key.public()).ok()
+            });
+            Vec::from_iter(each)
+        };
+        let keys = std::thread::scope(|scope| {
+            [(); 8]
+                .map(|()| scope.spawn(make))
+                .map(|it| it.join().unwrap())
+        });
+        assert!(keys.iter().all(|it| *it == keys[0] && !it.contains(&None)));
     }
 
     #[test]

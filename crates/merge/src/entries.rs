@@ -9,7 +9,7 @@ use lanternway_format::{
 };
 
 use crate::{
-    Ballot, Opinion, Revisions, Version,
+    Ballot, LONG_IDLE_DOCUMENTS, Opinion, Revisions, Version,
     addresses::{self, AddressClaim},
     budget::{
         cost::{self, Vocabulary},
@@ -163,8 +163,14 @@ fn apply(
         && rules.are_strict()
         && profile.role == Role::Cache
         && !continues(&before.profile, profile);
+    // A farewell is free until its entry has long been idle, so another must not start that count again. It
+    // only holds the count there, so that the entry outlasts the certificates of earlier revisions.
+    let stays_away = version >= Version::V4
+        && [before.profile.standing, profile.standing] == [Standing::Leaving; 2];
+    let long_idle = rules.height().before(LONG_IDLE_DOCUMENTS);
     Entry {
         flags,
+        idle_since: (before.idle_since.filter(|_| stays_away)).map(|it| it.max(long_idle)),
         weight: if is_untested { 0 } else { before.weight },
         listed_since: rules.aging_since(before),
         allowance,

@@ -47,12 +47,16 @@ pub fn is_expired(certified_at: Height, parent_height: Height) -> bool {
     parent_height > certified_at.after(CERTIFICATE_DOCUMENTS)
 }
 
+/// An entry that has been idle for this many documents may be dropped while an upload that is certified now
+/// can still be merged. Its batch may be dated [`MAX_BATCH_LEAD`] ahead, and the last document that can list
+/// it is the child of the last parent that allows it.
+const LONG_IDLE_DOCUMENTS: u64 =
+    Entry::IDLE_DOCUMENTS - (MAX_BATCH_LEAD + CERTIFICATE_DOCUMENTS + 1);
+
 /// Whether an entry of the document of this height is sure to be listed for as long as an upload
-/// that is certified now can be merged. Its batch may be dated [`MAX_BATCH_LEAD`] ahead, and the
-/// last document that can list it is the child of the last parent that allows it.
+/// that is certified now can be merged.
 pub fn outlasts_a_certificate(entry: &Entry, height: Height) -> bool {
-    let most = Entry::IDLE_DOCUMENTS - (MAX_BATCH_LEAD + CERTIFICATE_DOCUMENTS + 1);
-    (entry.idle_since).is_none_or(|since| height.since(since) < most)
+    (entry.idle_since).is_none_or(|since| height.since(since) < LONG_IDLE_DOCUMENTS)
 }
 
 /// One authority's vote.

@@ -176,20 +176,18 @@ fn relays_admitted_elsewhere_cannot_move_in_past_64_kilobytes() {
 }
 
 #[test]
-fn a_relay_leaves_for_nothing_only_once() {
-    let (desk, active) = (Desk::new([relay(0, 5, 5)]), relay(0, 5, 5));
+fn a_relay_leaves_for_nothing_until_it_has_been_idle_for_eight_documents() {
     let leaving = Profile {
         standing: Standing::Leaving,
-        ..active.clone()
+        ..relay(0, 5, 5)
     };
-    let price_after = |earlier| {
-        let (listed, earlier) = (
-            desk.body.entry(&active.identity),
-            [(earlier, Charge::default())],
-        );
-        (desk.budgets.price(listed, &earlier, &leaving).charge).prefix_bytes
+    let price_after = |idle_documents| {
+        let mut desk = Desk::new([leaving.clone()]);
+        let index = desk.body.index_of(&leaving.identity).unwrap();
+        desk.body.entries[index].idle_since = Some(desk.body.height.before(idle_documents));
+        desk.upload(leaving.clone()).unwrap().prefix_bytes
     };
-    assert_eq!([&active, &leaving].map(price_after), [0, 3]);
+    assert_eq!([7, 8].map(price_after), [0, 62]);
 }
 
 #[test]

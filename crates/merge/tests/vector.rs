@@ -134,7 +134,7 @@ fn forty_documents_of_mixed_votes_and_uploads_end_in_a_known_digest() {
     assert_eq!(MERGE_VERSION, 4);
     assert_eq!(
         digest_after_forty_documents(World::merge),
-        "a4ab21e6fb9b176e094fa5ee03639640a0ef2c616c5be14f7d02725201184765"
+        "dfb702bac26c3b58eb232c6689d51239887c7ee1561e612b3830d522cfa1feb0"
     );
 }
 

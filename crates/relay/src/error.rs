@@ -27,6 +27,8 @@ pub enum RelayError {
     NoSuchAuthority { name: Word, known: String },
     #[error("{0}")]
     Refused(String),
+    #[error("the list already shows this relay as leaving, and a further farewell is refused: {0}")]
+    HasLeft(String),
     #[error("{cause}; try again at {retry_at}")]
     Postponed { cause: String, retry_at: Timestamp },
     #[error("gave up after {}: {cause}", Span::from(*limit))]

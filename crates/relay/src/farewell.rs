@@ -37,8 +37,8 @@ impl Known<'_> {
         if !self.addresses.is_empty() {
             set_addresses(profile, self.addresses);
         }
-        // One that has left says again what is listed, since a new revision would need a probe. So
-        // would any that was sent in vain, which a liar therefore can't have listed in its place.
+        // One that has left says again what is listed, which changes no document. Authorities that
+        // know of a later revision answer with a conflict, and the agent then signs above that.
         let used = profile.revision.max(self.sent.unwrap_or(0));
         if profile.standing != standing || used > profile.revision && !has_left {
             profile.revision = used.saturating_add(1);

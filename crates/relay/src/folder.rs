@@ -47,9 +47,13 @@ impl Folder {
         self.dir.join("retired")
     }
 
-    /// The public half of `onion.key`, which is made if it is missing.
+    pub fn onion_file(&self) -> PathBuf {
+        self.dir.join("onion.key")
+    }
+
+    /// The public half of [`onion_file`](Self::onion_file).
     pub fn onion_key(&self) -> Result<PublicKey, FileError> {
-        let secret = config::read_or_create_key(&self.dir.join("onion.key"))?.expose_seed();
+        let secret = config::read_key(&self.onion_file())?.expose_seed();
         Ok(PublicKey(MontgomeryPoint::mul_base_clamped(secret).0))
     }
 

@@ -4,6 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use lanternway_announce::{Description, ProbeLog};
+use lanternway_files::config::FileError;
 use lanternway_format::PublicKey;
 use tokio::time::{Instant, sleep};
 use tracing::{error, info};
@@ -20,24 +21,22 @@ const GRACE: Duration = Duration::from_secs(3);
 /// While the file can't be read, the listed key may be one that the relay has discarded. So probes
 /// go unanswered, which takes the relay out of use, and the log says why in each `period`.
 pub async fn follow_onion_key(
-    path: Option<&Path>,
+    read: impl Fn() -> Result<PublicKey, FileError>,
     description: &Description,
     probes: &ProbeLog,
     period: Duration,
 ) -> std::convert::Infallible {
-    let Some(path) = path else {
-        return std::future::pending().await;
-    };
     let mut next_complaint = Instant::now() + GRACE;
+    let mut has_complained = false;
     loop {
         sleep(POLL_INTERVAL).await;
-        match keys::read_onion_key(path) {
+        match read() {
             Ok(key) => {
                 if description.edit(|descriptor| descriptor.profile.onion_key = key) {
                     info!("announcing the new onion key {key}");
                 }
-                if probes.withheld().is_some() {
-                    info!("the onion key can be read again, so probes are answered");
+                if std::mem::take(&mut has_complained) {
+                    info!("the onion key can be read again");
                 }
                 probes.withhold(None);
                 next_complaint = Instant::now() + GRACE;
@@ -47,7 +46,7 @@ pub async fn follow_onion_key(
                     "{error}. The listed onion key may be out of date, so probes go unanswered and the relay loses Running"
                 );
                 probes.withhold(Some(error.to_string()));
-                next_complaint = Instant::now() + period;
+                (has_complained, next_complaint) = (true, Instant::now() + period);
             }
             Err(_) => {}
         }
@@ -55,10 +54,7 @@ pub async fn follow_onion_key(
 }
 
 /// Ends when the file holds another key. One that is missing may only have been taken offline.
-pub async fn await_other_identity(path: Option<&Path>, identity: PublicKey) -> RelayError {
-    let Some(path) = path else {
-        return std::future::pending().await;
-    };
+pub async fn await_other_identity(path: &Path, identity: PublicKey) -> RelayError {
     while keys::read_identity(path).map_or(true, |key| key.public() == identity) {
         sleep(POLL_INTERVAL).await;
     }

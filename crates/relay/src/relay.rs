@@ -10,7 +10,7 @@ use std::time::Duration;
 use lanternway_announce::{
     Acknowledgement, Addresses, Agent, Description, Event, Identity, describe, probe,
 };
-use lanternway_files::config;
+use lanternway_files::config::{self, FileError};
 use lanternway_format::{
     Descriptor, Document, Fingerprint, Network, Period, PublicKey, Role, Standing, Timestamp,
     Trust, Word,
@@ -31,8 +31,7 @@ pub struct Relay {
     network: Arc<Network>,
     folder: Folder,
     key: Arc<dyn Identity>,
-    /// Where the key is, if it is another program's.
-    key_file: Option<PathBuf>,
+    key_file: PathBuf,
     may_create: bool,
     documents: OnceLock<Documents>,
     authority: Option<Word>,
@@ -67,9 +66,10 @@ impl Relay {
         if may_create && identity_key.is_none() && !own.exists() {
             config::read_or_create_key(&own)?;
         }
+        let key_file = identity_key.map_or(own, Path::to_owned);
         Ok(Self {
-            key: keys::read_identity(identity_key.unwrap_or(&own))?,
-            key_file: identity_key.map(Path::to_owned),
+            key: keys::read_identity(&key_file)?,
+            key_file,
             may_create,
             documents: OnceLock::new(),
             network,
@@ -178,6 +178,8 @@ impl Relay {
             listed: (document.as_ref()).and_then(|document| document.body().entry(&identity)),
             addresses: &addresses,
         };
+        let has_left = standing == Standing::Leaving
+            && (known.listed).is_some_and(|it| it.profile.standing == standing);
         let farewell = known.farewell(standing);
         let agent = self.agent(farewell.ok_or(RelayError::Unknown(self.id()))?.into())?;
         let outcome = tokio::select! {
@@ -186,6 +188,7 @@ impl Relay {
         };
         outcome.map_err(|error| match error {
             RelayError::TimedOut { .. } => RelayError::Unsettled(error.into()),
+            RelayError::Refused(cause) if has_left => RelayError::HasLeft(cause),
             error => error,
         })
     }
@@ -225,17 +228,17 @@ impl Relay {
         let agent = self.agent(description.clone())?;
         let (key, announced, log) = (self.key.clone(), description.clone(), agent.probe_log());
         let probes = probe::serve(listener, self.network.clone(), move |probed, prober| {
-            (*probed == key.public() && log.withheld().is_none()).then(|| log.record(prober))?;
+            (*probed == key.public() && log.admit(prober)).then_some(())?;
             Some((key.clone(), announced.address()?))
         });
-        let (onion_key, log) = (settings.onion_key.as_deref(), agent.probe_log());
+        let (onion_key, log) = (|| self.onion_key(settings), agent.probe_log());
         let period = self.network.schedule().length;
         tokio::select! {
             never = probes => match never {},
             never = self.documents()?.follow() => match never {},
             never = addresses.follow(&description) => match never {},
             never = follow_onion_key(onion_key, &description, &log, period) => match never {},
-            error = await_other_identity(self.key_file.as_deref(), self.key.public()) => Err(error),
+            error = await_other_identity(&self.key_file, self.key.public()) => Err(error),
             result = work(agent) => result,
         }
     }
@@ -255,10 +258,10 @@ impl Relay {
             settings.bandwidth,
         );
         let profile = &mut descriptor.profile;
-        profile.onion_key = match &settings.onion_key {
-            Some(path) => keys::read_onion_key(path)?,
-            None => self.folder.onion_key()?,
-        };
+        if settings.onion_key.is_none() {
+            config::read_or_create_key(&self.folder.onion_file())?;
+        }
+        profile.onion_key = self.onion_key(settings)?;
         profile.policy = settings.exit_policy.clone();
         profile.contact = settings.contact.clone();
         profile.version = settings
@@ -290,6 +293,13 @@ impl Relay {
             descriptor.join_family(&self.network, &config::read_or_create_key(path)?);
         }
         Ok(descriptor)
+    }
+
+    fn onion_key(&self, settings: &Settings) -> Result<PublicKey, FileError> {
+        match &settings.onion_key {
+            Some(path) => keys::read_onion_key(path),
+            None => self.folder.onion_key(),
+        }
     }
 
     /// Notes the retirement in the folder, so that a supervisor's restarts bother no authority.

@@ -3,18 +3,6 @@
 use super::*;
 
 #[tokio::test(start_paused = true)]
-async fn a_farewell_of_an_hour_ago_is_repeated_as_it_is() {
-    let mut farewell = testing::descriptor(0, system_time() - Duration::from_secs(3600));
-    farewell.profile.standing = Standing::Leaving;
-    let agent = Authorities::new(|_, _| GOOD).agent_for(farewell.into());
-    let report = |event: Event<'_>| match event {
-        Event::Acknowledged(signed, _) => ControlFlow::Break(signed.profile().revision),
-        other => panic!("{other:?}"),
-    };
-    assert_eq!(agent.run(|| None, report).await, 1);
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_document_that_retires_the_key_ends_its_uploads_whatever_the_authorities_say() {
     let authorities = Authorities::new(|_, _| Answer::Status(503, "busy"));
     let mut body = authorities.network.body(LISTED_FROM, None, Vec::new());

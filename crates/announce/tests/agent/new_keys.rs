@@ -1,5 +1,7 @@
 //! A new onion key, while other changes wait for room.
 
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
 use super::*;
 
 #[tokio::test(start_paused = true)]
@@ -92,5 +94,68 @@ async fn an_onion_key_that_is_refused_alone_is_tried_once_for_each_document() {
     assert_eq!(
         Vec::from_iter(uploads.iter().map(|it| it.revision)),
         [3, 4, 6]
+    );
+}
+
+/// Whether probes are withheld in each of six periods, while a new onion key gets these answers.
+/// The list has the old key, and gains a document in each period unless it `stands_still`.
+async fn withholds(script: fn(u16, u32) -> Answer, stands_still: bool) -> Vec<bool> {
+    let authorities = Authorities::new(script);
+    let (network, start) = (&authorities.network, tokio::time::Instant::now());
+    let mut wanted = testing::descriptor(0, system_time());
+    wanted.profile.onion_key = PublicKey([7; 32]);
+    let agent = authorities.agent_for(wanted.into());
+    let probes = agent.probe_log();
+    let newest = || {
+        let passed = if stands_still {
+            0
+        } else {
+            start.elapsed().as_secs() / 60
+        };
+        let mut body = network.body(Period(1 + passed), None, vec![testing::entry(0)]);
+        body.height = body.height.after(passed);
+        Some(network.sign(body))
+    };
+    let look = async {
+        let mut seen = Vec::new();
+        for period in 0..6 {
+            tokio::time::sleep_until(start + Duration::from_millis(60_000 * period + 59_999)).await;
+            seen.push(!probes.admit(None));
+        }
+        seen
+    };
+    tokio::select! {
+        () = agent.run(newest, |_| ControlFlow::Continue(())) => unreachable!(),
+        seen = look => seen,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_whose_new_onion_key_is_refused_for_two_documents_answers_no_probes() {
+    let refusals: [fn(u16, u32) -> Answer; 2] = [
+        |_, _| Answer::Wait { seconds: 600 },
+        |_, _| Answer::Status(403, "rejected"),
+    ];
+    for refusal in refusals {
+        assert_eq!(
+            withholds(refusal, false).await,
+            [false, false, true, true, true, true]
+        );
+        assert_eq!(withholds(refusal, true).await, [false; 6]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_answers_them_while_it_uploads_and_once_it_has_a_receipt() {
+    static TRIES: AtomicU32 = AtomicU32::new(0);
+    // The first try is postponed. The second waits for three silent authorities as the fourth period ends.
+    let script = |_, _| match TRIES.fetch_add(1, Relaxed) {
+        ..9 => Answer::Wait { seconds: 237 },
+        9..12 => Answer::Silence,
+        _ => GOOD,
+    };
+    assert_eq!(
+        withholds(script, false).await,
+        [false, false, true, false, false, false]
     );
 }

@@ -4,7 +4,7 @@ use std::fs;
 use std::net::TcpListener;
 use std::path::Path;
 
-use lanternway_format::{Entry, Period, PublicKey};
+use lanternway_format::{Entry, Period, PublicKey, Standing};
 use lanternway_testnet::{Plan, Ports, Process};
 
 use crate::net::{Net, PERIOD, await_some, relay_command};
@@ -137,6 +137,53 @@ fn it_runs_beside_a_server_that_owns_the_relays_port() {
     let identity = net.dir().join("ed25519_master_id_secret_key");
     fs::copy(Path::new(KEYS).join("identity.pem"), identity).unwrap();
     agent.await_log("now holds another identity key");
+}
+
+#[test]
+fn the_folders_own_keys_are_watched_too() {
+    let net = Net::start(0);
+    let agent = Agent::start(&net, "mine", "");
+    let old = await_entry(&net, "Running", Entry::is_usable).profile;
+    let replace = |name: &str| {
+        let new = net.dir().join("new.key");
+        lanternway_files::config::read_or_create_key(&new).unwrap();
+        fs::rename(new, net.dir().join("mine").join(name)).unwrap();
+    };
+    replace("onion.key");
+    await_entry(&net, "the new onion key", |it| {
+        it.profile.onion_key != old.onion_key
+    });
+    replace("identity.key");
+    agent.await_log("now holds another identity key");
+}
+
+#[test]
+fn a_stopped_cache_leaves_as_a_cache() {
+    let mut net = Net::start(1);
+    let cache = net.testnet.caches()[0].clone();
+    let listed = net.await_document(&net.authorities[0], "the cache", |it| {
+        it.body().caches().any(Entry::is_usable)
+    });
+    net.cluster.kill(&[cache]);
+    net.await_document(&net.authorities[0], "its stop", |it| {
+        !it.body().entries[0].is_usable()
+    });
+    let key = format!(
+        "cache1/keys/{}",
+        lanternway_files::keyring::CACHE_IDENTITY_FILE
+    );
+    succeed(
+        net.dir(),
+        &format!("relay --network network.toml --dir copy --identity-key {key} --leave"),
+    );
+    let left = net.await_document(&net.authorities[0], "its farewell", |it| {
+        it.body().entries[0].profile.standing == Standing::Leaving
+    });
+    let [before, after] = [listed, left].map(|it| it.body().entries[0].clone());
+    assert_eq!(
+        (after.profile.role, after.listed_since),
+        (before.profile.role, before.listed_since)
+    );
 }
 
 #[test]
@@ -280,4 +327,35 @@ fn a_postponed_relay_asks_only_once_a_period() {
         (1..=4).contains(&log.lines().filter(is_wait).count()),
         "{log}"
     );
+}
+
+#[test]
+fn each_leave_takes_effect_whatever_has_come_before_it() {
+    let net = Net::start(0);
+    let (identity, _) = net.upload_once("relay", "");
+    let address = await_entry(&net, "its stop", |it| !it.is_usable())
+        .profile
+        .address();
+    let comes_back = relay_command("relay").replace("127.0.0.1:0", &address.unwrap().to_string());
+    let leave = || {
+        let options = "--dir copy --identity-key relay/identity.key --leave";
+        succeed(
+            net.dir(),
+            &format!("relay --network network.toml {options}"),
+        )
+    };
+    let await_receipt = |receipt: serde_json::Value| {
+        let document = net.await_document(&net.authorities[0], "the receipt's", |it| {
+            Some(it.period().0) >= receipt["listed_from"].as_u64()
+        });
+        let Entry { profile, .. } = document.body().entry(&identity).unwrap();
+        assert_eq!(profile.standing, Standing::Leaving);
+        assert_eq!(receipt["revision"], profile.revision);
+    };
+    leave();
+    leave();
+    succeed(net.dir(), &format!("{comes_back} --once"));
+    leave();
+    await_receipt(leave());
+    await_receipt(leave());
 }

@@ -225,16 +225,13 @@ impl Budgets {
         let is_own = lasting.is_some_and(|entry| {
             cost::draw_allowance(&self.rules, entry, profile, drawn + bytes).is_some()
         });
-        // Only the first descriptor that says "leaving" is free. If all were, a relay could send
-        // them without end, and use up the authorities' quotas of uploads.
-        let has_left = (earlier.iter()).any(|(earlier, _)| earlier.standing == Standing::Leaving);
-        let only_leaves = old.filter(|_| !has_left).is_some_and(|old| {
+        let only_leaves = old.is_some_and(|old| {
             // Naming the family takes the family's key, which one who leaves from another machine lacks.
             let as_listed = Profile {
                 family: old.family.filter(|_| profile.family.is_some()),
                 ..old.clone()
             };
-            (old.standing, profile.standing) == (Standing::Active, Standing::Leaving)
+            profile.standing == Standing::Leaving
                 && bytes == self.vocabulary.delta_bytes(Some(old), &as_listed)
         });
         let mut charge = Charge::default();

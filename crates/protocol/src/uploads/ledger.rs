@@ -1,6 +1,7 @@
 //! The rules of admission that need memory: revisions, quotas, crowding, budgets and probes.
 
 mod charges;
+mod farewells;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,6 +26,7 @@ use crate::{
     Certified, Stored, UploadError, context::Context, effects::Effects, records::StartError,
 };
 use charges::{UnderWay, over_budget};
+use farewells::Farewell;
 
 /// New revisions of one relay that are accepted between two documents. Each document makes room again,
 /// or those that found no quorum in an outage would keep the relay out until they expired.
@@ -47,6 +49,8 @@ pub(crate) struct Ledger {
     budgets: Budgets,
     /// What we have admitted as the origin and our peers may not have counted yet.
     under_way: BTreeMap<Digest, UnderWay>,
+    /// What a certificate has just overtaken. The origin takes these out, and refuses those that it has open.
+    pub(super) overtaken: BTreeMap<Digest, u32>,
     pub probes: Probes,
 }
 
@@ -115,6 +119,7 @@ impl Ledger {
             crowding: Crowding::new(budgets.rules()),
             budgets,
             under_way: BTreeMap::new(),
+            overtaken: BTreeMap::new(),
             probes: Probes::default(),
         };
         ledger.handle_document(cx, effects, held);
@@ -152,6 +157,10 @@ impl Ledger {
         }
         let listed = listed(cx, profile);
         self.check_revision(descriptor, listed, cx.height())?;
+        let overtaken_by = self.revisions.overtaken_by(&revisions::key(descriptor));
+        if let Some(known) = overtaken_by.filter(|_| part == Part::Origin) {
+            return Err(UploadError::Revision { known });
+        }
         if listed.is_some_and(|entry| entry.profile.revision == profile.revision) {
             return self.restate(descriptor, part);
         }
@@ -212,13 +221,7 @@ impl Ledger {
         if self.new_revisions.get(&id) >= Some(&MAX_WAITING_REVISIONS) {
             return Err(UploadError::TooOften);
         }
-        // A free farewell that found no quorum doesn't use up the one that a relay may say.
-        let is_unsaid = |each: &&WaitingUpload| {
-            [each.profile.standing, profile.standing] == [Standing::Leaving; 2]
-                && each.charge == Charge::default()
-                && !self.revisions.is_certified(&each.revision())
-        };
-        let earlier = self.waiting.of(id).filter(|each| !is_unsaid(each));
+        let earlier = self.waiting.of(id);
         let earlier: Vec<_> = earlier.map(|each| (&each.profile, each.charge)).collect();
         let known = || {
             let listed = listed.map(|entry| &entry.profile);
@@ -228,7 +231,11 @@ impl Ledger {
         if moves_in {
             self.crowding.check(profile.address())?;
         }
-        let change = self.budgets.price(listed, &earlier, profile);
+        let mut change = self.budgets.price(listed, &earlier, profile);
+        let farewell = self.farewell(listed, profile);
+        if let Some(Farewell::Free) = farewell {
+            change.charge = Charge::default();
+        }
         match self.budgets.check(change, part) {
             // A refused relay asks the next authority at once. If that one had yet to count what we
             // have under way, it would fill its budget with this upload, and both could miss a quorum.
@@ -239,7 +246,7 @@ impl Ledger {
             }
             verdict => verdict.map_err(|budget| over_budget(cx, id, budget))?,
         }
-        if !probed && needs_probe(listed, &earlier, profile) {
+        if !probed && needs_probe(cx, profile) && farewell.is_none() {
             let address = profile.address().ok_or(AdmissionError::NoAddress)?;
             let target = (profile.identity, address);
             (self.probes).ask(effects, target, profile.probe_port, source.origin(cx));
@@ -286,7 +293,9 @@ impl Ledger {
             if descriptor.profile().standing == Standing::Retired {
                 self.retirements.handle_certified(cx, descriptor, date);
             } else {
-                (self.revisions).handle_certified(revisions::key(descriptor), date.height);
+                let key = revisions::key(descriptor);
+                self.revisions.handle_certified(key, date.height);
+                self.overtaken.extend(self.revisions.overtaken(key.0));
                 (self.waiting).handle_certified(descriptor.digest(), descriptor.profile());
                 self.handle_left(descriptor);
             }

@@ -13,7 +13,7 @@ use lanternway_format::{BatchHeader, MAX_BATCH_DESCRIPTORS, Period, Seat, Signed
 use super::{
     Ledger, Target,
     ledger::{Admitted, Source, listed},
-    probes::may_need_probe,
+    probes::needs_probe,
     queue::{Queue, Queued},
     quota::{OwnQuota, Purse},
     receipts::Receipts,
@@ -75,7 +75,7 @@ impl Origin {
         let opened = SignedDescriptor::parse(bytes).map_err(UploadError::from);
         let opened = opened.and_then(|descriptor| {
             let profile = descriptor.profile();
-            let (is_probed, entry) = (may_need_probe(cx, profile), listed(cx, profile));
+            let (is_probed, entry) = (needs_probe(cx, profile), listed(cx, profile));
             (self.tickets).open(ticket, Sender::new(sender), is_probed, entry)?;
             Ok(descriptor)
         });
@@ -161,6 +161,11 @@ impl Origin {
                 self.open_batch(cx, effects, ready, descriptors, probed);
             }
         }
+        // One that is still in a queue is refused as it leaves that.
+        ledger.overtaken.retain(|digest, &mut known| {
+            (self.tickets).fail(effects, *digest, &UploadError::Revision { known });
+            self.tickets.is_waiting(digest)
+        });
         self.tickets.expire(effects);
     }
 
@@ -216,7 +221,7 @@ impl Origin {
             });
         match verdict {
             Ok((Admitted::Now, purse)) => {
-                let queue = usize::from(may_need_probe(cx, descriptor.profile()));
+                let queue = usize::from(needs_probe(cx, descriptor.profile()));
                 // Only its first try, or one that is made to fail could be urgent again and again.
                 let is_urgent = matches!(purse, Purse::Reserve)
                     && ledger.is_rationed_by_key(descriptor.profile());

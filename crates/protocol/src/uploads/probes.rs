@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use lanternway_format::{Entry, Flags, Profile, Seat, Standing};
-use lanternway_merge::{budget::Charge, continues};
+use lanternway_merge::continues;
 
 use super::{Target, ledger::listed};
 use crate::{Action, context::Context, effects::Effects};
@@ -64,27 +64,10 @@ impl Probes {
 
 /// Only a key that answers at an address may spend that address's budget. Otherwise a stranger or
 /// a former tenant could use it up. `Running` is the authorities' word that it still answers.
-pub(super) fn needs_probe(
-    listed: Option<&Entry>,
-    earlier: &[(&Profile, Charge)],
-    profile: &Profile,
-) -> bool {
-    let oldest_first = || {
-        let listed = listed.into_iter().map(|entry| &entry.profile);
-        listed.chain(earlier.iter().map(|(known, _)| *known))
-    };
-    // A relay that has already stopped may say so, once each time that it has run.
-    let says_farewell = profile.standing == Standing::Leaving
-        && oldest_first().any(|known| continues(known, profile))
-        && (oldest_first().next_back()).is_some_and(|known| known.standing == Standing::Active);
-    !(is_running(listed, profile) || says_farewell)
-}
-
-/// Whether some authority may probe for this upload, whatever it has been sent before.
-pub(super) fn may_need_probe(cx: &Context, profile: &Profile) -> bool {
-    profile.standing != Standing::Retired && !is_running(listed(cx, profile), profile)
-}
-
-fn is_running(listed: Option<&Entry>, profile: &Profile) -> bool {
-    listed.is_some_and(|it| it.flags.contains(Flags::RUNNING) && continues(&it.profile, profile))
+///
+/// Most farewells are spared, but that depends on what each authority has been sent before.
+pub(super) fn needs_probe(cx: &Context, profile: &Profile) -> bool {
+    let is_running =
+        |it: &Entry| it.flags.contains(Flags::RUNNING) && continues(&it.profile, profile);
+    profile.standing != Standing::Retired && !listed(cx, profile).is_some_and(is_running)
 }

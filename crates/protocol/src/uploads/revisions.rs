@@ -72,6 +72,20 @@ impl Revisions {
         self.0.get(key).is_some_and(|taken| taken.is_certified)
     }
 
+    /// If we know this descriptor and it has no certificate, the revision of one that has, and is no lower.
+    /// Peers that have seen that one refuse it, and say so only by their silence.
+    pub fn overtaken_by(&self, key: &Key) -> Option<u32> {
+        self.0.get(key).filter(|taken| !taken.is_certified)?;
+        let mut rivals = self.of(key.0, key.1, u32::MAX);
+        let (rival, _) = rivals.rfind(|(_, taken)| taken.is_certified)?;
+        Some(rival.1)
+    }
+
+    /// Each of a relay's descriptors that is [overtaken](Self::overtaken_by), and by which revision.
+    pub fn overtaken(&self, id: Fingerprint) -> impl Iterator<Item = (Digest, u32)> {
+        (self.of(id, 0, u32::MAX)).filter_map(|(key, _)| Some((key.2, self.overtaken_by(key)?)))
+    }
+
     pub fn highest(&self, id: Fingerprint) -> Option<u32> {
         let (key, _) = self.of(id, 0, u32::MAX).next_back()?;
         Some(key.1)

@@ -108,7 +108,7 @@ fn a_key_is_probed_at_each_address_where_it_is_not_listed_as_running() {
 }
 
 #[test]
-fn a_former_tenant_spends_nothing_of_its_range_but_may_say_once_that_it_has_left() {
+fn a_former_tenant_spends_nothing_of_its_range_but_may_say_that_it_has_left() {
     let mut rig = Rig::with(|body| {
         list(body, [1]);
         (body.entries[0].flags, body.entries[0].idle_since) = (Flags::VALID, Some(body.height));
@@ -125,7 +125,11 @@ fn a_former_tenant_spends_nothing_of_its_range_but_may_say_once_that_it_has_left
         }
     };
     assert_eq!(upload!(rig.profile(1, leaving(3))), None);
-    assert_eq!(upload!(rig.profile(1, leaving(4))), unreachable);
+    let with_a_price = |it: &mut lanternway_format::Profile| {
+        leaving(4)(it);
+        it.version = "9".parse().unwrap();
+    };
+    assert_eq!(upload!(rig.profile(1, with_a_price)), unreachable);
     assert_eq!(upload!(rig.revision(1, 5)), unreachable);
     rig.reachable = Some(true);
     assert_eq!(upload!(rig.revision(1, 5)), None);

@@ -1,6 +1,6 @@
 //! What one authority knows of each key, and what it therefore refuses.
 
-use lanternway_format::{Flags, Height, PublicKey, Seat, SignedDescriptor, Standing, testing};
+use lanternway_format::{Height, PublicKey, Seat, SignedDescriptor, Standing, testing};
 use lanternway_protocol::{Action, Input, StoragePlace::Disk, UploadError};
 
 use crate::{
@@ -10,7 +10,7 @@ use crate::{
     senders::{address, new_key},
 };
 
-fn with_standing(rig: &Rig, revision: u32, standing: Standing) -> SignedDescriptor {
+pub fn with_standing(rig: &Rig, revision: u32, standing: Standing) -> SignedDescriptor {
     rig.profile(1, |it| (it.revision, it.standing) = (revision, standing))
 }
 
@@ -54,6 +54,22 @@ fn a_revision_that_others_certified_is_taken_at_once_and_goes_before_our_own_acc
 }
 
 #[test]
+fn an_upload_that_another_overtakes_is_refused_at_once_and_when_it_is_repeated() {
+    for (revision, refusal) in [(2, None), (3, taken(3)), (4, taken(4))] {
+        let mut rig = Rig::with(|body| list(body, [1]));
+        rig.script(1..=8, |peer| peer.accepts = false);
+        let own = new_key(&rig, 1, 3);
+        let first = rig.post([&own])[0];
+        rig.wait(millis(100));
+        rig.hold(&rig.certificate(twin(&rig, revision))).unwrap();
+        let mut replies = vec![rig.replies.remove(&first)];
+        let second = rig.post([&own])[0];
+        replies.push(rig.replies.remove(&second));
+        assert_eq!(replies, vec![refusal.map(Err); 2]);
+    }
+}
+
+#[test]
 fn an_acceptance_is_stored_before_it_leaves_and_forgotten_with_its_certificates() {
     let mut rig = Rig::with(|body| list(body, [1]));
     assert!(rig.accepts(&new_key(&rig, 1, 2)));
@@ -82,53 +98,6 @@ fn a_key_is_retired_by_a_stamp_and_not_by_an_acceptance() {
             Some(UploadError::Retired)
         );
     }
-}
-
-/// A listed relay that has stopped.
-fn stopped() -> Rig {
-    let mut rig = Rig::with(|body| {
-        list(body, [1]);
-        (body.entries[0].flags, body.entries[0].idle_since) = (Flags::VALID, Some(body.height));
-    });
-    rig.reachable = Some(false);
-    rig
-}
-
-#[test]
-fn a_relay_that_has_come_back_may_leave_again_without_a_probe() {
-    let mut rig = stopped();
-    rig.upload(&with_standing(&rig, 2, Standing::Leaving))
-        .unwrap();
-    rig.reachable = Some(true);
-    rig.upload(&rig.revision(1, 3)).unwrap();
-    rig.reachable = Some(false);
-    assert_eq!(
-        rig.upload(&with_standing(&rig, 4, Standing::Leaving)).err(),
-        None
-    );
-}
-
-#[test]
-fn a_farewell_that_found_no_quorum_can_be_said_again() {
-    let mut rig = stopped();
-    assert!(rig.accepts(&with_standing(&rig, 2, Standing::Leaving)));
-    assert_eq!(
-        rig.upload(&with_standing(&rig, 3, Standing::Leaving)).err(),
-        None
-    );
-}
-
-#[test]
-fn a_farewell_that_names_no_family_is_free_too() {
-    let mut rig = Rig::with(|body| {
-        list(body, [1]);
-        body.entries[0].profile.family = Some(testing::key("family", 1).public());
-        set(body, "narrow-burst-bytes", 1);
-    });
-    assert_eq!(
-        rig.upload(&with_standing(&rig, 2, Standing::Leaving)).err(),
-        None
-    );
 }
 
 #[test]

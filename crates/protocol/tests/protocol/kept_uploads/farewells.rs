@@ -1,0 +1,109 @@
+//! When a relay that has stopped may say that it is leaving.
+
+use lanternway_format::{Flags, PublicKey, Standing, testing};
+use lanternway_protocol::UploadError;
+
+use super::ledger::with_standing;
+use crate::{admission::set, rig::*};
+
+/// A listed relay that has stopped.
+fn stopped() -> Rig {
+    let mut rig = Rig::with(|body| {
+        list(body, [1]);
+        (body.entries[0].flags, body.entries[0].idle_since) = (Flags::VALID, Some(body.height));
+    });
+    rig.reachable = Some(false);
+    rig
+}
+
+#[test]
+fn a_relay_that_has_come_back_may_leave_again_without_a_probe() {
+    let mut rig = stopped();
+    rig.upload(&with_standing(&rig, 2, Standing::Leaving))
+        .unwrap();
+    rig.reachable = Some(true);
+    rig.upload(&rig.revision(1, 3)).unwrap();
+    rig.reachable = Some(false);
+    assert_eq!(
+        rig.upload(&with_standing(&rig, 4, Standing::Leaving)).err(),
+        None
+    );
+}
+
+#[test]
+fn a_farewell_that_found_no_quorum_can_be_said_again() {
+    let mut rig = stopped();
+    assert!(rig.accepts(&with_standing(&rig, 2, Standing::Leaving)));
+    assert_eq!(
+        rig.upload(&with_standing(&rig, 3, Standing::Leaving)).err(),
+        None
+    );
+}
+
+#[test]
+fn a_farewell_that_names_no_family_is_free_too() {
+    let mut rig = Rig::with(|body| {
+        list(body, [1]);
+        body.entries[0].profile.family = Some(testing::key("family", 1).public());
+        set(body, "narrow-burst-bytes", 1);
+    });
+    assert_eq!(
+        rig.upload(&with_standing(&rig, 2, Standing::Leaving)).err(),
+        None
+    );
+}
+
+/// A relay that has been listed as leaving for so many documents, in a range that can pay for one newcomer.
+fn left(documents: u64) -> Rig {
+    let mut rig = Rig::with(|body| {
+        list(body, [1]);
+        set(body, "narrow-burst-bytes", 100);
+        let entry = &mut body.entries[0];
+        (entry.profile.standing, entry.flags) = (Standing::Leaving, Flags::VALID);
+        entry.idle_since = Some(body.height.before(documents));
+    });
+    rig.reachable = Some(false);
+    rig
+}
+
+#[test]
+fn a_farewell_may_be_repeated_for_nothing_before_a_document_shows_it() {
+    let mut rig = stopped();
+    for revision in 2..6 {
+        // The first has a price, and the others change nothing more.
+        let farewell = rig.profile(1, |it| {
+            (it.revision, it.standing) = (revision, Standing::Leaving);
+            it.onion_key = PublicKey([9; 32]);
+        });
+        assert_eq!(rig.upload(&farewell).err(), None);
+    }
+    assert_eq!(rig.probes(), 0);
+}
+
+#[test]
+fn one_that_has_left_may_leave_again_whether_or_not_we_have_heard_of_its_return() {
+    for has_heard in [false, true] {
+        let mut rig = left(7);
+        rig.reachable = Some(true);
+        assert!(!has_heard || rig.accepts(&rig.revision(1, 2)));
+        rig.reachable = Some(false);
+        let farewell = with_standing(&rig, 3, Standing::Leaving);
+        assert_eq!(rig.upload(&farewell).err(), None);
+    }
+}
+
+#[test]
+fn farewells_keep_no_entry_listed_once_it_has_been_idle_for_eight_documents() {
+    for is_one_waiting in [false, true] {
+        let mut rig = left(8);
+        let [first, second] = [2, 3].map(|it| with_standing(&rig, it, Standing::Leaving));
+        if is_one_waiting {
+            rig.hold(&rig.certificate(first)).unwrap();
+            rig.pass(1);
+        }
+        assert!(matches!(
+            rig.upload(&second),
+            Err(UploadError::Unreachable(_))
+        ));
+    }
+}
