@@ -25,7 +25,7 @@ use crate::{
     Event, Message, Now, Stored,
     context::Context,
     effects::Effects,
-    nonces::Nonces,
+    nonces::{Nonces, for_peer},
     records::{self, CLOCK, StartError},
     steady_clock::{SteadyClock, offset},
 };
@@ -235,10 +235,19 @@ impl Clocks {
         nonces: &mut Nonces,
         peers: &[PublicKey],
     ) {
-        let nonce = nonces.next();
-        self.pings.push_front((nonce, cx.now.monotonic));
+        let secret = nonces.next();
+        self.pings.push_front((secret, cx.now.monotonic));
         self.pings.truncate(OPEN_PINGS);
-        effects.send_to(peers, Message::Ping { nonce });
+        for peer in peers {
+            let nonce = for_peer(secret, peer);
+            effects.send(*peer, Message::Ping { nonce });
+        }
+    }
+
+    /// When we sent this peer the ping with this nonce. Only that shows that it answered after we asked.
+    pub fn asked(&self, peer: &PublicKey, nonce: u64) -> Option<Duration> {
+        let ping = (self.pings.iter()).find(|(secret, _)| for_peer(*secret, peer) == nonce);
+        ping.map(|(_, sent)| *sent)
     }
 
     pub fn handle_pong(
@@ -246,21 +255,17 @@ impl Clocks {
         cx: &Context,
         effects: &mut Effects,
         peer: PublicKey,
-        nonce: u64,
+        sent: Duration,
         clock: Timestamp,
         setting: u64,
     ) {
-        // Only the nonce shows that the peer read its clock after we asked.
-        let Some((_, sent)) = self.pings.iter().find(|(open, _)| *open == nonce) else {
-            return;
-        };
         let clock = i128::from(clock.0);
         // It read its clock at some moment between our ping and now. Assuming that it was halfway
         // would let anyone who delays packets shift our view of the time. Each end allows a
         // millisecond for rounding.
         let fresh = Offset {
             least: clock - millis(cx.now.monotonic) - 1,
-            most: clock - millis(*sent) + 1,
+            most: clock - millis(sent) + 1,
         };
         let known = self.peers.get(&peer);
         // Earlier bounds still hold, so one quick reply is not undone by later slow ones.
@@ -279,7 +284,7 @@ impl Clocks {
         let age = clock - i128::from(setting);
         let past = match known {
             _ if offset.is_near(own(cx), skew) && is_sharp => Past::Steady,
-            None if age < own(cx) + millis(*sent) - i128::from(self.setting()) => Past::Unknown,
+            None if age < own(cx) + millis(sent) - i128::from(self.setting()) => Past::Unknown,
             None => Past::Steady,
             // A peer also seems to move when our own monotonic clock stands still, as in a paused
             // virtual machine. That shows if its clock has run unset for longer than we have counted
@@ -298,7 +303,7 @@ impl Clocks {
             Some(old) if old.setting != setting && !has_moved && !is_sharp => {
                 (old.setting, old.asked)
             }
-            _ => (setting, *sent),
+            _ => (setting, sent),
         };
         let clock = PeerClock {
             offset,
@@ -313,7 +318,7 @@ impl Clocks {
         effects.emit(Event::Clock {
             peer,
             offset_ms,
-            round_trip: cx.now.monotonic - *sent,
+            round_trip: cx.now.monotonic - sent,
         });
     }
 

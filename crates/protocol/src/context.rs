@@ -11,7 +11,9 @@ use lanternway_format::{
     Signer, Trust,
 };
 
-use crate::{Now, Timing, merge_versions::MergeVersions, revocations::Distrusted};
+use crate::{
+    Now, Timing, answers::Answers, merge_versions::MergeVersions, revocations::Distrusted,
+};
 
 /// Documents kept in memory: the newest, and those that a peer is likely still on.
 const RECENT_DOCUMENTS: usize = 2;
@@ -23,6 +25,7 @@ pub(crate) struct Context {
     /// The committee in force.
     pub committee: Arc<Committee>,
     pub distrusted: Distrusted,
+    pub answers: Answers,
     pub merge_versions: MergeVersions,
     pub timing: Timing,
     /// The time that the authority goes by, which leaves out unconfirmed jumps of the system clock.
@@ -41,6 +44,7 @@ impl Context {
             timing: Timing::new(trust.network().schedule()),
             trust,
             distrusted: Distrusted::default(),
+            answers: Answers::default(),
             merge_versions: MergeVersions::default(),
             now,
             signers: vec![signer],

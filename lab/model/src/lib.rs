@@ -12,6 +12,7 @@ pub mod agreement;
 pub mod handover;
 pub mod hosts;
 pub mod replacement;
+pub mod revocation;
 pub mod suite;
 
 /// The sizes of a committee.

@@ -10,6 +10,7 @@ use crate::agreement::{self, Agreement, Restarts};
 use crate::handover::{self, Handover};
 use crate::hosts::{self, Hosts};
 use crate::replacement::{self, Replacement};
+use crate::revocation::{Revocation, Thieves};
 
 /// One model at one size.
 #[derive(Clone, Copy, Debug)]
@@ -22,6 +23,8 @@ pub enum Case {
     Replacement(Replacement),
     /// One seat on several hosts.
     Hosts(Hosts),
+    /// Stolen keys.
+    Revocation(Revocation),
 }
 
 /// What a check found.
@@ -55,6 +58,9 @@ pub fn quick() -> Vec<Case> {
         rivals(Committee::NINE, 1, true, None),
         moves(1, 4, None),
         moves(2, 3, None),
+        thefts(1, Thieves::OffPath),
+        thefts(3, Thieves::OffPath),
+        thefts(1, Thieves::OnPathWhileOwnerWaits),
     ]
 }
 
@@ -115,6 +121,9 @@ pub fn broken() -> Vec<Case> {
         moves(2, 4, Some(hosts::Broken::LostPeersCount)),
         moves(2, 4, Some(hosts::Broken::ReplacedPeersCount)),
         moves(2, 4, Some(hosts::Broken::NumbersNotPassedOn)),
+        thefts(1, Thieves::OffPathUnasked),
+        thefts(1, Thieves::OnPath),
+        thefts(2, Thieves::OnPathWhileOwnerWaits),
         handed(2, Change::ReleasesOfAnyPeriod),
         handed(2, Change::PledgeOnDataDisk),
         handed(2, Change::PledgeCoversCommit),
@@ -195,6 +204,15 @@ fn moves(movers: usize, changes: u8, broken: Option<hosts::Broken>) -> Case {
     })
 }
 
+fn thefts(stolen: usize, thieves: Thieves) -> Case {
+    Case::Revocation(Revocation {
+        committee: Committee::NINE,
+        periods: 4,
+        stolen,
+        thieves,
+    })
+}
+
 impl fmt::Display for Case {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (
@@ -236,6 +254,16 @@ impl fmt::Display for Case {
                 format!("seats with two hosts {movers}, changes of host {changes}"),
                 broken.map(|rule| format!(", {rule:?}")),
             ),
+            Self::Revocation(Revocation {
+                committee,
+                periods,
+                stolen,
+                thieves,
+            }) => (
+                committee,
+                format!("stolen keys {stolen}, periods {periods}"),
+                Some(format!(", {thieves:?}")),
+            ),
             Self::Handover(Handover {
                 committee,
                 epochs,
@@ -263,6 +291,7 @@ impl Case {
             Self::Handover(model) => explore(model, threads),
             Self::Hosts(model) => explore(model, threads),
             Self::Replacement(model) => explore(model, threads),
+            Self::Revocation(model) => explore(model, threads),
         }
     }
 }

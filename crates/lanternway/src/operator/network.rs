@@ -38,7 +38,7 @@ pub enum Command {
         /// The network file
         file: PathBuf,
     },
-    /// Declare periods void that were signed ahead of time, under wrong clocks
+    /// Declare periods void that were signed ahead of time under wrong clocks, or that hold a rival chain
     #[command(
         after_help = "Example:\n  lanternway network void --first 8784 --last 8785 --out new.toml network.toml"
     )]
@@ -47,12 +47,15 @@ pub enum Command {
 
 #[derive(Args)]
 pub struct Void {
-    /// The first period that was used ahead of time
+    /// The first period to declare void
     #[arg(long, value_name = "N")]
     first: u64,
     /// The last
     #[arg(long, value_name = "N")]
     last: u64,
+    /// The periods are past, and hold a rival chain that has stopped publication. All their lists are given up
+    #[arg(long)]
+    rival_chain: bool,
     /// The new network file, for every authority, cache and client
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -211,7 +214,7 @@ impl Void {
         let schedule = network.schedule();
         let current = schedule.period_at(system_time());
         anyhow::ensure!(
-            first > current,
+            first > current || self.rival_chain,
             "period {first} isn't in the future: by this machine's clock it is period {current}"
         );
         if last.0 - first.0 >= u64::from(STALE_PERIODS) {

@@ -15,6 +15,7 @@ mod names;
 mod net;
 mod real_relay;
 mod relays;
+mod rival_chain;
 mod sealing_keys;
 #[path = "../support/mod.rs"]
 mod support;

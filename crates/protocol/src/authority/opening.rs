@@ -58,6 +58,7 @@ impl Authority {
         let urgent = self.first_round.is_none()
             || agreed.is_none()
             || !self.is_in_touch()
+            || !self.cx.is_level_with_peers()
             || schedule.round_at(self.cx.now.wall) > period;
         if self
             .clocks

@@ -61,13 +61,14 @@ impl Round {
     /// Peers hold it only against final documents. Four honest authorities voted on each of those,
     /// and never vote on an older one again. So if six vote on ours or older, none is newer. A key that
     /// such a document revokes would be a third liar among them, so we leave out all that we know of.
+    /// Against the others, peers must also have answered from their own addresses.
     pub(super) fn knows_final_revocations(&self, cx: &Context) -> bool {
         let is_known = |vote: &&Signed| matches!(vote.claim.topic, Topic::Vote { parent } if parent <= cx.newest_period());
         let votes = self
             .claims
             .of(Step::Vote)
             .filter(|vote| !cx.distrusts(vote));
-        votes.filter(is_known).count() >= cx.committee.quorum()
+        votes.filter(is_known).count() >= cx.committee.quorum() && cx.is_level_with_peers()
     }
 }
 

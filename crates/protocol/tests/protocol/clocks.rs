@@ -28,8 +28,7 @@ fn told(rig: &mut Rig) -> (i64, u64) {
 }
 
 fn pings(rig: &Rig) -> Vec<u64> {
-    let nonce = |message| find!([message], Message::Ping { nonce } => nonce);
-    rig.sent(1).into_iter().filter_map(nonce).collect()
+    rig.pings_to(1)
 }
 
 #[test]
@@ -425,8 +424,8 @@ fn a_slow_first_answer_does_not_hide_that_a_peer_was_set() {
     rig.script(1..=8, |peer| peer.tells_time = false);
     rig.wait(PERIOD);
     rig.set_peers_clocks(1..=8, 4000);
-    let nonce = pings(&rig).pop().unwrap();
-    let answers = Vec::from_iter((1..=8).map(|seat| rig.message(seat, &rig.pong(seat, nonce))));
+    let answer = |seat| rig.pong(seat, rig.pings_to(seat).pop().unwrap());
+    let answers = Vec::from_iter((1..=8).map(|seat| rig.message(seat, &answer(seat))));
     rig.wait(PING);
     rig.give_all(answers);
     rig.script(1..=8, |peer| peer.tells_time = true);
@@ -517,11 +516,10 @@ fn after_a_reboot_it_gives_up_no_round_on_answers_that_took_over_half_a_skew() {
         let mut rig = rebooted(3000, 0, |rig| {
             rig.script(1..=8, |peer| peer.tells_time = false)
         });
-        let nonce = pings(&rig)[0];
         rig.wait(millis(delay_ms));
-        rig.give_all(Vec::from_iter(
-            (1..=8).map(|seat| rig.message(seat, &rig.pong(seat, nonce))),
-        ));
+        rig.give_all(Vec::from_iter((1..=8).map(|seat| {
+            rig.message(seat, &rig.pong(seat, rig.pings_to(seat)[0]))
+        })));
         assert_eq!(first_round(&rig), first);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lanternway_format::{Body, Epoch, Period, RankedHandover, testing};
+use lanternway_format::{Body, Epoch, Period, RankedHandover, VoidPeriods, testing};
 use lanternway_protocol::{Input, Message, Topic};
 
 use crate::{rig::*, rounds::*};
@@ -142,6 +142,35 @@ fn a_final_revocation_that_an_old_disk_lets_be_passed_over_divides_nobody() {
     assert_publishes_again(&mut nine, SEVEN);
 }
 
+/// The seven stop, and start with a network file that voids these periods.
+fn void(nine: &mut Nine, first: u64, last: u64) {
+    let (first, last) = (Period(first), Period(last));
+    let void = vec![VoidPeriods { first, last }];
+    nine.net = testing::TestNetwork::with(GENESIS, PERIOD, |file| file.void = void);
+    SEVEN.iter().for_each(|seat| nine.stop(*seat));
+    let network = nine.net.network.clone();
+    for seat in SEVEN {
+        let first = nine.first.clone();
+        let newest = &mut nine.host(*seat).newest;
+        *newest = (newest.take().filter(|it| !network.is_void(it.period()))).or(Some(first));
+        nine.start(*seat, nine.net.signers[usize::from(*seat)].clone());
+    }
+}
+
+#[test]
+fn they_publish_again_once_the_document_that_passed_over_it_is_void() {
+    let mut nine = Nine::without(&[], |_| 0);
+    nine.connect(|_, _, _| false);
+    revoke_first_key(&mut nine, 8);
+    final_document_passed_over(&mut nine, |_| {}, 1);
+    nine.heal();
+    nine.wait(2 * PERIOD);
+    void(&mut nine, ROUND + 2, ROUND + 2);
+    assert_publishes_again(&mut nine, SEVEN);
+    let newest = nine.hosts[4].newest.as_ref().unwrap();
+    assert!(newest.body().revocations().any(|it| it.seat.0 == 8));
+}
+
 #[test]
 fn control_a_final_document_that_an_old_disk_lets_be_passed_over_divides_nobody() {
     let mut nine = Nine::without(&[], |_| 0);
@@ -265,6 +294,16 @@ fn divided_committee_hands_over(liars_confirm: bool) {
 #[should_panic(expected = "the committee publishes, and has not handed over")]
 fn a_committee_that_is_divided_between_two_handovers_can_still_hand_over() {
     divided_committee_hands_over(false);
+}
+
+#[test]
+fn it_hands_over_once_operators_have_voided_one_coming_period() {
+    let mut nine = rival_handovers(false);
+    let coming = nine.schedule().round_at(nine.time).0 + 3;
+    void(&mut nine, coming, coming);
+    assert_publishes_again(&mut nine, SEVEN);
+    let recorded = &nine.hosts[0].newest.as_ref().unwrap().body().handovers;
+    assert_eq!(*recorded, [Rig::new().handover(ROUND + 2, 2).handover]);
 }
 
 #[test]

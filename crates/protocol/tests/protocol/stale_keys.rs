@@ -121,6 +121,42 @@ fn a_key_whose_revocation_it_holds_does_not_show_that_it_has_missed_no_document(
     assert!(!counts_the_vote_of_seat_6(rig));
 }
 
+/// Seats 1 to 4 answer its pings, and seat 5 last did more than a period ago. Six have voted and prepared.
+fn prepared_with_four_answers() -> Rig {
+    let mut rig = Rig::new();
+    rig.script(5..=8, |peer| peer.tells_time = false);
+    rig.wait_for_cut();
+    rig.wait_for_cut();
+    rig.hear_votes(1..=6);
+    rig.hear_claims(1..=6, PREPARE, digest(1));
+    assert_eq!((rig.has_voted(), rig.said(COMMIT)), (true, None));
+    rig
+}
+
+#[test]
+fn it_commits_only_once_five_peers_have_answered_their_own_pings_within_a_period() {
+    let mut rig = prepared_with_four_answers();
+    let anothers = rig.pings_to(1).pop().unwrap();
+    rig.hear(5, rig.pong(5, anothers)).unwrap();
+    assert_eq!(rig.said(COMMIT), None);
+    rig.script([5], |peer| peer.tells_time = true);
+    rig.wait(RESEND);
+    assert_eq!(rig.said(COMMIT), Some(digest(1)));
+}
+
+#[test]
+fn a_peer_that_answers_with_a_newer_document_is_not_one_of_those_five() {
+    for (ahead, counts) in [(0, true), (1, false)] {
+        let mut rig = prepared_with_four_answers();
+        let mut pong = rig.pong(5, rig.pings_to(5).pop().unwrap());
+        if let Message::Pong { newest, .. } = &mut pong {
+            newest.insert(rig.newest().id()).period.0 += ahead;
+        }
+        rig.hear(5, pong).unwrap();
+        assert_eq!(rig.said(COMMIT).is_some(), counts);
+    }
+}
+
 #[test]
 fn it_remembers_a_revocation_though_its_disk_comes_back_without_the_document() {
     let mut rig = Rig::new();

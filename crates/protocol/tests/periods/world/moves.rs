@@ -137,7 +137,7 @@ impl World {
             }
             Verb::Kill => {}
             Verb::Steal => {
-                own.is_founded = true;
+                (own.is_founded, own.is_off_path) = (true, number == 1);
                 self.start(host);
                 return self.make_on(host, Verb::Forget, 1);
             }

@@ -1,0 +1,228 @@
+//! A key that is finally revoked, among authorities that haven't heard so.
+
+use std::time::Duration;
+
+use lanternway_format::{
+    Digest, Document, Epoch, Period, Seat, UnverifiedDocument, VoidPeriods,
+    testing::{self, TestNetwork},
+};
+use lanternway_protocol::{Claim, Input, Message, Signed, Topic, View, message::Proposal};
+
+use crate::{
+    check::{Fault, Faults, judge},
+    play::*,
+    script::*,
+    world::{GENESIS, PERIOD, World},
+};
+
+/// Seats 4 to 6 are cut off. Five documents in a row revoke seat 0's first key, and only then do two seats begin
+/// to lie. They and the thief make documents with the three.
+fn revoked_key_among_three(thief: &str) -> String {
+    format!(
+        "1 -20000 cut 456; 1 -20000 first 0123; 1 -20000 revoke 0
+        6 -20000 second 456; 6 -20000 forget AB; 6 -20000 steal {thief}
+        7 -20000 first -; 8 -20000 heal -"
+    )
+}
+
+/// The thief has the key, and all that the liars can pass on.
+#[test]
+fn a_finally_revoked_key_makes_no_second_document() {
+    assert_free_of(&[Fault::TwoDocuments], &revoked_key_among_three("s 1"));
+}
+
+#[test]
+fn a_finally_revoked_key_does_not_stop_publication() {
+    assert_free_of(&[Fault::Stopped], &revoked_key_among_three("s 1"));
+}
+
+// A known issue, like the other two that are marked: nothing tells the three that this is not the key's owner.
+#[test]
+#[should_panic(expected = "TwoDocuments")]
+fn a_thief_at_its_victims_address_makes_no_second_document() {
+    assert_free_of(&[Fault::TwoDocuments], &revoked_key_among_three("s"));
+}
+
+#[test]
+#[should_panic(expected = "Stopped")] // The others refuse the thief's chain, until operators void it.
+fn a_thief_at_its_victims_address_does_not_stop_publication() {
+    assert_free_of(&[Fault::Stopped], &revoked_key_among_three("s"));
+}
+
+/// The manual's steps for two chains. Returns what goes wrong once the periods from this one on are void.
+fn after_voiding(mut world: World, first: Period) -> Faults {
+    assert!(judge(&mut world).contains_key(&Fault::Stopped));
+    let (last, _) = *world.record.documents.keys().next_back().unwrap();
+    let void = vec![VoidPeriods { first, last }];
+    world.net = TestNetwork::with(GENESIS, PERIOD, |file| file.void = void);
+    let mut kept = std::mem::take(&mut world.record).documents;
+    kept.retain(|(period, _), _| *period < first);
+    kept.values().for_each(|it| world.record.published(it));
+    for host in FOUNDERS.iter() {
+        let host = &mut world.hosts[host];
+        let is_archived = |it: &&Document| host.published.contains_key(&it.period());
+        let archived = kept.values().rfind(is_archived).or(kept.values().next());
+        (host.node, host.newest) = (None, archived.cloned());
+    }
+    world.wait_until(world.time + PERIOD / 2);
+    world.make(one_move("heal -"));
+    let faults = judge(&mut world);
+    let newest = world.hosts[4].newest.as_ref().unwrap();
+    assert!(newest.body().revocations().any(|it| it.seat == Seat(0)));
+    faults
+}
+
+#[test]
+fn they_publish_again_once_that_thiefs_periods_are_void() {
+    let world = after(&revoked_key_among_three("s"));
+    assert_eq!(after_voiding(world, Period(25)), Faults::new());
+}
+
+/// Another operator publishes the revocation, and seat 0 gets its new key only after the heal.
+#[test]
+fn that_thief_does_neither_if_its_victim_stays_out_until_six_others_have_the_revocation() {
+    let script = revoked_key_among_three("s").replace("revoke 0", "report 1 0");
+    assert_free_of(&[Fault::TwoDocuments, Fault::Stopped], &script);
+}
+
+#[test]
+fn three_that_are_cut_off_make_no_second_document_once_one_is_given_the_revocation() {
+    let script = revoked_key_among_three("s; 6 -20000 report 4 0");
+    assert_free_of(&[Fault::TwoDocuments, Fault::Stopped], &script);
+}
+
+#[test]
+fn control_the_liars_without_that_key_do_neither() {
+    let faults = [Fault::TwoDocuments, Fault::Stopped];
+    assert_free_of(&faults, &revoked_key_among_three("-"));
+}
+
+/// Seats 4 and 5 are cut off, while five documents revoke the first keys of seats 0 and 1. Then the liars and
+/// these keys show those two a proposal that is no merge, and vouch for it. It revokes all keys of seats 2, 3 and 6.
+///
+/// The liars and these thieves answer pings meanwhile. Returns the document, if the two sign it.
+fn invented_document(stolen: &[u8], thieves: &str) -> (World, Option<UnverifiedDocument>) {
+    let mut world = after(&format!(
+        "start 19; 1 -20000 cut 45; 1 -20000 first 01236; 1 -20000 revoke 01; 6 -20000 first -
+        6 -20000 second 45; 6 -20000 hide 45 63; 6 -20000 forget AB; 6 -20000 steal {thieves}"
+    ));
+    world.tap = Some(Vec::new());
+    world.wait_until(world.cut(6) + Duration::from_secs(1));
+    let (net, period, parent) = (world.net.clone(), Period(25), Period(19));
+    let mut body = net.body(
+        period,
+        world.hosts[0].newest.as_ref(),
+        vec![testing::entry(666)],
+    );
+    (body.keys.iter_mut())
+        .filter(|it| [2, 3, 6].contains(&it.seat.0))
+        .for_each(|it| {
+            (it.revoked_below, it.revoked_since) = (u32::MAX, body.height);
+        });
+    let document = UnverifiedDocument::new(body, Vec::new());
+    let digest = document.digest();
+    let by_all = |topic, subject| {
+        let claim = Claim {
+            topic,
+            epoch: Epoch(0),
+            period,
+            subject,
+        };
+        let sign =
+            |seat: &u8| claim.sign(&net.network, &net.signers[usize::from(*seat)], Seat(*seat));
+        Vec::from_iter(stolen.iter().chain(&[7, 8]).map(sign))
+    };
+    let with_honest = |world: &World, mut all: Vec<Signed>| {
+        let topic = all[0].claim.topic;
+        let said = world.tap.iter().flatten().filter_map(|it| match it {
+            Message::Vote(vote) => Some(vote.signed),
+            Message::Claim(signed) => Some(*signed),
+            _ => None,
+        });
+        all.extend(said.filter(|it| {
+            (it.claim.topic, it.claim.period) == (topic, period) && [4, 5].contains(&it.seat().0)
+        }));
+        all.sort_by_key(Signed::seat);
+        all.dedup();
+        all
+    };
+    let proposal = Proposal {
+        signed: by_all(Topic::Proposal(View::FIRST), digest)[stolen.len()],
+        votes: with_honest(&world, by_all(Topic::Vote { parent }, Digest::default())),
+        justification: None,
+    };
+    for host in [4, 5] {
+        tell(&mut world, host, Message::Propose(proposal.clone()));
+    }
+    for (topic, subject) in [
+        (
+            Topic::Vouch(View::FIRST),
+            Digest::of_value(&(digest, parent)),
+        ),
+        (Topic::Prepare(View::FIRST), digest),
+        (Topic::Commit(View::FIRST), digest),
+    ] {
+        for signed in by_all(topic, subject) {
+            for host in [4, 5] {
+                tell(&mut world, host, Message::Claim(signed));
+            }
+        }
+        world.wait_until(world.time + Duration::from_millis(200));
+    }
+    let signatures = with_honest(&world, by_all(Topic::Document, digest));
+    let signatures = Vec::from_iter(signatures.iter().map(|it| it.endorsement));
+    let is_signed = signatures.len() >= 6;
+    (
+        world,
+        is_signed.then(|| document.with_signatures(signatures)),
+    )
+}
+
+fn assert_nothing_is_invented(thieves: &str) {
+    let (world, document) = invented_document(&[0, 1], thieves);
+    let taken = document.map(|it| world.net.trust().verify(it).map(|it| it.period()));
+    assert_eq!(taken, None, "what a new client makes of it");
+}
+
+#[test]
+fn two_finally_revoked_keys_get_no_honest_signature_on_an_invented_document() {
+    assert_nothing_is_invented("st 1");
+}
+
+#[test]
+#[should_panic(expected = "what a new client makes of it")] // Four false vouches.
+fn two_thieves_at_their_victims_addresses_get_no_honest_signature_on_an_invented_document() {
+    assert_nothing_is_invented("st");
+}
+
+#[test]
+fn control_one_such_key_gets_none() {
+    assert!(invented_document(&[0], "st").1.is_none());
+}
+
+/// It passes today. It fails under a rule that asks for only four signatures by keys not known to be revoked.
+#[test]
+fn control_those_who_know_of_the_revocations_refuse_that_document() {
+    let (mut world, document) = invented_document(&[0, 1], "st");
+    let document = document.unwrap();
+    let mut client = world.net.trust();
+    client.learn(world.hosts[2].newest.as_ref().unwrap());
+    let client_takes = client.verify(document.clone()).is_ok();
+    (FOUNDERS.iter()).for_each(|host| world.give(host, Input::Document(document.clone())));
+    let is_it = |it: &Document| it.digest() == document.digest();
+    let informed = [0, 1, 2, 3, 6].map(|host| world.hosts[host].newest.as_ref().is_some_and(is_it));
+    world.make(one_move("heal -"));
+    let afterwards = judge(&mut world);
+    assert_eq!(
+        (client_takes, informed),
+        (false, [false; 5]),
+        "{afterwards:#?}"
+    );
+}
+
+/// Seat 0 has voted when its key is revoked, and gets the next as it becomes one of six.
+#[test]
+fn one_of_the_last_six_that_revokes_its_key_after_its_vote_costs_no_period() {
+    let script = "start 23; 1 0 alone 012; 1 0 first -; 2 0 report 0; 3 4355 heal 4";
+    assert_free_of(&[Fault::RoundLost], script);
+}
