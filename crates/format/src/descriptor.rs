@@ -138,6 +138,10 @@ impl SignedDescriptor {
             family_proof,
             ..
         } = &self.descriptor;
+        let mut keys = [profile.identity].into_iter().chain(profile.family);
+        if keys.any(|key| key.has_small_order()) {
+            return None;
+        }
         let statement = network.statement(Purpose::Descriptor, Period(0), self.digest);
         let own = (profile.identity, statement, self.signature);
         match (profile.family, family_proof) {

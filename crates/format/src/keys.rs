@@ -171,6 +171,11 @@ impl PublicKey {
         Fingerprint(std::array::from_fn(|index| self.0[index]))
     }
 
+    /// Whether it is one of the few points for which anybody can sign by ZIP 215, with no secret.
+    pub(crate) fn has_small_order(&self) -> bool {
+        ed25519_dalek::VerifyingKey::from_bytes(&self.0).is_ok_and(|key| key.is_weak())
+    }
+
     /// Whether this key signed the statement: by the equation without the cofactor, with neither
     /// the key nor the signature's point of small order. Under a looser rule, one liar could sign a
     /// document that this code takes and other verifiers refuse.

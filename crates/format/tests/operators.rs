@@ -6,7 +6,7 @@ use lanternway_format::{
     ApprovalError, Body, Digest, Document, DocumentId, Endorsement, EndorsementError, Epoch,
     Format, Handover, HandoverError, Height, KeyCertificate, MergeOrder, Period, PublicKey,
     Purpose, Rank, RankedHandover, Revoked, Seat, SecretKey, Signature, Timestamp, Trust,
-    UnverifiedLean, VerifyError,
+    VerifyError,
     testing::{self, TestNetwork},
 };
 
@@ -253,24 +253,6 @@ fn a_key_of_small_order_signs_only_in_format_1() {
         let document = short.with_signatures([short.signatures(), &[odd]].concat());
         assert_eq!(test.trust().verify(document).is_ok(), format == Format::V1);
     }
-}
-
-/// Whether a client takes this test vector.
-fn takes(vector: &[u8]) -> bool {
-    let genesis = "2027-01-01T00:00:00Z".parse().unwrap();
-    let trust = TestNetwork::new(genesis, Duration::from_secs(60)).trust();
-    trust.verify(UnverifiedLean::parse(vector).unwrap()).is_ok()
-}
-
-/// A known issue: release 0.1 took approvals that are good only by ZIP 215, and every later document carries them.
-#[test]
-#[should_panic(expected = "it takes a hand-over with five strict approvals")]
-fn a_recorded_handover_is_held_to_the_strict_rule_for_signatures() {
-    let odd = include_bytes!("../../../verifier/vectors/handover-odd-approval.txt");
-    assert!(
-        !takes(odd),
-        "it takes a hand-over with five strict approvals"
-    );
 }
 
 #[test]

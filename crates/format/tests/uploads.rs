@@ -2,7 +2,8 @@ use std::time::Duration;
 
 use lanternway_format::{
     BatchHeader, DescriptorError, Digest, EndorsementError, Epoch, Height, MAX_DESCRIPTOR_BYTES,
-    Period, Receipt, ReceiptError, Revoked, Seat, SignedDescriptor, Stamp, Timestamp,
+    Period, PublicKey, Receipt, ReceiptError, Revoked, Seat, Signature, SignedDescriptor, Stamp,
+    Timestamp,
     admission::{self, AdmissionError, MAX_DATE_ERROR},
     testing::{self, TestNetwork},
 };
@@ -218,4 +219,25 @@ fn a_descriptor_knows_its_version_and_goes_by_revision_and_then_by_the_smaller_d
         new.precedence(),
         (revision, std::cmp::Reverse(new.digest()))
     );
+}
+
+#[test]
+fn nobody_signs_a_descriptor_or_joins_a_family_without_a_secret_key() {
+    let test = network();
+    // By ZIP 215, the neutral point and a zero are a signature on anything under a key of small order.
+    let mut forged = Signature([0; 64]);
+    forged.0[0] = 1;
+    let (neutral, of_order_4) = (*forged.0.first_chunk().unwrap(), [0; 32]);
+    for key in [neutral, of_order_4].map(PublicKey) {
+        let [mut own, mut member] = [1, 1].map(|number| testing::descriptor(number, GENESIS));
+        own.profile.identity = key;
+        (member.profile.family, member.family_proof) = (Some(key), Some(forged));
+        let own = own.sign_with(&test.network, |_| forged);
+        let member = member.sign(&test.network, &testing::key("relay", 1));
+        let refusal = || Err(DescriptorError::Signature);
+        assert_eq!(
+            SignedDescriptor::verify_each(&[&own, &member, &descriptor(&test)], &test.network),
+            [refusal(), refusal(), Ok(())]
+        );
+    }
 }
