@@ -14,7 +14,7 @@ And for a key of small order, anybody can sign. Each place was tried for both.
 **Fix.** A descriptor whose identity or family key has small order is refused. No key that was made from a secret is one. Stored certificates aren't checked again, so they still open.
 
 **Tests.** `nobody_signs_a_descriptor_or_joins_a_family_without_a_secret_key`. For the other two rows, `a_descriptor_of_version_1_is_taken_neither_from_a_relay_nor_from_a_peer`, `the_looser_rule_lets_nobody_accept_for_another_seat`
-and `an_approval_that_is_good_only_by_zip_215_is_taken_from_no_operator_peer_or_vote`, which passed without any change.
+and `an_approval_that_is_good_only_by_zip_215_is_taken_from_no_operator_peer_or_vote`. Those two rows needed no fix.
 
 They replace two tests that were expected to fail, `every_certificate_is_held_to_the_strict_rule_for_signatures` and `a_recorded_handover_is_held_to_the_strict_rule_for_signatures`. Those asked that the very bytes be refused
 which release 0.1 may have stored, and which two other tests require to be taken.

@@ -9,15 +9,20 @@ commit, so the old committee can't decide.
 **Fix.** A member whose journal covers the open round, and shows no commit, releases it too:
 
 - at once if four have, since the old committee then has no quorum;
-- after the deadline if three have, or if any have and fewer than six others have voted.
+- if any has, once the round has shown that it lacks six honest members. That is 8.5 s after the cut if fewer than six others have voted, and 19 s after it otherwise, at a period of a minute.
 
-Before the deadline the liars' own releases therefore end no round. The model of hand-overs now tells a vote from a commit, and fails if a pledge may cover a commit. The
-simulator's check that nobody acts in a released round counts commits, and anything said after the release.
+So the liars' own releases end no round that six honest members would finish. The model of hand-overs now tells a vote from a commit, and fails if a pledge may cover a commit. It allows a pledge at any time, so the waits don't touch promise 1.
+The simulator's check that nobody acts in a released round counts commits, and anything said after the release.
+
+The first form waited for the deadline, and then wanted three releases or too few voters. Two releases beside silent liars were then always late, and liars that voted and stalled still cost the period.
+The deadline was the wrong measure: votes are due long before it, and at a period of an hour a whole round is too.
 
 **Tests.** `a_handover_that_four_or_five_have_released_loses_no_period`, `a_handover_that_three_of_eight_have_released_loses_no_period`,
-`a_handover_that_one_or_two_of_the_last_six_have_released_loses_no_period`, and `two_that_return_just_after_a_hand_overs_cut_cost_no_period`. All four seeds pass.
+`a_handover_that_one_or_two_of_the_last_six_have_released_loses_no_period`, `a_handover_that_two_have_released_beside_silent_liars_is_on_time`,
+`a_handover_that_two_have_released_loses_no_period_to_liars_that_vote_and_stall`, and `two_that_return_just_after_a_hand_overs_cut_cost_no_period`. All four seeds passed.
 
-**Cost.** A round that is past its deadline can be ended by three releases while some have committed in it.
+**Cost.** A round that is late can be ended by one release while some have committed in it.
 
-**What is left.** The period is late if fewer than four had released it. It is still lost if liars help some members to commit while others that have released are cut off, or if one or two have
-released and the liars vote and then stall. Carrying locks into the new committee would close that, and changes the argument for promise 1.
+**What is left.** Liars that vote and stall still make that period late, if it is a minute long: `a_handover_that_two_have_released_is_on_time_beside_liars_that_vote_and_stall` is expected to fail. To the five, the run looks like
+one in which the two that released are the liars, and three leaders are bad. The period is still lost if liars help some members to commit while others that have released are cut off.
+Carrying locks into the new committee would close that, and changes the argument for promise 1.

@@ -377,20 +377,24 @@ fn handover_cut_off_beside_liars(pledgers: u8, liars_vote: bool) -> Option<Durat
     nine.served_after(SEVEN, ROUND + 2)
 }
 
-/// A known issue: fewer than four releases end the old committee's round only after its deadline.
 #[test]
-#[should_panic(expected = "it is late")]
 fn a_handover_that_two_have_released_beside_silent_liars_is_on_time() {
     let time = handover_cut_off_beside_liars(2, false).unwrap();
     assert!(time <= DEADLINE, "it is late, after {time:?}");
 }
 
-/// A known issue: the five can't tell that the liars' votes will lead to nothing, so they never leave the round.
 #[test]
-#[should_panic(expected = "the period is lost")]
 fn a_handover_that_two_have_released_loses_no_period_to_liars_that_vote_and_stall() {
     let time = handover_cut_off_beside_liars(2, true);
     assert!(time.is_some(), "the period is lost");
+}
+
+/// A known issue: the five can't tell that the liars' votes will lead to nothing, until a whole round's time has passed.
+#[test]
+#[should_panic(expected = "it is late")]
+fn a_handover_that_two_have_released_is_on_time_beside_liars_that_vote_and_stall() {
+    let time = handover_cut_off_beside_liars(2, true).unwrap();
+    assert!(time <= DEADLINE, "it is late, after {time:?}");
 }
 
 #[test]

@@ -6,6 +6,9 @@ use lanternway_format::{Period, Seat, Timestamp};
 use super::consents::Consents;
 use crate::context::Context;
 
+/// How long six honest members may need to decide, with slow clocks and three bad leaders.
+const VIEWS_IN_A_ROUND: u32 = 6;
+
 /// How far an authority has come in its rounds.
 pub(crate) struct Standing {
     /// The first round that it can't have taken part in.
@@ -50,15 +53,17 @@ fn first_in_time(cx: &Context, consents: &Consents, earliest: Period) -> Period 
 /// Whether so many have left the open round that only the new committee is likely to finish it.
 ///
 /// Four releases leave the old committee without a quorum. Fewer may be the liars', who must not be able
-/// to end a round that would be on time. After the deadline we follow three, since one is honest, or any
-/// that leave fewer than six voters.
+/// to end a round that six honest members would finish. So we follow those only once the round has shown that
+/// it has no such six: their votes would have come by now, or they would have decided.
 fn is_abandoned(cx: &Context, consents: &Consents, period: Period, voters: &[Seat]) -> bool {
     let gone = Vec::from_iter(consents.releasers(period));
     let left = voters.iter().filter(|seat| !gone.contains(seat)).count();
-    let is_stuck =
-        gone.len() > cx.committee.liars() || !gone.is_empty() && left < cx.committee.quorum();
+    let patience = match left < cx.committee.quorum() {
+        true => cx.network().schedule().skew() + cx.timing.view,
+        false => VIEWS_IN_A_ROUND * cx.timing.view,
+    };
     gone.len() >= surely_one_good(cx)
-        || is_stuck && cx.now.wall >= cx.network().schedule().deadline(period)
+        || !gone.is_empty() && cx.now.wall >= late_opening(cx, period) + patience
 }
 
 /// So many members include one of any quorum.

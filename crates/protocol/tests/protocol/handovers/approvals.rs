@@ -1,8 +1,10 @@
 //! Operators approve a hand-over, and may replace it until a document names it.
 
-use lanternway_format::{ApprovalError, Epoch, Handover, HandoverError, Period};
+use lanternway_format::{
+    ApprovalError, Epoch, Handover, HandoverError, Period, testing::TestNetwork,
+};
 use lanternway_protocol::{
-    Event, Input, Message, Offence,
+    Event, EvidenceError, Input, Message, Offence,
     StoragePlace::{Disk, Journal},
 };
 
@@ -31,6 +33,77 @@ pub fn a_handover_and_its_rank_each_need_six_approvals() {
     assert_eq!(linked(&rig), Some(Epoch(0)));
     assert_eq!(install(&mut rig, &good), Ok(()));
     assert_eq!(linked(&rig), Some(Epoch(1)));
+}
+
+/// Documents carry approvals that release 0.1 took by ZIP 215. No new one can get into a document.
+#[test]
+fn an_approval_that_is_good_only_by_zip_215_is_taken_from_no_operator_peer_or_vote() {
+    let net = TestNetwork::new("2027-01-01T00:00:00Z".parse().unwrap(), PERIOD);
+    let vector = include_str!("../../../../../verifier/vectors/handover-odd-approval.txt");
+    let line = vector.lines().find_map(|it| it.strip_prefix("handover "));
+    let odd: Handover = line.unwrap().parse().unwrap();
+    assert!(
+        net.trust()
+            .extended_as_recorded(std::slice::from_ref(&odd))
+            .is_ok()
+    );
+    let bad = HandoverError::Approvals(ApprovalError::BadApproval(name(0)));
+
+    let mut rig = Rig::stopped_in(net, START, |_| {}).started();
+    let ranked = rig.approved(odd.clone(), 0);
+    assert_eq!(install(&mut rig, &ranked), Err(bad.clone().into()));
+    assert_eq!(
+        rig.hear(1, Message::Approved(ranked.clone())),
+        Err(bad.clone().into())
+    );
+    for seats in [1..=1, 1..=6] {
+        let [confirmations, releases] =
+            [Confirmation, Release].map(|topic| claims(&rig, topic, &odd, seats.clone(), ROUND));
+        assert_eq!(
+            hear(&mut rig, &odd, confirmations, releases),
+            Err(bad.clone().into())
+        );
+    }
+    rig.wait_for_cut();
+    let refusal = Err(EvidenceError::Handover(bad).into());
+    let naming = rig.vote(1, |vote| vote.next_handover = Some(odd.clone()));
+    assert_eq!(rig.hear(1, Message::Vote(naming)), refusal);
+
+    // Nor can a vote in the new committee swap it for the good approval.
+    let mut good = odd.clone();
+    good.approve(rig.net.network.id(), Seat(0), &rig.net.identities[0]);
+    hear_confirmations(&mut rig, &good, 1..=6);
+    hear_releases(&mut rig, &good, 1..=6, ROUND);
+    let mut swapping = rig.vote(2, |vote| vote.handover = Some(odd));
+    let epoch = Epoch(1);
+    swapping.signed = rig.sign(
+        2,
+        Claim {
+            epoch,
+            ..swapping.signed.claim
+        },
+    );
+    assert_eq!(rig.hear(2, Message::Vote(swapping)), refusal);
+}
+
+/// Release 0.1 pledged as soon as it had a hand-over, and gave it no rank.
+#[test]
+fn its_vote_carries_a_handover_that_only_two_peers_have_pledged_to_unless_one_has_a_rank() {
+    for is_withdrawn in [false, true] {
+        let mut rig = Rig::new();
+        let handover = rig.handover(ROUND, 0).handover;
+        let [confirmations, releases] =
+            [Confirmation, Release].map(|topic| claims(&rig, topic, &handover, 1..=2, ROUND));
+        hear(&mut rig, &handover, confirmations, releases).unwrap();
+        if is_withdrawn {
+            let distant = rig.handover(1_000_000, 0);
+            install(&mut rig, &distant).unwrap();
+        }
+        rig.wait_for_cut();
+        let carried = (!is_withdrawn).then_some(handover);
+        assert_eq!(rig.opened_vote().next_handover, carried);
+        assert_eq!(own(&rig, Confirmation), None);
+    }
 }
 
 #[test]

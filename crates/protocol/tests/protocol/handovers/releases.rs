@@ -41,6 +41,11 @@ fn the_old_committee_votes_two_skews_late_in_a_period_whose_handover_has_not_sta
     let handover = rig.handover(ROUND + 1, 0).handover;
     publish_naming(&mut rig, &handover);
     rig.wait_for_cut();
+    assert!(rig.has_voted(), "only this round can make the naming final");
+    rig.wait_for_cut();
+    rig.assert_after(2 * SKEW, Rig::has_voted);
+    rig.pass(1);
+    rig.wait_for_cut();
     rig.assert_after(2 * SKEW, Rig::has_voted);
 }
 
@@ -73,20 +78,29 @@ fn it_says_no_more_in_a_round_that_it_has_left_after_its_vote() {
 }
 
 #[test]
-fn after_the_deadline_it_follows_three_releases_or_any_that_leave_too_few_voters() {
-    for (releases, voters, follows) in [(3, 8, true), (2, 7, false), (2, 6, true), (1, 5, true)] {
+fn it_follows_fewer_than_four_releases_once_six_others_should_have_voted_or_decided() {
+    let (voted, decided) = (3 * SKEW + VIEW, 2 * SKEW + 6 * VIEW);
+    for (releases, voters, time) in [
+        (3, 8, decided),
+        (2, 7, decided),
+        (2, 6, voted),
+        (1, 5, voted),
+    ] {
         let (mut rig, handover) = pledged(std::time::Duration::ZERO);
         rig.hear_votes(1..=voters);
         hear_releases(&mut rig, &handover, 1..=releases, ROUND);
-        rig.wait(DEADLINE - INSTANT);
-        assert_eq!(released(&rig), Some(ROUND + 1));
+        rig.wait(time - INSTANT);
+        assert_eq!(released(&rig), Some(ROUND + 1), "{releases} {voters}");
         rig.wait(RESEND);
-        assert_eq!(
-            released(&rig) == Some(ROUND),
-            follows,
-            "{releases} {voters}"
-        );
+        assert_eq!(released(&rig), Some(ROUND), "{releases} {voters}");
     }
+}
+
+#[test]
+fn it_leaves_no_open_round_that_nobody_has_released() {
+    let (mut rig, _) = pledged(std::time::Duration::ZERO);
+    rig.wait(PERIOD - SKEW);
+    assert_eq!(released(&rig), Some(ROUND + 1));
 }
 
 #[test]
