@@ -206,6 +206,11 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A revocation that was passed over stopped publication for good](a-passed-over-revocation-stopped-publication.md).
 - [A refused document that only two of six held stopped publication](a-refused-document-with-two-holders.md).
 - [A finally revoked key is a third liar to those who never heard of it](a-revoked-key-among-those-who-never-heard.md).
+- [Two chains stopped publication, and operators had no way out](two-chains-had-no-way-out.md).
+- [A committee that was divided between two hand-overs could never hand over](a-committee-divided-between-two-hand-overs.md).
+- [Liars can keep the document that they complete](liars-can-keep-the-document-that-they-complete.md).
+- [What the looser rule for signatures let pass](a-descriptor-needed-no-secret-key.md).
+- [A hand-over of release 0.1 that only two had kept them out for good](a-hand-over-of-0-1-that-only-two-had.md).
 - [An old document could make an authority refuse every true one](an-old-document-that-revoked-every-seat.md).
 - [Each restart raised a false alarm about a revocation](a-false-alarm-about-a-revocation.md).
 - [Rival confirmations of a hand-over stopped publication for good](rival-confirmations-stopped-publication.md).
@@ -241,7 +246,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A program at a peer's old address won every race](an-old-address-won-every-race.md)
 - [A slow peer with two addresses was never linked](a-slow-peer-with-two-addresses.md)
 - [A journaled body could not be read after a restart](a-journaled-body-lost-its-base.md)
-- [An overdue hand-over makes the worst round late](an-overdue-hand-over-makes-the-worst-round-late.md)
+- [An overdue hand-over made the worst round late](an-overdue-hand-over-makes-the-worst-round-late.md)
 
 ### The merge and the votes
 
