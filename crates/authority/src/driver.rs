@@ -139,6 +139,7 @@ impl Driver {
                     self.links.set_closed(matches!(event, Event::Displaced));
                     ordered.push(action);
                 }
+                Action::Event(Event::Number(number)) => self.links.set_number(number),
                 Action::Event(event) => self.take_event(event),
                 Action::Store { .. }
                 | Action::Send { .. }

@@ -14,15 +14,15 @@ use tokio::{
     io::{AsyncRead, AsyncReadExt as _, AsyncWrite, AsyncWriteExt as _},
     net::{TcpListener, TcpStream},
     sync::watch,
-    time::timeout,
+    time::{Instant, timeout},
 };
 use tokio_util::sync::CancellationToken;
 use tracing::debug;
 
 use super::{
     credential::Credential,
-    frame::{FRAME_HEADER_BYTES, LANES, MESSAGE_OVERHEAD_BYTES},
-    shared::{Channel, INBOUND_BUDGET_BYTES, Shared},
+    frame::{FRAME_HEADER_BYTES, KEEPALIVE_INTERVAL, LANES, MESSAGE_OVERHEAD_BYTES, OUTRANKED},
+    shared::{Channel, INBOUND_BUDGET_BYTES, Inbound, Shared},
 };
 use crate::inbox::Source;
 
@@ -67,6 +67,7 @@ async fn admit(socket: TcpStream, shared: Arc<Shared>) -> io::Result<()> {
             .cloned()
     });
     let channel = channel.ok_or_else(|| io::Error::other("it names an unknown lane"))?;
+    let number = connection.read_u128().await?;
 
     // A new connection replaces the old one. So a revoked key must be refused here, or its thief could keep
     // dialling to cut off the owner, who could then never deliver the revocation.
@@ -75,11 +76,23 @@ async fn admit(socket: TcpStream, shared: Arc<Shared>) -> io::Result<()> {
         return Err(io::Error::other("its owner has revoked its signing key"));
     }
 
-    let replaced = CancellationToken::new();
-    *channel.inbound.lock().expect("no holder panics") = Some(replaced.clone().drop_guard());
+    let (replaced, heard) = (CancellationToken::new(), watch::Sender::new(Instant::now()));
+    let inbound = Inbound {
+        number,
+        serial: key.serial,
+        heard: heard.subscribe(),
+        _open: replaced.clone().drop_guard(),
+    };
+    if !take_lane(&channel, inbound) {
+        connection.write_u64(OUTRANKED).await?;
+        connection.shutdown().await?;
+        // Closing with its frames unread would reset the connection, perhaps before it has read that.
+        tokio::io::copy(&mut connection, &mut tokio::io::sink()).await?;
+        return Err(io::Error::other("a newer host of its seat is linked"));
+    }
     tokio::spawn(async move {
         let error = tokio::select! {
-            Err(error) = receive(connection, &channel, &shared) => error,
+            Err(error) = receive(connection, &channel, &shared, &heard) => error,
             error = shared.disowned(credential) => error,
             () = replaced.cancelled() => return,
         };
@@ -88,15 +101,32 @@ async fn admit(socket: TcpStream, shared: Arc<Shared>) -> io::Result<()> {
     Ok(())
 }
 
+/// Returns false if a newer host of the same seat keeps the lane.
+fn take_lane(channel: &Channel, new: Inbound) -> bool {
+    let mut inbound = channel.inbound.lock().expect("no holder panics");
+    // A host that dies may close nothing, and a thief may claim any number.
+    let is_kept = inbound.as_ref().is_some_and(|old| {
+        old.number > new.number
+            && old.heard.has_changed().is_ok()
+            && old.heard.borrow().elapsed() < 2 * KEEPALIVE_INTERVAL
+            && old.serial >= channel.revoked_below.load(Relaxed)
+    });
+    if !is_kept {
+        *inbound = Some(new);
+    }
+    !is_kept
+}
+
 async fn receive(
     connection: Connection,
     channel: &Channel,
     shared: &Shared,
+    heard: &watch::Sender<Instant>,
 ) -> io::Result<Infallible> {
     let (reader, writer) = tokio::io::split(connection);
     let read_bytes = watch::Sender::new(0);
     tokio::select! {
-        failed = read_frames(reader, channel, shared, &read_bytes) => failed,
+        failed = read_frames(reader, channel, shared, &read_bytes, heard) => failed,
         failed = acknowledge(writer, channel, read_bytes.subscribe()) => failed,
     }
 }
@@ -106,9 +136,11 @@ async fn read_frames(
     channel: &Channel,
     shared: &Shared,
     read_bytes: &watch::Sender<u64>,
+    heard: &watch::Sender<Instant>,
 ) -> io::Result<Infallible> {
     let mut reader = pin!(reader);
     let count = |bytes: usize| {
+        heard.send_replace(Instant::now());
         read_bytes.send_modify(|total| *total += bytes as u64);
         channel
             .traffic

@@ -34,7 +34,7 @@ use tracing::{info, warn};
 
 use super::{
     credential::{Credential, Refusal},
-    frame::{FRAME_HEADER_BYTES, LANES},
+    frame::{FRAME_HEADER_BYTES, KEEPALIVE_INTERVAL, LANES, OUTRANKED},
     shared::{Channel, Shared},
 };
 use crate::inbox::Source;
@@ -56,7 +56,8 @@ const HANDSHAKE_TIME: Backoff = Backoff::new(Duration::from_secs(2), Duration::f
 /// How long we go on reading after a write has failed.
 const LAST_WORDS_TIME: Duration = Duration::from_millis(50);
 
-const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
+/// How long a host waits before it asks again whether a newer one is still there.
+const OUTRANKED_WAIT: Duration = Duration::from_secs(1);
 
 /// A peer that is down is named in the log at most this often.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(60);
@@ -101,6 +102,9 @@ pub(super) async fn maintain(
             Err(error) => {
                 dialler.complain(&error);
                 dialler.unfinished = None;
+                if channel.calls_us_outranked.load(Relaxed) {
+                    sleep(OUTRANKED_WAIT).await;
+                }
                 dialler.dial().await
             }
         };
@@ -307,7 +311,7 @@ async fn send_on(
     let (reader, writer) = tokio::io::split(connection);
     let mut reading = pin!(read_acknowledgements(reader, channel, progress));
     let error = tokio::select! {
-        Err(error) = write_frames(writer, channel, progress) => {
+        Err(error) = write_frames(writer, channel, shared, progress) => {
             // A peer that refuses our key says why and hangs up, and a write may be the first to notice.
             let said = timeout(LAST_WORDS_TIME, reading).await.ok().and_then(Result::err);
             said.filter(|said| tls_cause(said).is_some()).unwrap_or(error)
@@ -325,6 +329,7 @@ async fn send_on(
 async fn write_frames(
     writer: impl AsyncWrite,
     channel: &Channel,
+    shared: &Shared,
     progress: &watch::Sender<Progress>,
 ) -> io::Result<Infallible> {
     let mut writer = pin!(BufWriter::with_capacity(4096, writer));
@@ -332,6 +337,8 @@ async fn write_frames(
     writer
         .write_u8(lane.expect("every lane is listed") as u8)
         .await?;
+    let number = *shared.number.lock().expect("no holder panics");
+    writer.write_u128(number).await?;
     loop {
         let next = channel.outbox().start_next();
         let Some(message) = next else {
@@ -363,6 +370,12 @@ async fn read_acknowledgements(
     loop {
         let stream_bytes = reader.read_u64().await?;
         channel.calls_us_revoked.store(false, Relaxed);
+        (channel.calls_us_outranked).store(stream_bytes == OUTRANKED, Relaxed);
+        if stream_bytes == OUTRANKED {
+            return Err(io::Error::other(
+                "it is linked to a newer host of this seat",
+            ));
+        }
         {
             let mut outbox = channel.outbox();
             let delivered = outbox.acknowledge(stream_bytes);

@@ -1,11 +1,15 @@
 //! Links between authorities.
 //!
 //! An authority dials each peer once for each [`Lane`], and sends only on connections that it
-//! dialled. After TLS, the dialler writes one byte that names the lane, then frames: a length in
-//! four big-endian bytes and a message. An empty frame keeps an idle link open. The listener writes
+//! dialled. After TLS, the dialler writes one byte that names the lane, and sixteen with its host's
+//! number, then frames: a length in four big-endian bytes and a message.
+//! An empty frame keeps an idle link open. The listener writes
 //! back, in eight big-endian bytes, how much of the frames it has read.
 //!
 //! Those acknowledgements tell a dead link from a slow one, and cost nothing while it is idle.
+//!
+//! A new connection replaces the lane's last, unless that is alive and has a higher number. Peers may all be
+//! dialling the newer host of a seat, and then only this refusal can tell the older one.
 
 mod accept;
 mod credential;
@@ -26,7 +30,7 @@ use std::{
 use bytes::Bytes;
 use lanternway_format::{Epoch, Network, PublicKey, Signer, Trust, Word};
 use lanternway_net::{Clock, Endpoint, Tcp};
-use lanternway_protocol::Lane;
+use lanternway_protocol::{Lane, message::Number};
 use tokio::{net::TcpListener, runtime::Handle, sync::watch, time::Instant};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -72,6 +76,7 @@ impl Links {
             roster: roster.subscribe(),
             inbox,
             channels: Mutex::default(),
+            number: Mutex::default(),
         });
         let listening = runtime.spawn(accept::listen(listener, shared.clone()));
         Ok(Self {
@@ -97,6 +102,12 @@ impl Links {
     /// Closes every link and refuses new ones, or ends that.
     pub fn set_closed(&self, is_closed: bool) {
         self.change_roster(|roster| roster.is_closed = is_closed);
+    }
+
+    /// Gives this host's number with each connection from now on.
+    pub fn set_number(&self, number: Number) {
+        let number = u128::from(number.taken.0) << u64::BITS | u128::from(number.draw);
+        *self.shared.number.lock().expect("no holder panics") = number;
     }
 
     fn change_roster(&self, change: impl FnOnce(&mut Roster)) {
@@ -152,9 +163,17 @@ impl Links {
     /// Whether more peers than can lie refuse our signing key as revoked. After a restore from a backup
     /// nothing else tells us, since documents come over these links.
     pub fn is_refused_as_revoked(&self) -> bool {
+        self.is_said_by_an_honest_peer(|channel| channel.calls_us_revoked.load(Relaxed))
+    }
+
+    /// Whether more peers than can lie refuse us, since a newer host of our seat is linked to them.
+    pub fn is_outranked(&self) -> bool {
+        self.is_said_by_an_honest_peer(|channel| channel.calls_us_outranked.load(Relaxed))
+    }
+
+    fn is_said_by_an_honest_peer(&self, says: impl Fn(&Channel) -> bool) -> bool {
         let liars = self.roster.borrow().trust.committee().liars();
-        let refusing = self.peers_where(|channel| channel.calls_us_revoked.load(Relaxed));
-        refusing.len() > liars
+        self.peers_where(says).len() > liars
     }
 
     fn peers_where(&self, holds: impl Fn(&Channel) -> bool) -> Vec<PublicKey> {

@@ -10,7 +10,10 @@ use std::{
 
 use lanternway_format::{PublicKey, Word};
 use lanternway_protocol::Lane;
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::{
+    sync::{Notify, Semaphore, watch},
+    time::Instant,
+};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 use tokio_util::sync::DropGuard;
 
@@ -39,6 +42,18 @@ pub struct Shared {
     pub roster: watch::Receiver<Roster>,
     pub inbox: Arc<Inbox>,
     pub channels: Mutex<HashMap<(PublicKey, Lane), Arc<Channel>>>,
+    /// This host's number, or 0 if it has none.
+    pub number: Mutex<u128>,
+}
+
+/// A connection that a peer has dialled. Dropping this closes it.
+pub struct Inbound {
+    /// Of the dialler's host, and of its key.
+    pub number: u128,
+    pub serial: u32,
+    /// When something was last read from it. The sender is gone once it has ended.
+    pub heard: watch::Receiver<Instant>,
+    pub _open: DropGuard,
 }
 
 /// One lane to and from one peer. It outlives the connections.
@@ -50,12 +65,13 @@ pub struct Channel {
     pub outbox: Mutex<Outbox>,
     pub outbox_changed: Notify,
     pub inbound_budget: Arc<Semaphore>,
-    /// Replacing it closes the connection that the peer dialled before.
-    pub inbound: Mutex<Option<DropGuard>>,
+    pub inbound: Mutex<Option<Inbound>>,
     /// The serial below which the peer's own credentials have revoked its keys.
     pub revoked_below: std::sync::atomic::AtomicU32,
     /// Whether the peer has refused our signing key as revoked, and has taken nothing from us since.
     pub calls_us_revoked: AtomicBool,
+    /// The same, for a refusal in favour of another host of our seat.
+    pub calls_us_outranked: AtomicBool,
     pub traffic: Arc<Traffic>,
 }
 
@@ -90,6 +106,7 @@ impl Channel {
             inbound: Mutex::default(),
             revoked_below: 0.into(),
             calls_us_revoked: false.into(),
+            calls_us_outranked: false.into(),
             traffic: Arc::default(),
         })
     }

@@ -87,7 +87,9 @@ impl End {
             .connector
             .connect(to.address.ip().into(), socket);
         let mut connection = connecting.await.unwrap();
+        let number = *self.links.shared.number.lock().unwrap();
         let _ = connection.write_u8(lane).await;
+        let _ = connection.write_u128(number).await;
         connection
     }
 
@@ -98,7 +100,7 @@ impl End {
         timeout(PATIENCE, connection.read_u64())
             .await
             .unwrap()
-            .is_ok()
+            .is_ok_and(|read| read != frame::OUTRANKED)
     }
 }
 
@@ -243,6 +245,67 @@ async fn an_authority_learns_from_three_peers_that_its_key_is_revoked_and_not_fr
     peers[0].links.set_members(net.trust(), Epoch(0));
     (restored.links).send(peers[0].identity, Lane::Round, Bytes::from_static(b"ping"));
     until(|| (!restored.links.is_refused_as_revoked()).then_some(())).await;
+}
+
+fn host(net: &TestNetwork, signer: &Signer, taken: u64) -> End {
+    let (end, taken) = (End::start(net, signer), Timestamp(taken));
+    end.links.set_number(Number { taken, draw: 0 });
+    end
+}
+
+#[tokio::test]
+async fn an_old_host_that_no_peer_dials_is_refused_and_told_until_the_newer_one_ends() {
+    let net = network();
+    let [old, new] = [1, 2].map(|taken| host(&net, &net.signers[0], taken));
+    let peers = [1, 2, 3].map(|seat| End::start(&net, &net.signers[seat]));
+    let named = |(seat, peer): (u8, &End)| {
+        (
+            format!("authority{seat}").parse().unwrap(),
+            peer.address.into(),
+        )
+    };
+    let addresses = BTreeMap::from_iter((1..).zip(&peers).map(named));
+    new.links.set_addresses(addresses.clone());
+    for peer in &peers {
+        (new.links).send(peer.identity, Lane::Round, Bytes::from_static(b"new"));
+        assert_eq!(peer.receive().await.1, "new");
+    }
+    old.links.set_addresses(addresses);
+    until(|| old.links.is_outranked().then_some(())).await;
+    (old.links).send(peers[0].identity, Lane::Round, Bytes::from_static(b"old"));
+    (new.links).send(peers[0].identity, Lane::Round, Bytes::from_static(b"new"));
+    assert_eq!(peers[0].receive().await.1, "new");
+    assert_eq!(
+        new.traffic(&peers[0], Lane::Round)
+            .connections
+            .load(Relaxed),
+        1
+    );
+
+    drop(new);
+    assert_eq!(peers[0].receive().await.1, "old");
+    until(|| (!old.links.is_outranked()).then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_higher_number_keeps_no_lane_once_its_host_is_silent_or_its_key_is_revoked() {
+    let net = network();
+    let (peer, (successor, _)) = (End::start(&net, &net.signers[1]), revoke_first_key(&net));
+    let [old, new] = [1, 2].map(|taken| host(&net, &net.signers[0], taken));
+    for is_revoked in [false, true] {
+        let mut held = new.raw_connection(&peer, 0).await;
+        held.write_u32(0).await.unwrap();
+        held.read_u64().await.unwrap();
+        assert!(!old.is_heard_by(&peer).await);
+        if is_revoked {
+            assert!(host(&net, &successor, 1).is_heard_by(&peer).await);
+        } else {
+            tokio::time::pause();
+            tokio::time::advance(2 * frame::KEEPALIVE_INTERVAL).await;
+            tokio::time::resume();
+            assert!(old.is_heard_by(&peer).await);
+        }
+    }
 }
 
 #[tokio::test]

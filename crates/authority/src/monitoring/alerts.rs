@@ -37,6 +37,11 @@ pub fn health(state: &State, linked: &[PublicKey], now: Timestamp) -> Result<Str
         Err("its disk refuses writes".into())
     } else if record.write_lasts() > HUNG_WRITE {
         Err("its disk has not finished a write, and it is silent until then".into())
+    } else if record.is_outranked {
+        Err(
+            "another host has taken its seat, so its peers refuse this one; stop one of the two"
+                .into(),
+        )
     } else if let Some(recovery) = &record.recovery {
         Err(recovery.describe(&record.trust))
     } else if !record.caught_up {

@@ -161,6 +161,7 @@ impl Monitor {
 
     fn status(&self) -> Status {
         self.state.record().is_refused_as_revoked = self.links.is_refused_as_revoked();
+        self.state.record().is_outranked = self.links.is_outranked();
         gather::status(&self.state, &self.links.linked(), self.state.clock.now())
     }
 

@@ -241,6 +241,9 @@ impl Authority {
         let catch_up = CatchUp::new(self.nonces.next(), self.memory.recall());
         self.replace_catch_up(catch_up);
         self.sign_tenure();
+        if let Some(number) = self.memory.number() {
+            self.effects.emit(Event::Number(number));
+        }
     }
 
     fn replace_catch_up(&mut self, mut catch_up: CatchUp) {
