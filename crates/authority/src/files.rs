@@ -183,6 +183,10 @@ impl Files {
             &self.state.network,
         );
         if !path.exists() {
+            if self.order_given.take().is_some() {
+                info!("its merge order was deleted");
+                (self.state.inbox).push(Source::Local, vec![Input::MergeOrder(None)], None);
+            }
             return Ok(());
         }
         let order = merge_order::read(&path, network)?;
@@ -208,7 +212,7 @@ impl Files {
             self.order_given = Some(order.clone());
             self.state
                 .inbox
-                .push(Source::Local, vec![Input::MergeOrder(order)], None);
+                .push(Source::Local, vec![Input::MergeOrder(Some(order))], None);
         }
         Ok(())
     }

@@ -66,7 +66,7 @@ impl World<'_> {
             .iter()
             .cloned()
             .map(Input::Handover)
-            .chain(machine.merge_order.clone().map(Input::MergeOrder))
+            .chain(machine.merge_order.clone().map(Some).map(Input::MergeOrder))
             .collect();
         let role = match plan.liars.contains(host) {
             true => {
@@ -262,7 +262,7 @@ impl World<'_> {
         }
         for host in installers.iter() {
             self.facts.hosts[host].merge_order = Some(order.clone());
-            self.give(host, Duration::ZERO, Input::MergeOrder(order.clone()));
+            self.give(host, Duration::ZERO, Input::MergeOrder(Some(order.clone())));
         }
     }
 

@@ -146,10 +146,11 @@ pub fn peer_port(state: &State, status: &Status) -> Result<(), String> {
         .filter(|peer| peer.identity != status.identity);
     let linked: Vec<_> = others.filter(|peer| peer.connected).collect();
     let patience = Timing::new(state.network.schedule()).ping * STALE_PINGS;
-    // While its disk refuses or holds up writes it asks nothing, so no answer is to be expected.
+    // While its disk refuses or holds up writes it asks nothing, and peers don't answer a revoked key.
     let has_asked = {
         let record = state.record();
         !record.problems.contains_key(STORAGE)
+            && !record.is_refused_as_revoked
             && record.write_lasts() <= SLOW_WRITE
             && record.speaks_since.elapsed() > patience
     };

@@ -201,8 +201,12 @@ fn missed_rounds(newest_first: &[Round], seat: usize) -> usize {
     let mut rounds = (newest_first.iter())
         .filter(|it| it.outcome != Outcome::Void)
         .peekable();
-    // The newest round may be too young to tell.
-    rounds.next_if(|round| !is_missing(round, seat) && !round.seats[seat].signed);
+    // The newest round may be too young to tell. One that can't vote still signs what is decided.
+    rounds.next_if(|round| {
+        let part = &round.seats[seat];
+        let has_voted = part.voted || part.steps_ms.contains_key(&Step::Vote);
+        !(is_missing(round, seat) || has_voted && part.signed)
+    });
     rounds.take_while(|round| is_missing(round, seat)).count()
 }
 

@@ -95,7 +95,7 @@ fn its_own_vote_carries_only_an_order_that_is_good_pending_and_within_its_power(
             })
         });
         let order = order(&rig, version, span, approvals);
-        rig.give(Input::MergeOrder(order)).unwrap();
+        rig.give(Input::MergeOrder(Some(order))).unwrap();
         rig.wait_for_cut();
         let offer = rig.opened_vote().settings.merge;
         assert_eq!(offer.versions, [3, MERGE_VERSION]);
@@ -109,13 +109,23 @@ fn its_own_vote_carries_only_an_order_that_is_good_pending_and_within_its_power(
 }
 
 #[test]
+fn an_order_that_its_operator_has_deleted_is_not_carried() {
+    let mut rig = Rig::new();
+    for order in [Some(order(&rig, MERGE_VERSION, (6, ROUND), 8)), None] {
+        rig.give(Input::MergeOrder(order)).unwrap();
+    }
+    rig.wait_for_cut();
+    assert_eq!(rig.opened_vote().settings.merge.order, None);
+}
+
+#[test]
 fn an_approval_by_one_that_has_left_spoils_no_order_and_counts_for_nothing() {
     let carried = |approvals| {
         let mut rig = Rig::new();
         let mut order = order(&rig, MERGE_VERSION, (6, ROUND), approvals);
         let leaver = lanternway_format::testing::key("leaver", 0);
         order.approve(rig.net.network.id(), Seat(8), &leaver);
-        rig.give(Input::MergeOrder(order)).unwrap();
+        rig.give(Input::MergeOrder(Some(order))).unwrap();
         rig.wait_for_cut();
         let order = rig.opened_vote().settings.merge.order;
         order.map(|order| order.approvals.len())

@@ -185,6 +185,32 @@ fn a_document_that_binds_the_next_to_a_higher_merge_version_says_so() {
     }
 }
 
+#[test]
+fn one_that_signs_and_never_votes_is_not_working_even_just_after_a_document() {
+    let mut scene = Scene::new();
+    let schedule = *scene.net.network.schedule();
+    for period in [PERIOD.next(), PERIOD.next().next()] {
+        scene.now = schedule.cut(period);
+        for (seat, step) in (0..8).map(|seat| (Seat(seat), Step::Vote)) {
+            scene.tell(Event::Step { period, seat, step });
+        }
+        let document = scene.document(period, 0..9, |body| body.voters.truncate(8));
+        scene.state.list.send_replace(Some(document.body().clone()));
+        scene.state.record().add_publication(&document, scene.now);
+    }
+    assert_eq!(scene.status().outlook.working, 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revoked_key_is_not_taken_for_a_closed_port() {
+    let scene = Scene::new();
+    tokio::time::sleep(HOUR).await;
+    for is_revoked in [true, false] {
+        scene.state.record().is_refused_as_revoked = is_revoked;
+        assert_eq!(scene.page().contains("none reaches it"), !is_revoked);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_full_disk_is_not_taken_for_a_closed_port() {
     let scene = Scene::new();
