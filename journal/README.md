@@ -413,3 +413,6 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A hung disk was healthy, and blamed the firewall](a-hung-disk-was-healthy.md).
 - [Going back to 0.3 after one document stopped publication](going-back-after-one-document.md).
 - [A leaver's approval spoiled a merge order in silence](a-leavers-approval-spoiled-an-order.md).
+- [An authority that signed and never voted counted as working](a-signer-that-never-voted-was-working.md).
+- [A revoked key still blamed the peer port](a-revoked-key-still-blamed-the-port.md).
+- [A deleted merge order was carried until a restart](a-deleted-order-was-still-carried.md).
