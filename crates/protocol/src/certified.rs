@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use lanternway_format::{
-    BatchHeader, Body, DescriptorError, Digest, EndorsementError, Epoch, Format, Height,
-    MAX_BATCH_DESCRIPTORS, MAX_BATCH_LEAD, MAX_DESCRIPTOR_BYTES, Period, Revoked, Signature,
-    SignedDescriptor, Trust, binary,
+    BatchHeader, Body, DescriptorError, Digest, Endorsement, EndorsementError, Epoch, Format,
+    Height, MAX_BATCH_DESCRIPTORS, MAX_BATCH_LEAD, MAX_DESCRIPTOR_BYTES, Network, Period, Revoked,
+    Signature, SignedDescriptor, Statement, Trust, binary,
 };
 use lanternway_merge::CERTIFICATE_DOCUMENTS;
 use serde::{Deserialize, Serialize};
@@ -52,6 +52,17 @@ impl Date {
             height: height.before(CERTIFICATE_DOCUMENTS),
             period: Period(period.0.saturating_sub(CERTIFICATE_DOCUMENTS)),
         }
+    }
+
+    /// Whether its batch may have been made on top of a document that is now void. Its height and epoch then
+    /// count that document, and can be ahead of the true ones.
+    ///
+    /// Those who accepted it were to vote next in a void period, or in the one after, and allow a batch some lead.
+    pub(crate) fn may_follow_void(self, network: &Network) -> bool {
+        network.file().void.iter().any(|void| {
+            let last = void.last.0.saturating_add(1 + MAX_BATCH_LEAD);
+            (void.first.0.saturating_sub(MAX_BATCH_LEAD)..=last).contains(&self.period.0)
+        })
     }
 
     /// Whether it is in no way older than the other.
@@ -104,11 +115,7 @@ impl Certified {
 
     /// Checks its acceptances.
     pub(crate) fn verify(&self, trust: &Trust, revoked: Revoked) -> Result<(), CertificateError> {
-        let (network, period) = (trust.network(), self.date.period);
-        let signed = self.certificate.acceptances.iter().map(|acceptance| {
-            let statement = Acceptance::statement(network, period, self.batch, acceptance.mask);
-            (statement, &acceptance.endorsement)
-        });
+        let signed = (self.certificate.acceptances.iter()).map(|it| self.signed(trust, it));
         // Release 0.1 checked acceptances by a looser rule. If four authorities had stamped one with
         // a liar's odd signature and the others now refused it, no six votes could be merged again.
         let format = if self.descriptors.iter().all(SignedDescriptor::is_version_1) {
@@ -120,6 +127,51 @@ impl Certified {
         // So liars can't list a relay that doesn't exist, or that admission would refuse.
         trust.check_quorum_as(format, self.date.epoch, revoked, signed)?;
         Ok(())
+    }
+
+    /// Checks it as the proof of what a vote on a parent of this height names.
+    pub(crate) fn verify_on(&self, trust: &Trust, parent: Height) -> Result<(), CertificateError> {
+        let revoked = revocations_on(parent, self.date.height);
+        match self.verify(trust, revoked) {
+            Err(_) if self.is_of_void_committee(trust, revoked) => Ok(()),
+            verdict => verdict,
+        }
+    }
+
+    /// Whether a committee accepted it that only void documents seated. Its receipts are still owed.
+    ///
+    /// No true document says who its newcomers were, so one acceptance for each hand-over goes unchecked. The rest
+    /// still include an honest one. Our newest committee may be one that is only confirmed, so the one before counts too.
+    fn is_of_void_committee(&self, trust: &Trust, revoked: Revoked) -> bool {
+        let (all, newest) = (&self.certificate.acceptances, trust.committee());
+        let follows = |epoch: Epoch| {
+            let handovers = self.date.epoch.0.saturating_sub(epoch.0);
+            let is_good = |it: &&Acceptance| {
+                trust
+                    .check(epoch, revoked, [self.signed(trust, it)])
+                    .is_ok()
+            };
+            (1..=EPOCHS_OF_LIFE).contains(&handovers) && {
+                let good = Vec::from_iter(all.iter().filter(is_good));
+                let needed =
+                    (newest.quorum().saturating_sub(handovers as usize)).max(newest.liars() + 1);
+                accepted_by(needed, good.into_iter()) & self.mask == self.mask
+            }
+        };
+        self.date.may_follow_void(trust.network())
+            && all.len() <= newest.members().len()
+            && all.is_sorted_by(|a, b| a.endorsement.seat < b.endorsement.seat)
+            && (follows(newest.epoch()) || follows(newest.epoch().previous()))
+    }
+
+    fn signed<'a>(
+        &self,
+        trust: &Trust,
+        acceptance: &'a Acceptance,
+    ) -> (Statement, &'a Endorsement) {
+        let (period, mask) = (self.date.period, acceptance.mask);
+        let statement = Acceptance::statement(trust.network(), period, self.batch, mask);
+        (statement, &acceptance.endorsement)
     }
 
     /// Reads a certificate without checking its signatures, and drops all that they don't cover.
@@ -236,7 +288,7 @@ impl Certificate {
 ///
 /// Whoever stamped it must name it in every vote until it is listed. If a later revocation made
 /// the others refuse those votes, no six could be merged again, and publication would stop for good.
-pub(crate) fn revocations_on(parent: Height, batch: Height) -> Revoked {
+fn revocations_on(parent: Height, batch: Height) -> Revoked {
     Revoked::BeforeBatch(batch.min(parent.after(MAX_BATCH_LEAD).next()))
 }
 

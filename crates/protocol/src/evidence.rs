@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     CertificateError, Certified, Topic,
-    certified::revocations_on,
     message::{Certificate, Date, SignedVote},
 };
 
@@ -65,7 +64,7 @@ impl Evidence {
         }
         let check = |certificate| {
             let certified = Certified::unchecked(certificate, trust.committee().quorum())?;
-            certified.verify(trust, revocations_on(height, certified.date.height))?;
+            certified.verify_on(trust, height)?;
             Ok(certified)
         };
         self.certificates.iter().map(check).collect()

@@ -13,7 +13,7 @@ use crate::{
     context::Context,
     effects::Effects,
     offence::{Offence, require},
-    records::{self, REVOKED, StartError},
+    records::{self, REVOKED, REVOKING, StartError},
 };
 
 /// For each authority, the lowest serial that we have never heard to be revoked, whether from a
@@ -66,6 +66,10 @@ impl Context {
             {
                 recorded.insert(member.identity, revocation.below);
                 has_news = true;
+                if let Some(key) = body.keys.iter().find(|it| it.seat == revocation.seat) {
+                    let identity = member.identity;
+                    effects.store(REVOKING.of(identity), &(identity, key.certificate));
+                }
             }
         }
         if has_news {
@@ -80,6 +84,17 @@ impl Context {
 pub(crate) struct Revocations(BTreeMap<PublicKey, KeyCertificate>);
 
 impl Revocations {
+    /// Takes back those that documents have shown. The documents may since have been voided, and the
+    /// key's owner may not be there to tell us again.
+    pub fn restore(cx: &mut Context, stored: &Stored) -> Result<Self, StartError> {
+        let mut revocations = Self::default();
+        for (_, (identity, certificate)) in records::read_all(stored, REVOKING)? {
+            // Peers would refuse one that only release 0.1's rule for signatures let into a document.
+            revocations.install(cx, identity, certificate).ok();
+        }
+        Ok(revocations)
+    }
+
     /// Takes a peer's. One certificate for each member bounds what a liar can make us keep.
     pub fn handle(
         &mut self,

@@ -71,13 +71,12 @@ pub fn health(state: &State, linked: &[PublicKey], now: Timestamp) -> Result<Str
         Err(format!("no document for period {owed}"))
     } else if let Some(isolation) = isolation {
         Err(isolation)
+    } else if let Some(lack) = lack_of_a_list(state, now) {
+        Err(match owed < current {
+            true => format!("period {current} is void, and {lack}"),
+            false => lack,
+        })
     } else if owed < current {
-        if let Err(expired) = schedule.check_usable(newest, now)
-            && newest > Period(0)
-            && newest < current
-        {
-            return Err(format!("period {current} is void, and {expired}"));
-        }
         Ok(format!("serving period {newest}; period {current} is void"))
     } else if let Some(out) = sitting_out {
         Ok(format!("serving period {newest}; {out}"))
@@ -89,6 +88,16 @@ pub fn health(state: &State, linked: &[PublicKey], now: Timestamp) -> Result<Str
     } else {
         Ok(format!("serving period {newest}"))
     }
+}
+
+/// Why clients can't use the list of the present period. A newer one that is signed is of no use until it starts.
+fn lack_of_a_list(state: &State, now: Timestamp) -> Option<String> {
+    let (schedule, newest) = (state.network.schedule(), state.list.borrow().clone()?);
+    let mut held = [newest.period]
+        .into_iter()
+        .chain(newest.parent.map(|it| it.period));
+    let in_use = held.find(|it| *it <= schedule.period_at(now))?;
+    Some(schedule.check_usable(in_use, now).err()?.to_string())
 }
 
 /// One link is enough to copy each document, and it takes a quorum's to help make one.

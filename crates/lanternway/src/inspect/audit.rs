@@ -1,12 +1,12 @@
 //! `audit`. Each check exits with 1 if what it was given doesn't hold.
 
-use std::path::{Path, PathBuf};
+mod receipt;
+
+use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use clap::Subcommand;
-use lanternway_format::{
-    BatchHeader, Document, Entry, Height, MAX_BATCH_LEAD, Period, Revoked, Standing,
-};
+use lanternway_format::{Document, Period};
 use serde_json::json;
 
 use super::{
@@ -58,7 +58,7 @@ pub async fn run(command: Command, output: &Output) -> anyhow::Result<()> {
         Command::Merge { source, period } => merge(&source, period, output).await,
         Command::Chain { source, to } => chain(&source, to.map(Period), output).await,
         Command::Proof(options) => proofs::run(&options, output).await,
-        Command::Receipt { source, relay } => receipt(&source, &relay, output).await,
+        Command::Receipt { source, relay } => receipt::run(&source, &relay, output).await,
     }
 }
 
@@ -161,106 +161,4 @@ fn check_link(source: &Source<'_>, parent: &Document, child: &Document) -> anyho
         .verify((**child).clone())
         .map(drop)
         .with_context(broken)
-}
-
-async fn receipt(options: &source::Options, relay: &Path, output: &Output) -> anyhow::Result<()> {
-    let (descriptor, receipt) = lanternway_relay::read_evidence(relay)?;
-    let (source, newest) = options.open().await?;
-    // The relay's own folder also has its secret key, so it can't be passed on.
-    if let Some(folder) = source.save
-        && folder.canonicalize()? != relay.canonicalize()?
-    {
-        lanternway_relay::write_evidence(folder, &descriptor, &receipt)?;
-    }
-    let trust = source.trust_at(&newest);
-    descriptor.verify(&source.network)?;
-    let verify = |beside: &Document| {
-        let revoked = Revoked::BeforeBatch(least_height(&receipt.batch, beside));
-        receipt.verify_for(&trust, &descriptor, revoked)
-    };
-    let from = verify(&newest)?;
-    let profile = descriptor.profile();
-    let (id, revision) = (profile.identity, profile.revision);
-    let report = |verdict, period: Option<Period>, text: String| {
-        let object = json!({
-            "verdict": verdict, "id": id, "revision": revision, "listed_from": from,
-            "period": period, "faults": source.faults(),
-        });
-        output.report(&object, text)
-    };
-    if newest.period() < from {
-        let text = format!(
-            "The receipt is good, and not yet due: it promises period {from}, and the newest document is of period {}",
-            newest.period()
-        );
-        return report("pending", None, text);
-    }
-
-    let due = first_from(&source, newest, from).await?;
-    verify(&due)?;
-    let period = due.period();
-    let is_twin =
-        |entry: &Entry| entry.profile.rank() == profile.rank() && !descriptor.is_shown_by(entry);
-    let has_twin =
-        !due.body().retired.contains_key(&id.id()) && due.body().entry(&id).is_some_and(is_twin);
-    let promised = match profile.standing {
-        Standing::Retired => format!("retire {id}"),
-        Standing::Active | Standing::Leaving => format!("list revision {revision} of {id}"),
-    };
-    let found = match due.body().entry(&id) {
-        _ if due.body().retired.contains_key(&id.id()) => "its key as retired".into(),
-        Some(_) if has_twin => "another descriptor of that revision".into(),
-        Some(entry) => format!("revision {}", entry.profile.revision),
-        None => "no such relay".into(),
-    };
-    let facts = format!(
-        "promised to {promised} from period {from}, and the signed document of period {period} has {found}"
-    );
-    if due.body().supersedes(profile) && !has_twin {
-        let text = format!("The receipt was honoured: the authorities {facts}");
-        return report("honoured", Some(period), text);
-    }
-    let committee = trust
-        .committee_at(receipt.batch.epoch)
-        .expect("it was verified");
-    let stampers = receipt
-        .stamps
-        .iter()
-        .filter_map(|stamp| committee.member(stamp.endorsement.seat));
-    let names = joined(stampers.map(|member| &member.name));
-    bail!("the receipt was not honoured: {names} {facts}")
-}
-
-/// The least height that honest authorities could have stamped in a batch of this period. The chain grows by
-/// at most one document a period, a stamper may lack the newest ones, and an origin may be behind its stampers.
-fn least_height(batch: &BatchHeader, document: &Document) -> Height {
-    let periods_since = document.period().0.saturating_sub(batch.period.0);
-    (document.body().height).before(periods_since.saturating_add(4 * MAX_BATCH_LEAD))
-}
-
-/// The first document of this period or later. Its parent's period shows that it is the first.
-async fn first_from(
-    source: &Source<'_>,
-    mut document: Document,
-    period: Period,
-) -> anyhow::Result<Document> {
-    if document.period() > period
-        && let Some(exact) = source.document_if_held(period).await?
-    {
-        return Ok(exact);
-    }
-    while let Some(earlier) = document
-        .body()
-        .parent
-        .filter(|parent| parent.period >= period)
-    {
-        let parent = source.parent(&document).await?;
-        document = parent.with_context(|| {
-            format!(
-                "the receipt is good, but too old to check: period {} is no longer to be had",
-                earlier.period
-            )
-        })?;
-    }
-    Ok(document)
 }

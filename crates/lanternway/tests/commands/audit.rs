@@ -2,9 +2,11 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
 use lanternway_format::{
-    BatchHeader, Body, Descriptor, Flags, Height, Period, Receipt, Stamp, Standing, binary, testing,
+    BatchHeader, Body, Descriptor, Flags, Height, Period, Receipt, Stamp, Standing, VoidPeriods,
+    binary, testing,
 };
 use lanternway_net::system_time;
 use lanternway_protocol::Evidence;
@@ -104,6 +106,37 @@ fn a_receipt_is_found_honoured_pending_broken_or_forged() {
     assert_eq!(succeed(dir, &line)["verdict"], "honoured");
     saved.put(&saved.doctored(&saved.child, |body| body.entries.clear()));
     fail(dir, &line, 1, "has no such relay");
+}
+
+#[test]
+fn a_receipt_that_was_given_among_void_periods_is_judged_by_the_true_documents() {
+    let saved = listing();
+    let (dir, line) = (saved.dir(), format!("audit receipt {SAVED} ."));
+    let (first, last) = (Period(PARENT + 30), Period(PARENT + 32));
+    let mut file = saved.net.network.file().clone();
+    file.void.push(VoidPeriods { first, last });
+    saved.write("network.toml", file.to_toml());
+    let mut newest = saved.child.clone();
+    let mut publish_empty = |period| {
+        newest = (saved.net).sign(saved.net.body(period, Some(&newest), Vec::new()));
+        saved.put(&newest);
+    };
+    // The relay has been dropped since.
+    publish_empty(Period(PARENT + 2));
+    for from in [first, last.next()] {
+        promise(&saved, 1, from, |_| {});
+        assert_eq!(succeed(dir, &line)["verdict"], "honoured");
+    }
+
+    promise(&saved, 2, first, |_| {});
+    assert_eq!(succeed(dir, &line)["verdict"], "pending");
+    publish_empty(last.next());
+    fail(dir, &line, 1, "too old to check");
+    // This one is older than the descriptor, so no document is missing that could have listed it.
+    let published =
+        |it: &mut Descriptor| it.published = it.published + Duration::from_secs(60 * PARENT);
+    promise(&saved, 2, first, published);
+    fail(dir, &line, 1, "the receipt was not honoured");
 }
 
 #[test]

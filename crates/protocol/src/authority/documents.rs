@@ -37,7 +37,6 @@ impl Authority {
             self.lose(loss);
         }
         let (cx, effects) = (&mut self.cx, &mut self.effects);
-        self.reserve.prepare_for(cx, effects, &self.held, &document);
         effects.act(Action::Publish(document.clone()));
         cx.push_document(document.clone());
         self.round.note_taken(document.period());
@@ -61,7 +60,7 @@ impl Authority {
         self.witness.note_votes(cx, self.round.vote_claims());
         self.witness.store(cx, effects);
         effects.timed(cx.newest_period(), Work::Adopt, |effects| {
-            self.held.prune(cx, effects);
+            self.held.prune(cx, effects, &mut self.reserve);
             self.stamper.handle_document(cx, &self.held);
             self.spreader.start_again(cx, effects, &self.held);
             self.ledger.handle_document(cx, effects, &self.held);

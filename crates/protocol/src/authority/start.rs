@@ -56,7 +56,7 @@ impl Authority {
         }
         cx.committee = seating.learned().committee().clone();
         // The key that we start with may revoke earlier ones, and no document may have said so yet.
-        let (mut revocations, identity) = (Revocations::default(), cx.identity);
+        let (mut revocations, identity) = (Revocations::restore(&mut cx, &stored)?, cx.identity);
         if let Err(error) = revocations.install(&mut cx, identity, first_key) {
             effects.refuse(None, error);
         }

@@ -18,7 +18,7 @@ use lanternway_format::{
     binary::{self, BinaryError},
 };
 
-use super::is_too_far_ahead;
+use super::{Reserve, may_recover};
 use crate::{
     Certified, Stored,
     certified::{Date, Dated},
@@ -261,7 +261,7 @@ impl Holdings {
     }
 
     /// Drops what a new document has made needless, and what it has voided or made expire.
-    pub fn prune(&mut self, cx: &Context, effects: &mut Effects) {
+    pub fn prune(&mut self, cx: &Context, effects: &mut Effects, reserve: &mut Reserve) {
         let (newest, oldest) = (cx.newest_body(), oldest(cx));
         let alive = self.proofs.values().filter(|proof| {
             proof.date.outlasts(oldest)
@@ -291,7 +291,10 @@ impl Holdings {
             }
         }
         let is_unused = |_: &Record, proof: &mut Arc<Proof>| !used.contains(&Arc::as_ptr(proof));
-        for (record, _) in self.proofs.extract_if(.., is_unused) {
+        let unused = BTreeMap::from_iter(self.proofs.extract_if(.., is_unused));
+        let stamped = unused.values().filter(|it| it.stamped_from.is_some());
+        reserve.add(cx, effects, stamped.map(|it| it.certificate()));
+        for record in unused.into_keys() {
             effects.forget(record);
         }
     }
@@ -325,11 +328,6 @@ impl Holdings {
                 });
             }
         }
-    }
-
-    pub fn stamped_certificates(&self) -> impl Iterator<Item = Certificate> {
-        let stamped = self.proofs.values().filter(|it| it.stamped_from.is_some());
-        stamped.map(|proof| proof.certificate())
     }
 
     pub fn get(&self, descriptor: &Digest) -> Option<&Upload> {
@@ -442,7 +440,7 @@ impl Holdings {
                 let is_owed = |proof: &&Arc<Proof>| {
                     (proof.stamped_from.is_some() || is_its_own)
                         && proof.is_good(cx)
-                        && !is_too_far_ahead(cx, proof.date)
+                        && may_recover(cx, proof.date)
                         && (proof.date.height.after(RECENT_DOCUMENTS) >= cx.height()
                             || self.unlisted.contains(&descriptor))
                 };

@@ -37,10 +37,10 @@ pub(crate) use holdings::{Bundle, Ground, Holdings, Proof, RECOVERED};
 pub(crate) use lacking::Lacking;
 pub(crate) use ledger::Ledger;
 pub(crate) use origin::Origin;
-pub(crate) use reserve::Reserve;
+pub(crate) use reserve::{Reserve, may_recover};
 pub(crate) use share::{Backlog, Rate};
 pub(crate) use spreader::Spreader;
-pub(crate) use stamper::{Stamper, is_too_far_ahead};
+pub(crate) use stamper::Stamper;
 pub use tickets::MAX_PROBES_OF_AN_ORIGIN;
 
 /// A key at an address, as it is probed.

@@ -1,32 +1,39 @@
-//! Stamped uploads, as they were before a long gap between documents.
+//! The stamped uploads that documents have made us drop.
 //!
-//! The document after the gap may have been signed ahead of time, by wrong clocks. It makes us drop
-//! what we have stamped, as listed or as expired. If operators then void it, the list goes on from before
-//! the gap, and those uploads are owed again.
+//! Any document may have been signed ahead of time, by clocks that nobody knew to be wrong. If operators then
+//! void it, the list goes on from an earlier one, and all that it made us drop is owed again.
 
-use lanternway_format::{Document, Height, Period, binary::BinaryError};
+use std::{cmp::Reverse, collections::BTreeMap};
 
-use super::{Ground, Holdings, RECOVERED};
+use lanternway_format::{Digest, Fingerprint, Height, Period, binary::BinaryError};
+
+use super::{Ground, Holdings, RECOVERED, stamper::is_too_far_ahead};
 use crate::{
     Certified, Stored,
+    certified::Date,
     context::Context,
     effects::Effects,
     message::Certificate,
     records::{self, RESERVE, Record, StartError},
 };
 
-/// Operators void only a period that is more than three away, which is further than this from our newest.
-const LONGEST_SHORT_GAP: u64 = 2;
-
-/// How many documents wrong clocks may go on making before operators act: a week's, at one an hour.
+/// How many documents can be voided without a loss. An archive keeps no more, so the last true one would be gone too.
 const DOCUMENTS_KEPT: u64 = 168;
 
-/// The period and height of the document after the gap, and a certificate.
+/// The period and height of the document that made us drop it, and a certificate.
 type Reserved = (Period, Height, Certificate);
 
-/// Each record, with the height of its document.
 #[derive(Default)]
-pub(crate) struct Reserve(Vec<(Record, Height)>);
+pub(crate) struct Reserve(Vec<Lot>);
+
+/// One stored certificate.
+struct Lot {
+    record: Record,
+    dropped_at: Height,
+    date: Date,
+    /// The relay and rank of each upload for which it is still needed.
+    uploads: Vec<(Fingerprint, u64)>,
+}
 
 impl Reserve {
     /// Takes back what was dropped for a document that is now void.
@@ -40,39 +47,72 @@ impl Reserve {
         for (record, (period, height, certificate)) in
             records::read_all::<Reserved>(stored, RESERVE)?
         {
-            if !cx.network().is_void(period) {
-                reserve.0.push((record, height));
-                continue;
-            }
             let Ok(certified) = Certified::unchecked(&certificate, cx.committee.quorum()) else {
                 return Err(record.unreadable(BinaryError::Content));
             };
-            let ground = Ground::Stamped(RECOVERED);
-            held.hold(cx, effects, &certified, &certified.descriptors, ground);
-            effects.forget(record);
+            if cx.network().is_void(period) {
+                let ground = Ground::Stamped(RECOVERED);
+                held.hold(cx, effects, &certified, &certified.descriptors, ground);
+                effects.forget(record);
+            } else {
+                reserve.0.push(Lot::new(record, height, &certified));
+            }
         }
         Ok(reserve)
     }
 
-    /// Comes before a document is published.
-    pub fn prepare_for(
+    /// Takes the stamped certificates that our newest document makes us drop, before their records go.
+    pub fn add(
         &mut self,
         cx: &Context,
         effects: &mut Effects,
-        held: &Holdings,
-        document: &Document,
+        dropped: impl Iterator<Item = Certificate>,
     ) {
-        let (period, height) = (document.period(), document.body().height);
-        let is_old = |(_, since): &mut (Record, Height)| since.after(DOCUMENTS_KEPT) < height;
-        for (record, _) in self.0.extract_if(.., is_old) {
-            effects.forget(record);
+        let (period, height) = (cx.newest_period(), cx.height());
+        for certificate in dropped {
+            let certified =
+                Certified::unchecked(&certificate, cx.committee.quorum()).expect("read before");
+            let record = RESERVE.of(format_args!("{period}-{}", Digest::of_value(&certificate)));
+            self.0.push(Lot::new(record.clone(), height, &certified));
+            effects.store(record, &(period, height, certificate));
         }
-        if period.0 - cx.newest_period().0 > LONGEST_SHORT_GAP {
-            for (place, certificate) in held.stamped_certificates().enumerate() {
-                let record = RESERVE.of(format_args!("{period}-{place}"));
-                effects.store(record.clone(), &(period, height, certificate));
-                self.0.push((record, height));
-            }
+        self.thin_out(effects, height);
+    }
+
+    /// Forgets what is old, and what a later upload of the same relay stands in for. A voiding that takes back
+    /// the earlier takes back the later too. So the reserve grows with the relays, and not with their uploads.
+    fn thin_out(&mut self, effects: &mut Effects, height: Height) {
+        (self.0).sort_by_key(|lot| Reverse((lot.dropped_at, lot.date)));
+        let mut later = BTreeMap::<Fingerprint, Vec<(u64, Date)>>::new();
+        for Lot { date, uploads, .. } in &mut self.0 {
+            uploads.retain(|&(relay, rank)| {
+                let kept = later.entry(relay).or_default();
+                let is_needed = !kept.iter().any(|it| it.0 >= rank && it.1.outlasts(*date));
+                kept.extend(is_needed.then_some((rank, *date)));
+                is_needed
+            });
+        }
+        let is_needless =
+            |lot: &mut Lot| lot.uploads.is_empty() || lot.dropped_at.after(DOCUMENTS_KEPT) < height;
+        for lot in self.0.extract_if(.., is_needless) {
+            effects.forget(lot.record);
         }
     }
+}
+
+impl Lot {
+    fn new(record: Record, dropped_at: Height, certified: &Certified) -> Self {
+        let profiles = certified.descriptors.iter().map(|each| each.profile());
+        Self {
+            record,
+            dropped_at,
+            date: certified.date,
+            uploads: profiles.map(|it| (it.identity.id(), it.rank())).collect(),
+        }
+    }
+}
+
+/// Whether a certificate of this date is handed on, and taken, in catching up.
+pub(crate) fn may_recover(cx: &Context, date: Date) -> bool {
+    !is_too_far_ahead(cx, date) || date.may_follow_void(cx.network())
 }

@@ -4,7 +4,7 @@ use lanternway_format::{Epoch, Handover, Period, Seat, VoidPeriods, testing::Tes
 use lanternway_protocol::{
     Offence,
     StoragePlace::{Disk, Journal, Keys},
-    Topic::{Confirmation, Release},
+    Topic::{Confirmation, Release, Vote},
 };
 
 use crate::{handovers::*, pledges::voted_in, rig::*, rounds::ROUND};
@@ -50,6 +50,28 @@ fn in_doubt() -> (Rig, Handover) {
 
 fn has_signed(rig: &Rig) -> bool {
     own(rig, Confirmation).or(own(rig, Release)).is_some()
+}
+
+#[test]
+fn a_reboot_in_a_void_period_does_not_cost_the_journal_at_a_later_restart() {
+    let (first, last) = (Period(START), Period(START));
+    let net = TestNetwork::with(GENESIS, PERIOD, |it| {
+        it.void.push(VoidPeriods { first, last })
+    });
+    let mut rig = Rig::stopped_in(net, START - 1, |_| {});
+    rig.stop_for(PERIOD);
+    rig.restart();
+    rig.wait_for_cut();
+    assert_eq!(voted_in(&rig), Some(Epoch(0)));
+    rig.restart();
+    rig.wait(RESEND);
+    assert!(
+        rig.said(Vote {
+            parent: first.previous()
+        })
+        .is_some(),
+        "it sits out"
+    );
 }
 
 #[test]

@@ -262,6 +262,14 @@ fn it_is_not_healthy_once_its_last_list_expires_among_void_periods() {
         |hours| super::super::alerts::health(&scene.state, &scene.linked, scene.now + HOUR * hours);
     assert_eq!(after(3).unwrap(), "serving period 7; period 10 is void");
     assert!(after(4).unwrap_err().contains("has expired"));
+
+    // The first list after them is signed before it starts.
+    let mut next = Body::clone(scene.state.list.borrow().as_ref().unwrap());
+    next.parent = Some(scene.net.sign(next.clone()).id());
+    next.period = last.next();
+    scene.state.list.send_replace(Some(Arc::new(next)));
+    assert!(after(13).unwrap_err().contains("has expired"));
+    assert_eq!(after(14).unwrap(), "serving period 21");
 }
 
 #[test]

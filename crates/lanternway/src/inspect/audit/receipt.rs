@@ -1,0 +1,199 @@
+//! `audit receipt`: which document owed an upload, and whether that lists it.
+
+use std::path::Path;
+
+use anyhow::{Context, bail};
+use lanternway_format::{
+    BatchHeader, Document, Entry, Height, MAX_BATCH_LEAD, Period, Receipt, Revoked,
+    SignedDescriptor, Standing,
+};
+use serde_json::json;
+
+use crate::{
+    inspect::{
+        source::{self, Source},
+        table::joined,
+    },
+    output::Output,
+};
+
+/// No honest authority stamps a batch whose height is further below its own.
+const MAX_STAMPERS_LEAD: u64 = 2 * MAX_BATCH_LEAD;
+
+pub async fn run(options: &source::Options, relay: &Path, output: &Output) -> anyhow::Result<()> {
+    let (descriptor, receipt) = lanternway_relay::read_evidence(relay)?;
+    let (source, newest) = options.open().await?;
+    // The relay's own folder also has its secret key, so it can't be passed on.
+    if let Some(folder) = source.save
+        && folder.canonicalize()? != relay.canonicalize()?
+    {
+        lanternway_relay::write_evidence(folder, &descriptor, &receipt)?;
+    }
+    descriptor.verify(&source.network)?;
+    let from = receipt.listed_from();
+    // One that was given just before the voiding names the period after the last that had been used.
+    let is_voided = [from.previous(), from]
+        .iter()
+        .any(|it| source.network.is_void(*it));
+    let shown = match is_voided {
+        true => first_to_show(&source, &newest, &descriptor, &receipt).await?,
+        false => None,
+    };
+    let trust = source.trust_at(shown.as_ref().unwrap_or(&newest));
+    // Only void documents seated its committee. Nobody is blamed, so its stamps can go unchecked.
+    let is_uncheckable = shown.is_some()
+        && trust.committee_at(receipt.batch.epoch).is_none()
+        && receipt.covers(descriptor.digest());
+    let verify = |beside: &Document| {
+        let revoked = Revoked::BeforeBatch(least_height(&receipt.batch, beside));
+        match is_uncheckable {
+            true => Ok(from),
+            false => receipt.verify_for(&trust, &descriptor, revoked),
+        }
+    };
+    verify(shown.as_ref().unwrap_or(&newest))?;
+    let profile = descriptor.profile();
+    let (id, revision) = (profile.identity, profile.revision);
+    let report = |verdict, period: Option<Period>, text: String| {
+        let object = json!({
+            "verdict": verdict, "id": id, "revision": revision, "listed_from": from,
+            "period": period, "faults": source.faults(),
+        });
+        output.report(&object, text)
+    };
+    let due = match shown {
+        Some(shown) => shown,
+        None if newest.period() >= from => first_from(&source, newest, from).await?,
+        None if is_voided && is_surely_later(&newest, &receipt) => newest,
+        None => {
+            let newest = newest.period();
+            let text = match is_voided {
+                true => format!(
+                    "The receipt is good, and was given among void periods. It is due in the first document after the voiding. The newest, of period {newest}, lacks the upload: if that was made after the voiding, the receipt was not honoured"
+                ),
+                false => format!(
+                    "The receipt is good, and not yet due: it promises period {from}, and the newest document is of period {newest}"
+                ),
+            };
+            return report("pending", None, text);
+        }
+    };
+    verify(&due)?;
+    let period = due.period();
+    let promised = match profile.standing {
+        Standing::Retired => format!("retire {id}"),
+        Standing::Active | Standing::Leaving => format!("list revision {revision} of {id}"),
+    };
+    let found = match due.body().entry(&id) {
+        _ if due.body().retired.contains_key(&id.id()) => "its key as retired".into(),
+        Some(_) if has_twin(&due, &descriptor) => "another descriptor of that revision".into(),
+        Some(entry) => format!("revision {}", entry.profile.revision),
+        None => "no such relay".into(),
+    };
+    let voided = match is_voided {
+        true => ", which the voiding turned into the next true one",
+        false => "",
+    };
+    let facts = format!(
+        "promised to {promised} from period {from}{voided}, and the signed document of period {period} has {found}"
+    );
+    if honours(&due, &descriptor) {
+        let mut text = format!("The receipt was honoured: the authorities {facts}");
+        if is_uncheckable {
+            text += "\nIts stamps were not checked, since only void documents had seated their committee";
+        }
+        return report("honoured", Some(period), text);
+    }
+    let committee = trust
+        .committee_at(receipt.batch.epoch)
+        .expect("it was verified");
+    let stampers = receipt
+        .stamps
+        .iter()
+        .filter_map(|stamp| committee.member(stamp.endorsement.seat));
+    let names = joined(stampers.map(|member| &member.name));
+    bail!("the receipt was not honoured: {names} {facts}")
+}
+
+fn honours(document: &Document, descriptor: &SignedDescriptor) -> bool {
+    document.body().supersedes(descriptor.profile()) && !has_twin(document, descriptor)
+}
+
+/// Whether it lists another descriptor of the same revision.
+fn has_twin(document: &Document, descriptor: &SignedDescriptor) -> bool {
+    let (body, profile) = (document.body(), descriptor.profile());
+    let is_twin =
+        |entry: &Entry| entry.profile.rank() == profile.rank() && !descriptor.is_shown_by(entry);
+    !body.retired.contains_key(&profile.identity.id())
+        && body.entry(&profile.identity).is_some_and(is_twin)
+}
+
+/// Whether a document was made after a receipt, whatever the clocks said.
+fn is_surely_later(document: &Document, receipt: &Receipt) -> bool {
+    document.period() >= receipt.listed_from()
+        || document.body().height > receipt.batch.height.after(MAX_STAMPERS_LEAD + 1)
+}
+
+/// The first document that honours a receipt which was given among void periods.
+///
+/// Nothing signed says which document was the first after the voiding, and the relay may have been dropped
+/// since. So this goes back until the documents are older than both the descriptor and the batch.
+async fn first_to_show(
+    source: &Source<'_>,
+    newest: &Document,
+    descriptor: &SignedDescriptor,
+    receipt: &Receipt,
+) -> anyhow::Result<Option<Document>> {
+    let made = (source.network.schedule()).period_at(descriptor.descriptor().published);
+    let (mut document, mut shown) = (newest.clone(), None);
+    loop {
+        let is_earlier =
+            document.period() <= made && document.body().height <= receipt.batch.height;
+        if honours(&document, descriptor) {
+            shown = Some(document.clone());
+        } else if shown.is_some() || is_earlier && !source.network.is_void(made) {
+            return Ok(shown);
+        }
+        let Some(earlier) = document.body().parent else {
+            return Ok(shown);
+        };
+        document = match source.parent(&document).await? {
+            Some(parent) => parent,
+            None if shown.is_some() || !is_surely_later(newest, receipt) => return Ok(shown),
+            None => bail!(too_old(earlier.period)),
+        };
+    }
+}
+
+fn too_old(lacking: Period) -> String {
+    format!("the receipt is too old to check: period {lacking} is no longer to be had")
+}
+
+/// The least height that honest authorities could have stamped in a batch of this period. The chain grows by
+/// at most one document a period, a stamper may lack the newest ones, and an origin may be behind its stampers.
+fn least_height(batch: &BatchHeader, document: &Document) -> Height {
+    let periods_since = document.period().0.saturating_sub(batch.period.0);
+    (document.body().height).before(periods_since.saturating_add(4 * MAX_BATCH_LEAD))
+}
+
+/// The first document of this period or later. Its parent's period shows that it is the first.
+async fn first_from(
+    source: &Source<'_>,
+    mut document: Document,
+    period: Period,
+) -> anyhow::Result<Document> {
+    if document.period() > period
+        && let Some(exact) = source.document_if_held(period).await?
+    {
+        return Ok(exact);
+    }
+    while let Some(earlier) = document
+        .body()
+        .parent
+        .filter(|parent| parent.period >= period)
+    {
+        let parent = source.parent(&document).await?;
+        document = parent.with_context(|| too_old(earlier.period))?;
+    }
+    Ok(document)
+}
