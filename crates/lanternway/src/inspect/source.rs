@@ -68,7 +68,7 @@ pub struct Options {
 pub struct Source<'a> {
     pub network: Arc<Network>,
     pub save: Option<&'a Path>,
-    saved: Option<&'a Path>,
+    pub saved: Option<&'a Path>,
     /// Those that answered, with the newest period that each claims, the furthest first.
     servers: Vec<(Endpoint, Period)>,
     faults: RefCell<Vec<String>>,

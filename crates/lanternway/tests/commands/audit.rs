@@ -140,6 +140,28 @@ fn a_receipt_that_was_given_among_void_periods_is_judged_by_the_true_documents()
 }
 
 #[test]
+fn a_document_that_was_passed_over_honours_no_receipt() {
+    let saved = listing();
+    let (dir, line) = (saved.dir(), format!("audit receipt {SAVED} ."));
+    let rival = saved
+        .net
+        .body(Period(PARENT + 2), Some(&saved.parent), Vec::new());
+    saved.put(&saved.net.sign(rival));
+    promise(&saved, 1, saved.child.period(), |_| {});
+    fail(dir, &line, 1, "the receipt was not honoured");
+}
+
+#[test]
+fn a_receipt_that_is_older_than_every_document_is_no_failure_while_its_upload_is_listed() {
+    let saved = listing();
+    let (dir, line) = (saved.dir(), format!("audit receipt {SAVED} ."));
+    promise(&saved, 1, Period(PARENT - 50), |_| {});
+    assert_eq!(succeed(dir, &line)["verdict"], "listed");
+    promise(&saved, 2, Period(PARENT - 50), |_| {});
+    fail(dir, &line, 1, "too old to check");
+}
+
+#[test]
 fn another_descriptor_of_the_same_revision_honours_no_receipt() {
     let saved = listing();
     let (dir, line) = (saved.dir(), format!("audit receipt {SAVED} ."));

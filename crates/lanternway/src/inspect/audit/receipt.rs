@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, bail};
+use anyhow::{bail, ensure};
 use lanternway_format::{
     BatchHeader, Document, Entry, Height, MAX_BATCH_LEAD, Period, Receipt, Revoked,
     SignedDescriptor, Standing,
@@ -62,7 +62,7 @@ pub async fn run(options: &source::Options, relay: &Path, output: &Output) -> an
         output.report(&object, text)
     };
     let due = match shown {
-        Some(shown) => shown,
+        Some(shown) => first_from(&source, shown, from).await?,
         None if newest.period() >= from => first_from(&source, newest, from).await?,
         None if is_voided && is_surely_later(&newest, &receipt) => newest,
         None => {
@@ -97,6 +97,14 @@ pub async fn run(options: &source::Options, relay: &Path, output: &Output) -> an
     let facts = format!(
         "promised to {promised} from period {from}{voided}, and the signed document of period {period} has {found}"
     );
+    if let Some(lacking) = due.body().parent.filter(|_| !is_first_from(&due, from)) {
+        let too_old = too_old(lacking.period);
+        ensure!(honours(&due, &descriptor), too_old);
+        let text = format!(
+            "The upload is listed: the authorities {facts}. As to whether that was in time, {too_old}"
+        );
+        return report("listed", Some(period), text);
+    }
     if honours(&due, &descriptor) {
         let mut text = format!("The receipt was honoured: the authorities {facts}");
         if is_uncheckable {
@@ -176,24 +184,26 @@ fn least_height(batch: &BatchHeader, document: &Document) -> Height {
     (document.body().height).before(periods_since.saturating_add(4 * MAX_BATCH_LEAD))
 }
 
-/// The first document of this period or later. Its parent's period shows that it is the first.
+/// The first document of this period or later, or else the oldest that is to be had. A server may also hold one
+/// that was passed over, so only the newest's ancestors count.
 async fn first_from(
     source: &Source<'_>,
     mut document: Document,
     period: Period,
 ) -> anyhow::Result<Document> {
-    if document.period() > period
-        && let Some(exact) = source.document_if_held(period).await?
-    {
-        return Ok(exact);
-    }
-    while let Some(earlier) = document
-        .body()
-        .parent
-        .filter(|parent| parent.period >= period)
-    {
-        let parent = source.parent(&document).await?;
-        document = parent.with_context(|| too_old(earlier.period))?;
+    while !is_first_from(&document, period) {
+        document = match source.parent(&document).await? {
+            Some(parent) => parent,
+            // Release 0.3 saved none of the documents between.
+            None if source.saved.is_some() => {
+                return Ok(source.document_if_held(period).await?.unwrap_or(document));
+            }
+            None => break,
+        };
     }
     Ok(document)
+}
+
+fn is_first_from(document: &Document, period: Period) -> bool {
+    (document.body().parent).is_none_or(|parent| parent.period < period)
 }
