@@ -14,6 +14,7 @@ pub mod hosts;
 pub mod replacement;
 pub mod revocation;
 pub mod suite;
+pub mod voiding;
 
 /// The sizes of a committee.
 #[derive(Clone, Copy, Debug)]

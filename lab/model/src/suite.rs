@@ -11,6 +11,7 @@ use crate::handover::{self, Handover};
 use crate::hosts::{self, Hosts};
 use crate::replacement::{self, Replacement};
 use crate::revocation::{Revocation, Thieves};
+use crate::voiding::{self, Voiding};
 
 /// One model at one size.
 #[derive(Clone, Copy, Debug)]
@@ -25,6 +26,8 @@ pub enum Case {
     Hosts(Hosts),
     /// Stolen keys.
     Revocation(Revocation),
+    /// A hand-over and a voiding.
+    Voiding(Voiding),
 }
 
 /// What a check found.
@@ -61,6 +64,7 @@ pub fn quick() -> Vec<Case> {
         thefts(1, Thieves::OffPath),
         thefts(3, Thieves::OffPath),
         thefts(1, Thieves::OnPathWhileOwnerWaits),
+        voided(Committee::FOUR, 1, None),
     ]
 }
 
@@ -76,6 +80,8 @@ pub fn large() -> Vec<Case> {
         rivals(Committee::NINE, 3, false, None),
         moves(2, 4, None),
         moves(3, 3, None),
+        voided(Committee::FOUR, 2, None),
+        voided(Committee::NINE, 1, None),
     ]
 }
 
@@ -124,6 +130,14 @@ pub fn broken() -> Vec<Case> {
         thefts(1, Thieves::OffPathUnasked),
         thefts(1, Thieves::OnPath),
         thefts(2, Thieves::OnPathWhileOwnerWaits),
+        voided(Committee::FOUR, 1, Some(voiding::Broken::FewerDenials)),
+        voided(Committee::FOUR, 1, Some(voiding::Broken::NamingsOnDataDisk)),
+        voided(
+            Committee::FOUR,
+            1,
+            Some(voiding::Broken::PledgesBeforeNaming),
+        ),
+        voided(Committee::FOUR, 1, Some(voiding::Broken::SameSubject)),
         handed(2, Change::ReleasesOfAnyPeriod),
         handed(2, Change::PledgeOnDataDisk),
         handed(2, Change::PledgeCoversCommit),
@@ -191,6 +205,14 @@ fn rivals(
         committee,
         periods,
         loses_disks,
+        broken,
+    })
+}
+
+fn voided(committee: Committee, periods: u8, broken: Option<voiding::Broken>) -> Case {
+    Case::Voiding(Voiding {
+        committee,
+        periods,
         broken,
     })
 }
@@ -264,6 +286,15 @@ impl fmt::Display for Case {
                 format!("stolen keys {stolen}, periods {periods}"),
                 Some(format!(", {thieves:?}")),
             ),
+            Self::Voiding(Voiding {
+                committee,
+                periods,
+                broken,
+            }) => (
+                committee,
+                format!("a voiding, periods {periods}"),
+                broken.map(|rule| format!(", {rule:?}")),
+            ),
             Self::Handover(Handover {
                 committee,
                 epochs,
@@ -290,6 +321,7 @@ impl Case {
             Self::Agreement(model) => explore(model, threads),
             Self::Handover(model) => explore(model, threads),
             Self::Hosts(model) => explore(model, threads),
+            Self::Voiding(model) => explore(model, threads),
             Self::Replacement(model) => explore(model, threads),
             Self::Revocation(model) => explore(model, threads),
         }

@@ -1,8 +1,10 @@
 //! What becomes of a hand-over's confirmations and pledges when periods are voided.
 
-use lanternway_format::{Epoch, Handover, Period, Seat, VoidPeriods, testing::TestNetwork};
+use lanternway_format::{
+    Digest, Epoch, Handover, NextHandover, Period, Seat, VoidPeriods, testing::TestNetwork,
+};
 use lanternway_protocol::{
-    Offence,
+    Input, Message, Offence,
     StoragePlace::{Disk, Journal, Keys},
     Topic::{Confirmation, Release, Vote},
 };
@@ -149,15 +151,104 @@ fn such_a_pledge_ends_with_a_recent_document_that_does_not_name_the_handover() {
     assert_eq!((voted_in(&rig), has_signed(&rig)), (Some(Epoch(0)), false));
 }
 
-/// A known issue: without a recent document it can't tell a pledge that only void documents led to from a true
-/// one. If it is among the last six, nobody can make that document.
-#[test]
-#[should_panic(expected = "it sits out")]
-fn a_pledge_on_the_true_time_that_only_void_documents_led_to_costs_no_vote() {
-    let (mut rig, _) = in_doubt();
+/// What a peer with its network file would sign for the hand-over.
+fn subject(handover: &Handover) -> Digest {
+    Digest::of_value(&(handover.digest(), vec![(Period(590), Period(600))]))
+}
+
+/// Whether it votes in the old committee's next round, after these peers have denied a naming of this subject.
+fn votes_after_denials(
+    rig: &mut Rig,
+    seats: impl IntoIterator<Item = u8>,
+    subject: Digest,
+) -> bool {
+    for seat in seats {
+        rig.hear(seat, Message::Denial(subject)).unwrap();
+    }
     rig.wait_for_cut();
     rig.wait(PERIOD / 4);
-    assert_eq!(voted_in(&rig), Some(Epoch(0)), "it sits out");
+    voted_in(rig) == Some(Epoch(0))
+}
+
+#[test]
+fn a_pledge_on_the_true_time_that_only_void_documents_led_to_costs_no_vote() {
+    let (mut rig, handover) = in_doubt();
+    assert!(rig.sent(1).contains(&Message::Doubt(handover.clone())));
+    assert!(
+        votes_after_denials(&mut rig, 1..=5, subject(&handover)),
+        "it sits out"
+    );
+    assert_eq!(rig.records(Keys, "pledge-"), 0);
+}
+
+#[test]
+fn such_a_pledge_outlasts_four_denials_and_those_under_other_void_periods() {
+    let (mut rig, handover) = in_doubt();
+    assert!(!votes_after_denials(
+        &mut rig,
+        [1, 2, 3, 4, 4],
+        subject(&handover)
+    ));
+    assert!(!votes_after_denials(&mut rig, 1..=8, handover.digest()));
+}
+
+#[test]
+fn denials_end_no_pledge_that_was_signed_for_after_an_earlier_voiding() {
+    let (mut rig, handover) = in_doubt();
+    publish_naming(&mut rig, &handover);
+    let mut void = rig.net.network.file().void.clone();
+    void.push(VoidPeriods {
+        first: rig.newest().period(),
+        last: rig.newest().period(),
+    });
+    let mut periods = Vec::from_iter(void.iter().map(|it| (it.first, it.last)));
+    periods.sort_unstable();
+    rig.net = TestNetwork::with(GENESIS, PERIOD, |file| file.void = void);
+    rig.newest = Rig::new().newest;
+    rig.stop_for(5 * PERIOD);
+    rig.restart();
+    let subject = Digest::of_value(&(handover.digest(), periods));
+    assert!(!votes_after_denials(&mut rig, 1..=8, subject));
+    assert_eq!(rig.records(Keys, "pledge-"), 1);
+}
+
+/// It has held a document that named a hand-over, so many periods ahead of the time, and then lost its disk.
+fn wiped_after_a_naming(periods: u64) -> (Rig, Handover) {
+    let mut rig = Rig::new();
+    let handover = rig.handover(ROUND + 2, 1).handover;
+    rig.set_all_clocks((periods * PERIOD.as_millis() as u64) as i64);
+    rig.restart_without(&[Journal]);
+    let mut body = rig.child(Period(ROUND + periods));
+    body.next_handover = Some(NextHandover {
+        named_in: body.period,
+        handover: handover.clone(),
+    });
+    rig.give(Input::Document(rig.net.sign_by(body, 1..=6)))
+        .unwrap();
+    rig.set_all_clocks(0);
+    rig.newest = None;
+    rig.restart_without(&[Disk, Journal]);
+    (rig, handover)
+}
+
+#[test]
+fn it_denies_a_naming_only_if_each_that_it_has_held_is_void() {
+    for (periods, is_void) in [(0, false), (570, true)] {
+        let (mut rig, handover) = wiped_after_a_naming(periods);
+        void_after(&mut rig, 0);
+        rig.hear(1, Message::Doubt(handover.clone())).unwrap();
+        assert_eq!(
+            rig.sent(1).contains(&Message::Denial(subject(&handover))),
+            is_void
+        );
+    }
+}
+
+#[test]
+fn it_releases_no_period_before_a_naming_that_it_has_held_even_after_a_lost_disk() {
+    let (mut rig, handover) = wiped_after_a_naming(570);
+    hear_confirmations(&mut rig, &handover, 1..=6);
+    assert_eq!(released(&rig), Some(ROUND + 571));
 }
 
 #[test]

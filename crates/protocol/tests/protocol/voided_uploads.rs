@@ -4,11 +4,18 @@ use lanternway_format::{
     Epoch, Handover, Period, Rank, RankedHandover, Seat, SignedDescriptor, VoidPeriods,
     testing::{self, TestNetwork},
 };
-use lanternway_protocol::{Input, Message, StoragePlace::Disk};
+use lanternway_protocol::{
+    Claim, Input, Message,
+    StoragePlace::{Disk, Keys},
+    Topic,
+};
 
 use crate::{
     relays::*,
-    rig::{twins::Nine, *},
+    rig::{
+        twins::{Host, Nine},
+        *,
+    },
 };
 
 /// All run so many periods ahead, and have made five documents. Returns the first one's period.
@@ -145,7 +152,7 @@ fn a_revocation_that_only_void_documents_showed_is_in_the_next_though_its_owner_
 }
 
 /// Seat 8 is to be handed over in this period. Returns the newcomer's host.
-fn approve_handover(nine: &mut Nine, from: u64) -> usize {
+fn approve_handover(nine: &mut Nine, from: u64) -> (usize, Handover) {
     let identity = testing::key("authority", 9);
     let newcomer = nine.add(testing::signer(&identity, 1, 0), None);
     nine.split(&[&[ALL, &[newcomer]].concat()]);
@@ -166,14 +173,14 @@ fn approve_handover(nine: &mut Nine, from: u64) -> usize {
         nine.give(host, Input::Handover(ranked.clone()));
     }
     nine.wait(PING);
-    newcomer
+    (newcomer, ranked.handover)
 }
 
 #[test]
 fn a_newcomer_that_was_seated_only_in_void_periods_catches_up_when_it_is_truly_seated() {
     let mut nine = after_a_document();
     let from = START + 16;
-    let newcomer = approve_handover(&mut nine, from);
+    let (newcomer, _) = approve_handover(&mut nine, from);
     let first = go_ahead(&mut nine, 60);
     nine.pass(1);
     assert_eq!(nine.newest(0).body().epoch(), Epoch(1));
@@ -190,9 +197,45 @@ fn a_newcomer_that_was_seated_only_in_void_periods_catches_up_when_it_is_truly_s
 }
 
 #[test]
+fn publication_resumes_though_four_pledged_on_the_true_time_and_restart_after_the_date() {
+    let mut nine = after_a_document();
+    let (_, handover) = approve_handover(&mut nine, START + 4);
+    // Others have confirmed it on void documents. These four see none, and no true one is made.
+    nine.split(&[]);
+    let confirmation = |seat: u8| {
+        let claim = Claim {
+            topic: Topic::Confirmation,
+            epoch: Epoch(0),
+            period: Period(100),
+            subject: handover.digest(),
+        };
+        claim.sign(
+            &nine.net.network,
+            &nine.net.signers[usize::from(seat)],
+            Seat(seat),
+        )
+    };
+    let message = Message::Handover {
+        confirmations: (0..6).map(confirmation).collect(),
+        releases: Vec::new(),
+        handover,
+    };
+    for host in 5..9 {
+        let (from, bytes) = (nine.net.signers[0].identity, message.encode());
+        nine.give(host, Input::Message { from, bytes });
+    }
+    nine.pass(6);
+    let has_pledged = |host: &&Host| host.stored.contains_key(&(Keys, "pledge-1".into()));
+    assert_eq!(nine.hosts.iter().filter(has_pledged).count(), 4);
+    nine.void(Period(98), Period(100));
+    nine.split(&[&[0, 1, 5, 6, 7, 8]]);
+    next_document(&mut nine, 2);
+}
+
+#[test]
 fn what_a_committee_acknowledged_that_only_void_documents_seated_is_in_the_next_document() {
     let mut nine = after_a_document();
-    let newcomer = approve_handover(&mut nine, START + 50);
+    let (newcomer, _) = approve_handover(&mut nine, START + 50);
     let first = go_ahead(&mut nine, 60);
     assert_eq!(nine.newest(0).body().epoch(), Epoch(1));
     nine.split(&[&[0, 1, 2, 3, 4, newcomer]]);

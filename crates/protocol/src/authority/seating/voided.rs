@@ -3,16 +3,21 @@
 //! A true document may have named their hand-over, or only void ones. Operators restart at different times, and
 //! must all come to the same end, so the true documents decide. Until they do, an authority signs nothing for
 //! the hand-over: a few that did could carry out one that has since been withdrawn.
+//!
+//! Those who have pledged may be needed for the next true document. So they also ask their peers for
+//! [namings](super::namings).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use lanternway_format::{Digest, Epoch, Handover, Network, Period};
+use lanternway_format::{Digest, Epoch, Handover, Network, Period, PublicKey};
 
 use super::{
-    Pledge,
+    Pledge, Seating,
     consents::{StoredConsents, subject, subject_under},
 };
 use crate::{
+    Message,
+    context::Context,
     effects::Effects,
     records::{CONFIRMED, PLEDGE},
 };
@@ -22,6 +27,78 @@ pub(super) struct Voided {
     pub confirmed: BTreeMap<Epoch, Handover>,
     /// These still bind, since a true document of the next committee may rest on them.
     pub pledges: BTreeMap<Epoch, Pledge>,
+    /// The peers that have held no true document which named the next hand-over, by what it would be signed as.
+    denials: BTreeMap<Digest, BTreeSet<PublicKey>>,
+}
+
+impl Seating {
+    /// The next hand-over, if we pledged to it before a voiding and our peers' denials can end that.
+    ///
+    /// They can't if we had signed for it anew after an earlier voiding, since that takes no final naming.
+    fn doubted(&self) -> Option<&Handover> {
+        let epoch = self.next_epoch();
+        let handover = &self.voided.pledges.get(&epoch)?.handover;
+        (self.restored.get(&epoch)?.subject == handover.digest()).then_some(handover)
+    }
+
+    pub(super) fn spread_doubt(
+        &self,
+        cx: &Context,
+        effects: &mut Effects,
+        peer: Option<PublicKey>,
+    ) {
+        if let Some(handover) = self.doubted() {
+            let peers = peer.map_or_else(|| cx.peers(), |peer| vec![peer]);
+            effects.send_to(&peers, Message::Doubt(handover.clone()));
+        }
+    }
+
+    pub fn handle_doubt(&self, effects: &mut Effects, from: PublicKey, handover: &Handover) {
+        if self.denies(handover) {
+            effects.send(
+                from,
+                Message::Denial(subject(self.learned.network(), handover)),
+            );
+        }
+    }
+
+    fn denies(&self, handover: &Handover) -> bool {
+        handover.epoch == self.next_epoch()
+            && (self.namings.latest(self.learned.network(), handover)).is_none()
+    }
+
+    pub fn handle_denial(&mut self, from: PublicKey, denied: Digest) {
+        // A peer with other void periods may take a document for void that we don't.
+        if (self.doubted()).is_some_and(|it| subject(self.learned.network(), it) == denied)
+            && self.learned.committee().seat_of(&from).is_some()
+        {
+            self.voided.denials.entry(denied).or_default().insert(from);
+        }
+    }
+
+    fn is_denied(&self, cx: &Context, handover: &Handover) -> bool {
+        let committee = self.learned.committee();
+        let peers = self.voided.denials.get(&subject(cx.network(), handover));
+        let own = committee.seat_of(&cx.identity).is_some() && self.denies(handover);
+        peers.map_or(0, BTreeSet::len) + usize::from(own) >= committee.quorum()
+    }
+
+    /// Forgets each hand-over whose naming no true document can have made final, and returns whether there was one.
+    ///
+    /// No true document from the round `unused` on existed when this run began, and a naming is final only
+    /// in the period after it. Our newest document names none of them, and every document after a final naming
+    /// repeats it.
+    pub fn forget_void(&mut self, cx: &Context, effects: &mut Effects, unused: Period) -> bool {
+        let last = unused.previous().previous();
+        let denied = (self.doubted().filter(|it| self.is_denied(cx, it))).map(Handover::digest);
+        let has_forgotten = self.voided.forget(effects, |it| {
+            cx.newest_period() >= last || !it.may_be_named_in(last) || denied == Some(it.digest())
+        });
+        if has_forgotten {
+            self.announce_peers(effects);
+        }
+        has_forgotten
+    }
 }
 
 impl Voided {
@@ -48,7 +125,11 @@ impl Voided {
             }
             !is_idle
         });
-        Self { confirmed, pledges }
+        Self {
+            confirmed,
+            pledges,
+            denials: BTreeMap::new(),
+        }
     }
 
     pub fn get(&self, epoch: Epoch) -> Option<&Handover> {
@@ -62,19 +143,8 @@ impl Voided {
             .is_some_and(|it| it.handover.digest() != handover.digest())
     }
 
-    /// Forgets each whose naming no true document can have made final. Returns whether there was one.
-    ///
-    /// No true document from the round `unused` on existed when they were made, and a naming is final only
-    /// in the period after it. Our newest document, of period `newest`, names none of them, and every
-    /// document after a final naming repeats it.
-    pub fn forget_unnamed(
-        &mut self,
-        effects: &mut Effects,
-        newest: Period,
-        unused: Period,
-    ) -> bool {
-        let last = unused.previous().previous();
-        let is_unnamed = |it: &Handover| newest >= last || !it.may_be_named_in(last);
+    /// Returns whether there was any to forget.
+    fn forget(&mut self, effects: &mut Effects, is_unnamed: impl Fn(&Handover) -> bool) -> bool {
         let mut has_forgotten = false;
         for (epoch, _) in (self.pledges).extract_if(.., |_, it| is_unnamed(&it.handover)) {
             effects.forget(PLEDGE.of(epoch));
