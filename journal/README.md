@@ -162,7 +162,10 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Catching up can miss the deadline](catching-up-can-miss-the-deadline.md).
 - [An emptied data folder silenced an authority](an-emptied-data-folder-silenced-an-authority.md).
 - [Each start deleted a folder named `new`](a-start-deleted-a-folder-named-new.md).
-- [Voiding loses the receipts that were given among the void periods (open)](voiding-loses-receipts-given-among-void-periods.md).
+- [Voiding lost the receipts that were given among the void periods](voiding-loses-receipts-given-among-void-periods.md).
+- [Voiding undid a revocation whose owner was away](voiding-undid-a-revocation.md).
+- [A newcomer that was seated only in void periods didn't catch up for its true seat](a-newcomer-seated-only-in-void-periods.md).
+- [A reboot in a void period cost the journal at the next restart](a-reboot-in-a-void-period-cost-the-journal.md).
 - [A newcomer forgot its operator's `go-on`](a-newcomer-forgot-go-on.md).
 - [An emptied runtime folder goes unnoticed (open)](an-emptied-runtime-folder-goes-unnoticed.md).
 - [A kill leaves a draft of `uptime` for good (open)](a-draft-of-uptime-stays.md).
@@ -217,6 +220,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [Two liars and a stale key brought back a withdrawn hand-over](a-stale-key-brought-back-a-hand-over.md).
 - [Voiding periods made a withdrawn hand-over final](voiding-made-a-hand-over-final.md).
 - [Voiding stopped publication if operators restarted on both sides of a hand-over's date](voiding-divided-a-hand-over.md).
+- [Publication didn't resume after a voiding that left four pledges in doubt](voiding-left-four-pledges-in-doubt.md).
 - [Voiding stranded an operator who restarted late](voiding-stranded-a-late-operator.md).
 - [One restart before a hand-over's first document stopped publication](a-restart-before-a-hand-overs-first-document.md).
 - [Once the founders had gone, an authority without a document never found its peers](a-member-that-knew-only-the-founders.md).
@@ -404,8 +408,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A kill in the first start blamed the hardware](a-killed-first-start-blamed-the-hardware.md).
 - [An IPv4 address in its IPv6 spelling matched no relay](a-mapped-address-matched-nothing.md).
 - [A folder's name made `keys rotate` panic](a-folders-name-made-rotate-panic.md).
+- [`audit receipt` believed a document that had been passed over](an-audit-believed-a-passed-over-document.md).
 - [An authority was healthy with an expired list, among void periods](healthy-with-an-expired-list.md).
-- [`/health` gives 200 just before the first list after a voiding (open)](healthy-before-the-first-list-after-a-voiding.md).
+- [`/health` gave 200 just before the first list after a voiding](healthy-before-the-first-list-after-a-voiding.md).
 - [An authority wrote on to files that had been removed](an-emptied-runtime-folder-went-unseen.md).
 - [A kill left a draft of `uptime` for good](a-draft-of-uptime-stayed.md).
 - [A sanction by a family's id or an onion key named nobody](a-sanction-that-named-nobody.md).

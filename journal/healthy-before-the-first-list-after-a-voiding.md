@@ -1,4 +1,4 @@
-# `/health` gives 200 just before the first list after a voiding (open)
+# `/health` gave 200 just before the first list after a voiding
 
 Found by a model that tested the last small fixes on real processes.
 
@@ -12,8 +12,8 @@ Late in the last void period, `/health` gave 200 and `/v1/document` 404. Release
 
 ## Fix
 
-None has been tried.
+`/health` judges the list in use, which is the newest or its parent. So it also gives 503 between the signing and the start of the first list after a long outage. It costs nothing.
 
 ## Test
 
-`reproductions/scripts/healthy_before_the_first_list_after_void.py`, which is expected to fail.
+`it_is_not_healthy_once_its_last_list_expires_among_void_periods`.

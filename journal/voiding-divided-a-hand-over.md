@@ -18,6 +18,5 @@ three of them and two liars are the five that others follow, and a withdrawn han
 **Tests.** `before_or_after_the_handovers_date_it_stays_in_the_old_committee_and_signs_nothing`, and the others in the protocol's `voided.rs`.
 `a_pledge_to_a_handover_that_a_true_document_may_have_named_outlasts_the_voiding` had demanded the faulty lowering. It now demands that the pledge binds, and is signed again only after a naming.
 
-**Cost, and what is open.** An authority whose clock was right may have followed the others and pledged from the true date. If it restarts with the new file only around that date or later, it sits out from the date
-until it has a recent document. If the others are too few to make one, publication waits for more of them. If four are in that state,
-it doesn't resume by itself. `a_pledge_on_the_true_time_that_only_void_documents_led_to_costs_no_vote` is kept as an expected failure.
+**Cost.** An authority whose clock was right may have followed the others and pledged from the true date. If it restarted with the new file only around that date or later, it sat out until it had a recent document.
+That could [stop publication](voiding-left-four-pledges-in-doubt.md).

@@ -12,7 +12,7 @@ The future document made every authority drop its certificates, as expired. Noth
 
 ## Fix
 
-Before an authority publishes a document more than two periods past its last, it copies its stamped certificates into a reserve (`uploads/reserve.rs`). A start with that period void takes them back. The reserve goes after 168 documents.
+Before an authority publishes a document more than two periods past its last, it copies its stamped certificates into a reserve (`uploads/reserve.rs`). A start with that period void takes them back. The reserve goes after 168 documents. That [wasn't enough](voiding-loses-receipts-given-among-void-periods.md).
 
 ## Test
 
