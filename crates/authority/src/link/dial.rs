@@ -6,7 +6,8 @@
 //! its data is ahead of the new handshakes in the same queue.
 //!
 //! Only TCP's handshake, which costs a packet, is repeated quickly. TLS handshakes go one at a time
-//! and ever more slowly, or they would keep an overloaded host or link overloaded.
+//! and ever more slowly, or they would keep an overloaded host or link overloaded. One that a proxy
+//! [holds](super::held) is the exception.
 
 use std::{
     convert::Infallible,
@@ -35,6 +36,7 @@ use tracing::{info, warn};
 use super::{
     credential::{Credential, Refusal},
     frame::{FRAME_HEADER_BYTES, KEEPALIVE_INTERVAL, LANES, OUTRANKED},
+    held::connect_once_answered,
     shared::{Channel, Shared},
 };
 use crate::inbox::Source;
@@ -197,7 +199,7 @@ impl Dialler<'_> {
             let time = allowed.current();
             // It stays set if the old connection recovers, and this future is dropped.
             self.unfinished = Some((now + time, allowed));
-            match timeout(time, authenticate(socket, self.channel, self.shared)).await {
+            match timeout(time, self.shake_hands(&address, socket)).await {
                 Ok(Ok(connection)) => {
                     self.unfinished = None;
                     return connection;
@@ -210,6 +212,23 @@ impl Dialler<'_> {
                 Err(elapsed) => self.complain(&elapsed.into()),
             }
             self.failed_at = Some(address);
+        }
+    }
+
+    /// A handshake that is taking long gets one rival, if the address turns out to answer new connections.
+    async fn shake_hands(
+        &self,
+        address: &Endpoint,
+        socket: Box<dyn Stream>,
+    ) -> io::Result<Connection> {
+        let rival = async {
+            sleep(HANDSHAKE_TIME.current()).await;
+            let socket = connect_once_answered(self.transport, address).await?;
+            authenticate(socket, self.channel, self.shared).await
+        };
+        tokio::select! {
+            outcome = authenticate(socket, self.channel, self.shared) => outcome,
+            Ok(connection) = rival => Ok(connection),
         }
     }
 

@@ -15,6 +15,7 @@ mod accept;
 mod credential;
 mod dial;
 mod frame;
+mod held;
 mod outbox;
 mod roster;
 mod shared;

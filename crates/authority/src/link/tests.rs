@@ -1,4 +1,8 @@
-use std::{net::SocketAddr, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    net::SocketAddr,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    time::Duration,
+};
 
 use lanternway_format::{
     Epoch, Height, KeyCertificate, Period, Timestamp,
@@ -7,7 +11,7 @@ use lanternway_format::{
 use lanternway_net::{Clock, Connecting, Transport};
 use lanternway_protocol::{Input, MAX_MESSAGE_BYTES};
 use tokio::{
-    io::{AsyncReadExt as _, AsyncWriteExt as _},
+    io::{AsyncBufReadExt as _, AsyncReadExt as _, AsyncWriteExt as _, BufReader},
     net::TcpStream,
     time::{sleep, timeout},
 };
@@ -501,5 +505,56 @@ async fn a_peer_with_two_addresses_is_linked_though_its_handshake_is_slow() {
         let dialling = dial::maintain(channel.clone(), route, a.links.shared.clone());
         let _dialling = AbortOnDropHandle::new(tokio::spawn(dialling));
         until(|| channel.traffic.up.load(Relaxed).then_some(())).await;
+    }
+}
+
+/// A proxy in virtual time, which holds for good each connection that it accepts before it heals.
+struct Holding {
+    heals: Instant,
+    peer: Arc<Shared>,
+    /// How many connections began with a TLS handshake.
+    handshakes: Arc<AtomicU32>,
+}
+
+impl Transport for Holding {
+    fn connect<'a>(&'a self, _: &'a Endpoint) -> Connecting<'a> {
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let (is_held, peer) = (Instant::now() < self.heals, self.peer.clone());
+        let handshakes = self.handshakes.clone();
+        tokio::spawn(async move {
+            let mut far = BufReader::new(far);
+            let is_handshake = far.fill_buf().await.is_ok_and(|it| it.starts_with(&[22]));
+            handshakes.fetch_add(is_handshake.into(), Relaxed);
+            let _open = match is_held {
+                true => None,
+                false => Some(peer.acceptor.accept(&mut far).await.ok()?),
+            };
+            std::future::pending::<Option<()>>().await
+        });
+        Box::pin(async { Ok(Box::new(near) as _) })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proxy_that_holds_connections_through_a_partition_delays_the_heal_by_two_seconds() {
+    let (a, b) = pair(&network());
+    [&a, &b]
+        .iter()
+        .for_each(|it| it.links.diallers.lock().unwrap().clear());
+    // Handshakes begin after 0, 2, 6, 14 and 30 s.
+    for (partition_ms, handshakes) in [(100, 2), (6100, 4), (30_100, 6), (40_100, 6)] {
+        let proxy = Holding {
+            heals: Instant::now() + Duration::from_millis(partition_ms),
+            peer: b.links.shared.clone(),
+            handshakes: Arc::default(),
+        };
+        let (heals, begun) = (proxy.heals, proxy.handshakes.clone());
+        let channel = Channel::new(b.identity, &"held".parse().unwrap(), Lane::Round);
+        let route = (proxy, vec![b.address.into()]);
+        let dialling = dial::maintain(channel.clone(), route, a.links.shared.clone());
+        let _dialling = AbortOnDropHandle::new(tokio::spawn(dialling));
+        tokio::time::sleep_until(heals + Duration::from_secs(2)).await;
+        assert!(channel.traffic.up.load(Relaxed), "{partition_ms}");
+        assert_eq!(begun.load(Relaxed), handshakes);
     }
 }
