@@ -125,7 +125,13 @@ impl Acceptor {
                 }
             }
         }
-        self.open.insert(digest, open);
+        // Signing now counts against the origin's share of the thread. A tick counts against nobody's, and
+        // a flood of tiny batches would make each step of the round wait for it.
+        if open.probes == 0 {
+            open.answer(cx, effects, digest);
+        } else {
+            self.open.insert(digest, open);
+        }
         Ok(())
     }
 
@@ -172,31 +178,25 @@ impl Acceptor {
 
     pub fn tick(&mut self, cx: &Context, effects: &mut Effects) {
         self.open.retain(|batch, open| {
-            if open
-                .tell
-                .take_if(|at| open.probes == 0 || effects.wait_until(*at))
-                .is_some()
-                // The origin is told even of none, so that a batch which fails frees its place.
-                && (open.mask != 0 || open.probes == 0)
-                && let Some((signer, seat)) = cx.signer(open.period)
-            {
-                let endorsement = signer.endorse(
-                    seat,
-                    &Acceptance::statement(cx.network(), open.period, *batch, open.mask),
-                );
-                effects.send(
-                    open.origin.1,
-                    Message::Accept {
-                        batch: *batch,
-                        acceptance: Acceptance {
-                            mask: open.mask,
-                            endorsement,
-                        },
-                    },
-                );
+            let is_due = |at: &mut Duration| open.probes == 0 || effects.wait_until(*at);
+            // The origin is told even of none, so that a batch which fails frees its place.
+            if open.tell.take_if(is_due).is_some() && (open.mask != 0 || open.probes == 0) {
+                open.answer(cx, effects, *batch);
             }
             open.probes > 0
         });
+    }
+}
+
+impl Open {
+    fn answer(&self, cx: &Context, effects: &mut Effects, batch: Digest) {
+        if let Some((signer, seat)) = cx.signer(self.period) {
+            let mask = self.mask;
+            let statement = Acceptance::statement(cx.network(), self.period, batch, mask);
+            let endorsement = signer.endorse(seat, &statement);
+            let acceptance = Acceptance { mask, endorsement };
+            effects.send(self.origin.1, Message::Accept { batch, acceptance });
+        }
     }
 }
 

@@ -151,3 +151,21 @@ fn a_relay_that_is_rejected_while_it_is_probed_is_not_accepted() {
     rig.answer_probe(&relays[0], true);
     assert_eq!(rig.accepted(&batch), 0);
 }
+
+/// The driver shares its time among senders by what their inputs take, and a tick is charged to nobody.
+#[test]
+fn a_flood_of_batches_that_need_no_probe_leaves_nothing_for_the_tick_to_sign() {
+    let mut rig = Rig::with(|body| list(body, [1]));
+    let batch = rig.batch(&rig.relays([1]));
+    rig.offer(&batch).unwrap();
+    rig.forget();
+    for lead in 1..=3 {
+        let mut batch = batch.clone();
+        batch.header.height = Height(START + lead);
+        rig.give_alone(rig.message(1, &Message::Admit(batch)));
+    }
+    let answers = |rig: &Rig| count!(rig.sent(1), Message::Accept { .. });
+    assert_eq!(answers(&rig), 3);
+    rig.give_all([]);
+    assert_eq!(answers(&rig), 3);
+}
