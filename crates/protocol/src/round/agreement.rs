@@ -251,7 +251,7 @@ impl Round {
         }
     }
 
-    pub(super) fn has_proposed(&self) -> bool {
+    fn has_proposed(&self) -> bool {
         (self.progress.proposal.as_ref())
             .is_some_and(|proposal| proposal.signed.claim.view() >= self.progress.view)
     }

@@ -21,13 +21,14 @@ impl Round {
         let voters = Vec::from_iter(self.voters_on(period));
         let view = self.progress.view.max(self.requested_view());
         let leader = self.leader(cx, view);
+        // A leader goes on following once it has proposed, since nobody commits while a needed peer is ahead.
+        //
         // One of four is among the six that are connected. And if fewer of those have the newest parent, the
         // other three can end a silent leader's view.
         voters.len() > cx.committee.members().len() - cx.committee.quorum()
             || voters.contains(&leader)
             || cx.seat() == Some(leader)
                 && view == self.progress.view
-                && !self.has_proposed()
                 && voters.iter().any(|it| self.followed.get(it) != Some(&view))
     }
 

@@ -31,7 +31,7 @@ fn complete_in_secret(nine: &mut Nine, period: u64) -> Document {
 }
 
 /// Only five honest authorities run for some periods, and liars complete each document in secret. Then a sixth
-/// starts. Returns just before the next cut, with its round and the documents.
+/// starts. Returns half a period before the next cut, with that round and the documents.
 fn after_an_outage(outage: u64) -> (Nine, u64, Vec<Document>) {
     let mut nine = Nine::without(&[7, 8], |_| 0);
     let is_honest = |seat| !LIARS.contains(&seat);
@@ -48,14 +48,13 @@ fn after_an_outage(outage: u64) -> (Nine, u64, Vec<Document>) {
     let period = ROUND + outage + 1;
     nine.wait_until(nine.cut(period) - secs(30));
     nine.start_afresh(7);
-    nine.wait_until(nine.cut(period) - INSTANT);
     (nine, period, hidden)
 }
 
 /// The liars show each honest leader the documents, oldest first, one each 400 ms.
 fn shown_one_by_one(outage: u64) {
     let (mut nine, period, hidden) = after_an_outage(outage);
-    nine.wait(INSTANT);
+    nine.wait_until(nine.cut(period));
     nine.heard.clear();
     for (document, liar) in hidden.iter().zip(LIARS.into_iter().cycle()) {
         let honest_leaders = |nine: &Nine| {
@@ -98,7 +97,7 @@ fn control_eight_of_them_cost_none() {
 #[test]
 fn hidden_documents_that_lying_leaders_vote_on_one_by_one_cost_no_deadline() {
     let (mut nine, period, hidden) = after_an_outage(35);
-    nine.wait(INSTANT);
+    nine.wait_until(nine.cut(period));
     for (at, document) in hidden.iter().enumerate() {
         let (liar, parent) = (LIARS[at % 2], document.id());
         let subject = SignedVote::subject(Seat(liar), Period(period), Some(parent), &[]);
@@ -123,11 +122,28 @@ fn hidden_documents_that_lying_leaders_vote_on_one_by_one_cost_no_deadline() {
 fn six_of_whom_some_vote_on_a_hidden_document_are_on_time_after_two_silent_leaders() {
     for holders in [1, 3, 4, 5] {
         let (mut nine, period, hidden) = after_an_outage(8);
+        nine.wait_until(nine.cut(period) - INSTANT);
         for seat in &SIX[..holders] {
             nine.give(*seat, Input::Document((*hidden[3]).clone()));
         }
         assert_on_time(&mut nine, period);
     }
+}
+
+/// Each leader then proposes on the older parent at once. Nobody commits while one of the six has a newer.
+#[test]
+fn liars_that_are_ready_on_the_older_parent_and_then_stall_cost_no_deadline() {
+    let (mut nine, period, hidden) = after_an_outage(8);
+    LIARS.into_iter().for_each(|liar| nine.start_afresh(liar));
+    nine.connect(|from, to, it| match it {
+        Message::Claim(it) if LIARS.contains(&from) => matches!(it.claim.topic, Topic::Vote { .. }),
+        Message::Pong { .. } | Message::Propose(_) => !LIARS.contains(&from),
+        Message::Body { .. } => !LIARS.contains(&to),
+        _ => true,
+    });
+    nine.wait_until(nine.cut(period) - INSTANT);
+    nine.give(0, Input::Document((*hidden[3]).clone()));
+    assert_on_time(&mut nine, period);
 }
 
 /// It has voted in this round on the document of period [`START`]. Seat 0 leads round 27, and seat 1 the next.
@@ -172,7 +188,7 @@ fn it_takes_a_document_that_it_has_put_off_once_the_deadline_has_passed() {
 }
 
 #[test]
-fn a_leader_takes_one_old_document_from_each_peer_and_none_once_it_has_proposed() {
+fn a_leader_takes_one_old_document_from_each_peer_even_once_it_has_proposed() {
     let mut rig = voting_in(27);
     let shown = [(21, 1), (22, 1), (23, 2)];
     let taken = shown.map(|(period, seat)| takes(&mut rig, period, &[seat]));
@@ -180,5 +196,5 @@ fn a_leader_takes_one_old_document_from_each_peer_and_none_once_it_has_proposed(
     rig.hear_votes(3..=7);
     rig.wait(GRACE);
     assert!(rig.said(Topic::Proposal(View::FIRST)).is_some());
-    assert!(!takes(&mut rig, 24, &[8]));
+    assert!(takes(&mut rig, 24, &[8]));
 }
