@@ -41,6 +41,7 @@ fn seeds() -> [Vec<u8>; 2] {
         weight: Some(700),
         measured: None,
         second_answers: Some(true),
+        is_unheard: false,
     };
     [None, Some(handover(&OPEN))].map(|handover| {
         let vote = Vote {

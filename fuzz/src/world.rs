@@ -288,6 +288,7 @@ impl Judge for Approving {
                 weight: Some(1000),
                 measured: None,
                 second_answers: None,
+                is_unheard: false,
             };
             subjects.len()
         ]

@@ -410,6 +410,7 @@ impl Agent {
         };
         let whole = self.signed.descriptor().clone();
         let alone = Descriptor {
+            family_proof: profile.family.and(whole.family_proof),
             profile,
             ..whole.clone()
         };
@@ -434,6 +435,8 @@ impl Agent {
             version: last.version,
             policy: last.policy,
             contact: last.contact,
+            // A first family takes room. Another takes none, and we lack the old one's consent.
+            family: last.family.and(own.family),
             ..own.clone()
         };
         (is_new_key && profile != *own && !self.is_withdrawn(document)).then_some(profile)

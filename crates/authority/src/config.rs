@@ -48,10 +48,10 @@ pub struct Config {
     /// The most capacity, in kB/s, that a cache gets.
     pub max_cache_capacity: Option<u32>,
     /// Relays and caches whose uploads are refused, and which lose `Valid`.
-    #[serde(default, skip_serializing_if = "Patterns::is_empty")]
+    #[serde(default, skip_serializing_if = "Patterns::is_unset")]
     pub reject: Patterns,
     /// Relays that get `BadExit`.
-    #[serde(default, skip_serializing_if = "Patterns::is_empty")]
+    #[serde(default, skip_serializing_if = "Patterns::is_unset")]
     pub bad_exits: Patterns,
     /// The releases of Lanternway to recommend. Without the key, the authority abstains.
     pub recommended_versions: Option<BTreeSet<Word>>,
@@ -154,7 +154,7 @@ impl Config {
         listed: impl Iterator<Item = &'a Profile> + Clone,
     ) -> Result<(), String> {
         let lists = [("reject", &self.reject), ("bad_exits", &self.bad_exits)];
-        for (list, patterns) in lists.into_iter().filter(|(_, it)| !it.is_empty()) {
+        for (list, patterns) in lists.into_iter().filter(|(_, it)| !it.is_unset()) {
             if let Some(missed) = listed.clone().find(|it| patterns.miss_by_onion_key(it)) {
                 let (key, id) = (missed.onion_key, missed.identity.id());
                 return Err(format!(

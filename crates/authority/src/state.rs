@@ -34,7 +34,7 @@ pub struct State {
 
 impl State {
     pub fn new(network: Arc<Network>, signer: Signer, config: Config, clock: Clock) -> Arc<Self> {
-        let knowledge = Knowledge::new(network.clone(), config);
+        let knowledge = Knowledge::new(network.clone(), &signer.identity, config);
         Arc::new(Self {
             record: Mutex::new(Record::new(network.clone(), signer.identity)),
             network,

@@ -37,6 +37,7 @@ pub(crate) fn merge<'a>(
         rules: &rules,
         majority_of_seats: tally::majority_of_seats(network),
         liars: network.founders().liars(),
+        quorum: network.founders().quorum(),
         ballots,
         revisions,
         opinions: Vec::new(),
@@ -202,6 +203,7 @@ struct Merger<'a> {
     rules: &'a Rules,
     majority_of_seats: usize,
     liars: usize,
+    quorum: usize,
     ballots: &'a [Ballot<'a>],
     revisions: Revisions,
     opinions: Vec<Opinion>,
@@ -219,7 +221,9 @@ impl Merger<'_> {
             .extend(ballots.map(|ballot| ballot.vote.opinion(parent, profile, &self.revisions)));
         let flags = parent.map(|_| entry.flags);
         entry.flags = tally::flags(flags, &self.opinions, self.majority_of_seats);
-        if profile.standing != Standing::Active {
+        let is_held_back = self.version >= Version::V4
+            && (self.is_unheard() || continued.is_none() && self.may_be_sanctioned(entry));
+        if profile.standing != Standing::Active || is_held_back {
             entry.flags -= Flags::RUNNING;
         }
         let weights = self.opinions.iter().map(|opinion| opinion.weight);
@@ -240,6 +244,26 @@ impl Merger<'_> {
             entry.set_measured(is && profile.role == Role::Relay);
         }
         claim
+    }
+
+    /// Whether a quorum has heard from no relay at all. That is more than can be lying or cut off, so the
+    /// fault is the relays'.
+    fn is_unheard(&self) -> bool {
+        self.opinions.iter().filter(|it| it.is_unheard).count() >= self.quorum
+    }
+
+    /// Whether the votes that haven't heard of a key at its new place could have made a majority for a
+    /// sanction that it lacks. It then stays out of use until the next document, for which all judge it.
+    fn may_be_sanctioned(&self, entry: &Entry) -> bool {
+        let lacking = tally::SANCTIONS - tally::sanctions(entry.flags);
+        lacking.iter().any(|sanction| {
+            let clears = |opinion: &Opinion| {
+                !(tally::sanctions(opinion.set) & opinion.known).contains(sanction)
+            };
+            let ballots = self.ballots.iter();
+            let judged = ballots.filter_map(|it| it.vote.on_place(&entry.profile, &self.revisions));
+            self.ballots.len() - judged.filter(clears).count() > self.ballots.len() / 2
+        })
     }
 
     /// Whether the second address answers, by a majority of the authorities that can tell, if

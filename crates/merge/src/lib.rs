@@ -24,11 +24,13 @@ use std::borrow::Cow;
 use lanternway_format::{
     Body, Digest, Entry, Height, MAX_BATCH_LEAD, Network, Period, Seat, SignedDescriptor,
     UnverifiedDocument,
+    admission::params::{FOUNDING_DOCUMENTS, Rules},
 };
 
 pub use entries::{carried_flags, is_exit};
 pub use position::{position_totals, position_weights};
 pub use quiet::QuietVotes;
+pub use tally::sanctions;
 pub use versions::{
     MERGE_VERSION, MergeFunction, MergeOffer, Merges, UnknownVersion, Version, plan_after,
 };
@@ -107,8 +109,17 @@ pub fn merge_by<'a>(
         // Any other document shows its parent to be final, and a line would cost every delta bytes.
         let follows_a_gap = parent.is_some() && !body.follows_at_once();
         body.final_before_gap = follows_a_gap.then(|| old.final_height());
-        body.founding_height = old.founding().or_else(|| body.founding());
+        body.founding_height = founding_height(network, &old, &body);
     }
     body.position_weights = position_weights(&body.entries);
     body
+}
+
+/// The height from which the founding is counted. It moves only when the founding is made shorter, so
+/// that those who have come in it stay founders.
+fn founding_height(network: &Network, old: &Body, body: &Body) -> Option<Height> {
+    let start = old.founding().or_else(|| body.founding())?;
+    let [was, is] = [old, body].map(|it| Rules::after(network, Some(it)).get(FOUNDING_DOCUMENTS));
+    let reached = start.after(was.into()).min(body.height.next());
+    Some(start.max(reached.before(is.into())))
 }

@@ -49,8 +49,8 @@ impl Opinion {
 /// The flags that an operator can turn against an entry.
 pub(crate) const SANCTIONS: Flags = Flags::BAD_EXIT.union(Flags::VALID);
 
-/// Those of them that these flags have turned against it.
-pub(crate) fn sanctions(flags: Flags) -> Flags {
+/// The sanctions that these flags impose: `BadExit` if it is set, and `Valid` if it isn't.
+pub fn sanctions(flags: Flags) -> Flags {
     (flags ^ Flags::VALID) & SANCTIONS
 }
 

@@ -127,6 +127,9 @@ pub struct Opinion {
     pub measured: Option<bool>,
     /// Whether the second address of the parent's entry answers.
     pub second_answers: Option<bool>,
+    /// It abstains on `Running` only because no relay at all has answered it for long, and the fault
+    /// may be its own.
+    pub is_unheard: bool,
 }
 
 impl Opinion {
@@ -153,6 +156,7 @@ impl Opinion {
             known,
             set: self.set & known,
             second_answers: None,
+            is_unheard: false,
             ..kept.unwrap_or_default()
         }
     }
@@ -285,7 +289,7 @@ impl Vote {
         profile: &Profile,
         all: &Revisions,
     ) -> Opinion {
-        let on_upload = || all.digests(profile).find_map(|it| self.on_upload(it));
+        let on_upload = || self.on_place(profile, all);
         let Some((index, before)) = parent else {
             return on_upload().unwrap_or_default();
         };
@@ -314,6 +318,11 @@ impl Vote {
         opinion
     }
 
+    /// Its opinion on a key at a place where the parent doesn't list it, if it names such an upload.
+    pub(crate) fn on_place(&self, profile: &Profile, all: &Revisions) -> Option<Opinion> {
+        all.digests(profile).find_map(|it| self.on_upload(it))
+    }
+
     fn on_upload(&self, upload: &Digest) -> Option<Opinion> {
         let found = (self.newcomers).binary_search_by_key(upload, |newcomer| newcomer.upload);
         Some(self.newcomers[found.ok()?].opinion)
@@ -334,7 +343,9 @@ impl Vote {
                         0
                     },
             );
-            answers.push(answer_bits(opinion.second_answers, opinion.measured) ^ answered);
+            let unheard = if opinion.is_unheard { UNHEARD } else { 0 };
+            answers
+                .push((answer_bits(opinion.second_answers, opinion.measured) | unheard) ^ answered);
             flipped.push(((opinion.set ^ flags) & opinion.known).bits());
             steps.push(
                 opinion
@@ -425,6 +436,7 @@ impl Vote {
                 set,
                 second_answers,
                 measured,
+                is_unheard: answers[index] & UNHEARD != 0,
                 weight: weight
                     .map(|weight| weight.ok_or(VoteError::Column))
                     .transpose()?,
@@ -454,6 +466,9 @@ impl Vote {
 
 /// The bit of the `known` column that no flag uses.
 const HAS_WEIGHT: u8 = 0x80;
+
+/// The bit of the last column that follows the [`answer_bits`].
+const UNHEARD: u8 = 0x10;
 
 /// What each opinion is coded against: the parent's values, then nothing.
 fn bases(parent: &[Entry]) -> impl Iterator<Item = (Flags, i32, u8)> {

@@ -341,9 +341,7 @@ fn a_hundred_wide_ranges_that_share_a_long_policy_leave_room_for_a_newcomer() {
     assert!(newcomers > 50, "{newcomers}");
 }
 
-/// A known issue: shares shrink as the list fills, until no entry fits into one.
 #[test]
-#[should_panic(expected = "no newcomer fits")]
 fn four_hundred_wide_ranges_leave_room_for_a_newcomer() {
     let (newcomers, refusal) = room_after(400, true);
     assert!(newcomers > 0, "no newcomer fits: {refusal}");

@@ -24,6 +24,7 @@ fn opinion() -> impl Strategy<Value = Opinion> {
             weight: weight.map(round_weight),
             measured: None,
             second_answers,
+            is_unheard: false,
         })
 }
 

@@ -6,7 +6,7 @@ use lanternway_format::{
     Body, Entry, Height, Period, Role, SignedDescriptor, UnverifiedDocument,
     admission::params::Rules, testing,
 };
-use lanternway_merge::{Opinion, Vote, merge};
+use lanternway_merge::{Opinion, Version, Vote, merge};
 use world::{DOWN, UP, World, ballots, newcomer};
 
 impl World {
@@ -68,6 +68,30 @@ fn the_founding_begins_with_the_first_relay_and_is_over_though_all_founders_leav
         Some(Height(3))
     );
     assert_eq!(world.age_of(2), 1);
+}
+
+#[test]
+fn a_longer_founding_takes_in_those_who_came_late_and_unsetting_it_leaves_them_founders() {
+    let mut world = World::new([]);
+    world.only = Some(Version::V4);
+    let set = |world: &mut World, documents| {
+        let mut vote = world.vote(vec![UP; world.entries().len()]);
+        vote.settings.params = [("founding-documents".parse().unwrap(), documents)].into();
+        world.advance(&vec![vote; 6]);
+    };
+    let [early, late, last] = [1, 2, 3].map(|relay| world.upload(relay, |_| {}));
+    world.step(1, UP, &[&early]);
+    for _ in 0..10 {
+        world.step(1, UP, &[]);
+    }
+    world.step(1, UP, &[&late]);
+    assert_eq!(world.age_of(2), 1);
+    for documents in [100, 0] {
+        set(&mut world, documents);
+        assert_eq!([1, 2].map(|relay| world.age_of(relay)), [u32::MAX; 2]);
+    }
+    world.step(1, UP, &[&last]);
+    assert_eq!([2, 3].map(|relay| world.age_of(relay)), [u32::MAX, 1]);
 }
 
 #[test]

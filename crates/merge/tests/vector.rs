@@ -52,6 +52,7 @@ impl Dice {
             weight: Some(weight).filter(|weight| *weight > 50),
             measured: [None, Some(false), Some(true), Some(true)][weight as usize % 4],
             second_answers: [None, Some(false), Some(true), Some(true)][self.below(4) as usize],
+            is_unheard: false,
         }
     }
 }

@@ -8,7 +8,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use lanternway_announce::{
-    Acknowledgement, Addresses, Agent, Description, Event, Identity, describe, probe,
+    Acknowledgement, Addresses, Agent, Description, Event, Identity, coming_document, describe,
+    probe,
 };
 use lanternway_files::config::{self, FileError};
 use lanternway_format::{
@@ -157,25 +158,32 @@ impl Relay {
         // relay whose address is known must be able to leave while there is no list.
         let is_needed = last.is_none() && addresses.is_empty();
         let patience = if is_needed { limit } else { limit / 4 };
+        let mut in_use = Vec::new();
         let fetch = async {
             let directory = documents.refresh().await?;
-            // They are enough to retire it, should the annex not come.
             let entry = directory.document().ok()?.body().find(self.id());
-            addresses.extend(
-                entry
-                    .filter(|_| is_needed)
-                    .into_iter()
-                    .flat_map(|it| it.addresses()),
-            );
+            in_use.extend(entry.into_iter().flat_map(|it| it.addresses()));
             Some(documents.take_annex(&directory).await)
         };
         let _ = timeout(patience, fetch).await;
-        let document = documents.newest();
+        let mut document = documents.newest();
+        // A retirement changes nothing else, whatever it says.
+        if standing == Standing::Leaving {
+            let mut trust = Trust::new(self.network.clone());
+            document.iter().for_each(|it| trust.learn(it));
+            let coming = timeout(limit / 4, coming_document(&trust)).await;
+            document = coming.ok().flatten().or(document);
+        }
+        let listed = (document.as_ref()).and_then(|document| document.body().entry(&identity));
+        if is_needed && listed.is_none() {
+            // They are enough to retire it, though the annex hasn't come.
+            addresses = in_use;
+        }
         let known = Known {
             identity,
             last,
             sent: self.folder.highest_sent(identity),
-            listed: (document.as_ref()).and_then(|document| document.body().entry(&identity)),
+            listed,
             addresses: &addresses,
         };
         let has_left = standing == Standing::Leaving

@@ -5,9 +5,9 @@ use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use lanternway_format::testing::TestNetwork;
-use lanternway_format::{ExitPolicy, Network, Period, SignedDescriptor, Standing};
-use lanternway_net::system_time;
+use lanternway_format::testing::{self, TestNetwork};
+use lanternway_format::{Document, ExitPolicy, Network, Period, SignedDescriptor, Standing};
+use lanternway_net::{system_time, wire};
 use lanternway_relay::{Outcome, Relay, RelayError, Settings, read_evidence};
 use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -19,20 +19,27 @@ struct World {
     net: TestNetwork,
     authority: TcpListener,
     gives_receipts: AtomicBool,
+    /// The one document that it serves, as text.
+    published: Option<Document>,
     folder: TempDir,
 }
 
 impl World {
     async fn new() -> Self {
+        Self::since_genesis(Duration::ZERO, Duration::from_secs(60)).await
+    }
+
+    async fn since_genesis(age: Duration, period: Duration) -> Self {
         let authority = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", authority.local_addr().unwrap());
-        let net = TestNetwork::with(system_time(), Duration::from_secs(60), |file| {
+        let net = TestNetwork::with(system_time() - age, period, |file| {
             (file.authorities.iter_mut()).for_each(|member| member.url = url.clone());
         });
         Self {
             net,
             authority,
             gives_receipts: true.into(),
+            published: None,
             folder: tempfile::tempdir().unwrap(),
         }
     }
@@ -77,6 +84,14 @@ impl World {
         let (mut stream, mut head) = (BufReader::new(stream), String::new());
         while stream.read_line(&mut head).await? > 2 {}
         let (mut status, mut reply) = (404, Vec::new());
+        if let Some(document) = &self.published {
+            let (path, period) = (head.split(' ').nth(1).unwrap_or(""), document.period().0);
+            if path == wire::document_path(period) {
+                (status, reply) = (200, document.text().to_vec());
+            } else if path == wire::annex_path(period) {
+                (status, reply) = (200, document.annex_text().to_vec());
+            }
+        }
         if let Some((_, rest)) = head.split_once("content-length: ") {
             let mut body = vec![0; rest.lines().next().unwrap().parse().unwrap()];
             stream.read_exact(&mut body).await?;
@@ -160,4 +175,17 @@ async fn a_revision_that_got_no_receipt_is_not_signed_again() {
         world.gives_receipts.store(true, Relaxed);
         assert_eq!(world.run(standing).await.unwrap().revision, 3);
     }
+}
+
+#[tokio::test]
+async fn a_copy_of_the_key_leaves_from_the_address_in_a_list_that_is_not_in_use_yet() {
+    let minutes = |count: u64| Duration::from_secs(60 * count);
+    let mut world = World::since_genesis(minutes(40), minutes(60)).await;
+    let key = world.dir().join("identity.key");
+    lanternway_files::config::create_key(&key, &testing::key("relay", 0)).unwrap();
+    let (net, moved) = (&world.net, testing::entry(0));
+    world.published = Some(net.sign(net.body(Period(2), None, vec![moved.clone()])));
+    world.run(Standing::Leaving).await.unwrap();
+    let (farewell, _) = read_evidence(world.dir()).unwrap();
+    assert_eq!(farewell.profile().address(), moved.profile.address());
 }

@@ -113,6 +113,7 @@ fn vote(test: &TestNetwork, old: &Body, all: &Population, uploads: &[SignedDescr
         weight: Some(round_weight(entry.weight)),
         measured: None,
         second_answers: entry.profile.second_address().map(|_| true),
+        is_unheard: false,
     };
     let mut vote = Vote::new(test.signers[0].certificate);
     let listed = old.entries.iter().map(|it| &truth[&it.profile.identity]);

@@ -165,6 +165,7 @@ impl Judge for NoisyJudge {
                 weight: Some(HONEST_WEIGHTS.start() + (noise % 100) as u32),
                 measured: None,
                 second_answers: None,
+                is_unheard: false,
             }
         };
         subjects.iter().map(judge).collect()

@@ -29,11 +29,15 @@ async fn a_new_onion_key_goes_alone_and_once_while_other_changes_wait_for_room()
     assert_eq!(uploads, [first, alone, wanted.profile]);
 }
 
-/// Revision 3, with a new onion key and a version that must wait for room.
+/// Revision 3, with a new onion key, and a version and a first family that must wait for room.
 fn new_key_and_version() -> Description {
     let mut wanted = testing::descriptor(0, system_time());
     (wanted.profile.revision, wanted.profile.onion_key) = (3, PublicKey([7; 32]));
     wanted.profile.version = "0.1.10".parse().unwrap();
+    wanted.join_family(
+        &Authorities::new(|_, _| GOOD).network.network,
+        &testing::key("family", 0),
+    );
     wanted.into()
 }
 
@@ -75,8 +79,8 @@ async fn an_onion_key_that_goes_alone_brings_back_no_policy_that_a_receipt_has_w
 #[tokio::test(start_paused = true)]
 async fn an_onion_key_goes_alone_when_the_first_document_comes_during_the_wait() {
     let noted = goes_alone(None, Duration::from_secs(5)).await;
-    let keys = Vec::from_iter(noted.iter().map(|it| it.onion_key));
-    assert_eq!(keys, [PublicKey([7; 32])]);
+    let keys = Vec::from_iter(noted.iter().map(|it| (it.onion_key, it.family)));
+    assert_eq!(keys, [(PublicKey([7; 32]), None)]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -15,7 +15,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<Pattern>", into = "Vec<Pattern>")]
 pub struct Patterns {
-    given: Vec<Pattern>,
+    /// `None` if the configuration lacks the key.
+    given: Option<Vec<Pattern>>,
     ids: HashSet<Fingerprint>,
     ranges: HashSet<IpNet>,
     prefix_lengths: BTreeSet<u8>,
@@ -40,9 +41,9 @@ impl Patterns {
         self.ids.contains(&profile.onion_key.id()) && !self.name(profile)
     }
 
-    /// Whether the list has no pattern.
-    pub fn is_empty(&self) -> bool {
-        self.given.is_empty()
+    /// Whether the operator has written no list, not even an empty one.
+    pub fn is_unset(&self) -> bool {
+        self.given.is_none()
     }
 }
 
@@ -61,7 +62,10 @@ impl From<Vec<Pattern>> for Patterns {
                 }
             }
         }
-        Self { given, ..patterns }
+        Self {
+            given: Some(given),
+            ..patterns
+        }
     }
 }
 
@@ -74,7 +78,7 @@ fn unmapped(range: IpNet) -> IpNet {
 
 impl From<Patterns> for Vec<Pattern> {
     fn from(patterns: Patterns) -> Self {
-        patterns.given
+        patterns.given.unwrap_or_default()
     }
 }
 

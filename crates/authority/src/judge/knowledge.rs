@@ -16,6 +16,8 @@ use crate::{
 
 pub(crate) struct Knowledge {
     pub network: Arc<Network>,
+    /// Whether this authority is in the network file, and didn't come by a hand-over.
+    pub is_founder: bool,
     pub policy: watch::Sender<Arc<Policy>>,
     /// The body of the newest document.
     pub list: watch::Sender<Option<Arc<Body>>>,
@@ -31,12 +33,13 @@ pub(crate) struct Knowledge {
 }
 
 impl Knowledge {
-    pub fn new(network: Arc<Network>, config: Config) -> Arc<Self> {
+    pub fn new(network: Arc<Network>, identity: &PublicKey, config: Config) -> Arc<Self> {
         let policy = Policy {
             config,
             measurements: None,
         };
         Arc::new(Self {
+            is_founder: network.founders().seat_of(identity).is_some(),
             network,
             policy: watch::Sender::new(Arc::new(policy)),
             list: watch::Sender::new(None),

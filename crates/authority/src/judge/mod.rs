@@ -10,7 +10,10 @@ mod rules;
 mod tests;
 mod weights;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use lanternway_format::{
     Descriptor, Entry, Flags, Height, Period, Profile, Role, admission::params::Rules,
@@ -44,6 +47,16 @@ pub(crate) struct Judge {
     knowledge: Arc<Knowledge>,
     /// For each question, since when this authority has doubted its own failures.
     doubting_since: BTreeMap<Question, Period>,
+    /// The heights of the documents that it has voted for while no relay answered or refused a probe.
+    silent_heights: BTreeSet<Height>,
+}
+
+/// What is known of each subject, in their order.
+struct Answers {
+    /// The outcome, where this authority can tell.
+    believed: Vec<Option<bool>>,
+    /// As [`Opinion::is_unheard`]. It is empty if none is.
+    unheard: Vec<bool>,
 }
 
 impl Judge {
@@ -51,16 +64,12 @@ impl Judge {
         Self {
             knowledge,
             doubting_since: BTreeMap::new(),
+            silent_heights: BTreeSet::new(),
         }
     }
 
-    /// How each subject answered a question, where this authority can tell.
-    fn answers(
-        &mut self,
-        subjects: &[Subject<'_>],
-        period: Period,
-        question: Question,
-    ) -> Vec<Option<bool>> {
+    /// How each subject answered a question.
+    fn answers(&mut self, subjects: &[Subject<'_>], period: Period, question: Question) -> Answers {
         let Knowledge {
             findings, network, ..
         } = &*self.knowledge;
@@ -89,24 +98,41 @@ impl Judge {
             (those_that(answered).map(|entry| u64::from(entry.weight.max(1)))).sum()
         };
         let failures = those_that(false).count();
-        if failures < MIN_SUSPICIOUS_FAILURES || weight(false) <= weight(true) {
-            self.doubting_since.remove(&question);
-            return answers;
+        let is_wide = failures >= MIN_SUSPICIOUS_FAILURES && weight(false) > weight(true);
+        let is_silent = !answers.contains(&Some(true)) && !findings.was_refused(sweep, question);
+        let mut unheard = Vec::new();
+        if question == Question::First && self.has_long_heard_nothing(is_wide && is_silent) {
+            unheard.extend(answers.iter().map(|outcome| *outcome == Some(false)));
         }
-        if !answers.contains(&Some(true)) && !findings.was_refused(sweep, question) {
+        if !is_wide || is_silent {
             self.doubting_since.remove(&question);
-        } else if question == Question::Download {
-            // Clients can't wait while we doubt, and the caches that pass are the ones to send them to.
-            return answers;
         }
-        let since = *self.doubting_since.entry(question).or_insert(period);
-        if period.0.abs_diff(since.0) < DOUBT_PERIODS {
-            warn!(%period, "{failures} {question} failed at once, so this authority abstains on them; check its own network");
-            for outcome in &mut answers {
-                *outcome = outcome.filter(|answered| *answered);
+        // Clients can't wait while we doubt, and the caches that pass are the ones to send them to.
+        if is_wide && (is_silent || question != Question::Download) {
+            let since = *self.doubting_since.entry(question).or_insert(period);
+            if period.0.abs_diff(since.0) < DOUBT_PERIODS {
+                warn!(%period, "{failures} {question} failed at once, so this authority abstains on them; check its own network");
+                for outcome in &mut answers {
+                    *outcome = outcome.filter(|answered| *answered);
+                }
             }
         }
-        answers
+        Answers {
+            believed: answers,
+            unheard,
+        }
+    }
+
+    /// Whether the silence has lasted while documents were made. Periods wouldn't do, since all
+    /// authorities may have been cut off for those, and have only just come back.
+    fn has_long_heard_nothing(&mut self, is_silent: bool) -> bool {
+        let is_long = |heights: &BTreeSet<Height>| heights.len() as u64 > DOUBT_PERIODS;
+        if !is_silent {
+            self.silent_heights.clear();
+        } else if !is_long(&self.silent_heights) {
+            self.silent_heights.insert(self.knowledge.rules().height());
+        }
+        is_long(&self.silent_heights)
     }
 
     /// Adds `Fast`, `Stable` and `Guard` to the opinions on running, valid relays.
@@ -142,12 +168,17 @@ impl Judge {
 impl lanternway_protocol::Judge for Judge {
     fn opinions(&mut self, subjects: &[Subject<'_>], now: Now) -> Vec<Opinion> {
         let period = self.knowledge.network.schedule().round_at(now.wall);
-        let [running, seconds, serving] = [Question::First, Question::Second, Question::Download]
+        let mut answers = [Question::First, Question::Second, Question::Download]
             .map(|question| self.answers(subjects, period, question));
+        let (unheard, [running, seconds, serving]) = (
+            std::mem::take(&mut answers[0].unheard),
+            answers.map(|it| it.believed),
+        );
         let policy = self.knowledge.policy.borrow().clone();
         let rules = self.knowledge.rules();
         let shows_measured = (self.knowledge.list.borrow().as_deref())
             .is_some_and(|it| Version::of(it) >= Version::V4);
+        let parent = (self.knowledge.list.borrow().as_deref()).map_or(Period(0), |it| it.period);
         let file = policy.fresh_measurements(now.wall);
 
         let mut history = self.knowledge.history();
@@ -190,13 +221,22 @@ impl lanternway_protocol::Judge for Judge {
             Some((case.subject.profile.identity, why))
         });
         self.knowledge.held_back.send_replace(held_back.collect());
+        let left_alone = match self.knowledge.is_founder {
+            true => Flags::empty(),
+            false => policy.left_alone_by_a_newcomer(history.periods()),
+        };
         let mut opinions = Vec::with_capacity(cases.len());
         for (index, case) in cases.iter().enumerate() {
             let (Subject { profile, listed }, mut weight) = (case.subject, weights[index]);
             if let Measurement::Of(measured) = case.measurement
                 && let (Role::Relay, Some(entry)) = (profile.role, listed)
             {
-                let quiet = (history.quiet).vote(profile.identity, period, entry.weight, measured);
+                let quiet = (history.quiet).vote(
+                    profile.identity,
+                    [parent, period],
+                    entry.weight,
+                    measured,
+                );
                 // A weight that no scanner gave has taken in no measurement.
                 if case.was_measured != Some(false) {
                     weight = Some(quiet);
@@ -206,7 +246,8 @@ impl lanternway_protocol::Judge for Judge {
                 weight: weight.map(round_weight),
                 measured: wanted[index].measured,
                 second_answers: seconds[index],
-                ..policy.verdicts(case)
+                is_unheard: unheard.get(index) == Some(&true),
+                ..policy.verdicts(case, left_alone)
             });
         }
         history.quiet.keep_only(period);
@@ -240,31 +281,5 @@ impl lanternway_protocol::Judge for Judge {
         self.knowledge.history().record_descriptor(descriptor);
         let list = self.knowledge.list.borrow().clone();
         (self.knowledge.unlisted).add(&descriptor.profile, list.as_deref());
-    }
-}
-
-impl Policy {
-    /// The flags that don't depend on the other relays.
-    fn verdicts(&self, case: &Case<'_>) -> Opinion {
-        let profile = case.subject.profile;
-        let is_relay = profile.role == Role::Relay;
-        // A bad exit could otherwise avoid the mark, or lose it, by turning into a cache and back.
-        let was_relay = (case.subject.listed).is_some_and(|it| it.profile.role == Role::Relay);
-        let can_be_bad = is_relay || was_relay || case.is_listed_as_bad();
-        let verdicts = [
-            (Flags::RUNNING, case.running),
-            (Flags::VALID, Some(!self.config.reject.name(profile))),
-            (Flags::EXIT, Some(is_relay && case.is_exit)),
-            (
-                Flags::BAD_EXIT,
-                Some(can_be_bad && self.config.bad_exits.name(profile)),
-            ),
-        ];
-        let mut opinion = Opinion::default();
-        for (flag, verdict) in verdicts {
-            opinion.known.set(flag, verdict.is_some());
-            opinion.set.set(flag, verdict == Some(true));
-        }
-        opinion
     }
 }

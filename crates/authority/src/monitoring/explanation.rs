@@ -254,7 +254,15 @@ impl<'a> Trace<'a> {
         let dissent = count(!before);
         let reason = if set != (before ^ (dissent >= needed)) {
             match flag {
-                Flags::RUNNING => "taken away: it has left".into(),
+                Flags::RUNNING if after.profile.standing != Standing::Active => {
+                    "taken away: it has left".into()
+                }
+                Flags::RUNNING if opinions.iter().any(|it| it.is_unheard) => {
+                    "taken away: a quorum has had no answer from any relay".into()
+                }
+                Flags::RUNNING => {
+                    "withheld: votes that missed its upload could have made a majority for a sanction".into()
+                }
                 _ => "taken away: too many relays share its address".into(),
             }
         } else if set != before {

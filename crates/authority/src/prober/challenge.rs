@@ -37,7 +37,10 @@ pub enum NoConnection {
 /// The request will go in the handshake's last packet. The connection ends with one reset when it is
 /// dropped, after which neither host has anything to remember.
 pub async fn connect(to: SocketAddr) -> Result<TcpStream, NoConnection> {
-    let stream = start_connecting(to).map_err(|_| NoConnection::NotAsked)?;
+    finish_connecting(start_connecting(to).map_err(|_| NoConnection::NotAsked)?).await
+}
+
+pub(super) async fn finish_connecting(stream: TcpStream) -> Result<TcpStream, NoConnection> {
     match stream.writable().await.and_then(|()| stream.take_error()) {
         Ok(None) => Ok(stream),
         Ok(Some(error)) if error.kind() == io::ErrorKind::ConnectionRefused => {
@@ -48,7 +51,7 @@ pub async fn connect(to: SocketAddr) -> Result<TcpStream, NoConnection> {
 }
 
 /// Tokio's `connect` gives one error for both steps, and its number doesn't say whose fault it is.
-fn start_connecting(to: SocketAddr) -> io::Result<TcpStream> {
+pub(super) fn start_connecting(to: SocketAddr) -> io::Result<TcpStream> {
     let family = match to {
         SocketAddr::V4(_) => AddressFamily::INET,
         SocketAddr::V6(_) => AddressFamily::INET6,

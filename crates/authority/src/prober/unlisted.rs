@@ -21,22 +21,27 @@ struct Waiting {
     revision: u32,
     /// How many lists have come without it.
     lists: u64,
+    /// Whether the list has it there anyway. It is kept, since an earlier upload may be listed first.
+    is_swept: bool,
+}
+
+fn is_swept(target: Target, list: &Body) -> bool {
+    let listed = list.entry(&target.identity);
+    listed.and_then(|entry| Target::of(&entry.profile)) == Some(target)
 }
 
 impl Unlisted {
     pub fn add(&self, profile: &Profile, list: Option<&Body>) {
-        let listed = list.and_then(|list| list.entry(&profile.identity));
         let Some(target) = Target::of(profile) else {
             return;
         };
-        let is_swept = listed.and_then(|entry| Target::of(&entry.profile)) == Some(target);
         let (revision, mut all) = (profile.revision, self.lock());
-        // Beside an earlier upload it must be kept in any case, since that one may be listed first.
-        if (all.get(&target.identity)).map_or(!is_swept, |known| known.revision <= revision) {
+        if (all.get(&target.identity)).is_none_or(|known| known.revision <= revision) {
             let waiting = Waiting {
                 target,
                 revision,
                 lists: 0,
+                is_swept: list.is_some_and(|list| is_swept(target, list)),
             };
             all.insert(target.identity, waiting);
         }
@@ -46,6 +51,7 @@ impl Unlisted {
     pub fn settle(&self, list: &Body) {
         self.lock().retain(|identity, waiting| {
             waiting.lists += 1;
+            waiting.is_swept = is_swept(waiting.target, list);
             let listed = list.entry(identity).map(|entry| entry.profile.revision);
             listed < Some(waiting.revision) && waiting.lists <= Entry::IDLE_DOCUMENTS
         });
@@ -59,14 +65,15 @@ impl Unlisted {
     }
 
     pub fn count(&self) -> usize {
-        self.lock().len()
+        self.lock().values().filter(|it| !it.is_swept).count()
     }
 
     /// The next `count` after `cursor`, going round.
     pub fn after(&self, cursor: PublicKey, count: usize) -> Vec<Target> {
         let all = self.lock();
         let round = all.range((Excluded(cursor), Unbounded)).chain(&*all);
-        round.take(count).map(|(_, it)| it.target).collect()
+        let unswept = round.filter(|(_, it)| !it.is_swept);
+        unswept.take(count).map(|(_, it)| it.target).collect()
     }
 
     fn lock(&self) -> MutexGuard<'_, BTreeMap<PublicKey, Waiting>> {

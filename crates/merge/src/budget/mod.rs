@@ -286,7 +286,8 @@ impl Budgets {
     /// it spells a shared policy once and the text spells it for each entry.
     ///
     /// The share shrinks as the list fills. So a party's ranges each get less than the one before,
-    /// and there is room for a small range long after there is none for a large one.
+    /// and there is room for a small range long after there is none for a large one. A range's first
+    /// entry needs no share, so once the shares are gone, each further entry takes a wide range of its own.
     fn check_share(
         &self,
         prefix: Prefix,
@@ -303,9 +304,10 @@ impl Budgets {
         } else {
             change.growth_of(prefix, &self.rules)
         };
-        let share = (self.size).room(Size::ADMITTED, |room| change.most(room / parts, part));
+        let share = (self.size).room(Size::SHARED, |room| change.most(room / parts, part));
         let taken = self.sizes.get(&prefix).copied().unwrap_or_default();
-        if self.rules.get(snapshot) == UNLIMITED || taken.has_room(growth, share) {
+        let is_first = taken == Size::default();
+        if self.rules.get(snapshot) == UNLIMITED || is_first || taken.has_room(growth, share) {
             return Ok(());
         }
         Err(OverBudget::Share { prefix, parts })

@@ -29,6 +29,13 @@ impl Size {
         annex_bytes: MAX_ANNEX_BYTES / 2,
     };
 
+    /// What ranges have shares of. The last sixteenth is for those that have no entry yet.
+    pub const SHARED: Self = Self {
+        entries: Self::ADMITTED.entries / 16 * 15,
+        document_bytes: Self::ADMITTED.document_bytes / 16 * 15,
+        annex_bytes: Self::ADMITTED.annex_bytes / 16 * 15,
+    };
+
     pub fn of(entries: &[Entry]) -> Self {
         let add = |size: Self, entry: &Entry| size.plus(Self::growth(None, &entry.profile));
         entries.iter().fold(Self::default(), add)

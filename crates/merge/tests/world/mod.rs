@@ -16,6 +16,7 @@ pub const UP: Opinion = Opinion {
     weight: Some(1000),
     measured: None,
     second_answers: None,
+    is_unheard: false,
 };
 pub const DOWN: Opinion = Opinion {
     known: Flags::RUNNING,
@@ -23,6 +24,7 @@ pub const DOWN: Opinion = Opinion {
     weight: None,
     measured: None,
     second_answers: None,
+    is_unheard: false,
 };
 
 pub struct World {

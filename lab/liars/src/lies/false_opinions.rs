@@ -27,6 +27,7 @@ impl Behaviour for FalseOpinions {
                     weight: Some(number),
                     measured: None,
                     second_answers: Some(number != 0),
+                    is_unheard: false,
                 };
                 vote.listed.fill(lie);
                 vote.newcomers

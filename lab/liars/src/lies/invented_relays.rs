@@ -106,6 +106,7 @@ fn invent(cabal: &mut Cabal) -> Option<(Certificate, Newcomer)> {
         weight: Some(1_000_000),
         measured: None,
         second_answers: Some(true),
+        is_unheard: false,
     };
     let batch = cabal.batch(&[descriptor.sign(cabal.network(), &key)])?;
     let upload = batch.header.descriptors[0];

@@ -12,7 +12,7 @@ use super::Ledger;
 pub(super) enum Farewell {
     /// It changes nothing but the standing.
     Free,
-    /// It has a price, but ends a spell in which its key answered at this address.
+    /// It has a price, but the key was last known to be active, and has answered at this address.
     EndsARun,
 }
 
@@ -38,13 +38,15 @@ impl Ledger {
             });
             later.clear();
         }
-        let known = (sure.iter().map(|it| &it.profile)).chain(later.iter().map(|(it, _)| *it));
-        let here = Vec::from_iter(known.filter(|known| continues(known, profile)));
+        let is_here = |known: &Profile| continues(known, profile);
+        let last = || (sure.iter().map(|it| &it.profile)).chain(later.iter().map(|(it, _)| *it));
         let charge = self.budgets.price(sure.as_ref(), &later, profile).charge;
-        if !here.is_empty() && charge == Charge::default() {
+        if last().any(is_here) && charge == Charge::default() {
             return Some(Farewell::Free);
         }
-        let has_run = here.iter().any(|it| it.standing == Standing::Active);
-        has_run.then_some(Farewell::EndsARun)
+        // One who has only the list can't know of a move that waits.
+        let was_here = last().any(is_here) || listed.is_some_and(|it| is_here(&it.profile));
+        let has_run = last().any(|it| it.standing == Standing::Active);
+        (was_here && has_run).then_some(Farewell::EndsARun)
     }
 }

@@ -215,6 +215,7 @@ impl Judge for AllIsWell {
             weight: Some(1000),
             measured: None,
             second_answers: None,
+            is_unheard: false,
         };
         subjects.iter().map(|_| opinion()).collect()
     }

@@ -31,6 +31,17 @@ fn a_relay_that_has_come_back_may_leave_again_without_a_probe() {
 }
 
 #[test]
+fn one_who_does_not_know_of_a_move_may_leave_from_the_listed_address() {
+    let mut rig = stopped();
+    let moved = rig.profile(1, |it| {
+        (it.revision, it.ipv4) = (2, testing::entry(9).profile.ipv4)
+    });
+    rig.hold(&rig.certificate(moved)).unwrap();
+    let farewell = with_standing(&rig, 3, Standing::Leaving);
+    assert_eq!(rig.upload(&farewell).err(), None);
+}
+
+#[test]
 fn a_farewell_that_found_no_quorum_can_be_said_again() {
     let mut rig = stopped();
     assert!(rig.accepts(&with_standing(&rig, 2, Standing::Leaving)));

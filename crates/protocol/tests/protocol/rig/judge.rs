@@ -32,6 +32,7 @@ impl Judge for Operator {
             weight: Some(subject.profile.revision),
             measured: None,
             second_answers: None,
+            is_unheard: false,
         };
         subjects.iter().map(opinion).collect()
     }
