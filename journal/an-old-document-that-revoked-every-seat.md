@@ -12,4 +12,4 @@ Refusing old documents was considered. After an outage that outlasts the keys, t
 
 **Test.** `six_expired_keys_cannot_make_an_authority_without_a_document_refuse_the_true_ones`.
 
-**Cost.** One signature check for each revocation in a document. Clients don't make it, since they refuse old documents.
+**Cost.** One signature check for each revocation in a document. Clients don't make it. They were thought to refuse old documents, and [needed another rule](expired-keys-brought-back-a-hand-over.md).

@@ -5,7 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Body, Committee, Height, KeyCertificate, PublicKey, Seat};
+use crate::{
+    Body, Committee, Height, KeyCertificate, PublicKey, Seat, keys::verify_all_by_zip_215,
+};
 
 /// How many documents a batch's height may be ahead of the newest document of an authority that
 /// accepts, holds or stamps it.
@@ -43,15 +45,42 @@ pub enum Revoked {
 /// The revocations of one document, by identity.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Revocations {
-    all: Vec<(PublicKey, Revocation)>,
+    all: Vec<Known>,
     /// The height up to which every later document has the same ancestors as this one.
     common_height: Height,
+}
+
+#[derive(Clone, Debug)]
+struct Known {
+    identity: PublicKey,
+    revocation: Revocation,
+    /// The certificate that the document lists for that authority.
+    listed: Option<KeyCertificate>,
+}
+
+impl Known {
+    /// Whether the identity key has certified a key that it spares. A merge lists the key of the highest serial,
+    /// which no revocation reaches.
+    fn is_backed(&self) -> bool {
+        // Release 0.1 may have listed it under its looser rule for signatures.
+        self.listed.is_some_and(|key| {
+            self.revocation.below <= key.serial
+                && verify_all_by_zip_215(&[(self.identity, key.statement(), key.signature)])
+        })
+    }
 }
 
 impl Revocations {
     /// `before` are those of the reader's previous document.
     pub fn of<E>(body: &Body<E>, committee: &Committee, before: &Self) -> Self {
-        let identified = |each: Revocation| Some((committee.member(each.seat)?.identity, each));
+        let identified = |revocation: Revocation| {
+            let record = body.keys.iter().find(|key| key.seat == revocation.seat);
+            Some(Known {
+                identity: committee.member(revocation.seat)?.identity,
+                revocation,
+                listed: record.map(|it| it.certificate),
+            })
+        };
         // A document of merge version 3 that follows a gap doesn't say what is final. Taking nothing
         // for final would let every revoked key count again, so we allow a margin of a few documents.
         let common_height = match body.final_height() {
@@ -59,8 +88,13 @@ impl Revocations {
                 .clamp(body.height.before(MAX_BATCH_LEAD), body.height.before(1)),
             stated => stated,
         };
-        let former =
-            (body.former_keys.iter()).filter_map(|(who, it)| Some((*who, it.revocation()?)));
+        let former = body.former_keys.iter().filter_map(|(identity, record)| {
+            Some(Known {
+                identity: *identity,
+                revocation: record.revocation()?,
+                listed: Some(record.certificate),
+            })
+        });
         let seated = body.revocations().filter_map(identified);
         Self {
             all: seated.chain(former).collect(),
@@ -68,11 +102,15 @@ impl Revocations {
         }
     }
 
+    /// Takes out those that no merge can have made, and returns the seat of the first.
+    pub fn remove_invented(&mut self) -> Option<Seat> {
+        let invented = Vec::from_iter(self.all.extract_if(.., |it| !it.is_backed()));
+        invented.first().map(|it| it.revocation.seat)
+    }
+
     pub fn below(&self, identity: &PublicKey) -> u32 {
-        let own = self.all.iter().filter(|(owner, _)| owner == identity);
-        own.map(|(_, revocation)| revocation.below)
-            .max()
-            .unwrap_or(0)
+        let own = self.all.iter().filter(|it| it.identity == *identity);
+        own.map(|it| it.revocation.below).max().unwrap_or(0)
     }
 
     pub fn has(&self, identity: &PublicKey, key: &KeyCertificate, when: Revoked) -> bool {
@@ -83,9 +121,9 @@ impl Revocations {
             Revoked::BeforeBatch(height) => since.after(MAX_BATCH_LEAD) < height,
             Revoked::Ignored => false,
         };
-        self.all.iter().any(|(owner, revocation)| {
-            owner == identity && key.serial < revocation.below && applies(revocation.since)
-        })
+        let own = self.all.iter().filter(|it| it.identity == *identity);
+        own.map(|it| it.revocation)
+            .any(|revocation| key.serial < revocation.below && applies(revocation.since))
     }
 }
 

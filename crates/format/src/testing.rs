@@ -78,6 +78,14 @@ pub fn entry(number: u32) -> Entry {
     }
 }
 
+/// An authority's key of serial 0, which expires at this time.
+pub fn expiring_signer(identity: &SecretKey, until: Timestamp) -> Signer {
+    let mut signer = signer(identity, 0, 0);
+    let key = signer.key.public();
+    signer.certificate = KeyCertificate::issue(identity, key, 0, 0, Timestamp(0)..until);
+    signer
+}
+
 /// A test network of nine authorities, with all their secrets.
 #[derive(Clone, Debug)]
 pub struct TestNetwork {

@@ -1,6 +1,7 @@
 //! Whose signatures count, as far as the documents seen so far tell.
 
 use std::{
+    borrow::Cow,
     collections::HashSet,
     sync::{Arc, Mutex, PoisonError},
 };
@@ -26,6 +27,8 @@ pub struct Trust {
     committees: Vec<Arc<Committee>>,
     revocations: Revocations,
     newest: Period,
+    /// Those of that period's document.
+    signatures: Arc<[Endorsement]>,
     good_signatures: Arc<Mutex<HashSet<(PublicKey, Statement, Signature)>>>,
 }
 
@@ -39,6 +42,7 @@ impl Trust {
             handovers: Vec::new(),
             revocations: Revocations::default(),
             newest: Period(0),
+            signatures: Arc::default(),
             good_signatures: Arc::default(),
         }
     }
@@ -48,7 +52,8 @@ impl Trust {
     /// One bad signature line refuses the file, since it is then not what its source published.
     /// A good signature by a revoked key is merely not counted.
     pub fn verify<D: AnyDocument>(&self, document: D) -> Result<Verified<D>, VerifyError> {
-        self.check_document(&document)?;
+        let period = document.unverified_body().period;
+        self.against(period).check_document(&document)?;
         Ok(Verified(document))
     }
 
@@ -142,22 +147,34 @@ impl Trust {
         document: &Verified<D>,
     ) -> Result<(), VerifyError> {
         let body = document.0.unverified_body();
-        let extended = self.extended_as_recorded(&body.handovers)?;
+        let extended = (self.against(body.period)).extended_as_recorded(&body.handovers)?;
         let committee = &extended.committees[body.handovers.len()];
-        let is_backed = |identity: PublicKey, below: u32, key: KeyCertificate| {
-            // Release 0.1 may have listed it under its looser rule for signatures.
-            below <= key.serial
-                && verify_all_by_zip_215(&[(identity, key.statement(), key.signature)])
-        };
-        let seated = body.revocations().filter(|it| {
-            let listed = body.keys.iter().find(|key| key.seat == it.seat);
-            !(listed.zip(committee.member(it.seat)))
-                .is_some_and(|(key, member)| is_backed(member.identity, it.below, key.certificate))
-        });
-        let former = (body.former_keys.iter())
-            .filter(|(identity, key)| !is_backed(**identity, key.revoked_below, key.certificate));
-        let mut invented = (seated.map(|it| it.seat)).chain(former.map(|(_, key)| key.seat));
-        (invented.next()).map_or(Ok(()), |seat| Err(VerifyError::InventedRevocation(seat)))
+        let invented = Revocations::of(body, committee, &self.revocations).remove_invented();
+        invented.map_or(Ok(()), |seat| Err(VerifyError::InventedRevocation(seat)))
+    }
+
+    /// Whether so many of a document's signing keys have expired by this period that only liars may be left.
+    /// Whoever has found the others could then have made it.
+    pub fn has_lapsed(&self, signatures: &[Endorsement], period: Period) -> bool {
+        let schedule = self.network.schedule();
+        let is_live = |it: &&Endorsement| !it.certificate.has_expired_by(schedule, period);
+        signatures.iter().filter(is_live).count() <= self.committee().liars()
+    }
+
+    /// What we hold against a document of this period.
+    ///
+    /// A reader with no recent document takes one of any age. If it [has lapsed](Self::has_lapsed), it must
+    /// not shut out the true ones: by revoking every key, or by recording a hand-over that was withdrawn.
+    fn against(&self, period: Period) -> Cow<'_, Self> {
+        let mut trust = Cow::Borrowed(self);
+        if self.newest > Period(0) && self.has_lapsed(&self.signatures, period) {
+            let trust = trust.to_mut();
+            trust.revocations.remove_invented();
+            if trust.handovers.pop().is_some() {
+                trust.committees.pop();
+            }
+        }
+        trust
     }
 
     /// Takes up the hand-overs and revocations of a document, if it is the newest so far.
@@ -166,13 +183,14 @@ impl Trust {
         if body.period <= self.newest {
             return;
         }
-        let Ok(extended) = self.extended_as_recorded(&body.handovers) else {
+        let Ok(extended) = (self.against(body.period)).extended_as_recorded(&body.handovers) else {
             return;
         };
         let committee = &extended.committees[body.handovers.len()];
         *self = Self {
             revocations: Revocations::of(body, committee, &self.revocations),
             newest: body.period,
+            signatures: document.0.signatures().into(),
             ..extended
         };
     }

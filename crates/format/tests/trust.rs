@@ -331,3 +331,43 @@ fn a_void_period_has_no_document_and_its_neighbours_do() {
     assert_eq!([4, 5, 6, 7].map(refusal), [None, void(5), void(6), None]);
     assert!(with_void(1, 1).is_ok() && with_void(0, 1).is_err() && with_void(6, 5).is_err());
 }
+
+/// A reader whose newest document is this one of period 5. Its keys have expired since, but for so many.
+fn after_old_document(test: &TestNetwork, body: Body, live: usize) -> lanternway_format::Trust {
+    let (mut old, mut trust) = (test.clone(), test.trust());
+    for seat in 1 + live..9 {
+        let until = test.network.schedule().valid_until(Period(5));
+        old.signers[seat] = testing::expiring_signer(&test.identities[seat], until);
+    }
+    trust.learn(&trust.verify(old.sign_by(body, 1..7)).unwrap());
+    trust
+}
+
+#[test]
+fn expired_keys_cannot_shut_a_new_reader_out_with_a_revocation_or_a_withdrawn_handover() {
+    let test = network();
+    let [mut revoking, mut seating] = [5, 5].map(|period| body(&test, period));
+    revoking.keys[8].revoked_below = u32::MAX;
+    seating.handovers.push(handover(&test, 6).0);
+    for forged in [revoking, seating] {
+        for (live, is_believed) in [(2, false), (3, true)] {
+            let mut trust = after_old_document(&test, forged.clone(), live);
+            let verified = trust.verify(test.sign_by(body(&test, 9), 3..9));
+            assert_eq!(verified.is_err(), is_believed);
+            if let Ok(document) = verified {
+                trust.learn(&document);
+                assert_eq!(trust.committee().epoch(), Epoch(0));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_true_revocation_outlasts_the_keys_that_signed_its_document() {
+    let test = network();
+    let mut revoking = body(&test, 5);
+    revoking.keys[8].revoked_below = 2;
+    revoking.keys[8].certificate = testing::signer(&test.identities[8], 2, 2).certificate;
+    let trust = after_old_document(&test, revoking, 0);
+    assert!(trust.verify(test.sign_by(body(&test, 9), 3..9)).is_err());
+}

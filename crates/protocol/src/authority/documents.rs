@@ -24,8 +24,22 @@ impl Authority {
         if document.period() <= self.cx.newest_period() {
             return Ok(());
         }
-        self.publish(self.seating.verify(document)?);
+        let document = self.seating.verify(document)?;
+        if !self.may_be_forged(&document) {
+            self.publish(document);
+        }
         Ok(())
+    }
+
+    /// Whether keys that have expired may have made it, to have us confirm a hand-over that was withdrawn.
+    /// After an outage that outlasts the keys the true document looks the same, but an honest peer has that.
+    fn may_be_forged(&self, document: &Document) -> bool {
+        let cx = &self.cx;
+        let present = cx.network().schedule().period_at(cx.now.wall);
+        let holders = (self.peers.values()).filter(|peer| peer.newest == Some(document.id()));
+        cx.trust.has_lapsed(document.signatures(), present)
+            && self.seating.is_surprised_by(document.body())
+            && holders.count() <= cx.committee.liars()
     }
 
     /// This must be the last step of an input. The next begins with [`Self::recount`], which takes long

@@ -97,6 +97,16 @@ fn control_the_liars_without_that_key_do_neither() {
     assert_free_of(&faults, &revoked_key_among_three("-"));
 }
 
+/// All have seen seat 0's first key revoked. Seat 3 stamps an upload with seats 0 to 2, which are then cut off. It loses
+/// its disk, and the liars and the thief answer its catch-up before the others give it a document.
+#[test]
+fn a_thief_is_not_one_of_the_six_peers_that_a_lost_disk_needs() {
+    let script = "1 -20000 revoke 0; 4 20000 cut 456; 4 20000 first 0123; 4 21000 upload 3 9
+        4 25000 cut 012; 4 25000 first -; 4 25000 second 3456; 4 25000 forget AB; 4 25000 steal s 1
+        4 25000 wipe 3; 7 0 heal -";
+    assert_free_of(&[Fault::Receipt], script);
+}
+
 /// Seats 4 and 5 are cut off, while five documents revoke the first keys of seats 0 and 1. Then the liars and
 /// these keys show those two a proposal that is no merge, and vouch for it. It revokes all keys of seats 2, 3 and 6.
 ///

@@ -258,9 +258,9 @@ fn a_host_that_started_earlier_only_makes_it_catch_up_again() {
     assert!(rig.has_voted());
 }
 
-fn answer(rig: &Rig, past: Past) -> Message {
+fn answer(rig: &Rig, seat: u8, past: Past) -> Message {
     Message::Holdings {
-        nonce: find!(rig.sent(8), Message::CatchUp { nonce, .. } => nonce).unwrap(),
+        nonce: find!(rig.sent(seat), Message::CatchUp { nonce, .. } => nonce).unwrap(),
         newest: None,
         uploads: Vec::new(),
         past,
@@ -283,6 +283,7 @@ fn a_peer_whose_seat_another_host_has_taken_does_not_count_and_is_told() {
         5,
         answer(
             &rig,
+            5,
             Past {
                 tenures,
                 ..Past::default()
@@ -293,7 +294,7 @@ fn a_peer_whose_seat_another_host_has_taken_does_not_count_and_is_told() {
     rig.wait(PING);
     assert_eq!(count!(rig.events(), Event::CaughtUp), 0);
     assert!(rig.sent(1).contains(&proof));
-    rig.hear(6, answer(&rig, Past::default())).unwrap();
+    rig.hear(6, answer(&rig, 6, Past::default())).unwrap();
     rig.wait(GRACE);
     assert_eq!(count!(rig.events(), Event::CaughtUp), 1);
 }
@@ -327,6 +328,7 @@ pub fn an_answer_has_at_most_one_number_for_each_member() {
                 5,
                 answer(
                     &rig,
+                    5,
                     Past {
                         tenures,
                         ..Past::default()

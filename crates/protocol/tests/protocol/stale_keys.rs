@@ -204,6 +204,27 @@ fn six_expired_keys_cannot_make_an_authority_without_a_document_refuse_the_true_
 }
 
 #[test]
+fn it_learns_of_a_handover_from_expired_keys_only_if_three_peers_hold_their_document() {
+    let mut rig = Rig::new();
+    let handover = rig.handover(5, 0).handover;
+    rig.newest = None;
+    rig.script(1..=8, |peer| peer.tells_time = false);
+    rig.restart();
+    let mut net = rig.net.clone();
+    net.signers = Vec::from_iter((0..9).map(|seat| key_until(&rig, seat, 5)));
+    let mut body = net.body(Period(5), None, Vec::new());
+    body.handovers.push(handover);
+    let old = net.sign_by(body, 1..7);
+    for seat in 1..=3 {
+        let (id, signatures) = (old.id(), old.signatures().to_vec());
+        rig.hear(seat, Message::Published { id, signatures })
+            .unwrap();
+        rig.give(Input::Document(old.clone())).unwrap();
+        assert_eq!(rig.newest.is_some(), seat == 3);
+    }
+}
+
+#[test]
 fn an_expired_key_releases_nothing() {
     let mut rig = Rig::new();
     let handover = rig.handover(START - 5, 0).handover;

@@ -64,10 +64,10 @@ impl World {
 
     pub(super) fn send(&mut self, host: usize, to: PublicKey, bytes: &Bytes, message: &Message) {
         for other in self.links[host].iter() {
-            // The liars can pass on whatever goes to all. Of a ping they have only their own.
+            // The liars can pass on whatever goes to all. Of a question with a nonce they have only their own.
             let is_passed_on = self.hosts[other].is_off_path
                 && HONEST.has(host)
-                && matches!(message, Message::Ping { .. });
+                && matches!(message, Message::Ping { .. } | Message::CatchUp { .. });
             if self.hosts[if is_passed_on { 7 } else { other }].id != to {
                 continue;
             }

@@ -1,12 +1,13 @@
 //! What each move of a script does.
 
 use lanternway_format::{
-    Handover, Period, Rank, RankedHandover, Seat, Signer, Standing, binary, testing,
+    Handover, KeyCertificate, Period, Rank, RankedHandover, Seat, Signer, Standing, Timestamp,
+    binary, testing,
 };
 use lanternway_protocol::{Input, StoragePlace, Stored};
 
 use super::{Host, LEAD, World};
-use crate::script::*;
+use crate::{relics, script::*};
 
 impl World {
     /// The host that four have pledged this one's seat to, or else itself.
@@ -46,6 +47,11 @@ impl World {
                 self.wait_until(self.cut(1) - LEAD);
                 (THIEVES.iter()).for_each(|host| self.make_on(host, Verb::Steal, 0));
             }
+            Verb::Expired => {
+                let withdrawal = relics::approved(&self.net, 1_000_000, 0);
+                let all = Hosts(FOUNDERS.0 | FACES.0).iter();
+                all.for_each(|host| self.give(host, Input::Handover(withdrawal.clone())));
+            }
             Verb::Heal => {
                 (self.is_brisk, self.outside) = (false, Hosts(0));
                 self.waiting.clear();
@@ -56,8 +62,9 @@ impl World {
                     .filter_map(|host| self.hosts[host].newest.clone());
                 for document in Vec::from_iter(held.filter(|_| number == 1)) {
                     for handover in &document.body().handovers {
-                        let (leaver, heir, _) = self.handovers[&handover.digest()];
-                        if leaver != heir {
+                        if let Some(&(leaver, heir, _)) = self.handovers.get(&handover.digest())
+                            && leaver != heir
+                        {
                             self.hosts[leaver].node = None;
                         }
                     }
@@ -134,6 +141,30 @@ impl World {
                     self.give_after(40, host, Input::Message { from, bytes });
                 }
                 return;
+            }
+            Verb::Forge => return self.give(host, relics::forgery(&self.net, number)),
+            Verb::Lurk => {
+                let (seat, round) = (
+                    Seat(host as u8 - 13),
+                    self.network().schedule().round_at(self.time),
+                );
+                if !self.hosts[host].is_founded
+                    && self.record.is_revoked_before(seat, round.previous())
+                {
+                    self.make_on(host, Verb::Steal, 1);
+                }
+                return;
+            }
+            Verb::Lapse => {
+                let schedule = *self.network().schedule();
+                let until = schedule.valid_until(Period(schedule.round_at(self.time).0 + number));
+                let mut key = self.next_key(host, true);
+                let (identity, serial) = (&self.hosts[host].identity, key.certificate.serial);
+                let span = Timestamp(0)..until;
+                key.certificate =
+                    KeyCertificate::issue(identity, key.key.public(), serial, serial, span);
+                self.hosts[host].keys = vec![key];
+                self.hosts[host].reported = Some(self.next_key(host, false));
             }
             Verb::Kill => {}
             Verb::Steal => {
@@ -220,6 +251,7 @@ impl World {
         let all = HONEST
             .iter()
             .filter_map(|host| self.hosts[host].newest.clone());
+        let all = all.filter(|it| it.period() > relics::LAST);
         let Some(newest) = all.max_by_key(|it| it.period()) else {
             return;
         };
