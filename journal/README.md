@@ -210,6 +210,8 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A refused document that only two of six held stopped publication](a-refused-document-with-two-holders.md).
 - [A finally revoked key is a third liar to those who never heard of it](a-revoked-key-among-those-who-never-heard.md).
 - [Two chains stopped publication, and operators had no way out](two-chains-had-no-way-out.md).
+- [A thief was one of the six peers that a lost disk needs](a-thief-answered-a-lost-disk.md).
+- [An old document by expired keys brought back a withdrawn hand-over, and shut new readers out](expired-keys-brought-back-a-hand-over.md).
 - [A committee that was divided between two hand-overs could never hand over](a-committee-divided-between-two-hand-overs.md).
 - [Liars can keep the document that they complete](liars-can-keep-the-document-that-they-complete.md).
 - [What the looser rule for signatures let pass](a-descriptor-needed-no-secret-key.md).
