@@ -4,7 +4,7 @@ use lanternway_format::{
     Digest, Epoch, Handover, NextHandover, Period, Seat, VoidPeriods, testing::TestNetwork,
 };
 use lanternway_protocol::{
-    Input, Message, Offence,
+    Claim, Input, Message, Offence,
     StoragePlace::{Disk, Journal, Keys},
     Topic::{Confirmation, Release, Vote},
 };
@@ -192,24 +192,55 @@ fn such_a_pledge_outlasts_four_denials_and_those_under_other_void_periods() {
     assert!(!votes_after_denials(&mut rig, 1..=8, handover.digest()));
 }
 
-#[test]
-fn denials_end_no_pledge_that_was_signed_for_after_an_earlier_voiding() {
-    let (mut rig, handover) = in_doubt();
-    publish_naming(&mut rig, &handover);
-    let mut void = rig.net.network.file().void.clone();
-    void.push(VoidPeriods {
-        first: rig.newest().period(),
-        last: rig.newest().period(),
-    });
+/// Five periods later it restarts with one more void period. Returns whether eight denials then let it vote.
+fn votes_after_voiding_again(rig: &mut Rig, handover: &Handover, period: Period) -> bool {
+    let (mut void, (first, last)) = (rig.net.network.file().void.clone(), (period, period));
+    void.push(VoidPeriods { first, last });
     let mut periods = Vec::from_iter(void.iter().map(|it| (it.first, it.last)));
     periods.sort_unstable();
     rig.net = TestNetwork::with(GENESIS, PERIOD, |file| file.void = void);
     rig.newest = Rig::new().newest;
     rig.stop_for(5 * PERIOD);
     rig.restart();
-    let subject = Digest::of_value(&(handover.digest(), periods));
-    assert!(!votes_after_denials(&mut rig, 1..=8, subject));
+    votes_after_denials(rig, 1..=8, Digest::of_value(&(handover.digest(), periods)))
+}
+
+#[test]
+fn denials_end_no_pledge_that_was_signed_for_after_an_earlier_voiding() {
+    let (mut rig, handover) = in_doubt();
+    publish_naming(&mut rig, &handover);
+    let named = rig.newest().period();
+    assert!(!votes_after_voiding_again(&mut rig, &handover, named));
     assert_eq!(rig.records(Keys, "pledge-"), 1);
+}
+
+/// A known issue: it can't tell whether the confirmations that it followed were signed anew after the first voiding.
+#[test]
+#[should_panic(expected = "it sits out")]
+fn a_pledge_between_two_voidings_that_only_void_documents_led_to_costs_no_vote() {
+    let mut rig = Rig::new();
+    void_after(&mut rig, 0);
+    let handover = rig.handover(ROUND + 2, 1).handover;
+    let confirm = |seat: u8| {
+        let claim = Claim {
+            topic: Confirmation,
+            epoch: Epoch(0),
+            period: Period(ROUND),
+            subject: subject(&handover),
+        };
+        claim.sign(
+            &rig.net.network,
+            &rig.net.signers[usize::from(seat)],
+            Seat(seat),
+        )
+    };
+    let confirmations = (1..=5).map(confirm).collect();
+    hear(&mut rig, &handover, confirmations, Vec::new()).unwrap();
+    assert_eq!(released(&rig), Some(ROUND + 2));
+    assert!(
+        votes_after_voiding_again(&mut rig, &handover, Period(700)),
+        "it sits out"
+    );
 }
 
 /// It has held a document that named a hand-over, so many periods ahead of the time, and then lost its disk.

@@ -87,6 +87,18 @@ fn so_it_is_if_the_first_documents_on_the_wrong_clocks_are_not_void() {
 }
 
 #[test]
+fn so_it_is_if_past_periods_are_voided() {
+    let mut nine = after_a_document();
+    let first = nine.newest(0).period().next();
+    let uploads = promise(&mut nine);
+    nine.pass(14);
+    void_from(&mut nine, first);
+    assert_eq!(shown(&nine, &uploads), [false; 2]);
+    next_document(&mut nine, 2);
+    assert_eq!(shown(&nine, &uploads), [true; 2]);
+}
+
+#[test]
 fn so_it_is_if_the_documents_that_list_it_again_are_voided_too() {
     let mut nine = after_a_document();
     let first = go_ahead(&mut nine, 60);
