@@ -18,7 +18,7 @@ use std::{fs, io};
 
 use lanternway_download::Prefix;
 use lanternway_files::config::{self, FileError};
-use lanternway_files::{Lock, checked};
+use lanternway_files::{Draft, Lock, checked};
 use lanternway_format::{
     Digest, LeanDocument, MAX_DOCUMENT_BYTES, Period, Purpose, Statement, Timestamp, Trust,
     UnverifiedLean, VerifyError, binary,
@@ -183,12 +183,9 @@ impl Store {
     fn save_record(&self, name: &str, content: &[u8]) -> Result<(), FileError> {
         self.make_folder()?;
         // What a kill left. Whoever writes has the lock, so it is no one's work in progress.
-        for entry in fs::read_dir(&self.folder).into_iter().flatten().flatten() {
-            if (entry.file_name().to_string_lossy()).starts_with(&format!(".{name}.")) {
-                let _ = fs::remove_file(entry.path());
-            }
-        }
-        checked::write(&self.folder.join(name), content)
+        let path = self.folder.join(name);
+        Draft::cancel_others(&path, &[]);
+        checked::write(&path, content)
     }
 
     pub fn load_prefix(&self) -> Option<Prefix> {
@@ -239,6 +236,7 @@ impl Store {
     }
 
     /// Documents, their marks, and the temporary files `.document-N.*` that they are written through.
+    /// Release 0.3 gave those other endings than a [`Draft`] has.
     fn files(&self) -> Result<Vec<(Period, PathBuf)>, FileError> {
         let entries =
             fs::read_dir(&self.folder).map_err(|error| FileError::new(&self.folder, error))?;

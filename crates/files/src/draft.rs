@@ -9,22 +9,25 @@ use crate::config::{FileError, folder_of};
 
 const SUFFIX: &str = ".draft";
 
-/// Content that is durable, and not yet in its place. It is removed if this is dropped.
+/// A change to a file that is ready, and not yet made. It is undone if this is dropped.
 pub struct Draft {
     path: PathBuf,
     target: PathBuf,
+    is_removal: bool,
 }
 
 impl Draft {
     /// Writes `.NAME.XXXXXXXX.draft` beside `target`, with the owner and permissions that it has.
     pub fn write(target: &Path, content: &[u8]) -> Result<Self, FileError> {
-        let unique = RandomState::new().hash_one(()) as u32;
-        let name = target.file_name().unwrap_or_default().display();
-        let path = folder_of(target).join(format!(".{name}.{unique:08x}{SUFFIX}"));
+        let path = new_path(target);
         let write = || -> io::Result<Self> {
             let mut file = File::create_new(&path)?;
             let target = target.to_owned();
-            let draft = Self { path, target };
+            let draft = Self {
+                path,
+                target,
+                is_removal: false,
+            };
             let old = fs::metadata(&draft.target);
             let permissions = old.as_ref().ok().map(fs::Metadata::permissions);
             #[cfg(unix)]
@@ -40,33 +43,48 @@ impl Draft {
         write().map_err(|error| FileError::new(target, error))
     }
 
+    /// Prepares to remove `target`. This draft is a folder, into which the file will be moved, so that
+    /// a removal can be cancelled as a write can.
+    pub fn removal(target: &Path) -> Result<Self, FileError> {
+        let path = new_path(target);
+        fs::create_dir(&path).map_err(|error| FileError::new(target, error))?;
+        Ok(Self {
+            path,
+            target: target.to_owned(),
+            is_removal: true,
+        })
+    }
+
     /// Whether another writer has removed it, so that it can't take the file's place any more.
     pub fn is_cancelled(&self) -> bool {
         !self.path.exists()
     }
 
-    /// Removes every other draft of `target`, whether its writer is slow, paused or dead.
-    pub fn cancel_others(&self, target: &Path) {
+    /// Removes every draft of `target` but one's `own`, whether its writer is slow, paused or dead.
+    pub fn cancel_others(target: &Path, own: &[&Self]) {
         let name = target.file_name().unwrap_or_default().to_string_lossy();
         for (path, of) in drafts_in(folder_of(target)) {
-            if of == name && path.file_name() != self.path.file_name() {
-                let _ = fs::remove_file(path);
+            if of == name && own.iter().all(|it| path.file_name() != it.path.file_name()) {
+                discard(&path);
             }
         }
     }
 
     /// Removes every draft that a kill has left in `folder`. A write that is under way there fails.
     pub fn remove_all(folder: &Path) {
-        for (path, _) in drafts_in(folder) {
-            let _ = fs::remove_file(path);
-        }
+        drafts_in(folder).for_each(|(path, _)| discard(&path));
     }
 
-    /// Takes the file's place, durably. Returns `false` if it had been cancelled.
+    /// Makes the change, durably. Returns `false` if it had been cancelled.
     pub fn commit(self) -> Result<bool, FileError> {
         let commit = || -> io::Result<bool> {
-            match fs::rename(&self.path, &self.target) {
+            let renamed = match self.is_removal {
+                true => fs::rename(&self.target, self.path.join("removed")),
+                false => fs::rename(&self.path, &self.target),
+            };
+            match renamed {
                 Err(_) if self.is_cancelled() => return Ok(false),
+                Err(error) if self.is_removal && error.kind() == io::ErrorKind::NotFound => {}
                 renamed => renamed?,
             }
             // Windows can't open a folder as a file.
@@ -80,8 +98,21 @@ impl Draft {
 
 impl Drop for Draft {
     fn drop(&mut self) {
-        let _ = fs::remove_file(&self.path);
+        discard(&self.path);
     }
+}
+
+fn new_path(target: &Path) -> PathBuf {
+    let unique = RandomState::new().hash_one(()) as u32;
+    let name = target.file_name().unwrap_or_default().display();
+    folder_of(target).join(format!(".{name}.{unique:08x}{SUFFIX}"))
+}
+
+/// An empty folder is tried first, since another user's may not be readable.
+fn discard(draft: &Path) {
+    let _ = (fs::remove_file(draft))
+        .or_else(|_| fs::remove_dir(draft))
+        .or_else(|_| fs::remove_dir_all(draft));
 }
 
 /// Each draft's path, with the name of the file that it is for.
@@ -104,9 +135,22 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("list");
         let [early, late] = [b"1", b"2"].map(|text| Draft::write(&path, text).unwrap());
-        late.cancel_others(&path);
+        Draft::cancel_others(&path, &[&late]);
         assert!(late.commit().unwrap() && !early.commit().unwrap());
         assert_eq!(fs::read(&path).unwrap(), b"2");
+    }
+
+    #[test]
+    fn a_cancelled_removal_leaves_the_file_and_any_other_leaves_nothing() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("list");
+        fs::write(&path, b"1").unwrap();
+        let removal = || Draft::removal(&path).unwrap();
+        let [early, late] = [removal(), removal()];
+        Draft::cancel_others(&path, &[&late]);
+        assert!(!early.commit().unwrap() && path.exists());
+        assert!(late.commit().unwrap() && removal().commit().unwrap());
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
     }
 
     #[test]

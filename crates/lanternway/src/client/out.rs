@@ -2,7 +2,7 @@
 //!
 //! Clients that share it take turns. A paused one loses its turn, so the lock alone can't keep it from
 //! writing late. Thus a writer first has its draft, then cancels all others, and only then looks at
-//! the file: whoever changes the file after that look has cancelled the draft.
+//! the file: whoever changes the file after that look has cancelled the draft. A removal has a draft too.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -41,9 +41,14 @@ impl Out<'_> {
     pub async fn deliver(&self) -> anyhow::Result<Option<LeanDocument>> {
         // A reader may be long in coming, so the list is chosen afterwards.
         let mut pipe = open_if_pipe(self.path).await?;
-        let mut draft: Option<(Digest, Draft)> = None;
+        let annex = annex_beside(self.path);
+        let (mut draft, mut removal) = (None::<(Digest, Draft)>, None::<Removal>);
         loop {
-            let turn = self.take_turn(draft.as_ref().map(|(_, draft)| draft));
+            draft.take_if(|(_, draft)| draft.is_cancelled());
+            let turn = self.take_turn([
+                draft.as_ref().map(|(_, draft)| draft),
+                removal.as_ref().and_then(Removal::draft),
+            ]);
             let Ok(directory) = self.client.directory() else {
                 return Ok(None);
             };
@@ -56,9 +61,9 @@ impl Out<'_> {
             }
             // That it is there already matters on a full disk.
             let is_there = written.is_some_and(|it| it.text() == document.text());
-            let drafted = draft.take().filter(|(of, _)| *of == document.digest());
+            let is_drafted = draft.as_ref().is_some_and(|it| it.0 == document.digest());
             if !is_there
-                && drafted.is_none()
+                && !is_drafted
                 && let Some(file) = plain_file(self.path)?
             {
                 // A slow disk must not cost the turn.
@@ -66,21 +71,16 @@ impl Out<'_> {
                 draft = Some((document.digest(), Draft::write(&file, document.text())?));
                 continue;
             }
-            if self.has_annex && !self.has_annex_of(document) {
-                if turn.is_lost() {
+            if self.has_annex && annex.is_file() && !self.has_annex_of(document) {
+                let is_removed = removal.take().map(Removal::commit).transpose()?;
+                if is_removed != Some(true) {
+                    drop(turn);
+                    removal = Some(Removal::prepare(&annex));
                     continue;
                 }
-                remove(&annex_beside(self.path))?;
             }
-            if !is_there
-                && !put(
-                    self.path,
-                    &mut pipe,
-                    drafted.map(|it| it.1),
-                    document.text(),
-                )
-                .await?
-            {
+            let drafted = draft.take().filter(|_| is_drafted).map(|it| it.1);
+            if !is_there && !put(self.path, &mut pipe, drafted, document.text()).await? {
                 continue;
             }
             // A pipe's reader may have taken so long that it needs another list.
@@ -103,7 +103,9 @@ impl Out<'_> {
         loop {
             let draft = plain_file(&path)?.map(|file| Draft::write(&file, &text));
             let draft = draft.transpose()?;
-            let _turn = pipe.is_none().then(|| self.take_turn(draft.as_ref()));
+            let _turn = pipe
+                .is_none()
+                .then(|| self.take_turn([draft.as_ref(), None]));
             let is_file = self.path.is_file() || !self.path.exists();
             if is_file && self.read().is_none_or(|list| list.id() != whole.id()) {
                 return Ok(false);
@@ -122,14 +124,19 @@ impl Out<'_> {
 
     /// Removes the file and its annex, if the list that is in it now has expired.
     pub fn withdraw_if_expired(&self) -> anyhow::Result<()> {
-        let turn = self.take_turn(None);
-        if self.expiry().is_some_and(|end| self.client.now() > end) {
-            if turn.is_lost() {
-                return self.withdraw_if_expired();
+        let is_expired = || self.expiry().is_some_and(|end| self.client.now() > end);
+        while is_expired() {
+            let [list, annex] = [self.path, &annex_beside(self.path)].map(Removal::prepare);
+            let _turn = self.take_turn([list.draft(), annex.draft()]);
+            if !is_expired() {
+                break;
             }
-            remove(self.path)?;
-            remove(&annex_beside(self.path))?;
-            tracing::warn!("removed {}: its list has expired", self.path.display());
+            // The annex goes first, as nothing would be left to say that it has expired.
+            let annex = annex.commit();
+            if !matches!(annex, Ok(false)) && list.commit()? {
+                tracing::warn!("removed {}: its list has expired", self.path.display());
+                return annex.map(drop);
+            }
         }
         Ok(())
     }
@@ -143,12 +150,13 @@ impl Out<'_> {
     }
 
     /// Keeps other clients from the file between a look at it and a change, until the result is dropped.
-    /// A client that has its `draft` ready cancels theirs, and so also clears what a kill has left.
-    fn take_turn(&self, draft: Option<&Draft>) -> Turn {
+    /// A client that has `drafts` ready cancels theirs, and so also clears what a kill has left.
+    fn take_turn(&self, drafts: [Option<&Draft>; 2]) -> Turn {
         let files = [self.path, &annex_beside(self.path)].map(|it| plain_file(it).ok().flatten());
         let turn = Turn::beside(files[0].as_deref());
-        if let Some(draft) = draft.filter(|it| !it.is_cancelled()) {
-            (files.iter().flatten()).for_each(|file| draft.cancel_others(file));
+        let own = Vec::from_iter(drafts.into_iter().flatten());
+        if own.iter().any(|it| !it.is_cancelled()) {
+            (files.iter().flatten()).for_each(|file| Draft::cancel_others(file, &own));
         }
         turn
     }
@@ -179,15 +187,11 @@ impl Turn {
             Some((Lock::take(&path)?, path))
         }))
     }
-
-    fn is_lost(&self) -> bool {
-        self.0.as_ref().is_some_and(|(lock, _)| !lock.is_held())
-    }
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
-        if let Some((_, path)) = self.0.as_ref().filter(|_| !self.is_lost()) {
+        if let Some((_, path)) = self.0.as_ref().filter(|(lock, _)| lock.is_held()) {
             let _ = fs::remove_file(path);
         }
     }
@@ -250,18 +254,43 @@ fn plain_file_behind(path: &Path) -> anyhow::Result<Option<PathBuf>> {
     bail!("it is a loop of links")
 }
 
-/// A link stays, and what it points to is emptied. A pipe or a device is left alone.
-fn remove(path: &Path) -> anyhow::Result<()> {
-    match (path.is_file(), path.is_symlink()) {
-        (false, _) => Ok(()),
-        (true, true) => match plain_file(path) {
-            Ok(Some(file)) if config::write_atomically(&file, b"").is_ok() => Ok(()),
-            _ => fs::write(path, ""),
-        },
-        (true, false) => fs::remove_file(path),
+/// A file that is to go. A link stays, and what it points to is emptied. A pipe or a device is left alone.
+struct Removal {
+    path: PathBuf,
+    /// `None` where none can be made, as on a full disk. The file must go all the same.
+    draft: Option<Draft>,
+}
+
+impl Removal {
+    fn prepare(path: &Path) -> Self {
+        let draft = match plain_file(path) {
+            Ok(Some(_)) if !path.is_symlink() => Draft::removal(path).ok(),
+            Ok(Some(file)) if file.exists() => Draft::write(&file, b"").ok(),
+            _ => None,
+        };
+        let path = path.to_owned();
+        Self { path, draft }
     }
-    .or_else(|error| if path.exists() { Err(error) } else { Ok(()) })
-    .with_context(|| format!("can't remove the outdated file {}", path.display()))
+
+    fn draft(&self) -> Option<&Draft> {
+        self.draft.as_ref()
+    }
+
+    /// Returns `false` if it had been cancelled.
+    fn commit(self) -> anyhow::Result<bool> {
+        if let Some(Ok(is_done)) = self.draft.map(Draft::commit) {
+            return Ok(is_done);
+        }
+        let path = &self.path;
+        match (path.is_file(), path.is_symlink()) {
+            (false, _) => Ok(()),
+            (true, true) => fs::write(path, ""),
+            (true, false) => fs::remove_file(path),
+        }
+        .or_else(|error| if path.exists() { Err(error) } else { Ok(()) })
+        .with_context(|| format!("can't remove the outdated file {}", path.display()))?;
+        Ok(true)
+    }
 }
 
 fn name(path: &Path) -> String {

@@ -192,6 +192,38 @@ fn a_paused_client_does_not_set_the_file_back() {
     assert!(!draft.commit().unwrap() && site.list() == new.text()[..]);
 }
 
+/// The test is a client that is paused between its look at an expired list and its removal.
+#[test]
+fn a_paused_client_does_not_remove_a_newer_list() {
+    let site = Site::new(HOUR);
+    let (dir, list) = (site.folder.path(), site.folder.path().join("list.txt"));
+    let [expired, new] = [2, 10].map(|period| site.publish(period, 5));
+    fs::write(&list, expired.text()).unwrap();
+    let removal = Draft::removal(&list).unwrap();
+    succeed(dir, FETCH);
+    assert!(!removal.commit().unwrap() && site.list() == new.text()[..]);
+}
+
+/// The test has the turn, so the client gets no further than its preparations.
+#[test]
+fn a_client_removes_an_expired_list_in_a_way_that_can_be_cancelled() {
+    let site = Site::new(HOUR);
+    let (dir, list) = (site.folder.path(), site.folder.path().join("list.txt"));
+    fs::write(&list, site.publish(2, 5).text()).unwrap();
+    let turn = File::create(dir.join(".list.txt.lock")).unwrap();
+    turn.lock().unwrap();
+    let mut fetch = Running(command(dir, FETCH).stderr(Stdio::null()).spawn().unwrap());
+    let drafts = || {
+        let paths = fs::read_dir(dir).unwrap().map(|it| it.unwrap().path());
+        paths.filter(|it| it.extension().is_some_and(|it| it == "draft"))
+    };
+    assert!(eventually(|| drafts().count() == 2));
+    Draft::cancel_others(&list, &[]);
+    turn.unlock().unwrap();
+    assert!(!fetch.0.wait().unwrap().success());
+    assert!(!list.exists() && drafts().count() == 0);
+}
+
 #[test]
 fn what_a_kill_left_beside_the_file_is_removed_and_nothing_else() {
     let site = Site::new(HOUR);
