@@ -78,6 +78,22 @@ impl Archive {
         )
     }
 
+    /// Whether no document of these periods is missing, up to the newest held.
+    pub(crate) fn holds_all(&self, periods: RangeInclusive<Period>) -> bool {
+        let index = self.shared.index();
+        let mut previous = Period(0);
+        for (&period, &parent) in index.parents.range(periods.start()..) {
+            if parent >= *periods.start() && parent > previous {
+                return false;
+            }
+            if period >= *periods.end() {
+                break;
+            }
+            previous = period;
+        }
+        true
+    }
+
     /// The deltas that `item` must not be told from. They don't depend on which of `bases` it has.
     fn alike(&self, item: Item, bases: RangeInclusive<u64>) -> Vec<Item> {
         let form = match item.form {

@@ -1,5 +1,6 @@
 //! Answers sealed questions: what to say, whatever carries it, and how it goes on a stream.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,11 +15,13 @@ use lanternway_net::seal::{
 use super::body::Paced;
 use super::downloads::Downloads;
 use super::scheduler::{Class, Party};
-use crate::archive::{Content, Form, Item, Padded};
+use crate::archive::{Content, Form, HISTORY_DOCUMENTS, Item, Padded};
 
 /// If the rest of a delta must wait longer, its start isn't sent with the answer. The client will
 /// try other servers, and each would send those bytes again.
 const MAX_WAIT_WITH_START: Duration = Duration::from_millis(250);
+/// How far a server's history goes back from the document in use, while it also has the next.
+const MAX_DELTA_LAG: u64 = HISTORY_DOCUMENTS as u64 - 2;
 
 /// What a server has for a question.
 enum Offer {
@@ -133,10 +136,31 @@ pub(super) async fn reply_for_datagrams(
 }
 
 /// The body that `ask` is after, if there is one.
+///
+/// The path sees whether that is a delta, and can replay the question until it no longer is. So all
+/// in one bucket of lags get a delta, or none does.
 pub(super) fn item(downloads: &Downloads, ask: &Ask) -> Option<Item> {
-    match ask.annex {
-        0 => downloads.update(Period(ask.held), downloads.archive.now()),
-        target => downloads.archive.annex(Period(target), Period(ask.held)),
+    let body_for = |held| match ask.annex {
+        0 => downloads.update(Period(held), downloads.archive.now()),
+        target => downloads.archive.annex(Period(target), Period(held)),
+    };
+    let item = body_for(ask.held)?;
+    if ask.held == 0 || downloads.archive.holds_all(bucket(ask)) {
+        return Some(item);
+    }
+    // The next document is sent only as a delta, and only to a client that has the one in use.
+    (body_for(0).filter(|whole| whole.target == item.target)).or(Some(item))
+}
+
+/// The periods that the client may hold. The bucket in which a server's history ends is divided there,
+/// or nobody in it would get a delta.
+fn bucket(ask: &Ask) -> RangeInclusive<Period> {
+    let (first, last) = ask.bases().into_inner();
+    let lag = ask.extent.as_ref().map_or(0, |extent| extent.lag.into());
+    let oldest = ask.held.saturating_add(lag).saturating_sub(MAX_DELTA_LAG);
+    match ask.held < oldest {
+        true => Period(first)..=Period(last.min(oldest - 1)),
+        false => Period(first.max(oldest))..=Period(last),
     }
 }
 
