@@ -100,9 +100,12 @@ impl Clock {
     }
 
     /// Whether a server says that the time is what the machine's clock says, give or take `tolerance`.
+    ///
+    /// Rounding and delay only make its word earlier than its clock, so they excuse no later one.
     pub fn agrees_with(&self, said: &ServerTime, tolerance: Duration) -> bool {
         let (now, time) = (self.machine_time(), brought_forward(said));
-        time.since(now).max(now.since(time)) <= tolerance + DATE_TOLERANCE
+        time.since(now) <= tolerance.saturating_sub(Duration::from_secs(1))
+            && now.since(time) <= tolerance + DATE_TOLERANCE
     }
 
     pub fn machine_time(&self) -> Timestamp {
@@ -164,6 +167,7 @@ mod tests {
             server: "127.0.0.1:1".parse().unwrap(),
             time: std::time::UNIX_EPOCH + (now - pause).since(Timestamp(0)),
             heard,
+            is_sealed: true,
         };
         let (clock, said) = (Clock::new(Arc::new(move || now)), [said.clone(), said]);
         let verdict = |asked| clock.diagnose(&said, asked, &schedule, None);

@@ -28,6 +28,8 @@ struct Poll {
     asked: HashSet<Endpoint>,
     /// Whether each that answered agrees with it.
     answers: HashMap<Endpoint, bool>,
+    /// Those that agree under their keys.
+    vouchers: HashSet<Endpoint>,
 }
 
 impl Poll {
@@ -104,12 +106,35 @@ impl Client {
             (_, length) => length,
         };
         self.held().next_doubt = Some(Instant::now() + interval);
-        if poll.count(true) > self.liars().max(1).max(poll.asked.len() / 2) {
+        if poll.count(true) > self.liars().max(1).max(poll.asked.len() / 2)
+            && self.is_beyond_forgery(&poll).await
+        {
             tracing::warn!("giving up a list of the far future: the servers agree with this clock");
             self.forsake_after(self.last_sound_period());
             // The download that follows reports any failure.
             let _ = self.save().await;
         }
+    }
+
+    /// The path can write any answer in plain text. So where the network file or the list has keys for
+    /// the authorities, more than can be liars must agree under seal.
+    async fn is_beyond_forgery(&self, poll: &Poll) -> bool {
+        let is_enough = |poll: &Poll| poll.vouchers.len() > self.liars();
+        if is_enough(poll) {
+            return true;
+        }
+        let newest = self.held().lists.newest().cloned();
+        let known = [self.caches(None), self.caches(newest.as_ref())];
+        for caches in known.iter().filter(|it| it.has_sealed_authority()) {
+            // Apart, or one that has moved would count twice.
+            let mut poll = Poll::default();
+            self.ask_the_time(&caches.authorities_only(), &mut poll)
+                .await;
+            if is_enough(&poll) {
+                return true;
+            }
+        }
+        !(self.0.settings.policy.sealed && known.iter().any(Caches::has_sealed_authority))
     }
 
     fn last_sound_period(&self) -> Period {
@@ -152,6 +177,7 @@ impl Client {
         for said in report.times {
             let agrees = settings.clock.agrees_with(&said, self.schedule().length);
             poll.asked.insert(said.server.clone());
+            (poll.vouchers).extend((agrees && said.is_sealed).then(|| said.server.clone()));
             poll.answers.insert(said.server, agrees);
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use lanternway_files::config::FileError;
-use lanternway_format::{AgeError, DocumentId, Period};
+use lanternway_format::{AgeError, DocumentId, Period, STALE_PERIODS};
 
 use crate::assembler::{Assembler, MAX_WAIT_FOR_VALIDITY, Via};
 use crate::client::Held;
@@ -12,7 +12,7 @@ use crate::{Client, Directory, NoList, RefreshError, Unusable, WrongClock};
 use lanternway_download::machine::Download;
 use lanternway_download::pace::{Miss, Try};
 use lanternway_download::{
-    self as download, Guards, Job, Offence, Outcome, Prefix, Report, Witnesses,
+    self as download, Caches, Guards, Job, Offence, Outcome, Prefix, Report, Witnesses,
 };
 
 /// What a refresh that left a usable list did.
@@ -103,6 +103,20 @@ impl Client {
         is_wanted.then_some(parent)
     }
 
+    /// A cache can give any expired list, such as the one in which its friends had the most capacity.
+    /// So guards that are drawn from one on its word last only until a list that is usable now has come.
+    fn caches_to_ask(&self, held: &Held) -> Caches {
+        let caches = self.caches(held.lists.newest());
+        let present = self.schedule().period_at(self.now());
+        let oldest_usable = Period(present.0.saturating_sub(STALE_PERIODS.into()));
+        match held.lists.newest_period() {
+            Some(newest) if newest < oldest_usable && !held.memory.base.may_name(newest) => {
+                caches.trusted_until(oldest_usable)
+            }
+            _ => caches,
+        }
+    }
+
     async fn run_download(&self, attempt: Try) -> (Via, Report) {
         let settings = &self.0.settings;
         let (caches, trust, base, newest, parent) = {
@@ -115,7 +129,7 @@ impl Client {
                 Some(_) => (None, held.lists.current_period()),
                 None => (held.base().cloned(), held.lists.newest_period()),
             };
-            let caches = Arc::new(self.caches(held.lists.newest()));
+            let caches = Arc::new(self.caches_to_ask(held));
             (caches, held.trust.clone(), base, newest, parent)
         };
         // Guards are stored before they are used, or a client that is killed each time would wander.

@@ -4,7 +4,9 @@ use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use lanternway_format::{LeanBody, LeanEntry, Network, Period, PublicKey, Seat, admission};
+use lanternway_format::{
+    LeanBody, LeanEntry, Network, Period, PublicKey, Schedule, Seat, admission,
+};
 use lanternway_net::Endpoint;
 use lanternway_net::seal::Hint;
 use rand::RngExt;
@@ -34,6 +36,8 @@ pub struct Caches {
     aliases: HashMap<Endpoint, Endpoint>,
     /// The network file's key for each witness, which the list may have replaced.
     file_keys: HashMap<Endpoint, PublicKey>,
+    /// The period with whose list the guards drawn from these leave, in place of a guard's lifetime.
+    pub(super) guards_until: Option<Period>,
     /// Decides which hinted addresses may be dialled. Without it, none.
     network: Option<Arc<Network>>,
 }
@@ -78,6 +82,18 @@ impl Caches {
         let allowed = listed.filter_map(|(hint, capacity)| Some((self.admit(&hint)?, capacity)));
         self.listed = Table::new(allowed);
         self
+    }
+
+    /// The same, but a guard that is drawn from these is kept only until a list of `period` is held.
+    #[must_use]
+    pub fn trusted_until(mut self, period: Period) -> Self {
+        self.guards_until = Some(period);
+        self
+    }
+
+    /// Whether some authority's key is known, so that the path can't speak for it.
+    pub fn has_sealed_authority(&self) -> bool {
+        (self.authorities.rows.iter()).any(|(server, _)| server.key.is_some())
     }
 
     /// One server and no other: its hints are ignored. Its key is used if it is known here.
@@ -134,6 +150,10 @@ impl Caches {
     /// Whether the network file names this server.
     pub(super) fn is_witness(&self, server: &Endpoint) -> bool {
         self.fallbacks.get(server).is_some() || self.authorities.get(server).is_some()
+    }
+
+    pub(super) fn schedule(&self) -> Option<&Schedule> {
+        Some(self.network.as_ref()?.schedule())
     }
 
     pub(super) fn is_one_server(&self) -> bool {

@@ -14,9 +14,10 @@ use super::{Caches, Server};
 /// Late lists are polled for at this many guards in turn, so that one stale guard costs one poll.
 const POLLED_GUARDS: usize = 3;
 
-/// A client's directory guards, its order of the fallbacks, and whether datagrams pass.
+/// A client's directory guards, and its order of the fallbacks.
 ///
-/// It holds no time, size or count, since a server could set one and read it back at a later visit.
+/// It holds no time, size, count or fact about the path, since servers could set one and read it back
+/// at a later visit.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Guards {
@@ -24,9 +25,9 @@ pub struct Guards {
     sample: Vec<Guard>,
     /// The servers of the network file that have been asked, in the order to ask them again.
     witnesses: Vec<Endpoint>,
-    /// Not 0 if datagrams seem to be dropped on the client's path. Release 0.2 counted downloads here.
+    /// Earlier releases stored here whether datagrams were dropped, and a round trip. Neither is used.
+    #[serde(deserialize_with = "discard")]
     datagram_misses: u32,
-    /// Release 0.2 stored a round trip here, which a guard could set and read back. It is never used.
     #[serde(deserialize_with = "discard")]
     retired: Option<u32>,
 }
@@ -190,19 +191,6 @@ impl Guards {
         }
     }
 
-    /// Whether a stream shouldn't wait for the datagram that is sent beside it.
-    pub(super) fn are_datagrams_dropped(&self) -> bool {
-        self.datagram_misses > 0
-    }
-
-    /// Takes whether any datagram was answered, and how many of the client's own choice of servers
-    /// were sent one and accepted a connection. One server can ignore datagrams to mark a client.
-    pub(super) fn handle_datagrams(&mut self, any_answered: bool, servers_reached: usize) {
-        if any_answered || servers_reached >= 2 {
-            self.datagram_misses = u32::from(!any_answered);
-        }
-    }
-
     fn usable<'a>(&'a self, caches: &'a Caches) -> impl Iterator<Item = &'a Endpoint> {
         let usable = |guard: &&Guard| guard.imposed || caches.listed.get(&guard.cache).is_some();
         self.sample.iter().filter(usable).map(|guard| &guard.cache)
@@ -217,7 +205,8 @@ impl Guards {
         };
         // Uneven, so that clients that began together don't all move together.
         let lifetime = rng.random_range(Self::MIN_LIFETIME_PERIODS..2 * Self::MIN_LIFETIME_PERIODS);
-        let (until, imposed) = (newest.0.saturating_add(lifetime), false);
+        let until = (caches.guards_until).map_or(newest.0.saturating_add(lifetime), |it| it.0);
+        let imposed = false;
         self.sample.push(Guard {
             cache,
             until,
@@ -227,6 +216,8 @@ impl Guards {
     }
 }
 
-fn discard<'de, D: Deserializer<'de>>(stored: D) -> Result<Option<u32>, D::Error> {
-    Option::<u32>::deserialize(stored).map(|_| None)
+fn discard<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(
+    stored: D,
+) -> Result<T, D::Error> {
+    T::deserialize(stored).map(|_| T::default())
 }

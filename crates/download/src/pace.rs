@@ -149,7 +149,7 @@ impl Retries {
         } else {
             0
         };
-        let poll_interval = (schedule.length / 15).clamp(MIN_PAUSE, MAX_POLL_INTERVAL);
+        let poll_interval = poll_interval(schedule);
         let wait = match self.unanswered.checked_sub(1) {
             None if (1..Witnesses::ALL.count).contains(&asked) => {
                 // The rest must be heard before the top, if that is still ahead.
@@ -184,6 +184,11 @@ impl Retries {
             .filter(|(began, _)| (*began..*began + schedule.length).contains(&now));
         recent.map_or(0, |(_, asked)| asked)
     }
+}
+
+/// How often a late list is asked for.
+pub(crate) fn poll_interval(schedule: &Schedule) -> Duration {
+    (schedule.length / 15).clamp(MIN_PAUSE, MAX_POLL_INTERVAL)
 }
 
 fn time_to_top(schedule: &Schedule, period: Period, now: Timestamp) -> Option<Duration> {

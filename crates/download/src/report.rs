@@ -75,6 +75,8 @@ pub struct ServerTime {
     pub time: SystemTime,
     /// When that was heard.
     pub heard: Instant,
+    /// Whether it came under the server's key. If not, the path may have written it.
+    pub is_sealed: bool,
 }
 
 /// One cache's failure to help.

@@ -73,13 +73,15 @@ fn without_keys_requests_are_plain_and_with_keys_never() {
 }
 
 #[test]
-fn a_client_whose_datagrams_are_dropped_learns_it_and_notices_at_once_when_they_pass() {
+fn a_client_whose_datagrams_are_dropped_waits_one_patience_and_notices_at_once_when_they_pass() {
     let mut net = Net::of(&[StreamsOnly; 5]);
-    assert_eq!(net.warm(0).took, Policy::DIRECT.patience + 2 * ROUND_TRIP);
-    let runs: Vec<_> = (0..24).map(|seed| net.warm(seed)).collect();
-    assert!(runs.iter().all(|run| run.took == 2 * ROUND_TRIP));
-    // Every visit looks the same, so no guard can count them.
-    assert!(runs.iter().all(|run| run.datagrams == 1));
+    let runs: Vec<_> = (0..25).map(|seed| net.warm(seed)).collect();
+    let wait = Policy::DIRECT.patience + 2 * ROUND_TRIP;
+    // Every visit looks the same, the first too, so no guard can count them.
+    assert!(
+        runs.iter()
+            .all(|run| (run.took, run.datagrams) == (wait, 2))
+    );
     net.conducts.fill(Honest);
     assert_eq!(net.warm(0).report.way, Some(Way::Datagram));
     assert_eq!(net.warm(1).report.requests, 1);
@@ -155,8 +157,14 @@ fn whatever_all_listed_caches_do_an_honest_fallback_is_reached_within_seconds() 
                         Outcome::Current,
                         "{conduct:?} from {held}"
                     );
+                    // Silent guards can't be told from a long path, on which no witness is to be asked.
+                    let given_up = Policy::DIRECT.patience + Policy::DIRECT.silence_limit;
+                    let limit = match conduct {
+                        Silent => given_up + 2 * SECOND,
+                        _ => 7 * SECOND,
+                    };
                     assert!(
-                        run.took < 7 * SECOND,
+                        run.took < limit,
                         "{conduct:?} from {held} took {:?}",
                         run.took
                     );
@@ -268,10 +276,18 @@ fn the_last_guard_is_asked_after_two_seconds_when_the_others_are_silent() {
 }
 
 #[test]
-fn silent_servers_are_not_waited_out_when_others_have_nothing_newer() {
-    let run = Net::of(&[Silent, Frozen(99), Silent, Frozen(99)]).warm(0);
+fn silent_servers_are_not_waited_out_when_three_others_have_nothing_newer() {
+    let run = Net::of(&[Silent, Frozen(99), Silent, Frozen(99), Frozen(99)]).warm(0);
     assert!(
         run.report.outcome == Outcome::Exhausted && run.took < 3 * SECOND,
+        "{:?}",
+        run.took
+    );
+    // Two may both be lying.
+    let run = Net::of(&[Silent, Frozen(99), Silent, Frozen(99)]).warm(0);
+    let limit = Policy::DIRECT.silence_limit;
+    assert!(
+        (limit..limit + SECOND).contains(&run.took),
         "{:?}",
         run.took
     );

@@ -25,6 +25,54 @@ fn a_far_client_is_seen_by_two_guards_at_most_once_it_has_been_answered() {
     }
 }
 
+#[test]
+fn no_path_that_can_bring_an_answer_is_so_long_that_a_witness_sees_the_client() {
+    use sim::Conduct::{Honest, StreamsOnly};
+    // A server has 10 s to answer, and a stream needs two round trips.
+    for (conduct, longest_ms) in [(Honest, 9900), (StreamsOnly, 4900)] {
+        for round_trip_ms in (100..=longest_ms).step_by(200) {
+            let mut net = Net::of(&[conduct; 5]);
+            net.round_trip = Duration::from_millis(round_trip_ms);
+            let run = net.warm(0);
+            assert_eq!(run.report.held.map(|it| it.0), Some(100));
+            assert!(!run.seen_by.contains(&4), "{conduct:?}, {round_trip_ms} ms");
+        }
+    }
+}
+
+/// The only fallback that answers gives a list that expired long ago, and names only its friends.
+#[tokio::test(start_paused = true)]
+async fn guards_from_an_expired_list_of_one_caches_choice_are_not_kept() {
+    let stage = Stage::new(HOUR, 10..11);
+    let mut caches = Vec::from_iter((0..8).map(|number| cache(number, true)));
+    let chosen = stage.list(20, &caches[..4], 0..9);
+    for (number, cache) in caches.iter_mut().enumerate() {
+        cache.weight = if number < 4 { 1 } else { 1 << 30 };
+    }
+    stage.serve(10..11, &holding(&[&chosen]), NO_QUEUE);
+    let client = stage.client().build().unwrap();
+    assert_eq!(refresh(&client).await.0, None);
+    stage.serve(0..8, &holding(&[&stage.list(100, &caches, 0..9)]), NO_QUEUE);
+    assert_eq!(refresh(&client).await.0, Some(100));
+    stage.dialled.lock().unwrap().clear();
+    assert_eq!(refresh(&client).await.0, Some(100));
+    let dialled = stage.dialled.lock().unwrap();
+    assert!(dialled.iter().all(|it| (4..8).contains(it)), "{dialled:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_without_a_list_does_not_tell_its_clock() {
+    let (stage, lags) = (Stage::new(HOUR, 10..11), Arc::new(Mutex::new(Vec::new())));
+    let told = lags.clone();
+    stage.put(10, move |call| {
+        let extent = key(10).open(&call.body).unwrap().ask.extent;
+        told.lock().unwrap().push(extent.unwrap().lag);
+        async { Ok(()) }
+    });
+    refresh(&stage.client().build().unwrap()).await;
+    assert_eq!(*lags.lock().unwrap(), [0]);
+}
+
 /// With periods of a minute, a client may fetch ahead as late as 4 s before the top.
 #[tokio::test(start_paused = true)]
 async fn a_far_client_that_fetches_ahead_is_seen_by_no_witness_while_nothing_fails() {
@@ -119,10 +167,8 @@ async fn a_client_that_is_steered_to_a_server_without_a_key_names_no_period_of_i
     }
 }
 
-/// A known issue: two of a client's guards can set the bit that says that datagrams are dropped, and
-/// any server that it asks later can read it.
+/// If the client remembered that datagrams are dropped, any server that it asked later could see that.
 #[test]
-#[should_panic(expected = "two guards marked the client")]
 fn two_guards_together_leave_no_mark_for_a_third_to_read() {
     use sim::Conduct::{Honest, StreamsOnly};
     let requests_after = |conduct| {

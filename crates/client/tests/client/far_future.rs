@@ -1,6 +1,8 @@
 //! Lists that are ahead of the clock, and the witnesses' word on the time.
 
-use lanternway_format::Period;
+use std::time::UNIX_EPOCH;
+
+use lanternway_format::{Period, Seat, Timestamp};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::mock::address;
@@ -147,5 +149,53 @@ async fn two_liars_do_not_keep_a_client_with_a_right_clock_on_a_list_of_the_far_
         let client = stage.client().holding(stage.list(200, &[], 0..9));
         let client = client.state_dir(state.path()).build().unwrap();
         assert_eq!(refresh(&client).await.0, Some(101));
+    }
+}
+
+/// Periods are so short that the slack for a server's word on the time would cover three of them.
+#[tokio::test(start_paused = true)]
+async fn honest_witnesses_do_not_agree_with_a_clock_that_is_periods_slow() {
+    let stage = Stage::new(2 * SECOND, 10..18);
+    let list = stage.list(100, &[], 0..9);
+    stage.serve(10..18, &holding(&[&list]), NO_QUEUE);
+    let true_time = stage.clone();
+    let client = stage.client().clock(move || true_time.now() - 6 * SECOND);
+    let client = client.holding(list).build().unwrap();
+    stage.serve(10..18, &holding(&[&stage.list(97, &[], 0..9)]), NO_QUEUE);
+    refresh(&client).await;
+    assert_eq!(client.newest_period(), Some(Period(100)));
+}
+
+/// The fallbacks have no keys, and the path answers for them with the client's own time. The keys of the
+/// authorities are in the network file, or only in the list.
+#[tokio::test(start_paused = true)]
+async fn the_path_can_not_make_a_client_drop_its_list_if_the_authorities_have_keys() {
+    for (file_has_keys, behind) in [(true, 24), (false, 24), (true, 0), (false, 0)] {
+        let stage = Stage::with(HOUR, 10..18, |file| {
+            let is_kept = |name: &String| file_has_keys && (10..18).all(|it| *name != url(it));
+            file.sealing_keys.retain(|name, _| is_kept(name));
+        });
+        // With a right clock, the list is truly of the far future.
+        let held = Period(124 - u64::from(behind));
+        let mut body = stage.test.body(held, None, Vec::new());
+        let keys = (0..9).map(|seat| (Seat(seat), key(AUTHORITY + u16::from(seat)).public()));
+        body.sealing_keys = keys.collect();
+        let content = holding(&[&stage.list(100, &[], 0..9)]);
+        stage.serve(AUTHORITY..AUTHORITY + 9, &content, NO_QUEUE);
+        let true_time = stage.clone();
+        let clock = move || true_time.now() - behind * HOUR;
+        for number in 10..18 {
+            let time = UNIX_EPOCH + clock().since(Timestamp(0));
+            let date = format!("date: {}\r\n", httpdate::fmt_http_date(time));
+            stage.put(number, move |mut call| {
+                let date = date.clone();
+                async move { call.reply(204, &date, &[]).await }
+            });
+        }
+        let client = stage.client().clock(clock).holding(stage.test.sign(body));
+        let client = client.build().unwrap();
+        refresh(&client).await;
+        let is_kept = client.newest_period() == Some(held);
+        assert_eq!(is_kept, behind > 0, "{file_has_keys}, {behind}");
     }
 }

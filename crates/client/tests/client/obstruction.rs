@@ -185,10 +185,8 @@ async fn two_prompt_denials_do_not_cost_a_client_a_second_period() {
     assert_eq!(refresh(&client).await.0, Some(100));
 }
 
-/// A known issue: a client that lacks only the newest list stops waiting once two servers have denied
-/// it. So two guards that lie at once keep it a period behind, while every honest server takes 3 s.
+/// The same, for a client that lacks only the newest list.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "two liars kept the client a period behind")]
 async fn two_prompt_denials_do_not_cost_a_client_the_newest_list() {
     for lies in [false, true] {
         let stage = Stage::new(HOUR, 10..14);
@@ -208,6 +206,26 @@ async fn two_prompt_denials_do_not_cost_a_client_the_newest_list() {
             "two liars kept the client a period behind"
         );
         assert_eq!(period, Some(100));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn prompt_denials_do_not_keep_a_running_client_a_period_behind() {
+    for liars in [1, 2] {
+        let stage = Stage::new(HOUR, 10..18);
+        let caches = [0, 1, 2, 3].map(|number| cache(number, true));
+        let [old, new] = [100, 101].map(|period| stage.list(period, &caches, 0..9));
+        for servers in [0..4, 10..18] {
+            stage.serve(servers.clone(), &holding(&[&old, &new]), NO_QUEUE);
+            stage.delay(servers, 3 * SECOND);
+        }
+        stage.serve(0..liars, &holding(&[&old]), NO_QUEUE);
+        let client = stage.client().first_choice(address(0).into());
+        let client = client.holding(old).build().unwrap();
+        let following = tokio::spawn(client.clone().follow());
+        stage.sleep_until(stage.top_of(101)).await;
+        assert_eq!(client.directory().unwrap().period().0, 101, "{liars}");
+        following.abort();
     }
 }
 

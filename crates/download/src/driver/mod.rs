@@ -294,7 +294,9 @@ impl Mailbox {
     }
 
     fn ask(&self, held: u64, parts: u8, range: Range<u32>) -> Ask {
-        Ask::update(held).padded(self.wanted.0, parts, range)
+        // A snapshot isn't padded, and the lag would only show the client's clock.
+        let wanted = if held == 0 { 0 } else { self.wanted.0 };
+        Ask::update(held).padded(wanted, parts, range)
     }
 }
 

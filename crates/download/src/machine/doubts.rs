@@ -37,7 +37,7 @@ pub(super) fn dismiss_if_denied(offer: &mut Offer, session: &mut Session) {
         waited > 8 * session.patience()
             && session.now >= session.inflow.busy_until
             && (is_alone && denials(offer, session, |_| true) > 0 || is_outvoted(offer, session))
-            && session.may_give_up()
+            && (session.is_poll() || session.roster.denials() >= AUTHORITY_WITNESSES)
     } else if waited > VERY_SLOW
         && denials(offer, session, Source::is_witness) >= AUTHORITY_WITNESSES
     {

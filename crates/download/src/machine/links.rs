@@ -143,6 +143,11 @@ impl Links {
             .min(policy.patience * 5)
     }
 
+    /// Whether the path may be longer than [`round_trip`](Self::round_trip) allows for.
+    pub fn may_be_long(&self, policy: &Policy) -> bool {
+        (self.measured_round_trip).is_none_or(|it| it > self.round_trip(policy))
+    }
+
     /// How long one round trip's silence may last before it is taken for a fault.
     pub fn patience(&self, policy: &Policy) -> Duration {
         policy

@@ -45,7 +45,7 @@ use self::resumption::Resumption;
 pub use self::roster::MAX_SEEN_BY;
 use self::roster::{Source, SourceId, SourceState};
 use self::session::{Delivery, Session};
-use super::{Guards, Job, Offence, Outcome, Outsized, Receiver, Report, ServerTime};
+use super::{Guards, Job, Offence, Outcome, Outsized, Receiver, Report, ServerTime, Way};
 
 /// One download. Every time is counted from its start.
 ///
@@ -152,12 +152,14 @@ impl<'a> Download<'a> {
         {
             let server = &session.roster[source].server.endpoint;
             let server = session.job.caches.name_of(server).clone();
+            let is_sealed = session.way_of(id) != Way::Plain;
             let times = &mut session.report.times;
             times.retain(|other| other.server != server);
             times.push(ServerTime {
                 server,
                 time,
                 heard,
+                is_sealed,
             });
         }
     }
@@ -196,7 +198,14 @@ impl<'a> Download<'a> {
                 return;
             }
             self.offers.advance(true, session);
-            if self.offers.leader(session).is_none() {
+            if self.offers.leader(session).is_some() {
+                return;
+            }
+            if !session.is_usable(session.report.held)
+                && let Some(source) = session.roster.next_without_key(session.now)
+            {
+                self.questions.ask(source, session);
+            } else {
                 let is_current = session.report.held >= Some(session.job.wanted);
                 self.outcome = Some(match is_current && self.deliverer.is_some() {
                     true => Outcome::Current,
@@ -286,11 +295,7 @@ impl<'a> Download<'a> {
 
     fn teach_guards(&mut self) {
         let session = &mut self.session;
-        let (job, report, links) = (&session.job, &session.report, &session.links);
-        let roster = &mut session.roster;
-        let connected = links.only_connected.iter();
-        let connected = connected.filter(|source| roster.guide(**source).is_none());
-        (roster.guards).handle_datagrams(links.datagram_answered, connected.count());
+        let (job, report, roster) = (&session.job, &session.report, &mut session.roster);
         if self.outcome == Some(Outcome::TimedOut) && roster.denials() == 0 {
             roster.forget_failed_witnesses();
         }

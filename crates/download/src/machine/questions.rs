@@ -98,6 +98,9 @@ impl Questions {
         // Each source that is silent or lacks the list makes it likelier that the next is no better.
         let at_once = session.roster.denials().max(session.roster.silent().min(2));
         while self.asked_in_time() < at_once.max(1) {
+            if self.may_be_far(session) {
+                return true;
+            }
             let cost = self.unpaid.min(1);
             if !session.affords(cost) {
                 return true;
@@ -111,14 +114,15 @@ impl Questions {
             // Once some source has said that it lacks the list, a long-silent one makes room for another.
             // It is still listened to, unless enough have said so.
             let (is_denied, patience) = (session.roster.denials() > 0, session.patience());
-            let may_give_up = session.may_give_up();
             let is_hopeless = |it: &Question| match it.state {
                 State::Late => is_denied && session.is_past(it.due + patience),
-                State::Overdue => may_give_up,
+                State::Overdue => session.may_give_up(it.asked),
                 State::OnTime | State::Refused => false,
             };
             match self.open.iter().position(is_hopeless) {
-                Some(index) if may_give_up => self.abandon(index, session),
+                Some(index) if session.may_give_up(self.open[index].asked) => {
+                    self.abandon(index, session)
+                }
                 Some(index) => self.replace(index, session),
                 None => return self.open.len() > self.count(State::Refused),
             }
@@ -140,19 +144,17 @@ impl Questions {
             && session.job.policy.datagrams
             && !tries_stream
             && !session.links.are_datagrams_blocked();
-        let is_doubtful =
-            session.roster.guards.are_datagrams_dropped() && !session.links.datagram_answered;
         if by_datagram {
             self.send_datagram(source, session);
-        }
-        if by_datagram && !is_doubtful {
             // Datagrams may be blocked, and it takes two servers to show that.
             if self.count(State::Late) > 0 && !session.links.datagram_answered {
                 session.prepare(source);
             }
             return true;
         }
-        self.open_stream(source, State::OnTime, !by_datagram, session);
+        // An outline has hints, and the path mustn't choose whom the client dials.
+        let may_outline = !session.roster.is_without_key(source);
+        self.open_stream(source, State::OnTime, may_outline, session);
         // A warm client's next request would go to its next guard, and a cold one's to this source.
         if is_first && session.job.policy.spare_connections {
             let cold = Some(source).filter(|_| session.job.base.is_none());
@@ -279,7 +281,9 @@ impl Questions {
         let question = self.open[index];
         let was_reached = !matches!(offence, Offence::Http(HttpError::Connect(_)));
         // The network file may be newer than a list that has expired.
-        let has_other_key = matches!(offence, Offence::Seal(SealError::Unreadable))
+        let is_unreadable = matches!(offence, Offence::Seal(SealError::Unreadable));
+        session.roster[question.source].lacks_key = is_unreadable;
+        let has_other_key = is_unreadable
             && !session.is_usable(session.report.held)
             && session.roster.take_file_key(question.source);
         // A stock web server has no outline.
@@ -412,6 +416,16 @@ impl Questions {
     pub fn asked_in_time(&self) -> usize {
         let on_time = self.open.iter().filter(|it| it.state == State::OnTime);
         BTreeSet::from_iter(on_time.map(|it| it.source)).len()
+    }
+
+    /// Whether every guard has been asked, and a long path could still explain all that has happened. No
+    /// witness is to see a client for that, so the first guard gets all the time that any server does.
+    fn may_be_far(&self, session: &Session) -> bool {
+        let is_guard = |it: &Question| session.roster[it.source].is_guard;
+        session.links.may_be_long(session.job.policy)
+            && session.report.faults.is_empty()
+            && !session.roster.has_unasked_guard()
+            && self.open.iter().any(is_guard)
     }
 
     fn count(&self, state: State) -> usize {

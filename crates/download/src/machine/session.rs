@@ -15,7 +15,7 @@ use super::inflow::Inflow;
 use super::links::Links;
 use super::message::{Action, Head, LinkId, Request, Subject};
 use super::roster::{AUTHORITY_WITNESSES, Roster, SourceId, SourceState};
-use crate::{Fault, Guards, Job, Offence, Report, SizeLimit, Way, Witnesses};
+use crate::{Fault, Guards, Job, Offence, Report, SizeLimit, Way, Witnesses, pace};
 
 /// How much sooner a second request must be expected to finish, to be worth making.
 pub(super) const MARGIN: Duration = Duration::from_millis(200);
@@ -119,19 +119,21 @@ impl<'a> Session<'a> {
         period.is_some_and(|period| self.job.wanted.0.saturating_sub(period.0) <= most)
     }
 
-    /// Whether enough sources deny the wanted list that slow ones needn't be waited for. They may
-    /// be lying, so the fewer they are, the less must be at stake.
-    pub fn may_give_up(&self) -> bool {
-        let held = self.report.held;
-        let needed = if self.job.witnesses != Witnesses::ALL && self.is_usable(held) {
-            // The next poll is soon.
-            1
-        } else if held.map(Period::next) >= Some(self.job.wanted) {
-            2
-        } else {
-            AUTHORITY_WITNESSES
-        };
-        self.roster.denials() >= needed
+    /// Whether a source that has been slow `since` then needn't be waited for, as others deny the wanted
+    /// list. They must be more than can be liars. But a client with a list to use mustn't miss its polls
+    /// for long, so in one of those a slow source gets only the time between two.
+    pub fn may_give_up(&mut self, since: Duration) -> bool {
+        let interval = self.job.caches.schedule().map(pace::poll_interval);
+        match self.roster.denials() {
+            0 => false,
+            AUTHORITY_WITNESSES.. => true,
+            _ => self.is_poll() && self.is_past(since + interval.unwrap_or_default()),
+        }
+    }
+
+    /// Whether the client will soon ask again, and has a list to use meanwhile.
+    pub fn is_poll(&self) -> bool {
+        self.job.witnesses != Witnesses::ALL && self.is_usable(self.report.held)
     }
 
     /// The period held, or 0 if `source` is only to be asked for a snapshot.

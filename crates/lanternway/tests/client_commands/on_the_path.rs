@@ -81,6 +81,8 @@ fn a_capture_of_refreshes_and_annexes_holds_no_period_and_no_eight_bytes_twice()
         site.meddle(datagrams, OnStreams::Pass);
         let fetched = succeed(site.folder.path(), &format!("{FETCH} --annex"));
         assert_eq!(fetched["via"], "delta");
+        // Or the next run wouldn't ask for it.
+        std::fs::remove_file(site.folder.path().join("list.txt.annex")).unwrap();
         let questions = questions(&site);
         assert!(questions.len() >= 2);
         for piece in questions.iter().flat_map(|question| question.windows(8)) {
