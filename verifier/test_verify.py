@@ -49,6 +49,26 @@ def test_the_document_of_a_void_period_is_refused() -> None:
         judge_under(void=[{"first": 2, "last": 2}])
 
 
+@pytest.mark.parametrize(
+    ("line", "refusal"),
+    [
+        ("format = 2", "another format"),
+        ("viod = [{ first = 2, last = 2 }]", "unknown or missing key"),
+        ("void = [{ first = 3, last = 1 }]", "out of order"),
+        ("void = [{ first = 0, last = 1 }]", "out of order"),
+        ("void = [{ first = 1, last = 1, lsat = 2 }]", "unknown or missing key"),
+        ("void = { first = 2, last = 2 }", "not a list"),
+        ("void = [{ first = 1, last = 1.5 }]", "not a whole number"),
+        ("test_network = 'true'", "neither true nor false"),
+        ("quorum = 5", "unsound quorum"),
+        ("quorum = 8", "unsound quorum"),
+    ],
+)
+def test_a_network_file_that_the_product_refuses_is_refused(line: str, refusal: str) -> None:
+    with pytest.raises(ValueError, match=refusal):
+        judge_under(**tomllib.loads(line))
+
+
 @pytest.mark.parametrize("period", ["60 s", "1 minute", "0.5m 30sec", "60000ms"])
 def test_a_period_may_be_spelled_as_the_product_allows(period: str) -> None:
     assert judge_under(period=period) == GOOD["digest"]

@@ -28,6 +28,8 @@ UNITS = {
     "years year yrs yr y": Fraction(31557600),
 }
 SECONDS = {name: seconds for names, seconds in UNITS.items() for name in names.split()}
+REQUIRED_KEYS = {"format", "name", "genesis", "period", "quorum", "liars", "authority"}
+OPTIONAL_KEYS = {"test_network", "fallbacks", "sealing_keys", "void"}
 PRIME = 2**255 - 19
 ORDER_8_Y = 0x05FC536D880238B13933C6D305ACDFD5F098EFF289F4C345B027B2C28F95E826
 SMALL_ORDER_YS = {0, 1, PRIME - 1, ORDER_8_Y, PRIME - ORDER_8_Y}
@@ -81,8 +83,27 @@ def read_genesis(time: str | datetime) -> int:
     return int(genesis.timestamp())
 
 
+def check_network(network: dict[str, Any]) -> None:
+    """Refuses what could change a verdict, such as a misspelt `void`. Addresses can't."""
+    require(REQUIRED_KEYS <= network.keys() <= REQUIRED_KEYS | OPTIONAL_KEYS, "unknown or missing key")
+    members, runs = network["authority"], network.get("void", [])
+    for tables, keys in (members, {"name", "identity", "url", "peer"}), (runs, {"first", "last"}):
+        require(type(tables) is list, "not a list of tables")
+        require(all(type(it) is dict and it.keys() == keys for it in tables), "unknown or missing key")
+    quorum, liars = network["quorum"], network["liars"]
+    numbers = [network["format"], quorum, liars, *(end for run in runs for end in run.values())]
+    require(all(type(number) is int and number >= 0 for number in numbers), "not a whole number")
+    require(type(network.get("test_network", False)) is bool, "neither true nor false")
+    require(network["format"] == 1, "another format of network file")
+    require(all(1 <= run["first"] <= run["last"] for run in runs), "void periods out of order")
+    require(quorum + liars <= len(members) < 2 * quorum - liars, "unsound quorum")
+    for column in "name", "identity":
+        require(len({member[column] for member in members}) == len(members), "two seats")
+
+
 def verify(network: dict[str, Any], document: bytes, now: float) -> tuple[int, str]:
     """Returns the document's period and digest, or raises ValueError or LookupError."""
+    check_network(network)
     seats = [(table["name"], table["identity"]) for table in network["authority"]]
     genesis, length, quorum = (
         read_genesis(network["genesis"]),
