@@ -3,7 +3,7 @@
  * Strings are UTF-8 and end with a zero. Pass each returned string to lanternway_free.
  * Any thread may call any function, but none may be using a client when it is closed.
  * That includes a handler of atexit. A relative state_dir is fixed when the client is opened.
- * The library raises no SIGPIPE, and changes no signal handler.
+ * The library raises no SIGPIPE, changes no signal handler, and takes none of the host's signals.
  *
  * A client doesn't survive fork. In the child, lanternway_wait and the path functions give an error
  * at once, lanternway_document gives NULL, and lanternway_close does nothing. Open another there. */

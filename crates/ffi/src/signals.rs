@@ -1,16 +1,20 @@
-//! Keeps the library's signals from its host.
+//! Keeps the library's signals from its host, and the host's from the library.
 
-/// Makes this thread's writes to a closed connection fail with an error, and do nothing else.
+/// Blocks every signal in this thread, but for those that its own faults raise.
 ///
-/// Such a write raises SIGPIPE in the thread that made it, which by default ends the process. Rust
-/// programs ignore that signal from their start, but a C host may not, and its handlers aren't ours to change.
-pub(crate) fn block_broken_pipe() {
+/// A write to a closed connection raises SIGPIPE, which by default ends the process, and a C host's
+/// handlers aren't ours to change. And a signal to the process goes to any thread that doesn't block it,
+/// so a host that blocks one to wait for it would be killed through ours.
+pub(crate) fn block_all() {
     #[cfg(unix)]
-    // SAFETY: `sigemptyset` makes the set valid before it is read, and the old mask isn't asked for.
+    // SAFETY: `sigfillset` makes the set valid before it is read, and the old mask isn't asked for.
     unsafe {
+        use libc::{SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP};
         let mut set = std::mem::MaybeUninit::uninit();
-        libc::sigemptyset(set.as_mut_ptr());
-        libc::sigaddset(set.as_mut_ptr(), libc::SIGPIPE);
+        libc::sigfillset(set.as_mut_ptr());
+        for fault in [SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP] {
+            libc::sigdelset(set.as_mut_ptr(), fault);
+        }
         libc::pthread_sigmask(libc::SIG_BLOCK, set.as_ptr(), std::ptr::null_mut());
     }
 }

@@ -29,7 +29,7 @@ impl Worker {
         let (started, runtime) = mpsc::channel();
         let work = move || {
             // The threads that this one starts inherit it.
-            crate::signals::block_broken_pipe();
+            crate::signals::block_all();
             match Builder::new_current_thread().enable_all().build() {
                 Ok(runtime) => {
                     runtime.spawn(task);

@@ -1,4 +1,4 @@
-/* Hosts that exit, fork, move or run out of threads. The arguments are a scene, and the text of a
+/* Hosts that exit, fork, move, wait for signals or run out of threads. The arguments are a scene, and the text of a
  * network file whose servers all refuse connections. */
 
 #define _GNU_SOURCE
@@ -7,6 +7,7 @@
 #include <errno.h>
 #include <lanternway.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/socket.h>
@@ -51,6 +52,14 @@ static void open_in_a_child(const char *network) {
     for (int end = 0; end < 16; end++) assert(read(ends[end], bytes, sizeof bytes) == 5);
 }
 
+/* As a host does that takes its signals with sigwait or signalfd. */
+static void await_a_signal(void) {
+    sigset_t set;
+    int number;
+    assert(!sigemptyset(&set) && !sigaddset(&set, SIGTERM) && !pthread_sigmask(SIG_BLOCK, &set, NULL));
+    assert(!kill(getpid(), SIGTERM) && !sigwait(&set, &number));
+}
+
 int main(int count, char **arguments) {
     assert(count == 3);
     const char *scene = arguments[1], *network = arguments[2];
@@ -64,6 +73,7 @@ int main(int count, char **arguments) {
         assert(access("state", F_OK) && !access("../state/guards", F_OK));
         return 0;
     }
+    if (!strcmp(scene, "signal")) await_a_signal();
     use_and_close();
     if (!strcmp(scene, "fork")) open_in_a_child(network);
     return 0;

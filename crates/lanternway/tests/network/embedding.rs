@@ -122,6 +122,11 @@ fn a_relative_state_folder_stays_when_its_host_changes_directory() {
     play("move");
 }
 
+#[test]
+fn the_librarys_threads_take_none_of_the_hosts_signals() {
+    play("signal");
+}
+
 /// Runs a scene of `hosts.c`.
 fn play(scene: &str) {
     let unheard = tokio::net::TcpSocket::new_v4().unwrap();
