@@ -2,6 +2,7 @@
 
 use lanternway_download::{Caches, Outcome, Policy, SizeLimit, Witnesses};
 use lanternway_format::NetworkFile;
+use lanternway_net::seal::{Answer, AnswerKind, Hint, Outline};
 
 use crate::mock::address;
 use crate::scripted::*;
@@ -115,6 +116,39 @@ async fn a_named_fallback_does_not_lift_the_size_limit_by_itself() {
     assert_eq!(limit.text_bytes(), usual);
     limit.handle_claim(&caches, &address(1).into(), 9_000_000);
     assert!(limit.text_bytes() > usual);
+}
+
+/// As nginx does with a snapshot that it may not store, the hinted cache ignores ranges.
+#[tokio::test(start_paused = true)]
+async fn a_hinted_cache_that_sends_the_whole_snapshot_for_a_range_is_not_blamed() {
+    let stage = Stage::new(HOUR, 10..11);
+    let snapshot = holding(&[&stage.list(100, &[], 0..6000)])(0).1.unwrap();
+    let mut outline = Outline::of(100, &snapshot);
+    outline.hints = vec![Hint {
+        address: address(0),
+        second: None,
+        key: None,
+    }];
+    for number in [0, 10] {
+        let (snapshot, outline) = (snapshot.clone(), outline.clone());
+        stage.put(number, move |mut call| {
+            let (snapshot, kind) = (snapshot.clone(), AnswerKind::Outline(outline.clone()));
+            async move {
+                if let Ok(opened) = key(number).open(&call.body) {
+                    let reply = opened.reply(&Answer { now_s: 0, kind }, &[]);
+                    return call.reply(200, "", &reply).await;
+                }
+                let Some(range) = call.range().filter(|_| number == 10) else {
+                    return call.reply(200, &period_header(100), &snapshot).await;
+                };
+                let headers = range_headers(100, &range, snapshot.len());
+                call.reply(206, &headers, &snapshot[range]).await
+            }
+        });
+    }
+    let refresh = stage.client().build().unwrap().refresh().await.unwrap();
+    assert!(stage.requests.lock().unwrap().iter().any(|it| it.0 == 0));
+    assert!(refresh.report.faults.is_empty(), "{:?}", refresh.report);
 }
 
 /// The file's key for the first authority is one that its successor at that address never had.

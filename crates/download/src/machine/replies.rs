@@ -43,13 +43,15 @@ impl Offer {
         let handled = match (self.fetches.iter().position(stream), event) {
             (None, event) => self.handle_pull_event(id, source, event, session),
             (Some(index), Event::Answer(Answer::Body(head)))
-                if self.blocks.is_some()
-                    && self.is_voucher(source)
-                    && check_length(&head).is_ok() =>
+                if self.blocks.is_some() && check_length(&head).is_ok() =>
             {
-                self.fetches.remove(index);
+                // A hinted cache that ignores ranges has done no wrong, but is of no use.
+                let head = self.is_voucher(source).then_some(head);
+                if head.is_some() {
+                    self.fetches.remove(index);
+                }
                 self.dismiss(source, session);
-                return Some(head);
+                return head;
             }
             (Some(index), event) => self.handle_stream_event(index, event, session),
         };
