@@ -43,15 +43,22 @@ impl Offer {
         let handled = match (self.fetches.iter().position(stream), event) {
             (None, event) => self.handle_pull_event(id, source, event, session),
             (Some(index), Event::Answer(Answer::Body(head)))
-                if self.blocks.is_some() && check_length(&head).is_ok() =>
+                if self.blocks.is_some()
+                    && self.is_voucher(source)
+                    && check_length(&head).is_ok() =>
             {
-                // A hinted cache that ignores ranges has done no wrong, but is of no use.
-                let head = self.is_voucher(source).then_some(head);
-                if head.is_some() {
-                    self.fetches.remove(index);
-                }
+                self.fetches.remove(index);
                 self.dismiss(source, session);
-                return head;
+                return Some(head);
+            }
+            // A hinted cache that sends the whole for a range has done no wrong, but is of no use.
+            (Some(_), Event::Answer(Answer::Body(head)))
+                if self.blocks.is_some()
+                    && head.period == self.period
+                    && !self.is_voucher(source) =>
+            {
+                self.suspend(source, session);
+                Ok(())
             }
             (Some(index), event) => self.handle_stream_event(index, event, session),
         };
@@ -85,6 +92,14 @@ impl Offer {
         if let Some(holder) = self.holder(source) {
             holder.refused_until = Some(session.now + session.jitter(pause));
         }
+    }
+
+    /// Dismisses a hinted cache without blame, and follows no more hints at it.
+    fn suspend(&mut self, source: SourceId, session: &mut Session) {
+        if !(session.roster).is_own_choice(&session.roster[source].server.endpoint) {
+            session.roster[source].state = SourceState::Failed;
+        }
+        self.dismiss(source, session);
     }
 
     fn handle_pull_event(
