@@ -361,7 +361,7 @@ impl Ledger {
         let changes = self.waiting.all().map(|waiting| Change {
             listed: body.entry(&waiting.profile.identity),
             profile: &waiting.profile,
-            charge: waiting.charge,
+            charge: waiting.held(),
         });
         let changes: Vec<_> = changes.collect();
         (self.budgets).advance(cx.network(), body, changes.iter().copied());
@@ -389,6 +389,7 @@ fn unpaid(descriptor: &SignedDescriptor, height: Height) -> WaitingUpload {
         charge: Charge::default(),
         origin: None,
         is_refunded: false,
+        is_covered: false,
     }
 }
 

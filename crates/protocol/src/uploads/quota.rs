@@ -108,7 +108,9 @@ impl OwnQuota {
             let refusal = UploadError::Share("retirements of unlisted keys");
             has_room.then_some(Purse::UnlistedRetirement).ok_or(refusal)
         } else {
-            let has_room = self.newcomers.has_room(sender, most_newcomers(cx, rules));
+            let has_room = self
+                .newcomers
+                .has_scarce_room(sender, most_newcomers(cx, rules));
             let refusal = UploadError::Share("new relays in this period");
             has_room.then_some(Purse::Newcomer).ok_or(refusal)
         }

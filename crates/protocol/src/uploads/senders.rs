@@ -10,6 +10,9 @@ use lanternway_format::admission::{Prefix, Width};
 /// An address may hold this part of what its range may.
 const HOSTS_IN_A_RANGE: usize = 4;
 
+/// This part of a small limit is kept for ranges that hold none of it.
+const FIRST_PLACES_PART: usize = 4;
+
 /// The IPv4 address or IPv6 /64 that an upload came from, and its /16 or /32. In a test network all
 /// relays may share one address, so there it is unknown and nothing is divided.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,6 +47,13 @@ impl<const PART: usize> Held<PART> {
             .flatten()
             .zip([HOSTS_IN_A_RANGE * PART, PART]);
         free > 0 && parts.all(|(prefix, part)| held(prefix) * part < free)
+    }
+
+    /// As [`has_room`](Self::has_room), for a limit that a few dozen ranges could use up by their parts.
+    /// Its last places go one to a range, so that it takes as many ranges as there are of those.
+    pub fn has_scarce_room(&self, sender: Sender, limit: usize) -> bool {
+        let is_first = (sender.range()).is_none_or(|range| !self.by_prefix.contains_key(&range));
+        self.has_room(sender, limit) && (is_first || self.total < limit - limit / FIRST_PLACES_PART)
     }
 
     pub fn take(&mut self, Sender(prefixes): Sender) {

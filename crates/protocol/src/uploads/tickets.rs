@@ -78,7 +78,10 @@ impl Tickets {
         }
         let probed = if !is_probed {
             Probed::No
-        } else if self.probed_places.has_room(sender, MAX_PROBED_UPLOADS) {
+        } else if self
+            .probed_places
+            .has_scarce_room(sender, MAX_PROBED_UPLOADS)
+        {
             self.probed_places.take(sender);
             Probed::AsSender
         } else {
@@ -98,7 +101,7 @@ impl Tickets {
         if let Some((_, probed)) = self.open.get_mut(&ticket)
             && let Probed::Claims(id, home) = *probed
         {
-            if !(self.entry_places.has_room(home, MAX_PROBED_ENTRIES)
+            if !(self.entry_places.has_scarce_room(home, MAX_PROBED_ENTRIES)
                 && self.probed_entries.insert(id))
             {
                 return Err(UploadError::Share("probes"));

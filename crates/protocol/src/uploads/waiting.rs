@@ -43,6 +43,9 @@ pub(super) struct WaitingUpload {
     /// Whether its prefixes have their bytes back. It still takes room in the list until the next document.
     #[serde(skip)]
     pub is_refunded: bool,
+    /// Whether a later revision holds as much room in the same prefixes. A document lists only one of them.
+    #[serde(skip)]
+    pub is_covered: bool,
 }
 
 /// An upload, and what its prefixes had spent once they paid for it.
@@ -57,6 +60,24 @@ struct StoredCharge {
 impl WaitingUpload {
     fn key(&self) -> (Fingerprint, u64) {
         (self.profile.identity.id(), self.profile.rank())
+    }
+
+    /// What it holds of its prefixes' bursts.
+    pub fn held(&self) -> Charge {
+        let prefix_bytes = if self.is_covered {
+            0
+        } else {
+            self.charge.prefix_bytes
+        };
+        Charge {
+            prefix_bytes,
+            ..self.charge
+        }
+    }
+
+    fn covers(&self, earlier: &Self) -> bool {
+        self.charge.prefix_bytes >= earlier.charge.prefix_bytes
+            && self.profile.prefixes().eq(earlier.profile.prefixes())
     }
 
     pub fn revision(&self) -> revisions::Key {
@@ -150,9 +171,11 @@ impl WaitingList {
     pub fn handle_document(&mut self, effects: &mut Effects, body: &Body) {
         self.certified.clear();
         self.uncertified.clear();
-        for upload in std::mem::take(&mut self.uploads).into_values() {
+        for mut upload in std::mem::take(&mut self.uploads).into_values().rev() {
             let is_over = upload.is_refunded || is_expired(upload.height, body.height);
             if !is_over && !body.supersedes(&upload.profile) {
+                // Or the revisions that a relay signs in an outage would block its range until they expired.
+                upload.is_covered = self.of(upload.key().0).any(|later| later.covers(&upload));
                 self.add(upload);
             }
         }
@@ -167,7 +190,7 @@ impl WaitingList {
         let Some(origin) = upload.origin else { return };
         for prefix in upload.profile.prefixes() {
             let bytes = self.uncertified.entry((origin, prefix)).or_default();
-            *bytes = change(*bytes, upload.charge.prefix_bytes);
+            *bytes = change(*bytes, upload.held().prefix_bytes);
         }
     }
 }

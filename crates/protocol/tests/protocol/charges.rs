@@ -71,6 +71,19 @@ fn a_charge_is_stored_before_the_acceptance_and_kept_while_a_certificate_could_l
 }
 
 #[test]
+fn the_revisions_that_relays_sign_in_an_outage_hold_the_room_of_one_each() {
+    let mut rig = limited(12, 12 * NEWCOMER_BYTES);
+    for (revision, relay) in (1..=6).flat_map(|revision| [(revision, 1), (revision, 2)]) {
+        let descriptor = rig.revision(relay, revision);
+        assert!(accepts(&mut rig, revision as u8, &descriptor));
+    }
+    assert!(!accepts_relay(&mut rig, 7, 3));
+    rig.pass(1);
+    let others = (3..20).filter(|relay| accepts_relay(&mut rig, 1 + *relay as u8 % 8, *relay));
+    assert_eq!(others.count(), 10);
+}
+
+#[test]
 fn a_paid_repeat_by_another_origin_needs_room_in_that_origins_share() {
     let mut rig = limited(6, 1);
     let relay = rig.relay(1);

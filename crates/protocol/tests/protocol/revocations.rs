@@ -248,6 +248,25 @@ fn it_drops_a_certificate_that_a_rival_chains_earlier_revocation_voids() {
 }
 
 #[test]
+fn after_a_gap_it_stamps_nothing_that_a_rival_chains_revocation_could_void() {
+    let mut rig = Rig::new();
+    rig.wait_for_cut();
+    rig.wait_for_cut();
+    rig.publish(|body| body.final_before_gap = Some(Height(START - 1)));
+    let [spared, void] =
+        [3, 4].map(|lead| rig.certificate_at(Height(START + lead), rig.relay(lead as u32)));
+    let is_stamped = [&spared, &void].map(|it| rig.hold(it).unwrap().is_some());
+    let certificate = rig.revoking_key(6, 2).certificate;
+    rig.publish(|body| {
+        (body.keys[6].certificate, body.final_before_gap) = (certificate, None);
+        (body.keys[6].revoked_below, body.keys[6].revoked_since) = (2, Height(START))
+    });
+    rig.wait_for_cut();
+    assert_eq!(rig.opened_vote().uploads, [upload_of(&spared)]);
+    assert_eq!(is_stamped, [true, false]);
+}
+
+#[test]
 fn a_later_revocation_does_not_revive_an_earlier_key() {
     let mut rig = Rig::new();
     rig.publish_revocation(6);

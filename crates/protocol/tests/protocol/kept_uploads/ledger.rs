@@ -70,6 +70,20 @@ fn an_upload_that_another_overtakes_is_refused_at_once_and_when_it_is_repeated()
 }
 
 #[test]
+fn a_liar_that_has_saved_up_a_relays_revisions_keeps_it_out_only_until_they_are_used_up() {
+    let mut rig = Rig::with(|body| list(body, [1]));
+    let saved = Vec::from_iter((2..34).map(|revision| rig.revision(1, revision)));
+    let refusals = [(); 3].map(|()| {
+        rig.offer(&rig.batch(&saved)).unwrap();
+        let refusal = rig.upload(&rig.revision(1, 34)).err();
+        rig.pass(1);
+        refusal
+    });
+    let too_often = Some(UploadError::TooOften);
+    assert_eq!(refusals, [too_often.clone(), too_often, None]);
+}
+
+#[test]
 fn an_acceptance_is_stored_before_it_leaves_and_forgotten_with_its_certificates() {
     let mut rig = Rig::with(|body| list(body, [1]));
     assert!(rig.accepts(&new_key(&rig, 1, 2)));
