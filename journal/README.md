@@ -202,6 +202,12 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A relay stayed `Running` with an onion key that it had replaced](a-refused-onion-key-left-the-old-one-running.md).
 - [The keys in a relay's own folder weren't watched](the-folders-own-keys-were-not-watched.md).
 - [Agents raced to make a family's key](agents-raced-for-a-family-key.md).
+- [`--leave` from a copy of the key was refused just after a move](leaving-just-after-a-move.md).
+- [A first family held up a new onion key](a-first-family-held-up-a-new-key.md).
+- [A revocation in a rival chain could void an upload that had a receipt](a-rival-revocation-voided-a-receipt.md).
+- [An outage blocked a range's budget for 15 documents](an-outage-blocked-a-ranges-budget.md).
+- [Floods from a few dozen ranges kept out new relays](small-floods-kept-out-new-relays.md).
+- [What a range's budget can't stop (open)](what-a-ranges-budget-cannot-stop.md).
 
 ### Keys and committees
 
@@ -263,6 +269,14 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [An opinion on one revision was applied to another](an-opinion-on-another-revision.md).
 - [Authorities that came back voted their own outage as the relays'](an-authority-voted-its-own-outage.md).
 - [When all relays stopped, some stayed `Running` without end](stopped-relays-stayed-running.md).
+- [A relay escaped a sanction when some votes missed its upload](a-missed-upload-escaped-a-sanction.md).
+- [A newcomer's missing lists voted to lift every sanction](a-newcomer-lifted-every-sanction.md).
+- [When all relays stopped on silent hosts, they stayed `Running`](silent-relays-stayed-running.md).
+- [Unsetting a raised `founding-documents` demoted founders](a-shorter-founding-demoted-founders.md).
+- [A relay that comes long before all others is the only guard (no fix)](a-lone-founder-is-the-only-guard.md).
+- [A cache that serves only the authorities passes its tests (no fix)](a-cache-that-serves-only-its-testers.md).
+- [A measurement that changed in an outage was never voted](a-measurement-in-an-outage-was-never-voted.md).
+- [A relay that moved and came back went unprobed at home](a-relay-that-moved-back-went-unprobed.md).
 - [An authority that missed an upload voted the old bandwidth for good](an-old-bandwidth-was-voted-for-good.md).
 - [One abstention cost a healthy relay `Stable` and `Guard` for a week](one-abstention-cost-a-guard-a-week.md).
 - [A relay that moved was counted twice](a-moving-relay-was-counted-twice.md).

@@ -13,4 +13,4 @@ A prober now asks up to 512 relays at once for each origin, and not 384.
 A search had found a new key refused beside 43 ranges. That script, `lab/sim/scripts/long/flood-of-new-keys.toml`, now passes, and the slowest honest upload in it takes 4.5 s.
 Its flood is itself of listed relays' new keys, and which of these changes mended it was not traced. The run of `two-floods.toml` with 128 ranges was not repeated, since a script has at most 64.
 
-Unlisted keys remain open to floods, since nothing tells those from a crowd. The three tests in `senders::known` still fail. Ending the heaviest range's oldest probe would raise the price, but a peer's probe can't be called back.
+Unlisted keys remain open to floods, since nothing tells those from a crowd. They [have since been made dearer](small-floods-kept-out-new-relays.md). Ending the heaviest range's oldest probe would raise the price, but a peer's probe can't be called back.

@@ -13,7 +13,7 @@ An authority [disregards failures while nothing answers](an-authority-voted-its-
 ## Fix
 
 A refusal shows that the authority's network works, so it ends a silence and lets the three periods of doubt run. A silence that goes on excuses failures for two and a half sweeps.
-After that only release 0.3's rule is left, which needs 8 running relays to fail. If that many fail and no host replies, they stay `Running`, as in 0.3.
+After that only release 0.3's rule is left, which needs 8 running relays to fail. If that many fail and no host replies, they stayed `Running`, as in 0.3, until [a later fix](silent-relays-stayed-running.md).
 
 The cost is that an authority whose own firewall rejects every probe votes the relays down after three periods.
 
