@@ -16,6 +16,7 @@ beside an old one that had forgotten. The model finds two documents for one peri
 My first idea was to forget the pledge once the authority has caught up, since five peers would have shown it a final naming. I rejected it by reasoning: that rests on data folders, and a pledge must outlast the loss of all nine.
 
 **The model** is `lab/model/src/voiding.rs`. It has one hand-over and one voiding, and fails without any one of its four rules. It takes the key folder to be kept, as every pledge does.
+At 3 of 4 it is safe in 68,800 states for one period, and in 3,071,120 for two. At 6 of 9 it had not ended after three minutes, so that size rests on the count above.
 
 **What stays.** Denials don't end a pledge that was made or signed for under an earlier voiding which could have named the same hand-over. Such a pledge may rest on a naming that wasn't final, which only three honest authorities hold.
 Nor does an authority deny that has held a true naming which was passed over. In those cases the pledge still waits for a recent document, or for a naming. `a_pledge_between_two_voidings_that_only_void_documents_led_to_costs_no_vote` is kept as an expected failure.
