@@ -2,6 +2,7 @@
 //!
 //! A file that can't be read is named in the log and the status, and its last good content stays.
 
+mod history;
 mod keys;
 mod scanner;
 mod version;
@@ -20,16 +21,8 @@ use lanternway_protocol::Input;
 use tokio::sync::watch;
 use tracing::{info, warn};
 
-use self::{keys::KeyFolder, scanner::Scanner, version::LastRead};
-use crate::{
-    Config,
-    inbox::Source,
-    judge::{History, Policy},
-    link::Links,
-    state::State,
-};
-
-const HISTORY_FILE: &str = "uptime";
+use self::{history::HistoryFile, keys::KeyFolder, scanner::Scanner, version::LastRead};
+use crate::{Config, inbox::Source, judge::Policy, link::Links, state::State};
 
 pub struct Files {
     state: Arc<State>,
@@ -39,6 +32,7 @@ pub struct Files {
     config_read: LastRead,
     scanner: Scanner,
     keys: KeyFolder,
+    history: HistoryFile,
     order_given: Option<MergeOrder>,
     list: watch::Receiver<Option<Arc<Body>>>,
 }
@@ -47,12 +41,6 @@ impl Files {
     /// Reads the history and the bandwidth file, so that the first vote has them.
     pub fn open(state: Arc<State>, links: Arc<Links>, config_file: &Path) -> Self {
         let started_with = state.policy.borrow().config.clone();
-        let path = started_with.data_dir.join(HISTORY_FILE);
-        match History::load(&path) {
-            Ok(history) => *state.history() = history,
-            Err(error) if path.exists() => warn!("{error}; starting with no uptime history"),
-            Err(_) => {}
-        }
         if let Err(error) = state.network.check_all_reachable() {
             warn!("{}: {error}", started_with.network.display());
         }
@@ -62,6 +50,7 @@ impl Files {
             links,
             config_file: config_file.into(),
             keys: KeyFolder::new(started_with.keys.clone()),
+            history: HistoryFile::new(&started_with.data_dir),
             started_with,
             config_read: LastRead::default(),
             scanner: Scanner::default(),
@@ -84,6 +73,12 @@ impl Files {
     }
 
     fn poll(&mut self) {
+        if let Some(read) = self.history.read().transpose() {
+            let stored = self.state.record().note("uptime history", read);
+            if let Some(stored) = stored {
+                *self.state.history() = stored;
+            }
+        }
         let mut policy = Policy::clone(&self.state.policy.borrow());
         if self.poll_config(&mut policy) | self.poll_bandwidth(&mut policy) {
             self.state.policy.send_replace(Arc::new(policy));
@@ -230,7 +225,7 @@ impl Files {
             history.age_figures(|identity| body.entry(identity).is_some());
             history.clone()
         };
-        let saved = history.save(&self.started_with.data_dir.join(HISTORY_FILE));
+        let saved = self.history.save(&history);
         self.state.record().note("uptime history", saved);
     }
 }

@@ -100,7 +100,11 @@ fn pasting_fault(line: &str) -> Option<String> {
 
 /// Reads a UTF-8 file of at most `max_bytes`, without its byte-order mark.
 pub fn read_text(path: &Path, max_bytes: u64) -> Result<String, FileError> {
-    let text = String::from_utf8(read_bytes(path, max_bytes)?).map_err(|error| {
+    text_of(path, read_bytes(path, max_bytes)?)
+}
+
+pub(crate) fn text_of(path: &Path, bytes: Vec<u8>) -> Result<String, FileError> {
+    let text = String::from_utf8(bytes).map_err(|error| {
         FileError::new(path, format!("not UTF-8 text ({error}); save it as UTF-8"))
     })?;
     Ok(text

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     checked,
-    config::{FileError, MAX_TOML_BYTES, folder_of, give_to_owner, read_bytes, read_text},
+    config::{FileError, MAX_TOML_BYTES, folder_of, give_to_owner, read_bytes, text_of},
 };
 
 /// Durably creates a file that only its owner can read. Never replaces one.
@@ -75,7 +75,11 @@ fn key_text(key: &SecretKey) -> String {
 
 /// Reads what [`create_key`] wrote. No error quotes the file.
 pub fn read_key(path: &Path) -> Result<SecretKey, FileError> {
-    let file = toml::from_str::<KeyFile>(&read_text(path, MAX_TOML_BYTES)?).ok();
+    key_of(path, read_bytes(path, MAX_TOML_BYTES)?)
+}
+
+fn key_of(path: &Path, bytes: Vec<u8>) -> Result<SecretKey, FileError> {
+    let file = toml::from_str::<KeyFile>(&text_of(path, bytes)?).ok();
     let file = file.filter(|file| file.format == 1);
     let seed = |file: &KeyFile| hex::decode(&file.secret).ok()?.try_into().ok();
     let key = file.as_ref().and_then(seed).map(SecretKey::from_seed);
@@ -92,10 +96,9 @@ pub fn read_key(path: &Path) -> Result<SecretKey, FileError> {
 /// Sets aside a key file that can be read and holds no key, and returns what was wrong with it.
 /// For keys that are better replaced than waited for.
 pub fn set_aside_damaged_key(path: &Path) -> Result<Option<FileError>, FileError> {
-    match read_key(path) {
-        Err(damage) if read_bytes(path, MAX_TOML_BYTES).is_ok() => {
-            checked::set_aside(path).map(|_| Some(damage))
-        }
+    // One read decides, since a failed read is no sign of damage.
+    match read_bytes(path, MAX_TOML_BYTES).map(|bytes| key_of(path, bytes)) {
+        Ok(Err(damage)) => checked::set_aside(path).map(|_| Some(damage)),
         _ => Ok(None),
     }
 }
@@ -145,6 +148,25 @@ mod tests {
                 .map(|it| it.join().unwrap())
         });
         assert!(keys.iter().all(|it| *it == keys[0] && !it.contains(&None)));
+    }
+
+    #[test]
+    fn a_key_whose_first_read_fails_is_not_set_aside() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, sound) = (folder.path().join("key"), folder.path().join("sound"));
+        read_or_create_key(&sound).unwrap();
+        let made = std::process::Command::new("mkfifo").arg(&path).status();
+        assert!(made.unwrap().success());
+        // The first reader gets a pipe that gives too much, and any later one the key.
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                let mut pipe = File::create(&path).unwrap();
+                fs::rename(&sound, &path).unwrap();
+                let _ = pipe.write_all(&vec![0; 2 * MAX_TOML_BYTES as usize]);
+            });
+            assert!(set_aside_damaged_key(&path).unwrap().is_none());
+        });
+        assert!(read_key(&path).is_ok());
     }
 
     #[test]
