@@ -437,3 +437,4 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [An authority that signed and never voted counted as working](a-signer-that-never-voted-was-working.md).
 - [A revoked key still blamed the peer port](a-revoked-key-still-blamed-the-port.md).
 - [A deleted merge order was carried until a restart](a-deleted-order-was-still-carried.md).
+- [One failed read replaced a cache's key, or an authority's history](a-failed-read-replaced-a-key.md).
