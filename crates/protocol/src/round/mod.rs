@@ -391,8 +391,8 @@ impl Round {
     /// reading that takes much of a view. So until our document's successor is overdue, and while the round
     /// can finish on our document, we read no more than that document's length.
     ///
-    /// A quorum's word is for a digest, and not for a length. We read its document whole only once three
-    /// peers have given long answers, so that one is honest, or once the deadline has passed.
+    /// A quorum's word is for a digest, and not for a length. We read more of its document only as far as
+    /// three vouch for, once three peers have given long answers, or once the deadline has passed.
     fn most_body_bytes(&self, cx: &Context, digest: Digest, from: PublicKey) -> usize {
         let is_needless = if self.is_agreed(digest) {
             let others = self.answered_at_length.iter().filter(|it| **it != from);
@@ -402,7 +402,10 @@ impl Round {
                 || cx.is_round_running() && self.usable.len() >= cx.committee.quorum()
         };
         match cx.newest().filter(|_| is_needless) {
-            Some(newest) => newest.body_bytes().max(LEAST_BODY_LIMIT_BYTES),
+            Some(newest) => {
+                let vouched = self.vouched_limit_bytes(cx, digest);
+                (newest.body_bytes()).max(vouched.unwrap_or(LEAST_BODY_LIMIT_BYTES))
+            }
             None => usize::MAX,
         }
     }

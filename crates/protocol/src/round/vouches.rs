@@ -5,23 +5,41 @@
 //! liar. And two of any four are honest. One of those two is among any six that are connected, and can
 //! give the document to the rest.
 
-use lanternway_format::{Digest, Revoked};
+use lanternway_format::{Digest, MAX_DOCUMENT_BYTES, Revoked};
 
-use super::Round;
+use super::{LEAST_BODY_LIMIT_BYTES, Round};
 use crate::{
     Message, Offence, Signed, Topic, context::Context, effects::Effects, message::Proposal,
 };
 
 /// What a vouch signs. An authority that is behind may count keys that are revoked, so its word is good
 /// only for those who have the same newest document.
-fn subject(cx: &Context, document: Digest) -> Digest {
-    Digest::of_value(&(document, cx.newest_period()))
+fn subject(cx: &Context, document: Digest, limit_bytes: usize) -> Digest {
+    Digest::of_value(&(document, cx.newest_period(), limit_bytes as u64))
+}
+
+/// A limit within which a document of this length can be decoded. A decoder may count a short line twice.
+fn limit_for(body_bytes: usize) -> usize {
+    (2 * body_bytes)
+        .next_power_of_two()
+        .max(LEAST_BODY_LIMIT_BYTES)
+}
+
+/// The limit under which so many of these vouch for the document. There are few, so each is tried.
+fn shared_limit(cx: &Context, vouches: &[Signed], document: Digest, least: usize) -> Option<usize> {
+    let powers = limit_for(0).ilog2()..=limit_for(MAX_DOCUMENT_BYTES).ilog2();
+    powers.map(|power| 1 << power).find(|limit| {
+        let subject = subject(cx, document, *limit);
+        let agreeing = vouches.iter().filter(|it| it.claim.subject == subject);
+        agreeing.count() >= least
+    })
 }
 
 impl Round {
     pub(super) fn vouch(&self, cx: &Context, effects: &mut Effects, document: Digest) {
         let topic = Topic::Vouch(self.progress.view);
-        if let Some(vouch) = self.claim(cx, topic, subject(cx, document)) {
+        let limit = limit_for(self.bodies[&document].0.body_bytes());
+        if let Some(vouch) = self.claim(cx, topic, subject(cx, document, limit)) {
             effects.broadcast(&cx.committee, Message::Claim(vouch));
         }
     }
@@ -41,11 +59,15 @@ impl Round {
     }
 
     pub(super) fn is_vouched_for(&self, cx: &Context, document: Digest) -> bool {
-        let subject = subject(cx, document);
-        let vouches = self
-            .vouches_in_view()
-            .filter(|it| it.claim.subject == subject);
-        vouches.count() >= cx.committee.quorum() - cx.committee.liars()
+        let needed = cx.committee.quorum() - cx.committee.liars();
+        let vouches = Vec::from_iter(self.vouches_in_view());
+        shared_limit(cx, &vouches, document, needed).is_some()
+    }
+
+    /// How much text an honest authority says that this document may take.
+    pub(super) fn vouched_limit_bytes(&self, cx: &Context, document: Digest) -> Option<usize> {
+        let vouches = Vec::from_iter(self.vouches.values().map(|vouch| **vouch));
+        shared_limit(cx, &vouches, document, cx.committee.liars() + 1)
     }
 
     /// Our own, and all if we lead. We may have counted on a holder that not every peer can hear.

@@ -167,7 +167,7 @@ fn invented_document(stolen: &[u8], thieves: &str) -> (World, Option<UnverifiedD
     for (topic, subject) in [
         (
             Topic::Vouch(View::FIRST),
-            Digest::of_value(&(digest, parent)),
+            Digest::of_value(&(digest, parent, 4_u64 << 20)),
         ),
         (Topic::Prepare(View::FIRST), digest),
         (Topic::Commit(View::FIRST), digest),

@@ -30,7 +30,7 @@ const VOUCH: Topic = Topic::Vouch(View::FIRST);
 
 /// What a vouch for this document signs, when its signer's newest is of this period.
 fn vouched(document: Digest, newest: u64) -> Digest {
-    Digest::of_value(&(document, Period(newest)))
+    Digest::of_value(&(document, Period(newest), 4_u64 << 20))
 }
 
 fn proposed(rig: &Rig) -> Option<Vec<u8>> {

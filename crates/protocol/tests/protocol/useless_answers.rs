@@ -1,10 +1,11 @@
 //! What a liar's answers and votes may cost.
 
 use lanternway_format::{
-    Body, DocumentId, Entry, Height, Period, UnverifiedDocument, binary, testing, work::Work,
+    Body, Digest, DocumentId, Entry, Height, Period, UnverifiedDocument, binary, testing,
+    work::Work,
 };
 use lanternway_protocol::{
-    Message, StoragePlace,
+    Message, StoragePlace, Topic, View,
     message::{Brief, Encoded, Item, Ready, SignedVote, Told},
 };
 
@@ -196,5 +197,17 @@ fn a_decided_document_that_is_truly_huge_is_read_on_three_answers_or_after_the_d
         let seat = if is_late { 1 } else { 3 };
         assert_eq!(rig.hear(seat, body_message(&document)), Ok(()));
         assert!(rig.fetch([Item::Body(document.digest())]).unwrap().len() == 1);
+    }
+}
+
+#[test]
+fn a_huge_document_is_read_from_its_one_holder_once_three_have_vouched_for_its_length() {
+    for (vouchers, is_read) in [(2, false), (3, true)] {
+        let mut rig = Rig::voting();
+        let document = swollen(&rig);
+        let vouched = Digest::of_value(&(document.digest(), START, 32_u64 << 20));
+        rig.hear_claims(1..=vouchers, Topic::Vouch(View::FIRST), vouched);
+        rig.hear(1, rig.decided(document.digest())).unwrap();
+        assert_eq!(rig.hear(1, body_message(&document)).is_ok(), is_read);
     }
 }
