@@ -141,7 +141,11 @@ fn control_the_same_round_with_no_reset_is_on_time() {
 /// Seats 3 and 5 lie, and give their votes to these seats alone. Seat 4 is cut off 2 s into the round. Seat 5
 /// proposes every vote late in the third view, and the liars then fill the others' links.
 fn lone_holder(holders: &[u8]) -> Plan {
-    let moves = "ports = 130
+    lone_holder_after(&format!("{ALL_UPLOAD}ports = 130"), holders)
+}
+
+fn lone_holder_after(uploads: &str, holders: &[u8]) -> Plan {
+    let moves = "
         [[moves]]\nmove = 'lie'\nlie = 'lone-holder'
         [[moves]]\nmove = 'send'\nkind = 'Propose'\nspan.until_ms = 66500
         [[moves]]\nmove = 'send'\nkind = 'Propose'\ncopies = 1\ndelay_ms = 1500\n";
@@ -156,9 +160,7 @@ fn lone_holder(holders: &[u8]) -> Plan {
     ];
     let withheld = withhold(&["Vote"], holders) + &withhold(&steps, &[]);
     let junk = junk(holders, 69_000);
-    let mut plan = plan(&format!(
-        "liars = [3, 5]{ALL_UPLOAD}{moves}{withheld}{junk}"
-    ));
+    let mut plan = plan(&format!("liars = [3, 5]{uploads}{moves}{withheld}{junk}"));
     let (six, at) = ([0, 1, 2, 6, 7, 8], second_cut() + Duration::from_secs(2));
     cut(&mut plan, at, &six, &[4]);
     cut(&mut plan, at, &[4], &six);
@@ -173,4 +175,12 @@ fn a_document_that_one_connected_authority_holds_is_served_by_all_on_time() {
 #[test]
 fn control_one_that_four_hold_is() {
     play(&lone_holder(&[0, 1, 2, 4, 6]));
+}
+
+/// A known issue: every relay takes a long policy of its own, and the five can't fetch that through the junk.
+#[test]
+#[should_panic(expected = "{0, 1, 2, 7, 8} don't serve period 3")]
+fn a_change_of_megabytes_that_one_connected_authority_holds_is_served_by_all_on_time() {
+    let uploads = ALL_UPLOAD.replace("is_split", "ports = 160\nis_split");
+    play(&lone_holder_after(&uploads, &[4, 6]));
 }
