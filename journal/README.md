@@ -253,6 +253,9 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A document that one authority held missed the deadline](one-holder-missed-the-deadline.md)
 - [A liar's answer for the decided document was expanded without limit](a-liars-answer-was-expanded-without-limit.md)
 - [Hidden documents, shown one by one, delayed a round](hidden-documents-delay-a-round.md)
+- [A held handshake delayed a heal](a-held-handshake-delayed-a-heal.md)
+- [Acceptances were signed at nobody's expense](acceptances-were-signed-at-nobodys-expense.md)
+- [A long document with one holder is late](a-long-document-with-one-holder-is-late.md)
 - [A renamed peer was reported as down](a-renamed-peer-was-reported-down.md)
 - [A restored authority was never told that its key was revoked](a-restored-revoked-key-blamed-the-port.md)
 - [A program at a peer's old address won every race](an-old-address-won-every-race.md)

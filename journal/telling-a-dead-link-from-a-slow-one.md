@@ -57,7 +57,7 @@ code published nothing again, and the new one published the period that was open
 on time. The three heals took 1.29, 1.83 and 1.61 s, and the links' thread 0.35 s a minute.
 
 What this gives up: a handshake that is under way just as a partition begins holds its lane for its whole time. A proxy that
-accepts connections during a partition and never closes them could delay the heal by up to 16 s.
+accepts connections during a partition and never closes them could delay the heal by up to 16 s. [That was closed later](a-held-handshake-delayed-a-heal.md).
 
 ## Keys in the handshake
 
