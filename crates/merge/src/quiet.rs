@@ -25,22 +25,14 @@ struct Memory {
 }
 
 impl QuietVotes {
-    /// The weight to vote in `period` for a relay that the document of period `parent` lists with weight
-    /// `listed`.
-    pub fn vote(
-        &mut self,
-        relay: PublicKey,
-        [parent, period]: [Period; 2],
-        listed: u32,
-        measured: u32,
-    ) -> u32 {
+    /// The weight to vote for a relay that the parent lists with weight `listed`.
+    pub fn vote(&mut self, relay: PublicKey, period: Period, listed: u32, measured: u32) -> u32 {
         let measured = round_weight(measured);
         let settled = match self.0.get(&relay) {
             Some(last) if last.listed == listed => last.settled,
-            // It moved with our last vote, however long ago that was.
-            Some(last) if parent <= last.period => last.measured,
-            // It moved while we were away, so the others have probably told our news.
-            _ => measured,
+            // However long ago that vote was. The others may have no scanner, and so can't have told our news.
+            Some(last) => last.measured,
+            None => measured,
         };
         let memory = Memory {
             settled,

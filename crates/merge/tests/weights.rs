@@ -7,12 +7,7 @@ use lanternway_merge::{QuietVotes, position_totals, position_weights};
 fn votes<const N: usize>(steps: [(u64, u32, u32); N]) -> [u32; N] {
     let mut quiet = QuietVotes::default();
     steps.map(|(period, listed, measured)| {
-        quiet.vote(
-            PublicKey::default(),
-            [period - 1, period].map(Period),
-            listed,
-            measured,
-        )
+        quiet.vote(PublicKey::default(), Period(period), listed, measured)
     })
 }
 
@@ -41,24 +36,18 @@ fn a_new_measurement_is_voted_until_the_listed_weight_moves() {
 }
 
 #[test]
-fn a_weight_that_moved_while_it_was_away_has_taken_in_its_news() {
-    assert_eq!(votes([(1, 400, 410), (3, 405, 420)]), [400, 405]);
-}
-
-#[test]
-fn a_measurement_that_changed_while_nothing_was_published_is_news() {
-    let (mut quiet, relay) = (QuietVotes::default(), PublicKey::default());
-    quiet.vote(relay, [0, 1].map(Period), 100, 500);
-    assert_eq!(quiet.vote(relay, [1, 4].map(Period), 500, 410), 410);
+fn a_measurement_that_changed_while_it_was_away_is_news_though_the_weight_has_moved() {
+    assert_eq!(votes([(1, 400, 410), (3, 405, 420)]), [400, 420]);
+    assert_eq!(votes([(1, 400, 410), (3, 405, 410)]), [400, 405]);
 }
 
 #[test]
 fn a_relay_that_was_not_voted_on_is_forgotten() {
     for (kept, voted) in [(1, 420), (2, 400)] {
         let (mut quiet, relay) = (QuietVotes::default(), PublicKey::default());
-        quiet.vote(relay, [0, 1].map(Period), 400, 410);
+        quiet.vote(relay, Period(1), 400, 410);
         quiet.keep_only(Period(kept));
-        assert_eq!(quiet.vote(relay, [2, 3].map(Period), 400, 420), voted);
+        assert_eq!(quiet.vote(relay, Period(3), 400, 420), voted);
     }
 }
 

@@ -106,12 +106,9 @@ fn run(trouble: Trouble, notice: f64, quiet: bool) -> Figures {
                 let weight = match (trouble.has_liars() && seat < LIARS, height % 2) {
                     (true, 0) => entry.weight * 3,
                     (true, _) => entry.weight / 3,
-                    _ if quiet && voting.contains(&seat) => (authority.quiet).vote(
-                        identity,
-                        [height - 1, height].map(Period),
-                        entry.weight,
-                        known.1,
-                    ),
+                    _ if quiet && voting.contains(&seat) => {
+                        (authority.quiet).vote(identity, Period(height), entry.weight, known.1)
+                    }
                     _ => known.1,
                 };
                 opinions.push(Opinion {

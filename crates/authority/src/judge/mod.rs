@@ -178,7 +178,6 @@ impl lanternway_protocol::Judge for Judge {
         let rules = self.knowledge.rules();
         let shows_measured = (self.knowledge.list.borrow().as_deref())
             .is_some_and(|it| Version::of(it) >= Version::V4);
-        let parent = (self.knowledge.list.borrow().as_deref()).map_or(Period(0), |it| it.period);
         let file = policy.fresh_measurements(now.wall);
 
         let mut history = self.knowledge.history();
@@ -231,12 +230,7 @@ impl lanternway_protocol::Judge for Judge {
             if let Measurement::Of(measured) = case.measurement
                 && let (Role::Relay, Some(entry)) = (profile.role, listed)
             {
-                let quiet = (history.quiet).vote(
-                    profile.identity,
-                    [parent, period],
-                    entry.weight,
-                    measured,
-                );
+                let quiet = (history.quiet).vote(profile.identity, period, entry.weight, measured);
                 // A weight that no scanner gave has taken in no measurement.
                 if case.was_measured != Some(false) {
                     weight = Some(quiet);

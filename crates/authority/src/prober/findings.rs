@@ -43,8 +43,11 @@ struct State {
 struct Silence {
     first_failure: Option<Instant>,
     /// Those that were failing already are neither counted nor excused, or the dead could excuse each
-    /// other for ever.
+    /// other for ever. A failure that was excused doesn't count as failing already.
     new_failures: usize,
+    /// Whether one of them had passed its last try. If none had, they may have died in an earlier outage,
+    /// and they aren't excused a second time.
+    has_lost_one: bool,
     /// When the last outage began and ended.
     last_outage: Option<(Instant, Instant)>,
     last_refusal: Option<Instant>,
@@ -60,7 +63,8 @@ impl Silence {
 impl State {
     fn end_silence(&mut self, question: Question, now: Instant) {
         let silence = &mut self.silences[question as usize];
-        if let Some(since) = silence.outage_since(now) {
+        let outage = silence.outage_since(now);
+        if let Some(since) = outage.filter(|_| silence.has_lost_one) {
             warn!(
                 "all {question} failed for {:.0?}, so this authority disregards them; check its own network",
                 now - since
@@ -72,6 +76,7 @@ impl State {
             silence.last_outage = Some((since, now));
         }
         (silence.first_failure, silence.new_failures) = (None, 0);
+        silence.has_lost_one = false;
     }
 }
 
@@ -103,7 +108,10 @@ impl Findings {
     pub fn record(&self, asked: Asked, answered: bool) {
         let (key, at) = (self.hasher.hash_one(asked), Instant::now());
         let (question, state) = (asked.2, &mut *self.lock());
-        let was_failing_since = state.latest.get(&key).and_then(|it| it.failing_since);
+        let last = state.latest.get(&key).copied();
+        let was_failing_since = last
+            .filter(|it| !it.is_excused)
+            .and_then(|it| it.failing_since);
         let failing_since = (!answered).then(|| was_failing_since.unwrap_or(at));
         let mut finding = Finding {
             question,
@@ -117,6 +125,7 @@ impl Findings {
             let silence = &mut state.silences[question as usize];
             silence.first_failure.get_or_insert(at);
             silence.new_failures += usize::from(was_failing_since.is_none());
+            silence.has_lost_one |= last.is_none_or(|it| it.answered());
             // Probes that were open when an outage ended may still run out of time.
             finding.is_excused = (silence.last_outage).is_some_and(|(since, end)| {
                 finding.began_failing(since) && at - end <= MAX_PROBE_TIME
