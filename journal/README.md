@@ -271,6 +271,7 @@ overtake it. [The manual](../README.md#documentation) describes the product as i
 - [A relay that kept moving escaped `BadExit` and its scanners](a-moving-relay-escaped-its-judges.md).
 - [An opinion on one revision was applied to another](an-opinion-on-another-revision.md).
 - [Authorities that came back voted their own outage as the relays'](an-authority-voted-its-own-outage.md).
+- [An outage that flapped was voted as the relays'](a-flapping-outage-was-voted-as-the-relays.md).
 - [When all relays stopped, some stayed `Running` without end](stopped-relays-stayed-running.md).
 - [A relay escaped a sanction when some votes missed its upload](a-missed-upload-escaped-a-sanction.md).
 - [A newcomer's missing lists voted to lift every sanction](a-newcomer-lifted-every-sanction.md).

@@ -23,4 +23,4 @@ It could learn the part that documents have listed, which was not built, as it l
 ## A policy that has left the list
 
 An upload that was certified while the list had its policy must be listed, since it may have a receipt, and a late certificate looks the same whether a liar or a slow link held it. So only its price could change.
-To charge every upload for spelling its policy would let a range add three exits with a long common policy in a period, and not 25. The gain is about 500 bytes of one delta for each upload, and takes a liar and a policy that no other entry has.
+To charge every upload for spelling its policy would let a range add two exits with a long common policy in a period, and not 25. The gain is about 500 bytes of one delta for each upload, and takes a liar and a policy that no other entry has.
