@@ -91,6 +91,13 @@ fn run(command: Command, output: &Output) -> anyhow::Result<()> {
     ) {
         lanternway_allocator::return_freed_memory_at_once();
     }
+    // Others depend on these, whether or not anybody reads what they print.
+    if matches!(
+        command,
+        Command::Node(_) | Command::Relay(_) | Command::Up(_)
+    ) {
+        spool::start()?;
+    }
     let runtime = command.runtime().enable_all().build()?;
     let result = runtime.block_on(async {
         match command {

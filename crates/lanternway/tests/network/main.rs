@@ -19,4 +19,5 @@ mod rival_chain;
 mod sealing_keys;
 #[path = "../support/mod.rs"]
 mod support;
+mod unread_logs;
 mod up;
